@@ -1,0 +1,1 @@
+"""A fail-safe demand-response controller for batch clusters."""

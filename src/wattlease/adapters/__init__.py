@@ -1,0 +1,1 @@
+"""Connections to the grid's protocol and to a batch scheduler."""

@@ -1,0 +1,1 @@
+"""Real caps, meters and power switches."""

@@ -1,0 +1,1 @@
+"""Scenarios, runs on real processes, faults and checkers."""

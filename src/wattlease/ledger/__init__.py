@@ -1,0 +1,1 @@
+"""The state that is rebuilt from the log: commitments and jobs."""

@@ -1,0 +1,101 @@
+"""The ledger's records, which are also its snapshot format."""
+
+from datetime import datetime, timedelta
+from typing import Literal
+
+from msgspec import Struct
+
+from wattlease.model.api import EventRequest
+from wattlease.model.jobs import JobSpec, Manifest, StopReason
+from wattlease.model.views import AuditLine, JobState
+
+FORMAT = 1
+
+Sleep = Literal["stopping", "off", "waking"]
+Service = Literal["drained", "dead"]
+
+
+class Point(Struct, frozen=True, array_like=True, gc=False):
+    """One sample of an event's scope."""
+
+    offset_s: float
+    """From the event's start."""
+    power_w: float
+    estimated_w: float
+    work_share: float
+
+
+class Event(Struct):
+    """An answered request. It is a commitment if `target_w` is set."""
+
+    request: EventRequest
+    start: datetime
+    baseline_w: float
+    submitted_by: str
+    target_w: float | None = None
+    feasible_w: float | None = None
+    reason: str | None = None
+    cancelled_at: datetime | None = None
+    cancelled_by: str | None = None
+    points: list[Point] = []
+    lost_s: dict[int, float] = {}
+    """By job number."""
+    site_meter: bool = False
+    missed: bool = False
+    unwatched: bool = False
+    closed: bool = False
+    """The window is over and the trace is complete."""
+
+    @property
+    def due(self) -> datetime:
+        return self.start + timedelta(seconds=self.request.deadline_s)
+
+    @property
+    def end(self) -> datetime:
+        end = self.due + timedelta(seconds=self.request.hold_s)
+        return end if self.cancelled_at is None else min(end, self.cancelled_at)
+
+
+class Job(Struct):
+    id: str
+    number: int
+    spec: JobSpec
+    submitted_by: str = ""
+    state: JobState = "queued"
+    token: int = 0
+    servers: tuple[str, ...] = ()
+    """Where its instance is or, once it has stopped, last was."""
+    sessions: tuple[int, ...] = ()
+    """The only agent sessions that may launch this instance."""
+    checkpoint: Manifest | None = None
+    checkpoint_at: datetime | None = None
+    """When it last checkpointed or started."""
+    why: StopReason = "done"
+    """While leaving or stopping: the reason."""
+    then: JobState = "queued"
+    """While leaving or stopping: the state that follows."""
+    hall: str | None = None
+    """Where a move is to take it."""
+    restarts: int = 0
+    failures: int = 0
+    """Exits with an error since the last checkpoint."""
+    note: str = ""
+
+    @property
+    def placed(self) -> bool:
+        return self.state in ("running", "leaving", "stopping")
+
+    @property
+    def finished(self) -> bool:
+        return self.state in ("done", "failed", "cancelled")
+
+
+class State(Struct):
+    format: int = FORMAT
+    events: dict[str, Event] = {}
+    jobs: dict[int, Job] = {}
+    last_job: int = 0
+    last_token: int = 0
+    asleep: dict[str, Sleep] = {}
+    service: dict[str, Service] = {}
+    audit: list[AuditLine] = []

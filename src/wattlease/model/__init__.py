@@ -1,0 +1,1 @@
+"""The vocabulary: the site, jobs, messages and the timing budget."""

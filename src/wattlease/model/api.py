@@ -1,0 +1,243 @@
+"""What clients ask of the cluster. Each request names the view, in `views`, that answers it."""
+
+from datetime import datetime
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from wattlease.model.jobs import JobSpec, Name
+
+MAX_PAGE = 1000
+MAX_NOTICE_S = 366 * 86_400
+MAX_LIVE_EVENTS = 200
+MAX_LIVE_JOBS = 200_000
+
+Megawatts = Annotated[float, Meta(gt=0, le=1e5)]
+Limit = Annotated[int, Meta(ge=1, le=MAX_PAGE)]
+
+
+class EventRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """Be at the target `deadline_s` after `start`, then stay there for `hold_s`."""
+
+    id: Name
+    deadline_s: Annotated[float, Meta(gt=0, le=86_400)]
+    hold_s: Annotated[float, Meta(gt=0, le=7 * 86_400)]
+    drop_mw: Megawatts | None = None
+    limit_mw: Megawatts | None = None
+    start: Annotated[datetime, Meta(tz=True)] | None = None
+    """When the leader receives the request, if left out."""
+    hall: Name | None = None
+
+    def __post_init__(self) -> None:
+        if (self.drop_mw is None) == (self.limit_mw is None):
+            raise ValueError("give exactly one of drop_mw and limit_mw")
+
+
+class _Request(Struct, frozen=True, tag=True):
+    pass
+
+
+class SubmitEvent(_Request):
+    """Answered by `EventView`, whether accepted or refused."""
+
+    event: EventRequest
+
+
+class PreviewEvent(_Request):
+    """Answered by `Preview`."""
+
+    event: EventRequest
+
+
+class CancelEvent(_Request):
+    """Answered by `EventView`."""
+
+    id: str
+
+
+class GetEvent(_Request):
+    """Answered by `EventView`."""
+
+    id: str
+
+
+class ListEvents(_Request):
+    """Answered by `Page[EventView]`, newest first."""
+
+    offset: int = 0
+    limit: Limit = 100
+    prefix: str = ""
+
+
+class GetTrace(_Request):
+    """Answered by `Trace`."""
+
+    id: str
+
+
+class GetOffer(_Request):
+    """Answered by `Offer`."""
+
+    hall: str | None = None
+
+
+class GetStatus(_Request):
+    """Answered by `Status`."""
+
+
+class GetPower(_Request):
+    """Answered by `list[Sample]`: one a second, for up to the last 15 minutes."""
+
+    seconds: int = 300
+    hall: str | None = None
+
+
+class GetRacks(_Request):
+    """Answered by `list[RackView]`."""
+
+    hall: str | None = None
+
+
+class SubmitJob(_Request):
+    """Answered by `JobView`. `servers` is given for an external job, and only then."""
+
+    id: Name
+    spec: JobSpec
+    servers: tuple[str, ...] = ()
+
+
+class GetJob(_Request):
+    """Answered by `JobView`."""
+
+    id: str
+
+
+class ListJobs(_Request):
+    """Answered by `Page[JobView]`. `affected` keeps those held back, the costliest first."""
+
+    offset: int = 0
+    limit: Limit = 100
+    state: str | None = None
+    affected: bool = False
+
+
+class GetLog(_Request):
+    """Answered by `JobLog`."""
+
+    id: str
+    rank: int = 0
+
+
+class CancelJob(_Request):
+    """Answered by `JobView`."""
+
+    id: str
+
+
+class CheckpointJob(_Request):
+    """Answered by `JobView` once the checkpoint is queued."""
+
+    id: str
+
+
+class MoveJob(_Request):
+    """Answered by `JobView` once the move is in the log."""
+
+    id: str
+    hall: str | None = None
+
+
+class ReserveStart(_Request):
+    """May another scheduler start a job of this size now? Answered by `Reservation`."""
+
+    workload: Name
+    servers: Annotated[int, Meta(ge=1, le=100_000)]
+
+
+class ListNodes(_Request):
+    """Answered by `Page[NodeView]`."""
+
+    offset: int = 0
+    limit: Limit = 100
+    hall: str | None = None
+    state: str | None = None
+
+
+class DrainNode(_Request):
+    """Answered by `NodeView`. `drain=False` puts a drained or dead server back in service."""
+
+    name: str
+    drain: bool = True
+
+
+class DeclareDead(_Request):
+    """Answered by `NodeView`."""
+
+    name: str
+
+
+class AddMember(_Request):
+    """Answered by `list[ControllerView]`."""
+
+    name: Name
+    address: Name
+
+
+class RemoveMember(_Request):
+    """Answered by `list[ControllerView]`."""
+
+    name: str
+
+
+class ListAudit(_Request):
+    """Answered by `Page[AuditLine]`, newest first."""
+
+    offset: int = 0
+    limit: Limit = 100
+
+
+Request = (
+    SubmitEvent
+    | PreviewEvent
+    | CancelEvent
+    | GetEvent
+    | ListEvents
+    | GetTrace
+    | GetOffer
+    | GetStatus
+    | GetPower
+    | GetRacks
+    | SubmitJob
+    | GetJob
+    | ListJobs
+    | GetLog
+    | CancelJob
+    | CheckpointJob
+    | MoveJob
+    | ReserveStart
+    | ListNodes
+    | DrainNode
+    | DeclareDead
+    | AddMember
+    | RemoveMember
+    | ListAudit
+)
+
+ProblemCode = Literal["invalid", "not_found", "conflict", "over_limit", "unavailable"]
+
+
+class Problem(Struct, frozen=True):
+    """`unavailable` leaves a change undecided: send it again. Any other changed nothing."""
+
+    code: ProblemCode
+    message: str
+
+
+class ProblemError(Exception):
+    def __init__(self, code: ProblemCode, message: str) -> None:
+        super().__init__(message)
+        self.problem = Problem(code, message)
+
+
+Outcome = bytes | Problem
+"""The answering view as JSON, or why there is none."""

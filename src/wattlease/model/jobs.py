@@ -1,0 +1,63 @@
+"""Jobs and their checkpoints."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+MAX_GANG = 512
+MAX_SPEC_BYTES = 16_384
+
+Name = Annotated[str, Meta(min_length=1, max_length=200, pattern=r"^[^\x00-\x1f\x7f]+\Z")]
+Argument = Annotated[str, Meta(pattern=r"^[^\x00]*\Z")]
+StopReason = Literal["done", "moved", "parked", "crashed", "fenced"]
+
+
+class ExitCheckpoint(Struct, frozen=True, forbid_unknown_fields=True):
+    """For an unmodified program: when told, it writes `files` and exits; `resume` continues it."""
+
+    files: Annotated[tuple[Name, ...], Meta(min_length=1)]
+    """Glob patterns inside the job's working folder."""
+    resume: Annotated[tuple[Argument, ...], Meta(min_length=1)]
+    signal: Name | None = None
+    stop_file: Name | None = None
+
+
+class JobSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    workload: Name
+    command: tuple[Argument, ...] = ()
+    servers: Annotated[int, Meta(ge=1, le=MAX_GANG)] = 1
+    weight: Annotated[float, Meta(gt=0, le=1e9)] = 1.0
+    pause: Literal["freeze", "step", "never"] = "never"
+    """A job that is never paused is never parked or moved by the planner either."""
+    pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0
+    """With `step`: the longest time until the gang's next safe point."""
+    checkpoint: Literal["none", "api", "exit"] = "none"
+    on_exit: ExitCheckpoint | None = None
+    checkpoint_gb: Annotated[float, Meta(ge=0, le=1e6)] = 1.0
+    checkpoint_every_s: Annotated[float, Meta(ge=1, le=1e9)] = 1800.0
+    env: dict[Name, Argument] = field(default_factory=dict)
+    external: Name | None = None
+    """Another scheduler's name for a job that it started and placed, such as `slurm:1234`."""
+
+
+class ShardKey(Struct, frozen=True, order=True, array_like=True, gc=False):
+    job: int
+    """The job's serial number in the ledger."""
+    number: int
+    """The checkpoint's number. A job's later attempts have higher ones, under any leader."""
+    rank: int
+
+
+class Shard(Struct, frozen=True, array_like=True, gc=False):
+    """One rank's part of a checkpoint."""
+
+    size: int
+    digest: bytes
+    stores: tuple[str, ...]
+
+
+class Manifest(Struct, frozen=True, array_like=True, gc=False):
+    number: int
+    token: int
+    progress_s: float
+    shards: tuple[Shard, ...]

@@ -1,0 +1,134 @@
+"""The lease protocol between the leader, relays and agents.
+
+A duration counts from when the receiver sent the message that is quoted beside it.
+"""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from wattlease.model.tasks import Reply, Task
+
+
+class Phase(IntEnum):
+    """What a server's job is doing."""
+
+    EMPTY = 0
+    FETCHING = 1
+    READY = 2
+    RUNNING = 3
+    SAVING = 4
+    HELD = 5
+    DONE = 6
+    FAILED = 7
+
+
+# Bits of `Report.flags`.
+RUN = 1
+LEASED = 2
+OVER_CAP = 4
+"""The meter shows that the last cap did not take."""
+STUCK = 8
+"""Nor did the retries."""
+BLIND = 16
+"""The server cannot be metered or cannot be capped."""
+PAUSING = 32
+"""The job was asked to pause and has not yet."""
+
+
+class Report(Struct, array_like=True, gc=False):
+    """Agent to relay, by datagram: its state, and a request for a lease."""
+
+    session: int
+    counter: int
+    relay_boot: int
+    relay_stamp: float
+    """Quotes the relay's last lease, which shows that this report is no replay."""
+    term: int
+    sequence: int
+    version: int
+    cap_w: float
+    draw_w: float
+    want_w: float
+    """The job's mean draw here when no cap held it down; 0 if never seen."""
+    speed: float
+    """Progress a second while the cap stood still; negative if unknown."""
+    token: int
+    phase: int
+    flags: int
+    lapses: int
+    replies: tuple[Reply, ...] = ()
+
+
+class Lease(Struct, array_like=True, gc=False):
+    """Relay to agent, by datagram: the whole wanted state. Term 0 only asks for a new report."""
+
+    session: int
+    counter: int
+    relay_boot: int
+    relay_stamp: float
+    term: int = 0
+    sequence: int = 0
+    cap_w: float = 0.0
+    run: bool = False
+    lease_s: float = 0.0
+    raise_from: int = 0
+    """The state version from which the agent may rise; 0 if it may only fall or stay."""
+    raise_s: float = 0.0
+    answer: bool = False
+    tasks: tuple[Task, ...] = ()
+
+
+READING_FIELDS = [
+    ("server", "<u4"),
+    ("heard", "<f8"),
+    ("session", "<u8"),
+    ("counter", "<u4"),
+    ("term", "<u4"),
+    ("sequence", "<u4"),
+    ("version", "<u4"),
+    ("cap_w", "<f4"),
+    ("draw_w", "<f4"),
+    ("want_w", "<f4"),
+    ("speed", "<f4"),
+    ("token", "<u4"),
+    ("phase", "u1"),
+    ("flags", "u1"),
+    ("lapses", "<u2"),
+]
+"""One row of `Digest.readings`. `heard` is on the relay's clock."""
+
+ORDER_FIELDS = [
+    ("sequence", "<u4"),
+    ("cap_w", "<f4"),
+    ("raise_from", "<u4"),
+    ("raise_s", "<f4"),
+    ("run", "?"),
+    ("push", "?"),
+]
+"""One row of `Grant.table`. With `push` the relay does not wait for the agent to ask."""
+
+
+class Digest(Struct, array_like=True, tag=True):
+    """Relay to leader: what it has heard since the last digest that a grant quoted."""
+
+    site: bytes
+    term: int
+    boot: int
+    stamp: float
+    up_s: float
+    table_number: int
+    readings: bytes
+    replies: list[tuple[int, Reply]]
+
+
+class Grant(Struct, array_like=True, tag=True):
+    """Leader to relay: the right to hand out table `table_number`. Boot 0 asks for a digest."""
+
+    term: int
+    boot: int = 0
+    stamp: float = 0.0
+    grant_s: float = 0.0
+    table_number: int = 0
+    table: bytes | None = None
+    tasks: list[tuple[int, Task]] = []

@@ -1,0 +1,125 @@
+"""What an agent and a guard need of their server. No call may block for long."""
+
+from typing import Protocol
+
+from msgspec import Struct
+
+from wattlease.model.jobs import Shard, ShardKey, StopReason
+from wattlease.model.tasks import Start
+
+
+class DeviceError(Exception):
+    """A cap, meter or switch did not do what was asked."""
+
+
+class Power(Protocol):
+    """One server's power controls. Each call may raise `DeviceError`."""
+
+    def set_cap(self, cap_w: float) -> None:
+        """Ask for a cap on the whole server. Only the meter shows whether it took."""
+
+    def read_w(self) -> float: ...
+
+    def shut_down(self) -> None: ...
+
+
+class Switches(Protocol):
+    """Servers' power switches, reached out of band by a controller. May raise `DeviceError`."""
+
+    async def is_on(self, server: str) -> bool: ...
+
+    async def turn_on(self, server: str) -> None: ...
+
+
+class Rank(Struct, gc=False):
+    """The part of an instance that is on this server, as found by looking."""
+
+    token: int
+    job: int
+    rank: int
+    pausable: bool
+    paused: bool
+    """A pause was asked for, by the agent or the guard, and not withdrawn."""
+    pausing: bool
+    """It was asked for and the processes still work."""
+    held: int
+    """The number of the checkpoint at which it waits; 0 if it does not."""
+    progress_s: float
+    """Seconds of work done since the job first began; negative if the job does not say."""
+    exit_code: int | None
+    """Set once every process has ended by itself."""
+
+
+class Snapshot(Struct, frozen=True):
+    """A rank's checkpoint files, complete on the local disk."""
+
+    folder: str
+    progress_s: float
+
+
+class Runner(Protocol):
+    """Runs one rank at a time. Its state outlives the agent, and the guard sees the same."""
+
+    def scan(self) -> Rank | None:
+        """Look at the real processes. None proves that none is left."""
+
+    def restore_folder(self, start: Start) -> str:
+        """An empty folder for the checkpoint that `launch` will resume from."""
+
+    def launch(self, start: Start) -> None:
+        """Start the rank, or adopt an external one. A failure shows as an exit code."""
+
+    def pause(self) -> None: ...
+
+    def resume(self) -> None: ...
+
+    def save(self, number: int, hold: bool) -> None:
+        """Have the gang write a checkpoint at one point. A held rank gives the same one again."""
+
+    def snapshot(self, number: int) -> Snapshot | None:
+        """The files, once they are written. They stay until the next `save` or `release`."""
+
+    def release(self) -> None:
+        """Give up any save in progress, and let a held rank go on."""
+
+    def acknowledge(self, number: int) -> None:
+        """Tell the job that this checkpoint is in the log. May be repeated."""
+
+    def stop(self, why: StopReason) -> None:
+        """Kill every process and forget the rank. May be repeated until `scan` finds nothing."""
+
+    def log(self, job: int) -> str:
+        """The last few kilobytes that this job printed here."""
+
+
+class Transfer(Protocol):
+    """A shard on its way. The agent polls it."""
+
+    @property
+    def finished(self) -> bool: ...
+
+    @property
+    def shard(self) -> Shard | None:
+        """Once finished: the shard, whole and checked, or None if the transfer failed."""
+
+    @property
+    def boots(self) -> tuple[int, ...]:
+        """After an upload: the boot id in each of the two stores' receipts."""
+
+    def cancel(self) -> None: ...
+
+
+class Shipper(Protocol):
+    def upload(self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]) -> Transfer:
+        """Pack a folder and have it fsynced by two of `stores`, preferring the first."""
+
+    def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> Transfer:
+        """Unpack an intact copy into a folder, trying the shard's stores and then the others."""
+
+
+class Watchdog(Protocol):
+    """One lease time, which the agent writes and the guard reads. 0 after a boot."""
+
+    def write(self, attended_until: float) -> None: ...
+
+    def read(self) -> float: ...

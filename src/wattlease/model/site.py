@@ -1,0 +1,123 @@
+"""A site, as every daemon sees it once the site file has been read."""
+
+from functools import cached_property
+from hashlib import blake2s
+from typing import Any
+
+from msgspec import Struct, field
+
+from wattlease.model.timing import Ratings, Timing
+
+SERVERS_PER_RELAY = 1000
+SILENT_SHARE = 0.05
+"""The fault budget: this share of all servers may be cut off."""
+TARGET_SLACK = 0.03
+"""Power may pass an event's target by this share of it."""
+
+
+class ServerType(Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    idle_w: float
+    min_cap_w: float
+    peak_w: float
+    off_w: float = 15.0
+    boot_s: float = 60.0
+    checkpoint_w: float = 0.0
+    safe_cap_w: float | None = None
+
+    @property
+    def leaseless_cap_w(self) -> float:
+        return self.min_cap_w if self.safe_cap_w is None else self.safe_cap_w
+
+
+class Workload(Struct, frozen=True, forbid_unknown_fields=True):
+    """A declared profile. The meters and the jobs' progress correct it."""
+
+    name: str
+    server_type: str
+    busy_w: float
+    slowdown: float
+    swing: float = 0.0
+    swing_period_s: float = 10.0
+
+
+class Server(Struct, frozen=True, gc=False):
+    name: str
+    type: str
+    hall: str
+    rack: str
+    host: str
+    """Where the other ranks of a gang reach it."""
+
+
+class Controller(Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    address: str
+    """HOST:PORT for cluster traffic."""
+    api: str
+    """HOST:PORT for HTTPS."""
+
+
+class Relay(Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    address: str
+    """HOST:PORT for agents' datagrams."""
+
+
+class Store(Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    address: str
+    """HOST:PORT for shards."""
+    hall: str | None = None
+
+
+class Site(Struct, frozen=True, dict=True):
+    name: str
+    server_types: tuple[ServerType, ...]
+    workloads: tuple[Workload, ...]
+    servers: tuple[Server, ...]
+    controllers: tuple[Controller, ...]
+    relays: tuple[Relay, ...]
+    stores: tuple[Store, ...]
+    ramp_mw_per_s: float = 1.0
+    storage_gb_per_s: float = 200.0
+    ratings: Ratings = Ratings()
+    timing: Timing = Timing()
+    sections: dict[str, Any] = field(default_factory=dict)
+    """The site file's tables for adapters and devices, each checked by the code that uses it."""
+
+    @cached_property
+    def halls(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(server.hall for server in self.servers))
+
+    @cached_property
+    def index_of(self) -> dict[str, int]:
+        return {server.name: index for index, server in enumerate(self.servers)}
+
+    @cached_property
+    def type_named(self) -> dict[str, ServerType]:
+        return {kind.name: kind for kind in self.server_types}
+
+    @cached_property
+    def workload_named(self) -> dict[str, Workload]:
+        return {workload.name: workload for workload in self.workloads}
+
+    @cached_property
+    def digest(self) -> bytes:
+        """Differs between two sites that would number their servers or relays differently."""
+        names = [node.name for node in (*self.servers, *self.relays)]
+        return blake2s("\n".join(names).encode(), digest_size=8).digest()
+
+    def group(self, relay: int) -> range:
+        """The servers for which a relay comes first. The next relay is their second."""
+        count, relays = len(self.servers), len(self.relays)
+        relay %= relays
+        return range(-(-relay * count // relays), -(-(relay + 1) * count // relays))
+
+    def served_by(self, relay: int) -> list[int]:
+        """A relay's servers, in the order of the rows of its table."""
+        return [*self.group(relay), *self.group(relay - 1)]
+
+    def relays_of(self, server: int) -> tuple[str, str]:
+        first = server * len(self.relays) // len(self.servers)
+        return self.relays[first].name, self.relays[(first + 1) % len(self.relays)].name

@@ -1,0 +1,90 @@
+"""What the leader asks of one agent about its job, and the replies.
+
+Tasks ride on leases and replies on reports. Both may be lost, repeated or late: the leader asks
+again until it sees the effect. A token names one instance of one job, and tokens only grow.
+"""
+
+from msgspec import Struct
+
+from wattlease.model.jobs import JobSpec, Shard, StopReason
+
+
+class _Tagged(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Start(_Tagged):
+    """Fetch the checkpoint, if any, and launch the rank once a lease says run."""
+
+    session: int
+    token: int
+    job: int
+    job_id: str
+    spec: JobSpec
+    rank: int
+    hosts: tuple[str, ...]
+    """Every rank's host."""
+    number: int = 0
+    shard: Shard | None = None
+    progress_s: float = 0.0
+
+
+class Save(_Tagged):
+    """Checkpoint to the first two of `stores` that work. With `hold`, then do no more work."""
+
+    token: int
+    number: int
+    hold: bool
+    stores: tuple[str, ...]
+
+
+class Release(_Tagged):
+    """Every attempt up to `number` is over. `acknowledged` is the newest one in the log."""
+
+    token: int
+    number: int
+    acknowledged: int
+
+
+class Stop(_Tagged):
+    """End this instance and any older one, never start them, and prove it."""
+
+    token: int
+    why: StopReason
+    challenge: int
+    acknowledged: int
+
+
+class ShutDown(_Tagged):
+    """Power off, if empty and still at this state version."""
+
+    version: int
+
+
+class ReadLog(_Tagged):
+    job: int
+    challenge: int
+
+
+class Saved(_Tagged):
+    token: int
+    number: int
+    shard: Shard | None
+    """None if the attempt failed."""
+    boots: tuple[int, ...]
+    """The boot id of each of the shard's stores when it gave its receipt."""
+    progress_s: float
+
+
+class Stopped(_Tagged):
+    token: int
+    challenge: int
+
+
+class Log(_Tagged):
+    challenge: int
+    text: str
+
+
+Task = Start | Save | Release | Stop | ShutDown | ReadLog
+Reply = Saved | Stopped | Log

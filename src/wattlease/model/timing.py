@@ -1,0 +1,85 @@
+"""The timing budget.
+
+Lease time is a `float` of seconds on one machine's CLOCK_BOOTTIME, and never crosses the wire
+except to be quoted back. Calendar time is an aware `datetime`, and only schedules events.
+"""
+
+from msgspec import Struct
+
+LeaseTime = float
+
+SELF_CAP_LIMIT_S = 10.0
+
+
+class Ratings(Struct, frozen=True, forbid_unknown_fields=True):
+    """What the hardware is rated to do."""
+
+    cap_settle_s: float = 2.0
+    pause_settle_s: float = 0.2
+    cap_fail_rate: float = 0.03
+    cap_stuck_share: float = 0.005
+    meter_lag_s: float = 0.5
+    meter_noise: float = 0.01
+    meter_bias: float = 0.01
+
+    @property
+    def cap_check_s(self) -> float:
+        """How long after a cap command the meter shows its whole effect."""
+        return self.cap_settle_s + self.meter_lag_s
+
+
+class Timing(Struct, frozen=True, forbid_unknown_fields=True):
+    """Every period and timeout that a promise rests on."""
+
+    lease_s: float = 4.5
+    """No lease outlasts the leader's last quorum-answered heartbeat by more than this."""
+    spread_s: float = 1.0
+    """Each server's lease is shorter by its own share of this, so that they lapse in turn."""
+    renew_s: float = 1.0
+    relay_s: float = 0.25
+    """How often an idle relay reports, and so has its grant renewed."""
+    heartbeat_s: float = 0.05
+    election_s: float = 0.3
+    """A follower stands after one to two of these without a leader."""
+    raise_s: float = 0.3
+    """An unclaimed raise expires after this."""
+    reach_s: float = 0.45
+    """The time allowed for an order to reach every agent, with one relay lost."""
+    guard_s: float = 0.25
+    """How long the guard leaves a lapse to the agent."""
+    drift: float = 0.001
+    """The most by which two machines' lease clocks differ in rate."""
+
+    @property
+    def failover_s(self) -> float:
+        """From a leader's death until its successor's grant is at the relays."""
+        return 2 * self.election_s + 2 * self.relay_s
+
+    def self_cap_s(self, ratings: Ratings) -> float:
+        """From a server's last contact until it is under its safe cap, with one retry."""
+        return self.lease_s + self.guard_s + ratings.cap_check_s + ratings.cap_settle_s
+
+    def check(self, ratings: Ratings) -> None:
+        """Raise `ValueError`, with the arithmetic, if these timings are unsafe."""
+        for name in self.__struct_fields__:
+            if not 0 < getattr(self, name) < float("inf"):
+                raise ValueError(f"timing.{name} must be a positive number")
+        shortest_s = (self.lease_s - self.spread_s) * (1 - self.drift)
+        needed_s = self.failover_s + 2 * self.renew_s
+        if shortest_s <= needed_s:
+            raise ValueError(
+                f"the shortest lease (lease_s - spread_s = {shortest_s:.2f} s) must exceed a "
+                f"failover and two renewals ({needed_s:.2f} s), or every election caps the site"
+            )
+        if self.spread_s < 1:
+            raise ValueError("timing.spread_s must be 1 s or more: sudden loss of load is a hazard")
+        if self.election_s < 3 * self.heartbeat_s:
+            raise ValueError("timing.election_s must be three heartbeats or more")
+        # Slower caps than the usual ones only lower the offer, since admission counts them.
+        usual = Ratings()
+        rated = ratings if ratings.cap_check_s < usual.cap_check_s else usual
+        if self.self_cap_s(rated) >= SELF_CAP_LIMIT_S:
+            raise ValueError(
+                f"a lease, a cap and one retry take {self.self_cap_s(rated):.2f} s, and must take "
+                f"less than {SELF_CAP_LIMIT_S:.0f} s for cut-off servers to help an event"
+            )

@@ -1,0 +1,231 @@
+"""What the cluster answers."""
+
+from datetime import datetime
+from typing import Generic, Literal, TypeVar
+
+from msgspec import Struct
+
+from wattlease.model.api import EventRequest
+from wattlease.model.jobs import JobSpec
+
+OFFER_DEADLINES_S = (1.0, 2.0, 10.0, 60.0, 600.0)
+
+Item = TypeVar("Item")
+EventState = Literal["refused", "booked", "shedding", "holding", "ended", "cancelled"]
+JobState = Literal[
+    "queued", "running", "leaving", "stopping", "parked", "done", "failed", "cancelled"
+]
+ServerState = Literal["leased", "capped", "paused", "off", "silent", "stuck"]
+Verdict = Literal["none", "pending", "kept", "missed", "unknown"]
+
+
+class Page(Struct, Generic[Item]):
+    items: list[Item]
+    total: int
+
+
+class EventView(Struct):
+    id: str
+    request: EventRequest
+    result: Literal["accepted", "refused"]
+    state: EventState
+    baseline_mw: float
+    target_mw: float | None
+    feasible_mw: float | None
+    """If refused: the drop from the baseline that is on offer."""
+    reason: str | None
+    start: datetime
+    due: datetime
+    end: datetime
+    """The end of the window: earlier than asked if it was cancelled."""
+    submitted_by: str
+    cancelled_by: str | None
+    verdict: Verdict
+    """By the servers' meters. `unknown` if no controller watched part of the window."""
+
+
+class Preview(Struct):
+    accepted: bool
+    baseline_mw: float
+    target_mw: float
+    feasible_mw: float
+    reason: str
+    """What limits the feasible amount."""
+    jobs_capped: int
+    jobs_paused: int
+    jobs_parked: int
+    jobs_moved: int
+    work_lost: float
+    """The share of the whole site's work that is lost during the window."""
+
+
+class Firm(Struct):
+    deadline_s: float
+    firm_mw: float
+    limited_by: str
+
+
+class Offer(Struct):
+    hall: str | None
+    baseline_mw: float
+    firm: list[Firm]
+
+
+class Sample(Struct):
+    at: datetime
+    power_mw: float
+    estimated_mw: float
+    """The part of `power_mw` that stands for servers with no fresh reading."""
+    work_share: float
+    """The site's rate of work over what it would be with nothing held back."""
+
+
+class JobCost(Struct):
+    id: str
+    servers: int
+    weight: float
+    lost_s: float
+    """Seconds of progress lost from the start of shedding until recovery."""
+
+
+class Trace(Struct):
+    """An event's scope from shortly before shedding until recovery, about once a second."""
+
+    event: EventView
+    samples: list[Sample]
+    costs: list[JobCost]
+    complete: bool
+    site_meter: bool
+    """Whether the samples come from a site meter rather than from the servers' own."""
+
+
+class ServerCounts(Struct):
+    leased: int = 0
+    capped: int = 0
+    paused: int = 0
+    off: int = 0
+    silent: int = 0
+    stuck: int = 0
+
+
+class HallView(Struct):
+    name: str
+    power_mw: float
+    target_mw: float | None
+    servers: ServerCounts
+
+
+class RackView(Struct):
+    name: str
+    hall: str
+    power_kw: float
+    servers: ServerCounts
+
+
+class ControllerView(Struct):
+    name: str
+    address: str
+    role: Literal["leader", "follower", "silent"]
+
+
+class PeerView(Struct):
+    """A relay or a store."""
+
+    name: str
+    up: bool
+
+
+class Status(Struct):
+    site: str
+    at: datetime
+    leader: str
+    term: int
+    power_mw: float
+    estimated_mw: float
+    baseline_mw: float
+    target_mw: float | None
+    """The lowest whole-site target whose window is open."""
+    steady: bool
+    """No raise is waiting or settling."""
+    at_risk: bool
+    """A commitment would be refused if it were asked for now, or power is over its limit."""
+    holding_starts: bool
+    """An event is close, in force or ramping back: other schedulers must reserve each start."""
+    doing: str
+    """Why the leader last acted."""
+    work_share: float
+    servers: ServerCounts
+    lapses: int
+    """Leases that have run out, summed over the agents' present sessions."""
+    halls: list[HallView]
+    jobs: dict[str, int]
+    """How many are in each state."""
+    stranded_jobs: int
+    single_copies: int
+    lost_copies: int
+    controllers: list[ControllerView]
+    relays: list[PeerView]
+    stores: list[PeerView]
+    accepted_ids: list[str]
+    """Every live accepted event, and the 1,000 newest of the others."""
+    events: list[EventView]
+    """Every live event, and the 10 newest of the others."""
+
+
+class CheckpointView(Struct):
+    number: int
+    progress_s: float
+    size: int
+    copies: int
+    """Of its least-copied shard."""
+
+
+class JobView(Struct):
+    id: str
+    spec: JobSpec
+    state: JobState
+    token: int
+    servers: list[str]
+    hall: str | None
+    action: Literal["none", "capped", "paused", "starting", "saving", "stranded"]
+    why: str
+    """Why it is held back, waits or ended, and for a stranded job what the operator can do."""
+    cap_w: float | None
+    draw_kw: float
+    speed: float
+    checkpoint: CheckpointView | None
+    restarts: int
+    submitted_by: str
+
+
+class JobLog(Struct):
+    id: str
+    rank: int
+    server: str
+    text: str
+
+
+class Reservation(Struct):
+    granted: bool
+    reason: str
+
+
+class NodeView(Struct):
+    name: str
+    type: str
+    hall: str
+    rack: str
+    state: ServerState
+    service: Literal["in service", "drained", "dead"]
+    job: str | None
+    cap_w: float | None
+    draw_w: float | None
+    heard_s: float | None
+    """The age of its last report."""
+
+
+class AuditLine(Struct):
+    at: datetime
+    actor: str
+    action: str
+    subject: str

@@ -1,0 +1,1 @@
+"""The replicated log. It knows nothing of power."""

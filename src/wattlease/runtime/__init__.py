@@ -1,0 +1,1 @@
+"""Daemons, transport, disks and job processes. No policy."""
