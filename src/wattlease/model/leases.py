@@ -34,6 +34,8 @@ BLIND = 16
 """The server cannot be metered or cannot be capped."""
 PAUSING = 32
 """The job was asked to pause and has not yet."""
+UNASKED = 64
+"""The report only tells of a change, and wants no lease in reply."""
 
 
 class Report(Struct, array_like=True, gc=False):
@@ -61,7 +63,7 @@ class Report(Struct, array_like=True, gc=False):
 
 
 class Lease(Struct, array_like=True, gc=False):
-    """Relay to agent, by datagram: the whole wanted state. Term 0 only asks for a new report."""
+    """Relay to agent, by datagram: the whole wanted state. Term 0 grants nothing."""
 
     session: int
     counter: int
@@ -76,6 +78,7 @@ class Lease(Struct, array_like=True, gc=False):
     """The state version from which the agent may rise; 0 if it may only fall or stay."""
     raise_s: float = 0.0
     answer: bool = False
+    """Report again at once."""
     tasks: tuple[Task, ...] = ()
 
 

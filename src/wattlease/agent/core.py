@@ -1,0 +1,253 @@
+"""The agent holds its server's lease. Lowering is always obeyed; a raise must name its version."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from random import Random
+
+from msgspec import Struct
+
+from wattlease.agent.capping import Capper
+from wattlease.agent.gauge import Gauge
+from wattlease.agent.tenant import Tenant
+from wattlease.model import leases
+from wattlease.model.leases import Lease, Phase, Report
+from wattlease.model.ports import DeviceError, Power, Runner, Shipper, Watchdog
+from wattlease.model.site import ServerType
+from wattlease.model.tasks import Log, ReadLog, Release, Save, ShutDown, Start, Stop, Task
+from wattlease.model.timing import LeaseTime, Ratings, Timing
+
+POLL_S = 0.05
+REMEMBERED_REQUESTS = 12
+NEVER = float("inf")
+
+
+class Ports(Struct, frozen=True):
+    power: Power
+    runner: Runner
+    shipper: Shipper
+    watchdog: Watchdog
+
+
+class Agent:
+    def __init__(
+        self,
+        kind: ServerType,
+        ratings: Ratings,
+        timing: Timing,
+        relays: tuple[str, str],
+        ports: Ports,
+        send: Callable[[str, Report], None],
+        rng: Random,
+        now: LeaseTime,
+    ) -> None:
+        self._kind = kind
+        self._ratings = ratings
+        self._timing = timing
+        self._relays = relays
+        self._ports = ports
+        self._send = send
+        self._session = rng.getrandbits(63) | 1
+        self._version = rng.randrange(1, 1 << 31)
+        self._stagger_s = rng.random() * timing.spread_s
+        self._term = self._sequence = self._counter = self._lapses = 0
+        self._sent_at: dict[int, LeaseTime] = {}
+        self._stamps = dict.fromkeys(relays, (0, 0.0))
+        self._turn = rng.randrange(2)
+        self._answered_by = relays[0]
+        self._lease_end: LeaseTime | None = None
+        self._renew_at = now + rng.random() * timing.renew_s
+        self._retry_at = NEVER
+        self._steady_at = now
+        self._gauge = Gauge()
+        self._tenant = Tenant(ports.runner, ports.shipper)
+        self._seen = self._tenant.token, self._tenant.running
+        self._capper = Capper(ratings, ports.power)
+        # Its last cap may have been below the safe one, and a restart must raise nothing.
+        self._capper.set(kind.min_cap_w, now)
+        self._told = self._news()
+        self.wake_at = self._renew_at
+
+    def tick(self, now: LeaseTime) -> None:
+        self._lapse_if_due(now)
+        self._tenant.poll()
+        self._capper.check(now)
+        if self._lease_end is None:
+            self._ports.watchdog.write(now + 1.25 * self._timing.renew_s)
+            if self._capper.stuck:
+                self._tenant.pause()
+        self._note_job_change(now)
+        if now >= self._renew_at:
+            self._measure(now)
+            periods = (now - self._renew_at) // self._timing.renew_s + 1
+            self._renew_at += periods * self._timing.renew_s
+            self._ask(now)
+        elif now >= self._retry_at:
+            self._ask(now)
+            if self._lease_end is None:
+                self._retry_at = NEVER
+        elif self._tenant.replies or self._news() != self._told:
+            self._report(self._answered_by, leases.UNASKED, now)
+        self._schedule(now)
+
+    def receive(self, relay: str, lease: Lease, now: LeaseTime) -> None:
+        if lease.session != self._session:
+            return
+        self._lapse_if_due(now)
+        if lease.counter in self._sent_at:
+            self._stamps[relay] = lease.relay_boot, lease.relay_stamp
+        if lease.term == 0:
+            if lease.answer and lease.counter == self._counter:
+                self._report(relay, 0, now)
+        elif lease.term >= self._term:
+            self._answered_by = relay
+            self._obey(lease, now)
+            if lease.answer or self._tenant.replies or self._news() != self._told:
+                self._report(relay, leases.UNASKED, now)
+        self._schedule(now)
+
+    def _obey(self, lease: Lease, now: LeaseTime) -> None:
+        began = self._counts_from(lease, now)
+        end = self._end(began, lease.lease_s) - self._stagger_s
+        if (lease.term, lease.sequence) >= (self._term, self._sequence):
+            self._term, self._sequence = lease.term, lease.sequence
+            self._extend(end, now)
+            may_rise = (
+                lease.raise_from != 0
+                and self._lease_end is not None
+                and now < self._end(began, lease.raise_s)
+                and self._is_current(lease.raise_from, now)
+            )
+            self._apply(lease.cap_w, lease.run, may_rise, now)
+        if lease.tasks and now < end:
+            for task in lease.tasks:
+                self._tenant.poll()
+                self._do(task)
+            self._tenant.poll()
+        self._note_job_change(now)
+
+    def _counts_from(self, lease: Lease, now: LeaseTime) -> LeaseTime:
+        """A lease counts from when its request was sent, however late it arrives."""
+        return self._sent_at.get(lease.counter, -NEVER)
+
+    def _is_current(self, version: int, now: LeaseTime) -> bool:
+        self._tenant.poll()  # The guard may have paused the job.
+        self._note_job_change(now)
+        return version == self._version
+
+    def _end(self, began: LeaseTime, duration_s: float) -> LeaseTime:
+        return began + duration_s * (1 - self._timing.drift)
+
+    def _extend(self, end: LeaseTime, now: LeaseTime) -> None:
+        if end > (self._lease_end or now):
+            self._lease_end = end
+            self._ports.watchdog.write(end)
+        if end - now > 2 * self._timing.renew_s:
+            self._retry_at = NEVER
+
+    def _apply(self, cap_w: float, run: bool, may_rise: bool, now: LeaseTime) -> None:
+        cap_w = min(max(cap_w, self._kind.min_cap_w), self._kind.peak_w)
+        if not run:
+            self._tenant.pause()
+        step_w = cap_w - self._capper.cap_w
+        if step_w < -0.5 or (may_rise and step_w > 0.5):
+            self._capper.set(cap_w, now)
+            self._version += 1
+        if may_rise:
+            self._version += 1
+            if run and not self._tenant.running:
+                self._tenant.run()
+
+    def _do(self, task: Task) -> None:
+        match task:
+            case Start() if task.session == self._session:
+                self._tenant.start(task)
+            case Save():
+                self._tenant.save(task)
+            case Release():
+                self._tenant.release(task)
+            case Stop():
+                self._tenant.stop(task)
+            case ReadLog():
+                self._tenant.replies.append(Log(task.challenge, self._ports.runner.log(task.job)))
+            case ShutDown() if task.version == self._version and not self._tenant.token:
+                with suppress(DeviceError):  # The leader sees that it is still on.
+                    self._ports.power.shut_down()
+
+    def _lapse_if_due(self, now: LeaseTime) -> None:
+        if self._lease_end is None or now < self._lease_end:
+            return
+        self._lease_end = None
+        self._lapses += 1
+        self._version += 1
+        self._capper.set(min(self._capper.cap_w, self._kind.leaseless_cap_w), now)
+        self._ports.watchdog.write(now + 1.25 * self._timing.renew_s)
+
+    def _note_job_change(self, now: LeaseTime) -> None:
+        seen = self._tenant.token, self._tenant.running
+        if seen != self._seen:
+            self._seen = seen
+            self._version += 1
+            self._steady_at = now + self._ratings.pause_settle_s + self._ratings.meter_lag_s
+            self._gauge.disturb(seen[0])
+
+    def _measure(self, now: LeaseTime) -> None:
+        rank, capper = self._tenant.rank, self._capper
+        if self._tenant.phase != Phase.RUNNING:
+            self._steady_at = now + self._timing.renew_s + self._ratings.meter_lag_s
+        if rank is None or rank.paused or now < max(self._steady_at, capper.settled_at):
+            self._gauge.disturb(self._tenant.token)
+            return
+        free = capper.cap_w >= self._kind.peak_w - 0.5 and not capper.unmetered
+        self._gauge.observe(capper.draw_w if free else None, rank.progress_s, now)
+
+    def _ask(self, now: LeaseTime) -> None:
+        self._turn ^= 1
+        self._retry_at = now + self._timing.renew_s / 4
+        self._report(self._relays[self._turn], 0, now)
+
+    def _flags(self) -> int:
+        capper, rank = self._capper, self._tenant.rank
+        return (
+            leases.RUN * self._tenant.running
+            | leases.LEASED * (self._lease_end is not None)
+            | leases.OVER_CAP * capper.over
+            | leases.STUCK * capper.stuck
+            | leases.BLIND * (capper.unmetered or capper.uncappable)
+            | leases.PAUSING * (rank is not None and rank.pausing)
+        )
+
+    def _news(self) -> tuple[int, int, int, int, int]:
+        """What the leader should hear of without waiting for the next renewal."""
+        return self._term, self._sequence, self._version, self._tenant.phase, self._flags()
+
+    def _report(self, relay: str, extra_flags: int, now: LeaseTime) -> None:
+        self._counter += 1
+        self._sent_at[self._counter] = now
+        self._sent_at.pop(self._counter - REMEMBERED_REQUESTS, None)
+        self._told = term, sequence, version, phase, flags = self._news()
+        replies = tuple(self._tenant.replies)
+        self._tenant.replies.clear()
+        report = Report(
+            self._session,
+            self._counter,
+            *self._stamps[relay],
+            term,
+            sequence,
+            version,
+            self._capper.cap_w,
+            self._capper.draw_w,
+            self._gauge.want_w,
+            self._gauge.speed,
+            self._tenant.token,
+            int(phase),
+            flags | extra_flags,
+            self._lapses & 0xFFFF,
+            replies,
+        )
+        self._send(relay, report)
+
+    def _schedule(self, now: LeaseTime) -> None:
+        wake_at = min(self._renew_at, self._retry_at, self._lease_end or NEVER)
+        if now < self._capper.settled_at < wake_at:
+            wake_at = self._capper.settled_at
+        self.wake_at = min(wake_at, now + POLL_S) if self._tenant.busy else wake_at

@@ -1,0 +1,60 @@
+"""The guard caps its server when the lease has run out and the agent does nothing about it."""
+
+from wattlease.agent.capping import Capper
+from wattlease.model.ports import Power, Runner, Watchdog
+from wattlease.model.site import ServerType
+from wattlease.model.timing import LeaseTime, Ratings, Timing
+
+WATCH_S = 0.5
+
+
+class Guard:
+    __slots__ = (
+        "_capper",
+        "_kind",
+        "_power",
+        "_ratings",
+        "_runner",
+        "_timing",
+        "_watchdog",
+        "wake_at",
+    )
+
+    def __init__(
+        self,
+        kind: ServerType,
+        ratings: Ratings,
+        timing: Timing,
+        power: Power,
+        runner: Runner,
+        watchdog: Watchdog,
+    ) -> None:
+        self._kind = kind
+        self._ratings = ratings
+        self._timing = timing
+        self._power = power
+        self._runner = runner
+        self._watchdog = watchdog
+        self._capper: Capper | None = None
+        self.wake_at: LeaseTime = 0.0
+
+    def tick(self, now: LeaseTime) -> None:
+        attended_until = self._watchdog.read()
+        act_at = attended_until + self._timing.guard_s
+        # A time beyond any lease is left over from another boot.
+        if attended_until > 0 and now < act_at <= now + 2 * self._timing.lease_s:
+            self._capper = None
+            self.wake_at = min(act_at, now + self._timing.lease_s - self._timing.spread_s)
+            return
+        if self._capper is None:
+            # The lowest cap, since the agent may have left one that is below the safe cap.
+            self._capper = Capper(self._ratings, self._power)
+            self._capper.set(self._kind.min_cap_w, now)
+        self._capper.check(now)
+        if self._capper.stuck:
+            rank = self._runner.scan()
+            if rank is not None and rank.pausable and not rank.paused:
+                self._runner.pause()
+        self.wake_at = now + WATCH_S
+        if now < self._capper.settled_at:
+            self.wake_at = min(self.wake_at, self._capper.settled_at)

@@ -1,0 +1,142 @@
+"""The log's entries. Each is a no-op unless the ledger is in the state that it was made for."""
+
+from datetime import datetime
+
+from msgspec import Struct
+
+from wattlease.ledger.records import Event, Point, Service, Sleep
+from wattlease.model.copies import Relocation
+from wattlease.model.jobs import JobSpec, Manifest, StopReason
+from wattlease.model.views import JobState
+
+
+class _Entry(Struct, frozen=True, tag=True):
+    pass
+
+
+class EventAnswered(_Entry):
+    event: Event
+
+
+class EventCancelled(_Entry):
+    id: str
+
+
+class EventWatched(_Entry):
+    id: str
+    points: list[Point]
+    lost_s: dict[int, float]
+    blur_s: float
+    """How far a sample can lag the truth."""
+    site_meter: bool
+    closed: bool
+
+
+class JobSubmitted(_Entry):
+    id: str
+    spec: JobSpec
+    servers: tuple[str, ...] = ()
+
+
+class JobPlaced(_Entry):
+    """A waiting job gets servers, and with them the next token."""
+
+    job: int
+    token: int
+    servers: tuple[str, ...]
+    sessions: tuple[int, ...]
+    least_token: int
+    """Above every token that a server or store has shown, in case the log was restored."""
+
+
+class JobLeaving(_Entry):
+    """The job is to hold at a checkpoint, and then stop."""
+
+    job: int
+    token: int
+    why: StopReason
+    hall: str | None = None
+
+
+class JobStaying(_Entry):
+    job: int
+    token: int
+
+
+class JobCheckpointed(_Entry):
+    """With `held`, a leaving job goes on to stop."""
+
+    job: int
+    manifest: Manifest
+    held: bool
+
+
+class JobStopping(_Entry):
+    """Stop without a checkpoint: the instance has ended, broken or been cancelled."""
+
+    job: int
+    token: int
+    why: StopReason
+    then: JobState
+    note: str = ""
+    failed: bool = False
+
+
+class JobStopped(_Entry):
+    """Every rank has been proved gone."""
+
+    job: int
+    token: int
+
+
+class JobCancelled(_Entry):
+    job: int
+
+
+class CopiesMoved(_Entry):
+    relocations: list[Relocation]
+
+
+class SleepChanged(_Entry):
+    servers: list[str]
+    sleep: Sleep | None
+
+
+class ServiceChanged(_Entry):
+    server: str
+    service: Service | None
+
+
+class Noted(_Entry):
+    """Only for the audit record."""
+
+    action: str
+    subject: str
+
+
+Change = (
+    EventAnswered
+    | EventCancelled
+    | EventWatched
+    | JobSubmitted
+    | JobPlaced
+    | JobLeaving
+    | JobStaying
+    | JobCheckpointed
+    | JobStopping
+    | JobStopped
+    | JobCancelled
+    | CopiesMoved
+    | SleepChanged
+    | ServiceChanged
+    | Noted
+)
+
+
+class Record(Struct, frozen=True, array_like=True):
+    """One log entry. `actor` is empty for the leader's own decisions."""
+
+    format: int
+    at: datetime
+    actor: str
+    change: Change

@@ -1,0 +1,214 @@
+"""Applying the log to the ledger. Every replica gets the same result from the same entries."""
+
+from collections import Counter, deque
+from datetime import datetime
+
+import msgspec
+
+from wattlease.ledger import entries
+from wattlease.ledger.records import FORMAT, Event, Job, State
+from wattlease.ledger.watch import add_points
+from wattlease.model.copies import Relocation
+from wattlease.model.views import AuditLine, JobState
+
+KEPT_FINISHED_JOBS = 20_000
+KEPT_TRACES = 100
+KEPT_AUDIT_LINES = 20_000
+MAX_FAILURES = 3
+
+encode = msgspec.msgpack.Encoder().encode
+_decode_state = msgspec.msgpack.Decoder(State).decode
+_decode_record = msgspec.msgpack.Decoder(entries.Record).decode
+
+
+def decode(snapshot: bytes) -> State:
+    state = _decode_state(snapshot)
+    _check_format(state.format)
+    return state
+
+
+def _check_format(found: int) -> None:
+    if found != FORMAT:
+        raise ValueError(f"the log has format {found}, and this release reads format {FORMAT}")
+
+
+class Ledger:
+    """The state, with the indexes that the leader needs."""
+
+    def __init__(self, state: State) -> None:
+        self.state = state
+        jobs = state.jobs.values()
+        self.job_named = {job.id: job for job in jobs}
+        self.job_on = {name: job for job in jobs if job.placed for name in job.servers}
+        self.job_counts: Counter[JobState] = Counter(job.state for job in jobs)
+        self.open_events = {name: event for name, event in state.events.items() if not event.closed}
+
+    def apply(self, data: bytes) -> tuple[entries.Change, list[Job]]:
+        """Apply one entry. Returns it, and the jobs that it changed."""
+        record = _decode_record(data)
+        _check_format(record.format)
+        change = record.change
+        changed: list[Job] = []
+        match change:
+            case entries.EventAnswered():
+                self._answer(change.event, record)
+            case entries.EventCancelled():
+                self._cancel_event(self.state.events[change.id], record)
+            case entries.EventWatched():
+                self._watch(change)
+            case entries.JobSubmitted():
+                changed = self._submit(change, record)
+            case entries.CopiesMoved():
+                changed = [job for move in change.relocations if (job := self._relocate(move))]
+            case entries.SleepChanged():
+                self._sleep(change)
+            case entries.ServiceChanged():
+                self._service(change, record)
+            case entries.Noted():
+                self._audit(record, change.action, change.subject)
+            case _:
+                job = self.state.jobs.get(change.job)
+                if job is not None and self._step(job, change, record):
+                    changed = [job]
+        return change, changed
+
+    def _audit(self, record: entries.Record, action: str, subject: str) -> None:
+        if record.actor:
+            audit = self.state.audit
+            audit.append(AuditLine(record.at, record.actor, action, subject))
+            del audit[:-KEPT_AUDIT_LINES]
+
+    def _answer(self, event: Event, record: entries.Record) -> None:
+        name = event.request.id
+        if name in self.state.events:
+            return
+        self.state.events[name] = event
+        event.closed = event.target_w is None
+        if not event.closed:
+            self.open_events[name] = event
+        self._audit(record, "event refused" if event.closed else "event accepted", name)
+
+    def _cancel_event(self, event: Event, record: entries.Record) -> None:
+        if not event.closed and event.cancelled_at is None and record.at < event.end:
+            event.cancelled_at, event.cancelled_by = record.at, record.actor
+            self._audit(record, "event cancelled", event.request.id)
+
+    def _watch(self, watched: entries.EventWatched) -> None:
+        event = self.open_events.get(watched.id)
+        if event is None:
+            return
+        add_points(event, watched)
+        if watched.closed:
+            del self.open_events[watched.id]
+            traced = [old for old in self.state.events.values() if old.closed and old.points]
+            for old in sorted(traced, key=lambda old: old.end)[:-KEPT_TRACES]:
+                old.points, old.lost_s = [], {}
+
+    def _submit(self, submitted: entries.JobSubmitted, record: entries.Record) -> list[Job]:
+        if submitted.id in self.job_named:
+            return []
+        self.state.last_job += 1
+        job = Job(submitted.id, self.state.last_job, submitted.spec, record.actor)
+        job.servers = submitted.servers
+        self.state.jobs[job.number] = self.job_named[job.id] = job
+        self.job_counts[job.state] += 1
+        self._audit(record, "job submitted", job.id)
+        return [job]
+
+    def _step(self, job: Job, change: entries.Change, record: entries.Record) -> bool:
+        """The life of a job, as one state machine keyed by job and token."""
+        match change, job.state:
+            case entries.JobPlaced(token=job.token) as placed, "queued" | "parked":
+                return self._place(job, placed, record.at)
+            case entries.JobLeaving(token=job.token) as leaving, "running":
+                job.why, job.hall = leaving.why, leaving.hall
+                job.then = "parked" if leaving.why == "parked" else "queued"
+                self._enter(job, "leaving")
+                self._audit(record, "job moved", job.id)
+            case entries.JobStaying(token=job.token), "leaving":
+                job.hall = None
+                self._enter(job, "running")
+            case entries.JobCheckpointed() as saved, "running" | "leaving":
+                return self._checkpoint(job, saved, record.at)
+            case entries.JobStopping(token=job.token) as stopping, "running" | "leaving":
+                job.failures += stopping.failed
+                job.why, job.note, job.hall = stopping.why, stopping.note, None
+                job.then = "failed" if job.failures >= MAX_FAILURES else stopping.then
+                job.restarts += job.then == "queued"
+                self._enter(job, "stopping")
+            case entries.JobStopped(token=job.token), "stopping":
+                for name in job.servers:
+                    del self.job_on[name]
+                self._enter(job, job.then)
+            case entries.JobCancelled(), _ if not job.finished:
+                job.why, job.then, job.note = "done", "cancelled", f"cancelled by {record.actor}"
+                self._enter(job, "stopping" if job.placed else "cancelled")
+                self._audit(record, "job cancelled", job.id)
+            case _:
+                return False
+        return True
+
+    def _enter(self, job: Job, state: JobState) -> None:
+        self.job_counts[job.state] -= 1
+        self.job_counts[state] += 1
+        job.state = state
+        if job.finished:
+            job.checkpoint = None
+            self._forget_old_jobs()
+
+    def _forget_old_jobs(self) -> None:
+        counts = self.job_counts
+        if counts["done"] + counts["failed"] + counts["cancelled"] <= 1.1 * KEPT_FINISHED_JOBS:
+            return
+        finished = deque(job for job in self.state.jobs.values() if job.finished)
+        while len(finished) > KEPT_FINISHED_JOBS:
+            job = finished.popleft()
+            counts[job.state] -= 1
+            del self.state.jobs[job.number], self.job_named[job.id]
+
+    def _place(self, job: Job, placed: entries.JobPlaced, at: datetime) -> bool:
+        state = self.state
+        if any(name in self.job_on or name in state.asleep for name in placed.servers):
+            return False
+        state.last_token = max(state.last_token + 1, placed.least_token)
+        job.token, job.servers, job.sessions = state.last_token, placed.servers, placed.sessions
+        job.checkpoint_at, job.hall = at, None
+        self.job_on.update(dict.fromkeys(job.servers, job))
+        self._enter(job, "running")
+        return True
+
+    def _checkpoint(self, job: Job, saved: entries.JobCheckpointed, at: datetime) -> bool:
+        manifest, last = saved.manifest, job.checkpoint
+        if not self._is_current(job, manifest.token) or (last and last.number >= manifest.number):
+            return False
+        job.checkpoint, job.checkpoint_at, job.failures = manifest, at, 0
+        if saved.held and job.state == "leaving":
+            self._enter(job, "stopping")
+        return True
+
+    def _is_current(self, job: Job, token: int) -> bool:
+        return token == job.token
+
+    def _relocate(self, move: Relocation) -> Job | None:
+        job = self.state.jobs.get(move.key.job)
+        if job is None or job.checkpoint is None or job.checkpoint.number != move.key.number:
+            return None
+        shards = list(job.checkpoint.shards)
+        shards[move.key.rank] = msgspec.structs.replace(shards[move.key.rank], stores=move.stores)
+        job.checkpoint = msgspec.structs.replace(job.checkpoint, shards=tuple(shards))
+        return job
+
+    def _sleep(self, change: entries.SleepChanged) -> None:
+        asleep = self.state.asleep
+        for name in change.servers:
+            if change.sleep is None:
+                asleep.pop(name, None)
+            elif name not in self.job_on:
+                asleep[name] = change.sleep
+
+    def _service(self, change: entries.ServiceChanged, record: entries.Record) -> None:
+        if change.service is None:
+            self.state.service.pop(change.server, None)
+        else:
+            self.state.service[change.server] = change.service
+        self._audit(record, f"server {change.service or 'back in service'}", change.server)

@@ -1,0 +1,230 @@
+"""A relay hands the leader's table to its agents, and their reports to the leader.
+
+It decides nothing and stores nothing. No lease that it gives outlasts its own grant.
+"""
+
+import struct
+from collections import deque
+from collections.abc import Callable
+from random import Random
+
+import numpy as np
+
+from wattlease.model.leases import (
+    ORDER_FIELDS,
+    READING_FIELDS,
+    UNASKED,
+    Digest,
+    Grant,
+    Lease,
+    Report,
+)
+from wattlease.model.site import Site
+from wattlease.model.tasks import Reply, Task
+from wattlease.model.timing import LeaseTime
+
+READING = np.dtype(READING_FIELDS)
+ORDER = np.dtype(ORDER_FIELDS)
+_PACK_READING = struct.Struct("<IdQIIIIffffIBBH").pack_into
+
+PUSH_BATCH = 64
+PUSH_AGAIN_S = 0.15
+NEWS_S = 0.012
+"""News waits this long, so that one digest carries many acknowledgements."""
+MAX_REPLIES = 10_000
+NEVER = float("inf")
+
+
+class Relay:
+    def __init__(
+        self,
+        site: Site,
+        index: int,
+        to_agent: Callable[[int, Lease], None],
+        to_controller: Callable[[str, Digest], None],
+        rng: Random,
+        now: LeaseTime,
+    ) -> None:
+        self._timing = site.timing
+        self._site_digest = site.digest
+        self._to_agent = to_agent
+        self._to_controller = to_controller
+        self._boot = rng.getrandbits(63) | 1
+        self._born = now
+        self._servers = site.served_by(index)
+        self._slot_of = {server: slot for slot, server in enumerate(self._servers)}
+        self._packed = bytearray(READING.itemsize * len(self._servers))
+        self._readings = np.frombuffer(self._packed, READING)
+        self._readings["heard"] = -NEVER
+        self._last = [(0, 0, -NEVER)] * len(self._servers)
+        self._replies: list[tuple[int, Reply]] = []
+        self._leader: str | None = None
+        self._leader_term = 0
+        self._leader_has = -NEVER
+        self._table_term = self._table_number = 0
+        self._table_stamp = self._grant_end = -NEVER
+        self._table = np.zeros(len(self._servers), ORDER)
+        self._orders: list[tuple[int, float, int, float, bool, bool]] = []
+        self._pushed_at = np.full(len(self._servers), -NEVER)
+        self._pushed = np.zeros(len(self._servers), np.uint32)
+        self._pushes: deque[int] = deque()
+        self._push_at = NEVER
+        self._digest_at = now
+
+    @property
+    def wake_at(self) -> LeaseTime:
+        return min(self._digest_at, self._push_at)
+
+    def on_report(self, server: int, report: Report, now: LeaseTime) -> bool:
+        slot = self._slot_of.get(server)
+        if slot is None:
+            return False
+        session, counter, heard = self._last[slot]
+        if report.session == session and report.counter <= counter:
+            return False
+        # A new session must quote something newer than the old one's last word.
+        oldest = now - self._timing.lease_s
+        if report.session != session:
+            oldest = max(oldest, heard)
+        if report.relay_boot != self._boot or not oldest <= report.relay_stamp <= now:
+            challenge = Lease(report.session, report.counter, self._boot, now, answer=True)
+            self._to_agent(server, challenge)
+            return False
+        if not self._record(slot, server, report, now):
+            return False
+        if report.replies and len(self._replies) < MAX_REPLIES:
+            self._replies.extend((server, reply) for reply in report.replies)
+        if report.replies or report.flags & UNASKED:
+            self._digest_at = min(self._digest_at, now + NEWS_S)
+        if not report.flags & UNASKED:
+            self._grant(slot, now)
+        return True
+
+    def on_grant(self, controller: str, grant: Grant, now: LeaseTime) -> None:
+        if grant.term < self._leader_term:
+            return
+        if grant.term > self._leader_term:
+            self._leader, self._leader_term, self._leader_has = controller, grant.term, -NEVER
+        if grant.boot != self._boot:
+            self._digest_at = now
+            return
+        self._leader_has = max(self._leader_has, grant.stamp)
+        offered = grant.term, grant.table_number
+        if grant.table is not None and offered > (self._table_term, self._table_number):
+            self._take_table(grant, grant.table, now)
+        if offered != (self._table_term, self._table_number):
+            return
+        end = grant.stamp + grant.grant_s * (1 - self._timing.drift)
+        self._grant_end = max(self._grant_end, end)
+        tasks: dict[int, list[Task]] = {}
+        for server, task in grant.tasks:
+            tasks.setdefault(self._slot_of[server], []).append(task)
+        for slot, its_tasks in tasks.items():
+            self._grant(slot, now, answer=True, tasks=tuple(its_tasks))
+
+    def tick(self, now: LeaseTime) -> None:
+        if now >= self._push_at:
+            self._push(now)
+        if now >= self._digest_at:
+            self._send_digest(now)
+
+    def _record(self, slot: int, server: int, report: Report, now: LeaseTime) -> bool:
+        """Keep a report, unless its numbers could not have come from a working agent."""
+        watts = report.cap_w, report.draw_w, report.want_w
+        if not (min(watts) >= 0 and sum(watts) + abs(report.speed) < 1e9):
+            return False
+        row = bytearray(READING.itemsize)
+        try:
+            _PACK_READING(
+                row,
+                0,
+                server,
+                now,
+                report.session,
+                report.counter,
+                report.term,
+                report.sequence,
+                report.version,
+                *watts,
+                report.speed,
+                report.token,
+                report.phase,
+                report.flags,
+                report.lapses,
+            )
+        except struct.error:
+            return False
+        self._packed[slot * len(row) : (slot + 1) * len(row)] = row
+        self._last[slot] = report.session, report.counter, now
+        return True
+
+    def _take_table(self, grant: Grant, table: bytes, now: LeaseTime) -> None:
+        if grant.term != self._table_term:
+            self._grant_end = -NEVER
+            self._pushed_at[:] = -NEVER
+        self._table_term, self._table_number = grant.term, grant.table_number
+        self._table_stamp = grant.stamp
+        self._table = np.frombuffer(table, ORDER, len(self._servers))
+        self._orders = self._table.tolist()
+        self._pushes.clear()
+        self._push_at = now
+        self._digest_at = min(self._digest_at, now + NEWS_S)
+
+    def _grant(
+        self, slot: int, now: LeaseTime, answer: bool = False, tasks: tuple[Task, ...] = ()
+    ) -> None:
+        """Send a lease that quotes the agent's last request, and counts from its arrival here."""
+        session, counter, heard = self._last[slot]
+        if not session:
+            return
+        lease = Lease(session, counter, self._boot, now)
+        if self._orders:
+            lease.sequence, lease.cap_w, raise_from, raise_s, lease.run, _ = self._orders[slot]
+            lease.term, lease.answer, lease.tasks = self._table_term, answer, tasks
+            lease.lease_s = max(0.0, min(self._grant_end - heard, self._timing.lease_s))
+            if raise_from and now < self._table_stamp + raise_s:
+                lease.raise_from, lease.raise_s = raise_from, self._table_stamp + raise_s - heard
+        self._to_agent(self._servers[slot], lease)
+
+    def _push(self, now: LeaseTime) -> None:
+        if not self._pushes:
+            table, readings = self._table, self._readings
+            owed = (
+                table["push"]
+                & (readings["heard"] > now - self._timing.lease_s)
+                & (
+                    (readings["term"] != self._table_term)
+                    | (readings["sequence"] < table["sequence"])
+                )
+            )
+            due = (self._pushed != table["sequence"]) | (self._pushed_at <= now - PUSH_AGAIN_S)
+            self._pushes.extend(np.flatnonzero(owed & due).tolist())
+            if not self._pushes:
+                waiting = owed.any() and now < self._grant_end
+                self._push_at = now + PUSH_AGAIN_S if waiting else NEVER
+                return
+        batch = [self._pushes.popleft() for _ in range(min(PUSH_BATCH, len(self._pushes)))]
+        self._pushed_at[batch] = now
+        self._pushed[batch] = self._table["sequence"][batch]
+        for slot in batch:
+            self._grant(slot, now, answer=True)
+        self._push_at = now if self._pushes else now + PUSH_AGAIN_S
+
+    def _send_digest(self, now: LeaseTime) -> None:
+        self._digest_at = now + self._timing.relay_s
+        replies, self._replies = self._replies, []
+        if self._leader is None:
+            return
+        heard = self._readings["heard"]
+        news = self._readings[(heard >= self._leader_has) & (heard > -NEVER)]
+        digest = Digest(
+            self._site_digest,
+            self._leader_term,
+            self._boot,
+            now,
+            now - self._born,
+            self._table_number if self._table_term == self._leader_term else 0,
+            news.tobytes(),
+            replies,
+        )
+        self._to_controller(self._leader, digest)
