@@ -1,0 +1,195 @@
+"""A store's rules: which writes and reads to admit, what to delete, what to tell the leader."""
+
+from collections.abc import Callable, Iterable
+from itertools import islice
+from typing import Literal, Protocol
+
+from wattlease.model.copies import Fence, Fetch, Fetched, FromStore, Sync, Synced, ToStore
+from wattlease.model.jobs import ShardKey
+
+ENDED_KEPT = 100_000
+"""A write for a job that ended longer ago is admitted, and deleted by the next audit."""
+SPOILED_PER_ANSWER = 64
+MAX_FETCHES = 16
+
+Copy = tuple[ShardKey, bytes]
+"""A key and a digest. Copies that differ in either never replace each other."""
+Refusal = Literal["stale", "superseded", "absent"]
+
+
+class Disk(Protocol):
+    def fences(self) -> Iterable[Fence]: ...
+
+    def copies(self) -> Iterable[Copy]: ...
+
+    def save_fences(self, fences: list[Fence], ended: list[int]) -> bool:
+        """Durably set some fences and forget others. False if the disk failed."""
+
+    def remove(self, key: ShardKey, digest: bytes) -> None: ...
+
+    def has_room(self) -> bool: ...
+
+
+class Store:
+    """Its host moves the bytes: it makes a copy durable first, and then calls `commit`."""
+
+    def __init__(
+        self,
+        disk: Disk,
+        boot: int,
+        send: Callable[[str, FromStore], None],
+        fetch: Callable[[Fetch], None],
+    ) -> None:
+        """`fetch` begins a copy from another store, which must end in a call of `fetched`."""
+        self.boot = boot
+        self._disk = disk
+        self._send = send
+        self._fetch = fetch
+        self._fences = {fence.job: fence for fence in disk.fences()}
+        self._unsaved: set[int] = set()
+        self._ended: dict[int, None] = {}
+        self._held: dict[int, dict[Copy, None]] = {}
+        self._spoiled: dict[Copy, None] = {}
+        self._fetching: dict[Copy, str] = {}
+        for key, digest in disk.copies():
+            self._keep(key, digest)
+
+    def is_stale(self, job: int, token: int) -> bool:
+        fence = self._fences.get(job)
+        return job in self._ended or (fence is not None and token < fence.token)
+
+    def admit_write(self, key: ShardKey, token: int) -> Refusal | None:
+        if self.is_stale(key.job, token):
+            return "stale"
+        return "superseded" if self._superseded(key) else None
+
+    def commit(self, key: ShardKey, token: int, digest: bytes) -> Refusal | None:
+        """Keep a copy that is now durable, unless the fence moved while it was written."""
+        refusal = self.admit_write(key, token)
+        if refusal is None:
+            self._keep(key, digest)
+        elif not self._listed(key, digest) and (key, digest) not in self._fetching:
+            self._disk.remove(key, digest)
+        return refusal
+
+    def admit_read(self, key: ShardKey, token: int | None, digest: bytes) -> Refusal | None:
+        """Another store reads without a token. A copy marked corrupt may still be tried."""
+        if token is not None and self.is_stale(key.job, token):
+            return "stale"
+        return None if self._listed(key, digest) else "absent"
+
+    def holds(self, key: ShardKey, digest: bytes) -> bool:
+        return self._listed(key, digest) and (key, digest) not in self._spoiled
+
+    def copies(self) -> list[Copy]:
+        return [copy for held in self._held.values() for copy in held]
+
+    def checked(self, key: ShardKey, digest: bytes, intact: bool) -> None:
+        """A copy was read back. A bad one stays on disk, since it may be the last."""
+        if intact:
+            self._spoiled.pop((key, digest), None)
+        elif self._listed(key, digest):
+            self._spoiled[key, digest] = None
+
+    def receive(self, controller: str, message: ToStore) -> None:
+        if isinstance(message, Sync):
+            self._send(controller, self._sync(message))
+        else:
+            self._order(controller, message)
+
+    def fetched(self, order: Fetch, durable: bool) -> None:
+        controller = self._fetching.pop((order.key, order.digest))
+        if durable:
+            self._keep(order.key, order.digest)
+        self._answer(controller, order)
+
+    def _order(self, controller: str, order: Fetch) -> None:
+        copy = order.key, order.digest
+        if copy in self._fetching:
+            self._fetching[copy] = controller
+        elif self.holds(*copy) or self._superseded(order.key) or len(self._fetching) >= MAX_FETCHES:
+            self._answer(controller, order)
+        else:
+            self._fetching[copy] = controller
+            self._fetch(order)
+
+    def _answer(self, controller: str, order: Fetch) -> None:
+        self._send(controller, Fetched(self.boot, order.key, self.holds(order.key, order.digest)))
+
+    def _listed(self, key: ShardKey, digest: bytes) -> bool:
+        return (key, digest) in self._held.get(key.job, ())
+
+    def _superseded(self, key: ShardKey) -> bool:
+        fence = self._fences.get(key.job)
+        return key.job in self._ended or (fence is not None and key.number < fence.number)
+
+    def _keep(self, key: ShardKey, digest: bytes) -> None:
+        if self._superseded(key):
+            self._disk.remove(key, digest)
+        else:
+            self._held.setdefault(key.job, {})[key, digest] = None
+            self._spoiled.pop((key, digest), None)
+
+    def _sync(self, sync: Sync) -> Synced:
+        for fence in sync.fences:
+            self._raise_fence(fence)
+        for job in (*sync.ended, *self._left_out(sync)):
+            self._end(job)
+        self._save()
+        missing = [
+            key
+            for fence in sync.fences
+            for rank, digest in fence.expected
+            if not self.holds(key := ShardKey(fence.job, fence.number, rank), digest)
+        ]
+        missing += self._next_spoiled()
+        return Synced(sync.term, sync.request, self.boot, tuple(missing), self._disk.has_room())
+
+    def _raise_fence(self, news: Fence) -> None:
+        old = self._fences.get(news.job) or Fence(news.job, 0, 0)
+        if news.job not in self._ended and (news.token > old.token or news.number > old.number):
+            token, number = max(old.token, news.token), max(old.number, news.number)
+            self._fences[news.job] = Fence(news.job, token, number)
+            self._unsaved.add(news.job)
+            self._sweep(news.job)
+
+    def _left_out(self, sync: Sync) -> list[int]:
+        if sync.span is None:
+            return []
+        first, last = sync.span
+        known = {job for jobs in (self._fences, self._held) for job in jobs if first <= job <= last}
+        return sorted(known - {fence.job for fence in sync.fences})
+
+    def _end(self, job: int) -> None:
+        self._ended[job] = None
+        if self._fences.pop(job, None) is not None:
+            self._unsaved.add(job)
+        self._sweep(job)
+        if len(self._ended) > ENDED_KEPT:
+            del self._ended[next(iter(self._ended))]
+
+    def _sweep(self, job: int) -> None:
+        held = self._held.get(job, {})
+        for copy in [copy for copy in held if self._superseded(copy[0])]:
+            del held[copy]
+            self._spoiled.pop(copy, None)
+            self._disk.remove(*copy)
+        if not held:
+            self._held.pop(job, None)
+
+    def _save(self) -> None:
+        """A fence that cannot be saved still holds, and is sent again after a restart.
+
+        Waiting for the disk instead would let one full store stop every job from starting.
+        """
+        fences = [self._fences[job] for job in self._unsaved if job in self._fences]
+        ended = [job for job in self._unsaved if job not in self._fences]
+        if self._unsaved and self._disk.save_fences(fences, ended):
+            self._unsaved.clear()
+
+    def _next_spoiled(self) -> list[ShardKey]:
+        """They are reported in turn until they are replaced, so no answer has to arrive."""
+        turn = list(islice(self._spoiled, SPOILED_PER_ANSWER))
+        for copy in turn:
+            self._spoiled[copy] = self._spoiled.pop(copy)
+        return [key for key, _ in turn]
