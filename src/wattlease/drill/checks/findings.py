@@ -1,0 +1,74 @@
+"""What a record is held to, and what a checker reports."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+PROMISES = {
+    1: "An accepted event is met by its deadline and held",
+    2: "An event that cannot be met is refused, with the feasible amount",
+    3: "No acknowledged work is lost, and checkpoints are on two machines",
+    4: "At most one instance of a job runs",
+    5: "Status shows every accepted event, and power rises within the ramp limit",
+    6: "A server with no lease falls to its safe cap",
+}
+
+Rule = Literal[
+    "deadline",
+    "delivery",
+    "target",
+    "refusal",
+    "offer",
+    "progress",
+    "copies",
+    "instances",
+    "reads",
+    "ramp",
+    "lease",
+    "expect",
+    "baseline",
+    "unpausable",
+    "process",
+    "incomplete",
+]
+
+BREAKS: dict[Rule, tuple[int, ...]] = {
+    "deadline": (1, 2),
+    "target": (1,),
+    "refusal": (2,),
+    "offer": (2,),
+    "progress": (3,),
+    "copies": (3,),
+    "instances": (4,),
+    "reads": (5,),
+    "ramp": (5,),
+    "lease": (6,),
+}
+"""The promises that each rule stands for. Any other rule fails a drill without breaking one."""
+
+
+class Finding(Struct, frozen=True):
+    rule: Rule
+    message: str
+
+
+class Expected(Struct, frozen=True):
+    """An event that the record must show sent and answered."""
+
+    id: str
+    expect: Literal["accept", "refuse", "either"] = "either"
+    take_offer: bool = False
+
+
+class Terms(Struct, frozen=True):
+    duration_s: float
+    servers: int
+    ramp_mw_per_s: float
+    events: tuple[Expected, ...] = ()
+    timed_faults: int = 0
+    """How many faults begin whatever the answers are."""
+    reads_per_s: float = 5.0
+
+
+def offer_id(event_id: str) -> str:
+    return f"{event_id}-offer"

@@ -1,0 +1,35 @@
+"""Instances: one at a time, with growing tokens, and no write taken from a stale one."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from wattlease.drill.checks.findings import Finding, Terms
+from wattlease.drill.record import CheckpointAck, InstanceStart, InstanceStop, Record
+
+
+def check(record: Record, terms: Terms) -> Iterator[Finding]:
+    running: defaultdict[str | int, set[int]] = defaultdict(set)
+    newest: dict[str | int, int] = {}
+    done: set[str | int] = set()
+    for line in record.history:
+        if isinstance(line, InstanceStart):
+            if running[line.job]:
+                yield _finding(line, f"started while instance {min(running[line.job])} ran")
+            elif line.job in newest and line.instance <= newest[line.job]:
+                yield _finding(line, f"started after instance {newest[line.job]}")
+            elif line.job in done:
+                yield _finding(line, "started after the job was done")
+            running[line.job].add(line.instance)
+            newest[line.job] = max(line.instance, newest.get(line.job, line.instance))
+        elif isinstance(line, InstanceStop):
+            running[line.job].discard(line.instance)
+            if line.why == "done":
+                done.add(line.job)
+        elif isinstance(line, CheckpointAck) and line.instance < newest.get(line.job, 0):
+            yield _finding(line, f"had a write acknowledged after {newest[line.job]} started")
+
+
+def _finding(line: InstanceStart | CheckpointAck, what: str) -> Finding:
+    return Finding(
+        "instances", f"job {line.job} at {line.t_s:.2f} s: instance {line.instance} {what}"
+    )

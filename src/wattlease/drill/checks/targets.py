@@ -1,0 +1,76 @@
+"""Accepted events: on time, held, and delivered in full."""
+
+from collections.abc import Iterator
+from math import isclose
+
+import numpy as np
+
+from wattlease.drill.checks.findings import Finding, Terms
+from wattlease.drill.checks.windows import Exchange, exchanges
+from wattlease.drill.record import Meter, Record
+from wattlease.model.site import TARGET_SLACK
+
+
+def window(meter: Meter, event: Exchange) -> Meter:
+    """Empty if the event was cancelled, or the run ended, before it was due."""
+    return meter.between(event.due_s, event.end_s)
+
+
+def time_to_target_s(meter: Meter, event: Exchange) -> float | None:
+    """None if power was still over the limit as the window ended."""
+    samples = meter.between(event.sent.start_s, event.end_s)
+    limit_w = event.target_mw * 1e6 * (1 + TARGET_SLACK)
+    over = np.flatnonzero(samples.power_w(event.sent.hall) > limit_w)
+    first = int(over[-1]) + 1 if len(over) else 0
+    return float(samples.t_s[first]) - event.sent.start_s if first < len(samples) else None
+
+
+def mean_mw(meter: Meter, event: Exchange) -> float:
+    return float(window(meter, event).power_w(event.sent.hall).mean()) / 1e6
+
+
+def peak_mw(meter: Meter, event: Exchange) -> float:
+    return float(window(meter, event).power_w(event.sent.hall).max()) / 1e6
+
+
+def delivery(meter: Meter, event: Exchange) -> float | None:
+    """None for a limit at or above the baseline, which asks for no drop."""
+    asked_mw = event.answer.baseline_mw - event.target_mw
+    return (event.answer.baseline_mw - mean_mw(meter, event)) / asked_mw if asked_mw > 0 else None
+
+
+def check(record: Record, terms: Terms) -> Iterator[Finding]:
+    # Each event is held to its own target, so where windows overlap the lowest one rules.
+    for event in exchanges(record):
+        if event.accepted:
+            yield from _check_stated_target(event)
+            if len(window(record.meter, event)):
+                yield from _check_window(record.meter, event)
+
+
+def _check_stated_target(event: Exchange) -> Iterator[Finding]:
+    stated_mw = event.answer.target_mw
+    if stated_mw is None or not isclose(stated_mw, event.target_mw, rel_tol=1e-4, abs_tol=1e-6):
+        yield Finding(
+            "target",
+            f"{event.sent.id}: the answer states a target of {stated_mw} MW, "
+            f"but the request comes to {event.target_mw:.6g} MW",
+        )
+
+
+def _check_window(meter: Meter, event: Exchange) -> Iterator[Finding]:
+    name, taken_s = event.sent.id, time_to_target_s(meter, event)
+    if taken_s is None or taken_s > event.sent.deadline_s:
+        when = "never" if taken_s is None else f"only after {taken_s:.2f} s"
+        yield Finding(
+            "deadline",
+            f"{name}: power stayed at its target {when}, with a deadline of "
+            f"{event.sent.deadline_s:g} s (peak {peak_mw(meter, event):.6g} MW in the window, "
+            f"target {event.target_mw:.6g} MW)",
+        )
+    if mean_mw(meter, event) > event.target_mw:
+        yield Finding(
+            "delivery",
+            f"{name}: delivery fell short: mean power in the window was "
+            f"{mean_mw(meter, event):.6g} MW, and the target {event.target_mw:.6g} MW",
+        )

@@ -1,0 +1,46 @@
+"""Each event as its client saw it: the request, the answer and the window."""
+
+from dataclasses import dataclass
+from math import inf
+
+from wattlease.drill.record import EventAnswer, EventCancelled, EventSent, Record
+
+
+@dataclass(frozen=True)
+class Exchange:
+    sent: EventSent
+    answer: EventAnswer
+    cancelled_s: float
+
+    @property
+    def accepted(self) -> bool:
+        return self.answer.result == "accepted"
+
+    @property
+    def due_s(self) -> float:
+        return self.sent.start_s + self.sent.deadline_s
+
+    @property
+    def end_s(self) -> float:
+        return min(self.due_s + self.sent.hold_s, self.cancelled_s)
+
+    @property
+    def target_mw(self) -> float:
+        """What was asked for, whatever target the answer states."""
+        if self.sent.limit_mw is not None:
+            return self.sent.limit_mw
+        return self.answer.baseline_mw - (self.sent.drop_mw or 0.0)
+
+    def shares_scope(self, hall: int | None) -> bool:
+        return hall is None or self.sent.hall in (None, hall)
+
+
+def exchanges(record: Record) -> list[Exchange]:
+    """The events that were answered, in the order in which they were sent."""
+    answers = {line.id: line for line in reversed(record.lines(EventAnswer))}
+    cancels = {line.id: line.t_s for line in reversed(record.lines(EventCancelled))}
+    return [
+        Exchange(sent, answers[sent.id], cancels.get(sent.id, inf))
+        for sent in record.lines(EventSent)
+        if sent.id in answers
+    ]
