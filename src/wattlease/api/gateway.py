@@ -1,0 +1,94 @@
+"""Stands between HTTP and the cluster: who is asking, whether they may, and how often."""
+
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import asynccontextmanager
+from typing import Protocol
+
+from aiohttp import web
+
+from wattlease.api.errors import ApiError
+from wattlease.api.limits import Allowance, Limit, Turnstile
+from wattlease.api.routes import ROUTE_OF, Lane, Route
+from wattlease.model.api import Outcome, Problem, Request
+from wattlease.model.site import Site
+from wattlease.runtime.tokens import Identity, Tokens
+
+
+class Health(Protocol):
+    """What one controller knows of itself, without a quorum."""
+
+    @property
+    def role(self) -> str: ...
+    @property
+    def leader(self) -> str | None: ...
+    @property
+    def term(self) -> int: ...
+    @property
+    def ready(self) -> bool: ...
+    @property
+    def commit_index(self) -> int: ...
+
+
+class Controller(Protocol):
+    """What the API needs of the daemon that serves it."""
+
+    @property
+    def name(self) -> str: ...
+    @property
+    def site(self) -> Site: ...
+    @property
+    def tokens(self) -> Tokens: ...
+    async def request(self, request: Request, actor: str) -> Outcome: ...
+    def health(self) -> Health: ...
+    def counts(self) -> Mapping[str, int]:
+        """How often the transport has dropped something, by cause."""
+
+
+class Gateway:
+    def __init__(
+        self, controller: Controller, limits: Mapping[Lane, Limit], clock: Callable[[], float]
+    ) -> None:
+        self._controller = controller
+        self._limits = limits
+        self._clock = clock
+        self._allowances: dict[tuple[str, Lane], Allowance] = {}
+        self._turnstiles: dict[tuple[str, Lane], Turnstile] = defaultdict(Turnstile)
+
+    def caller(self, http: web.Request) -> Identity:
+        scheme, _, secret = http.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() != "bearer":
+            raise ApiError("unauthorized", "send a token, as `Authorization: Bearer TOKEN`")
+        caller = self._controller.tokens.identify(secret.strip())
+        if caller is None:
+            raise ApiError("unauthorized", "this cluster does not know that token")
+        http[CALLER] = caller
+        return caller
+
+    async def ask(self, http: web.Request, request: Request) -> bytes:
+        """The answering view as JSON, for a handler that builds its own request."""
+        async with self.admit(http, ROUTE_OF[type(request)]) as caller:
+            return await self.forward(request, caller)
+
+    @asynccontextmanager
+    async def admit(self, http: web.Request, route: Route) -> AsyncIterator[Identity]:
+        caller = self.caller(http)
+        if caller.role not in route.roles:
+            needed = " or ".join(route.roles)
+            raise ApiError("forbidden", f"this needs the role {needed}; yours is {caller.role}")
+        key = (caller.name, route.lane)
+        if key not in self._allowances:
+            self._allowances[key] = Allowance(route.lane, self._limits[route.lane], self._clock)
+        with self._allowances[key].spend():
+            await self._turnstiles[key].enter()
+            yield caller
+
+    async def forward(self, request: Request, caller: Identity) -> bytes:
+        outcome = await self._controller.request(request, caller.name)
+        if isinstance(outcome, Problem):
+            raise ApiError(outcome.code, outcome.message)
+        return outcome
+
+
+GATEWAY = web.AppKey("gateway", Gateway)
+CALLER = web.RequestKey("caller", Identity)

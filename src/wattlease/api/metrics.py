@@ -1,0 +1,148 @@
+"""Prometheus metrics: this controller's own, and with a quorum the whole site's."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from typing import get_args
+
+import msgspec
+from aiohttp import web
+from msgspec import structs
+from prometheus_client import generate_latest
+from prometheus_client.core import Metric
+
+from wattlease.api.errors import ApiError
+from wattlease.api.gateway import GATEWAY, Controller
+from wattlease.model.api import GetOffer, GetStatus
+from wattlease.model.views import EventState, JobState, Offer, Status
+
+_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+_MW = 1e6
+
+
+class _Scrape:
+    """One scrape's metrics, in the form of a prometheus_client collector."""
+
+    def __init__(self, site: str) -> None:
+        self._site = site
+        self._metrics: list[Metric] = []
+
+    def collect(self) -> Iterable[Metric]:
+        return self._metrics
+
+    def gauge(self, name: str, text: str, value: float | None) -> None:
+        if value is not None:
+            self._add(name, text, "gauge", [({}, value)])
+
+    def by(self, label: str, name: str, text: str, values: Mapping[str, float | None]) -> None:
+        self._add(name, text, "gauge", _labelled(label, values))
+
+    def counter(self, label: str, name: str, text: str, values: Mapping[str, float]) -> None:
+        self._add(name, text, "counter", _labelled(label, values))
+
+    def _add(
+        self, name: str, text: str, kind: str, samples: Iterable[tuple[dict[str, str], float]]
+    ) -> None:
+        metric = Metric(f"wattlease_{name}", text, kind)
+        suffix = "_total" if kind == "counter" else ""
+        for labels, value in samples:
+            metric.add_sample(metric.name + suffix, {"site": self._site, **labels}, value)
+        self._metrics.append(metric)
+
+
+def _labelled(
+    label: str, values: Mapping[str, float | None]
+) -> Iterator[tuple[dict[str, str], float]]:
+    return (({label: key}, value) for key, value in values.items() if value is not None)
+
+
+class Metrics:
+    def __init__(self, controller: Controller) -> None:
+        self._controller = controller
+        self._answers: Counter[int] = Counter()
+
+    def count(self, status: int) -> None:
+        self._answers[status] += 1
+
+    async def scrape(self, http: web.Request) -> web.Response:
+        scrape = _Scrape(self._controller.site.name)
+        gateway = http.app[GATEWAY]
+        try:
+            status, offer = await asyncio.gather(
+                gateway.ask(http, GetStatus()), gateway.ask(http, GetOffer())
+            )
+        except ApiError as error:
+            if error.code != "unavailable":
+                raise
+            quorum = False
+        else:
+            quorum = True
+            _add_site(scrape, msgspec.json.decode(status, type=Status))
+            _add_offer(scrape, msgspec.json.decode(offer, type=Offer))
+        scrape.gauge("quorum", "Whether a leader with a quorum answered this scrape.", quorum)
+        self._add_own(scrape)
+        return web.Response(body=generate_latest(scrape), headers={"Content-Type": _CONTENT_TYPE})
+
+    def _add_own(self, scrape: _Scrape) -> None:
+        health = self._controller.health()
+        for name, text, value in (
+            ("leader", "Whether this controller leads.", health.role == "leader"),
+            ("ready", "Whether this controller can serve requests.", health.ready),
+            ("term", "The log's term, as this controller knows it.", health.term),
+            ("commit_index", "The last entry it knows to be committed.", health.commit_index),
+        ):
+            scrape.by("controller", name, text, {self._controller.name: value})
+        answers = {str(status): count for status, count in self._answers.items()}
+        scrape.counter("status", "http_answers", "Answers by HTTP status.", answers)
+        drops = self._controller.counts()
+        scrape.counter("cause", "transport_drops", "Cluster traffic that was dropped.", drops)
+
+
+def _add_site(scrape: _Scrape, status: Status) -> None:
+    _add_power(scrape, status)
+    for name, text, value in (
+        ("at_risk", "Whether a commitment is at risk.", status.at_risk),
+        ("work_ratio", "The rate of work over that with nothing held back.", status.work_share),
+        ("lease_lapses", "Leases that ran out, over the agents' sessions.", status.lapses),
+        ("stranded_jobs", "Jobs that cannot be proved stopped.", status.stranded_jobs),
+        ("single_copies", "Checkpoints with a shard on one store only.", status.single_copies),
+        ("lost_copies", "Checkpoints with a shard on no store.", status.lost_copies),
+    ):
+        scrape.gauge(name, text, value)
+    scrape.by("state", "servers", "Servers by state.", structs.asdict(status.servers))
+    jobs = dict.fromkeys(get_args(JobState), 0) | status.jobs
+    scrape.by("state", "jobs", "Jobs by state.", jobs)
+    events = Counter(event.state for event in status.events)
+    live: tuple[EventState, ...] = ("booked", "shedding", "holding")
+    scrape.by("state", "events", "Live events by state.", {state: events[state] for state in live})
+    missed = sum(event.verdict == "missed" and event.state in live for event in status.events)
+    scrape.gauge("events_missed", "Live events whose limit was passed.", missed)
+    for kind, up in (
+        ("controller", {node.name: node.role != "silent" for node in status.controllers}),
+        ("relay", {node.name: node.up for node in status.relays}),
+        ("store", {node.name: node.up for node in status.stores}),
+    ):
+        scrape.by("name", f"{kind}_up", f"Whether the leader hears from a {kind}.", up)
+
+
+def _add_power(scrape: _Scrape, status: Status) -> None:
+    for name, text, value_mw in (
+        ("power", "The site's power.", status.power_mw),
+        ("estimated", "The part of the power that no fresh reading backs.", status.estimated_mw),
+        ("baseline", "The power that a drop would count from.", status.baseline_mw),
+        ("target", "The lowest target in force; absent without one.", status.target_mw),
+    ):
+        scrape.gauge(f"{name}_watts", text, _watts(value_mw))
+    power = {hall.name: _watts(hall.power_mw) for hall in status.halls}
+    targets = {hall.name: _watts(hall.target_mw) for hall in status.halls}
+    scrape.by("hall", "hall_power_watts", "Each hall's power.", power)
+    scrape.by("hall", "hall_target_watts", "Each hall's target in force.", targets)
+
+
+def _add_offer(scrape: _Scrape, offer: Offer) -> None:
+    firm = {f"{firm.deadline_s:g}": _watts(firm.firm_mw) for firm in offer.firm}
+    scrape.by("within_seconds", "offer_watts", "The firm drop on offer, by deadline.", firm)
+
+
+def _watts(value_mw: float | None) -> float | None:
+    return None if value_mw is None else value_mw * _MW

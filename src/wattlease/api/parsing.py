@@ -1,0 +1,92 @@
+"""Turns the parts of an HTTP request into a checked `Request`."""
+
+from collections.abc import Iterable, Mapping
+from functools import cache
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct, structs
+
+from wattlease.api.errors import ApiError
+from wattlease.api.routes import Route
+from wattlease.model import api
+from wattlease.model.jobs import MAX_GANG, Name
+
+MAX_MESSAGE = 300
+
+_BOUNDED: dict[str, Any] = {
+    "id": Name,
+    "name": Name,
+    "hall": Name | None,
+    "state": Name | None,
+    "prefix": Annotated[str, Meta(max_length=200)],
+    "offset": Annotated[int, Meta(ge=0, le=10**9)],
+    "rank": Annotated[int, Meta(ge=0, lt=MAX_GANG)],
+    "seconds": Annotated[int, Meta(ge=1, le=900)],
+}
+"""Bounds for fields that the cluster's own messages leave open."""
+
+
+@cache
+def path_type(route: Route) -> type[Struct]:
+    return _part(route, "Path", route.path_fields)
+
+
+@cache
+def rest_type(route: Route) -> type[Struct]:
+    """What the body holds, or for a route without one the query."""
+    fields = {field.name: field for field in structs.fields(route.request)}
+    if route.body_field is not None:
+        whole: type[Struct] = fields[route.body_field].type
+        return whole
+    return _part(route, "Body", fields.keys() - route.path_fields)
+
+
+def _part(route: Route, suffix: str, names: Iterable[str]) -> type[Struct]:
+    wanted = set(names)
+    fields = [
+        (field.name, _BOUNDED.get(field.name, field.type), msgspec.field(default=field.default))
+        for field in structs.fields(route.request)
+        if field.name in wanted
+    ]
+    return msgspec.defstruct(route.request.__name__ + suffix, fields, forbid_unknown_fields=True)
+
+
+def parse(
+    route: Route, path: Mapping[str, str], query: Iterable[tuple[str, str]], body: bytes
+) -> api.Request:
+    try:
+        fields = structs.asdict(_from_text(path.items(), path_type(route)))
+        rest = _rest(route, list(query), body)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise ApiError("invalid", _explain(error)) from error
+    fields |= {route.body_field: rest} if route.body_field else structs.asdict(rest)
+    return route.request(**fields)
+
+
+def _rest(route: Route, query: list[tuple[str, str]], body: bytes) -> Struct:
+    if not route.has_body:
+        return _from_text(query, rest_type(route))
+    if query:
+        raise ApiError("invalid", "this request takes its fields in a JSON body, not in the query")
+    return msgspec.json.decode(body or b"{}", type=rest_type(route))
+
+
+def _from_text(pairs: Iterable[tuple[str, str]], kind: type[Struct]) -> Struct:
+    values: dict[str, str] = {}
+    for key, value in pairs:
+        # A URL's bytes that are not UTF-8 arrive as lone surrogates, which no message can carry.
+        (key + value).encode()
+        if key in values:
+            raise ApiError("invalid", f"`{key[:MAX_MESSAGE]}` is given twice")
+        values[key] = value
+    return msgspec.convert(values, kind, strict=False)
+
+
+def _explain(error: Exception) -> str:
+    if isinstance(error, UnicodeError):
+        return "the request is not valid UTF-8"
+    what, at, where = str(error).partition(" - at ")
+    if what.startswith("Expected `str` matching regex"):
+        what = "Expected text without control characters"
+    return what[:MAX_MESSAGE] + at + where

@@ -1,0 +1,183 @@
+"""The route table, from which the server, the client and the OpenAPI description are built."""
+
+import re
+from dataclasses import KW_ONLY, dataclass
+from functools import cached_property
+from typing import Any, Literal
+
+from wattlease.model import api, views
+from wattlease.model.views import Page
+from wattlease.runtime.tokens import TokenRole
+
+LEADER_HEADER = "Wattlease-Leader"
+"""In every answer to a known token: the leader's API address, if this controller knows it."""
+
+Lane = Literal["event", "preview", "read", "change"]
+"""Requests in one lane share limits, and never wait for those in another."""
+
+Resend = Literal["freely", "after_failure", "never"]
+"""`freely`: a copy that arrives late changes nothing, so several may be under way at once."""
+
+EVERYONE: tuple[TokenRole, ...] = ("read", "grid", "operator")
+STAFF: tuple[TokenRole, ...] = ("read", "operator")
+"""The grid is an outside party: it has no need to see jobs' commands or who did what."""
+GRID: tuple[TokenRole, ...] = ("grid", "operator")
+OPERATOR: tuple[TokenRole, ...] = ("operator",)
+
+
+@dataclass(frozen=True)
+class Route:
+    """A request's fields come from the path, then from the query or, in a POST, the body."""
+
+    line: str
+    request: type[api.Request]
+    view: Any
+    summary: str
+    _: KW_ONLY
+    roles: tuple[TokenRole, ...] = OPERATOR
+    lane: Lane = "read"
+    resend: Resend = "freely"
+    body_field: str | None = None
+    """Set if the whole body is one field of the request."""
+
+    @cached_property
+    def method(self) -> str:
+        return self.line.split()[0]
+
+    @cached_property
+    def path(self) -> str:
+        return self.line.split()[1]
+
+    @cached_property
+    def path_fields(self) -> tuple[str, ...]:
+        return tuple(re.findall(r"\{(\w+)\}", self.path))
+
+    @property
+    def has_body(self) -> bool:
+        return self.method == "POST"
+
+
+ROUTES = (
+    Route(
+        "POST /v1/events",
+        api.SubmitEvent,
+        views.EventView,
+        "Ask for a drop or a limit. A refusal is also a 200: see `result`",
+        roles=GRID,
+        lane="event",
+        body_field="event",
+    ),
+    Route(
+        "POST /v1/events/{id}/cancel",
+        api.CancelEvent,
+        views.EventView,
+        "End an event early",
+        roles=GRID,
+        lane="event",
+    ),
+    Route(
+        "POST /v1/previews",
+        api.PreviewEvent,
+        views.Preview,
+        "Whether an event would be accepted, and at what cost. Changes nothing",
+        roles=EVERYONE,
+        lane="preview",
+        body_field="event",
+    ),
+    Route(
+        "GET /v1/events",
+        api.ListEvents,
+        Page[views.EventView],
+        "Events, newest first",
+        roles=EVERYONE,
+    ),
+    Route("GET /v1/events/{id}", api.GetEvent, views.EventView, "One event", roles=EVERYONE),
+    Route(
+        "GET /v1/events/{id}/trace",
+        api.GetTrace,
+        views.Trace,
+        "An event's power samples and its cost to each job",
+        roles=EVERYONE,
+    ),
+    Route("GET /v1/offer", api.GetOffer, views.Offer, "Firm MW by deadline", roles=EVERYONE),
+    Route("GET /v1/status", api.GetStatus, views.Status, "The site at a glance", roles=EVERYONE),
+    Route(
+        "GET /v1/power",
+        api.GetPower,
+        list[views.Sample],
+        "Recent power, one sample a second",
+        roles=EVERYONE,
+    ),
+    Route("GET /v1/racks", api.GetRacks, list[views.RackView], "Racks by state", roles=EVERYONE),
+    Route("POST /v1/jobs", api.SubmitJob, views.JobView, "Queue a job", lane="change"),
+    Route("GET /v1/jobs", api.ListJobs, Page[views.JobView], "Jobs", roles=STAFF),
+    Route("GET /v1/jobs/{id}", api.GetJob, views.JobView, "One job", roles=STAFF),
+    Route("GET /v1/jobs/{id}/log", api.GetLog, views.JobLog, "The end of one rank's output"),
+    Route("POST /v1/jobs/{id}/cancel", api.CancelJob, views.JobView, "End a job", lane="change"),
+    Route(
+        "POST /v1/jobs/{id}/checkpoint",
+        api.CheckpointJob,
+        views.JobView,
+        "Queue a checkpoint",
+        lane="change",
+        resend="after_failure",
+    ),
+    Route(
+        "POST /v1/jobs/{id}/move",
+        api.MoveJob,
+        views.JobView,
+        "Checkpoint a job and restart it on other servers",
+        lane="change",
+        resend="after_failure",
+    ),
+    Route(
+        "POST /v1/reservations",
+        api.ReserveStart,
+        views.Reservation,
+        "Reserve power for a job that another scheduler is about to start",
+        lane="change",
+        resend="never",
+    ),
+    Route("GET /v1/nodes", api.ListNodes, Page[views.NodeView], "Servers", roles=STAFF),
+    Route(
+        "POST /v1/nodes/{name}/drain",
+        api.DrainNode,
+        views.NodeView,
+        "Take a server out of service, or with `drain: false` put it back",
+        lane="change",
+        resend="after_failure",
+    ),
+    Route(
+        "POST /v1/nodes/{name}/declare-dead",
+        api.DeclareDead,
+        views.NodeView,
+        "Vouch that a silent server runs nothing, so that its job may restart elsewhere",
+        lane="change",
+        resend="after_failure",
+    ),
+    Route(
+        "POST /v1/members",
+        api.AddMember,
+        list[views.ControllerView],
+        "Add a controller",
+        lane="change",
+        resend="after_failure",
+    ),
+    Route(
+        "DELETE /v1/members/{name}",
+        api.RemoveMember,
+        list[views.ControllerView],
+        "Remove a controller",
+        lane="change",
+        resend="after_failure",
+    ),
+    Route(
+        "GET /v1/audit",
+        api.ListAudit,
+        Page[views.AuditLine],
+        "Who changed what, newest first",
+        roles=STAFF,
+    ),
+)
+
+ROUTE_OF = {route.request: route for route in ROUTES}

@@ -1,0 +1,191 @@
+"""The HTTPS server that every controller runs."""
+
+import asyncio
+import logging
+import re
+import ssl
+import time
+from collections.abc import AsyncIterator, Callable, Mapping
+from functools import cache, partial
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from wattlease.api import openapi
+from wattlease.api.errors import HTTP_STATUS, ApiError, Error
+from wattlease.api.gateway import CALLER, GATEWAY, Controller, Gateway, Health
+from wattlease.api.limits import (
+    BODY_TIMEOUT_S,
+    LIMITS,
+    MAX_BODY_BYTES,
+    STRANGER_S,
+    Limit,
+    Turnstile,
+)
+from wattlease.api.metrics import Metrics
+from wattlease.api.parsing import parse
+from wattlease.api.routes import LEADER_HEADER, ROUTES, Lane, Route
+from wattlease.runtime import addresses
+
+_log = logging.getLogger(__name__)
+_TRUSTED = web.AppKey("trusted", set[web.RequestHandler])
+_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
+
+
+async def serve(
+    controller: Controller, address: str, tls: ssl.SSLContext, limits: Mapping[Lane, Limit] = LIMITS
+) -> web.AppRunner:
+    """Listen on HOST:PORT until the runner's `cleanup` is called."""
+    app = build_app(controller, limits)
+    runner = web.AppRunner(app, access_log=None, auto_decompress=False, shutdown_timeout=1.0)
+    app.cleanup_ctx.append(partial(_closing_strangers, runner))
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, *addresses.split(address), ssl_context=tls, backlog=1024).start()
+    except OSError:
+        await runner.cleanup()
+        raise
+    return runner
+
+
+def build_app(controller: Controller, limits: Mapping[Lane, Limit]) -> web.Application:
+    metrics = Metrics(controller)
+    front = _Front(controller, metrics)
+    app = web.Application(middlewares=[front.around], client_max_size=MAX_BODY_BYTES)
+    app[GATEWAY] = Gateway(controller, limits, time.monotonic)
+    app[_TRUSTED] = set()
+    for route in ROUTES:
+        # aiohttp's own pattern for a path segment leaves out braces, which an id may hold.
+        path = re.sub(r"\{(\w+)\}", r"{\1:[^/]+}", route.path)
+        app.router.add_route(route.method, path, partial(_answer, route))
+    app.router.add_get("/v1/whoami", _whoami)
+    app.router.add_get("/liveness", _liveness)
+    app.router.add_get("/readiness", partial(_readiness, controller.health))
+    app.router.add_get("/metrics", metrics.scrape)
+    app.router.add_get("/openapi.json", _description)
+    return app
+
+
+class _Front:
+    """Renders every error in one form, and adds what each answer carries."""
+
+    def __init__(self, controller: Controller, metrics: Metrics) -> None:
+        self._api_of: dict[str | None, str] = {
+            node.name: node.api for node in controller.site.controllers
+        }
+        self._health = controller.health
+        self._metrics = metrics
+        self._cheap_answers = Turnstile()
+
+    @web.middleware
+    async def around(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        try:
+            response = await handler(request)
+        except Exception as error:
+            response = _render(request, error)
+        for key, value in _HEADERS.items():
+            response.headers.setdefault(key, value)
+        self._metrics.count(response.status)
+        if CALLER in request:
+            request.app[_TRUSTED].add(request.protocol)
+            if leader := self._api_of.get(self._health().leader):
+                response.headers[LEADER_HEADER] = leader
+        if CALLER not in request or response.status in (403, 429):
+            # These passed no lane's turnstile, and a flood of them would fill the loop as well.
+            await self._cheap_answers.enter()
+        return response
+
+
+def _render(http: web.Request, error: Exception) -> web.Response:
+    match error:
+        case ApiError():
+            response = _json(Error(error.code, error.message), HTTP_STATUS[error.code])
+        case web.HTTPNotFound():
+            response = _json(Error("not_found", "no such path: see /openapi.json"), 404)
+        case web.HTTPMethodNotAllowed():
+            allowed = ", ".join(sorted(error.allowed_methods))
+            response = _json(Error("invalid", f"this path takes {allowed}"), 405)
+            response.headers["Allow"] = allowed
+        case web.HTTPException():
+            raise error
+        case _:
+            _log.error("%s %r failed", http.method, http.raw_path, exc_info=error)
+            response = _json(Error("internal", "the controller failed: see its log"), 500)
+    if response.status == 401:
+        response.headers["WWW-Authenticate"] = "Bearer"
+    if response.status == 429:
+        response.headers["Retry-After"] = "1"
+    return response
+
+
+async def _answer(route: Route, http: web.Request) -> web.Response:
+    gateway = http.app[GATEWAY]
+    async with gateway.admit(http, route) as caller:
+        body = await _read_body(http) if route.has_body else b""
+        request = parse(route, http.match_info, http.query.items(), body)
+        return _ready_json(await gateway.forward(request, caller))
+
+
+async def _read_body(http: web.Request) -> bytes:
+    too_large = f"a body may hold {MAX_BODY_BYTES} bytes at most"
+    if (http.content_length or 0) > MAX_BODY_BYTES:
+        raise ApiError("over_limit", too_large)
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            return await http.read()
+    except web.HTTPRequestEntityTooLarge as error:
+        raise ApiError("over_limit", too_large) from error
+    except (OSError, web.RequestPayloadError) as error:
+        message = f"the body did not arrive whole within {BODY_TIMEOUT_S:g} s"
+        raise ApiError("invalid", message) from error
+
+
+async def _whoami(http: web.Request) -> web.Response:
+    return _json(http.app[GATEWAY].caller(http))
+
+
+async def _liveness(_: web.Request) -> web.Response:
+    return _json({"alive": True})
+
+
+async def _readiness(health: Callable[[], Health], _: web.Request) -> web.Response:
+    now = health()
+    if not now.ready:
+        raise ApiError("unavailable", f"not ready: this controller is {now.role}")
+    return _json({"ready": True, "role": now.role})
+
+
+async def _description(_: web.Request) -> web.Response:
+    return _ready_json(_described())
+
+
+@cache
+def _described() -> bytes:
+    return msgspec.json.encode(openapi.describe())
+
+
+def _json(value: object, status: int = 200) -> web.Response:
+    return _ready_json(msgspec.json.encode(value), status)
+
+
+def _ready_json(body: bytes, status: int = 200) -> web.Response:
+    return web.Response(body=body, status=status, content_type="application/json")
+
+
+async def _closing_strangers(runner: web.AppRunner, app: web.Application) -> AsyncIterator[None]:
+    """Idle connections without a token would otherwise use up the controller's descriptors."""
+
+    async def sweep() -> None:
+        strangers: set[web.RequestHandler] = set()
+        while True:
+            await asyncio.sleep(STRANGER_S)
+            live = set(runner.server.connections if runner.server else ())
+            app[_TRUSTED].intersection_update(live)
+            before, strangers = strangers, live - app[_TRUSTED]
+            for connection in before & strangers:
+                connection.force_close()
+
+    task = asyncio.create_task(sweep())
+    yield
+    task.cancel()
