@@ -65,7 +65,7 @@ def _parse(text: str, units: Mapping[str, str], example: str, most_terms: int = 
         raise QuantityError(f"{text!r} {_fault(text)}: write it like {example}")
     for _, unit in terms:
         if unit not in units:
-            known = ", ".join({factor: name for name, factor in reversed(units.items())}.values())
+            known = ", ".join(units)
             raise QuantityError(f"{text!r} has the unknown unit {unit!r}: use one of {known}")
     # Decimal, so that 7.4kW is exactly 7400.
     return float(sum(Decimal(number) * Decimal(units[unit]) for number, unit in terms))

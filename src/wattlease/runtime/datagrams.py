@@ -1,0 +1,156 @@
+"""Datagrams between agents and relays.
+
+    version (1) | key generation (2) | name's length (1) | sender's name | msgpack | MAC (16)
+
+The MAC is keyed BLAKE2s over all that precedes it. Nothing here stops a replay: reports and
+leases quote each other, so the cores can tell an old one.
+"""
+
+import socket
+import struct
+from collections import Counter
+from collections.abc import Callable
+from hashlib import blake2s
+from hmac import compare_digest
+from typing import Generic, TypeVar
+
+import msgspec
+
+from wattlease.model.leases import Lease, Report
+from wattlease.runtime.addresses import SocketAddress
+from wattlease.runtime.gate import Gate
+from wattlease.runtime.keys import Keyring, Role
+
+VERSION = 1
+MAC_BYTES = 16
+MAX_DATAGRAM_BYTES = 65_507
+
+_PREFIX = struct.Struct("!BHB")
+# The direction is bound into the MAC, so that a datagram cannot be reflected to its sender.
+_UPWARD, _DOWNWARD = b"wl-up-1", b"wl-dn-1"
+_encode = msgspec.msgpack.Encoder().encode
+_REPORTS = msgspec.msgpack.Decoder(Report)
+_LEASES = msgspec.msgpack.Decoder(Lease)
+
+Inbound = TypeVar("Inbound", Report, Lease)
+Later = Callable[[float, Callable[[], None]], object]
+"""Runs a callback after a delay in seconds."""
+
+
+def _header(generation: int, name: str) -> bytes:
+    raw = name.encode()
+    return _PREFIX.pack(VERSION, generation, len(raw)) + raw
+
+
+class Codec(Generic[Inbound]):
+    """Seals datagrams for a fixed set of peers, and opens theirs."""
+
+    __slots__ = ("_by_header", "_by_name", "_decode", "_header", "_in", "_keys", "_out", "_peers")
+
+    def __init__(
+        self, keys: Keyring, peers: list[str], decoder: "msgspec.msgpack.Decoder[Inbound]"
+    ) -> None:
+        self._keys, self._peers = keys, peers
+        self._decode: Callable[[bytes], Inbound] = decoder.decode
+        self._out, self._in = (_UPWARD, _DOWNWARD) if keys.role == "agent" else (_DOWNWARD, _UPWARD)
+        self.rekey()
+
+    def rekey(self) -> None:
+        """Work out every pair key ahead, so that a datagram costs one look-up and one hash."""
+        keys = self._keys
+        role: Role = "relay" if keys.role == "agent" else "agent"
+        self._header = _header(keys.current, keys.name)
+        self._by_header: dict[bytes, tuple[str, bytes]] = {}
+        self._by_name: dict[str, bytes] = {}
+        for peer in self._peers:
+            for generation in keys.generations:
+                if key := keys.pair(role, peer, generation):
+                    self._by_header[_header(generation, peer)] = (peer, key)
+                    if generation == keys.current:
+                        self._by_name[peer] = key
+
+    def seal(self, peer: str, message: Report | Lease) -> bytes | None:
+        """None if no key is shared with that peer."""
+        key = self._by_name.get(peer)
+        if key is None:
+            return None
+        signed = self._header + _encode(message)
+        return signed + blake2s(signed, digest_size=MAC_BYTES, key=key, person=self._out).digest()
+
+    def open(self, datagram: bytes) -> tuple[str, Inbound] | str:
+        """The sender and its message, or one word for why the datagram is dropped."""
+        if len(datagram) <= _PREFIX.size + MAC_BYTES or datagram[0] != VERSION:
+            return "garbled"
+        body_at = _PREFIX.size + datagram[_PREFIX.size - 1]
+        known = self._by_header.get(datagram[:body_at])
+        if known is None:
+            return "unknown_sender"
+        peer, key = known
+        signed = datagram[:-MAC_BYTES]
+        mac = blake2s(signed, digest_size=MAC_BYTES, key=key, person=self._in).digest()
+        if not compare_digest(mac, datagram[-MAC_BYTES:]):
+            return "bad_mac"
+        try:
+            return peer, self._decode(signed[body_at:])
+        except (ValueError, RecursionError):
+            return "garbled"
+
+
+def agent_codec(keys: Keyring, relays: list[str]) -> Codec[Lease]:
+    return Codec(keys, relays, _LEASES)
+
+
+def relay_codec(keys: Keyring, servers: list[str]) -> Codec[Report]:
+    return Codec(keys, servers, _REPORTS)
+
+
+class Endpoint(Generic[Inbound]):
+    """A non-blocking socket that carries only authentic messages, and counts the rest."""
+
+    __slots__ = ("_gate", "_later", "_name", "codec", "drops", "socket")
+
+    def __init__(
+        self,
+        name: str,
+        bound: socket.socket,
+        codec: Codec[Inbound],
+        drops: Counter[str],
+        gate: Gate | None,
+        later: Later,
+    ) -> None:
+        bound.setblocking(False)
+        self.socket, self.drops = bound, drops
+        self.codec: Codec[Inbound] = codec
+        self._name, self._gate, self._later = name, gate, later
+
+    def send(self, peer: str, address: SocketAddress, message: Report | Lease) -> None:
+        delay_s = 0.0 if self._gate is None else self._gate.send(self._name, peer)
+        if delay_s is None:
+            return
+        datagram = self.codec.seal(peer, message)
+        if datagram is None:
+            self.drops["no_key"] += 1
+        elif delay_s:
+            self._later(delay_s, lambda: self._transmit(datagram, address))
+        else:
+            self._transmit(datagram, address)
+
+    def drain(self, handle: Callable[[str, Inbound, SocketAddress], None], most: int) -> None:
+        """Read up to `most` datagrams, so that a flood cannot starve the timers."""
+        receive, open_, gate = self.socket.recvfrom, self.codec.open, self._gate
+        for _ in range(most):
+            try:
+                datagram, source = receive(MAX_DATAGRAM_BYTES)
+            except BlockingIOError:
+                return
+            opened = open_(datagram)
+            if isinstance(opened, str):
+                self.drops[opened] += 1
+            elif gate is None or gate.receive(self._name, opened[0]):
+                handle(opened[0], opened[1], source)
+
+    def _transmit(self, datagram: bytes, address: SocketAddress) -> None:
+        try:
+            self.socket.sendto(datagram, address)
+        except OSError:
+            self.drops["unsent"] += 1
