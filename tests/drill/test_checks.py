@@ -1,0 +1,313 @@
+"""A made-up record that keeps every promise, and one planted break at a time."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from wattlease.drill.checks import judge
+from wattlease.drill.checks.findings import Expected, Terms
+from wattlease.drill.record import (
+    METER_COLUMNS,
+    CheckpointAck,
+    CopiesAudit,
+    EventAnswer,
+    EventCancelled,
+    EventSent,
+    Fault,
+    InstanceStart,
+    InstanceStop,
+    LeaseAudit,
+    Line,
+    Meter,
+    ProcessExit,
+    Record,
+    RecordError,
+    StatusRead,
+    merge,
+    read_record,
+    write_record,
+)
+
+
+class Run:
+    """Two halls of 5 MW. One event takes 2 MW from 15 s, and its window is from 25 to 45 s."""
+
+    def __init__(self) -> None:
+        self.t_s = np.arange(0, 2001) / 20
+        self.halls_mw = np.full((2, len(self.t_s)), 5.0)
+        self.work = np.ones(len(self.t_s))
+        self.paused_unpausable = np.zeros(len(self.t_s))
+        self.kept = np.ones(len(self.t_s), dtype=bool)
+        self.audit: list[Line] = [CopiesAudit(100, lost=0, single=0)]
+        self.terms = Terms(100, 2000, 1.0, (Expected("first", "accept"),))
+        self.reads_every_s = 0.1
+        self.lines: list[Line] = [
+            InstanceStart(0, "a", 1, 50, pausable=True),
+            InstanceStart(0, "b", 2, 0, pausable=False),
+            CheckpointAck(20, "a", 1, 70, ["store-0", "store-1"]),
+            InstanceStop(21, "a", 1, 70, "moved"),
+            InstanceStart(22, "a", 3, 70, pausable=True),
+            LeaseAudit(30, leaseless=10, stuck=1, over=0),
+        ]
+        self.ask("first", 15, drop_mw=2, baseline_mw=10)
+        self.shed(2.04, 15, 45)
+
+    def ask(self, name, at_s, *, drop_mw, baseline_mw, hall=None, notice_s=0, hold_s=20):
+        self.lines += [
+            EventSent(at_s, name, at_s + notice_s, 10, hold_s, hall, drop_mw=drop_mw),
+            EventAnswer(at_s + 0.1, name, "accepted", baseline_mw, baseline_mw - drop_mw),
+        ]
+
+    def refuse(self, name, at_s, *, drop_mw, feasible_mw):
+        self.lines += [
+            EventSent(at_s, name, at_s, 10, 20, None, drop_mw=drop_mw),
+            EventAnswer(at_s + 0.1, name, "refused", 10, feasible_mw=feasible_mw, reason="caps"),
+        ]
+
+    def shed(self, drop_mw, from_s, to_s, halls=(0, 1)):
+        """Down over 2 s, and back over 4 s."""
+        depth = np.interp(self.t_s, [from_s, from_s + 2, to_s, to_s + 4], [0, 1, 1, 0])
+        self.halls_mw[list(halls)] -= depth * drop_mw / len(halls)
+        self.work -= depth * 0.05
+
+    def add_mw(self, extra_mw, from_s, to_s, hall=0):
+        self.halls_mw[hall, (self.t_s >= from_s) & (self.t_s < to_s)] += extra_mw
+
+    def change(self, kind, **fields):
+        index = max(index for index, line in enumerate(self.lines) if isinstance(line, kind))
+        self.lines[index] = replace(self.lines[index], **fields)
+
+    def record(self) -> Record:
+        accepted = [
+            line
+            for line in self.lines
+            if isinstance(line, EventAnswer) and line.result == "accepted"
+        ]
+        reads = [
+            StatusRead(at_s + 0.01, at_s, [line.id for line in accepted if line.t_s <= at_s])
+            for at_s in np.arange(0, 99.9, self.reads_every_s).tolist()
+        ]
+        zeros, halls_w = np.zeros_like(self.t_s), self.halls_mw * 1e6
+        columns = [self.t_s, halls_w.sum(0), self.work * 100, zeros + 100, zeros]
+        rows = np.column_stack([*columns, self.paused_unpausable, zeros, *halls_w])
+        return Record(Meter(rows[self.kept]), merge(self.lines, reads) + self.audit)
+
+    def rules(self) -> set[str]:
+        return {finding.rule for finding in judge(self.record(), self.terms).findings}
+
+    def figures(self, index=0):
+        return judge(self.record(), self.terms).figures.events[index]
+
+
+def test_a_good_record_keeps_every_promise_and_has_the_right_figures():
+    run = Run()
+    judgement = judge(run.record(), run.terms)
+    assert judgement.findings == []
+    assert set(judgement.promises.values()) == {"kept"}
+    event = judgement.figures.events[0]
+    assert event.time_to_target_s == pytest.approx(1.75)
+    assert event.delivery == pytest.approx(1.02)
+    assert event.work_lost == pytest.approx(0.05)
+    assert event.recovery_s == pytest.approx(3.2, abs=0.051)
+    assert event.true_baseline_mw == pytest.approx(10)
+    assert judgement.figures.ramp_mw_per_s == pytest.approx(0.51)
+    assert judgement.figures.standby_loss == 0
+
+
+def refuse_own_offer(run: Run) -> None:
+    run.terms = replace(run.terms, events=(Expected("big", "refuse", take_offer=True),))
+    run.refuse("big", 70, drop_mw=9, feasible_mw=4)
+    run.refuse("big-offer", 70.2, drop_mw=4, feasible_mw=3.9)
+
+
+def ignore_offer(run: Run) -> None:
+    run.terms = replace(run.terms, events=(Expected("big", take_offer=True),))
+    run.refuse("big", 70, drop_mw=9, feasible_mw=4)
+
+
+def adding(*lines: Line) -> Callable[[Run], None]:
+    return lambda run: run.lines.extend(lines)
+
+
+def needing(**terms) -> Callable[[Run], None]:
+    return lambda run: setattr(run, "terms", replace(run.terms, **terms))
+
+
+PLANTED: dict[str, tuple[Callable[[Run], object], str, set[int]]] = {
+    "one sample over": (lambda run: run.add_mw(0.3, 40, 40.01), "deadline", {1, 2}),
+    "over at the very end": (lambda run: run.add_mw(0.3, 45, 45.01), "deadline", {1, 2}),
+    "late": (lambda run: run.add_mw(0.3, 16, 25.01), "deadline", {1, 2}),
+    "short delivery": (lambda run: run.add_mw(0.1, 20, 46), "delivery", set()),
+    "another target": (lambda run: run.change(EventAnswer, target_mw=8.5), "target", {1}),
+    "no offer": (lambda run: run.refuse("big", 70, drop_mw=9, feasible_mw=None), "refusal", {2}),
+    "own offer refused": (refuse_own_offer, "offer", {2}),
+    "older checkpoint": (lambda run: run.change(InstanceStart, progress_s=40), "progress", {3}),
+    "work after the checkpoint": (
+        lambda run: run.change(InstanceStop, progress_s=71),
+        "progress",
+        {3},
+    ),
+    "one copy": (lambda run: run.change(CheckpointAck, stores=["s", "s"]), "copies", {3}),
+    "lost copy": (lambda run: run.audit.append(CopiesAudit(100, 1, 0)), "copies", {3}),
+    "two instances": (lambda run: run.change(InstanceStop, t_s=23), "instances", {4}),
+    "token reused": (lambda run: run.change(InstanceStart, instance=1), "instances", {4}),
+    "run again when done": (lambda run: run.change(InstanceStop, why="done"), "instances", {4}),
+    "stale write": (adding(CheckpointAck(30, "a", 1, 75, ["s", "t"])), "instances", {4}),
+    "stale read": (adding(StatusRead(60, 59.9, [])), "reads", {5}),
+    "invented event": (adding(StatusRead(99.99, 99.98, ["first", "other"])), "reads", {5}),
+    "steep ramp": (lambda run: run.add_mw(1.1, 80, 90), "ramp", {5}),
+    "no self-cap": (lambda run: run.change(LeaseAudit, over=1), "lease", {6}),
+    "unexpected answer": (needing(events=(Expected("first", "refuse"),)), "expect", set()),
+    "wrong baseline": (lambda run: run.add_mw(0.06, 0, 15), "baseline", set()),
+    "unpausable paused": (lambda run: run.paused_unpausable.put(600, 1), "unpausable", set()),
+    "unpausable parked": (adding(InstanceStop(30, "b", 2, 30, "parked")), "unpausable", set()),
+    "a daemon died": (adding(ProcessExit(50, "relay-0", 1)), "process", set()),
+    "meter gap": (lambda run: run.kept.put(range(1500, 1540), False), "incomplete", set()),
+    "meter ends early": (needing(duration_s=110), "incomplete", set()),
+    "slow meter": (lambda run: run.kept.put(range(1, 2000, 2), False), "incomplete", set()),
+    "not a number": (lambda run: run.work.put(5, np.nan), "incomplete", set()),
+    "no audit": (lambda run: run.audit.clear(), "incomplete", set()),
+    "few reads": (lambda run: setattr(run, "reads_every_s", 0.25), "incomplete", set()),
+    "event never sent": (needing(events=(Expected("other"),)), "incomplete", set()),
+    "fault never began": (needing(timed_faults=1), "incomplete", set()),
+    "offer never taken": (ignore_offer, "incomplete", set()),
+    "no answer": (adding(EventSent(70, "x", 70, 1, 1, None, 1)), "incomplete", set()),
+}
+
+
+@pytest.mark.parametrize("name", PLANTED)
+def test_a_planted_break_is_caught_and_nothing_else(name):
+    plant, rule, broken = PLANTED[name]
+    run = Run()
+    plant(run)
+    judgement = judge(run.record(), run.terms)
+    assert {finding.rule for finding in judgement.findings} == {rule}
+    assert {number for number, was in judgement.promises.items() if was == "broken"} == broken
+    assert not judgement.passed
+
+
+def test_a_read_may_not_forget_what_an_earlier_read_showed():
+    run = Run()
+    run.lines += [StatusRead(15.02, 15.01, ["first"]), StatusRead(15.04, 15.03, [])]
+    assert run.rules() == {"reads"}
+
+
+def test_a_small_site_has_a_wider_baseline_tolerance():
+    run = Run()
+    run.add_mw(0.06, 0, 15)
+    run.terms = replace(run.terms, servers=999)
+    assert run.rules() == set()
+
+
+def test_the_ramp_leaves_out_two_seconds_after_power_returns():
+    run = Run()
+    run.lines.append(Fault(80, "crash", "agent", ["gpu-1"], "end"))
+    run.add_mw(1.5, 80, 100)
+    assert run.rules() == set()
+    run.add_mw(1.5, 82.1, 100)
+    assert run.rules() == {"ramp"}
+
+
+def test_a_cancel_ends_the_window():
+    run = Run()
+    run.add_mw(0.9, 35.01, 46)
+    assert "deadline" in run.rules()
+    run.lines.append(EventCancelled(35, "first"))
+    assert run.rules() == set()
+
+
+def test_an_event_cancelled_before_it_is_due_owes_nothing():
+    run = Run()
+    run.ask("booked", 70, drop_mw=3, baseline_mw=10, notice_s=10)
+    run.lines.append(EventCancelled(75, "booked"))
+    assert run.rules() == set()
+    assert run.figures(1).delivery is None
+
+
+@pytest.mark.parametrize("at_s", [30, 47, 52])
+def test_held_and_ramping_seconds_are_not_in_a_baseline(at_s):
+    run = Run()
+    run.refuse("big", at_s, drop_mw=9, feasible_mw=4)
+    assert run.figures(1).true_baseline_mw == pytest.approx(10)
+
+
+def test_free_seconds_on_both_sides_of_an_event_are_joined():
+    run = Run()
+    run.add_mw(0.2, 49, 100)
+    run.refuse("big", 54, drop_mw=9, feasible_mw=4)
+    assert run.figures(1).true_baseline_mw == pytest.approx(10.1, abs=0.005)
+
+
+def test_a_booked_event_holds_the_site_from_when_it_sheds():
+    run = Run()
+    run.ask("booked", 60, drop_mw=2, baseline_mw=10, notice_s=20, hold_s=5)
+    run.shed(2.04, 76, 95)
+    run.refuse("big", 85, drop_mw=9, feasible_mw=4)
+    assert run.figures(2).true_baseline_mw == pytest.approx(10, abs=0.01)
+
+
+def test_the_lower_of_two_overlapping_targets_rules():
+    run = Run()
+    run.ask("deeper", 20, drop_mw=3, baseline_mw=10, hold_s=5)
+    assert run.rules() == {"deadline", "delivery"}
+    run.shed(1, 20, 35)
+    assert run.rules() == set()
+
+
+def test_a_hall_event_is_judged_on_its_own_hall():
+    run = Run()
+    run.ask("hall", 65, drop_mw=1, baseline_mw=5, hall=1, hold_s=10)
+    run.shed(1.01, 65, 85, halls=(0,))
+    assert run.rules() == {"deadline", "delivery"}
+    run.shed(1.01, 65, 85, halls=(1,))
+    assert run.rules() == set()
+
+
+def test_an_event_in_one_hall_leaves_the_other_free():
+    run = Run()
+    run.ask("hall", 60, drop_mw=1, baseline_mw=5, hall=1)
+    run.shed(1.01, 60, 90, halls=(1,))
+    run.add_mw(0.5, 62, 100, hall=0)
+    run.ask("other", 80, drop_mw=1, baseline_mw=5.5, hall=0)
+    assert run.figures(2).true_baseline_mw == pytest.approx(5.5)
+
+
+def test_a_limit_above_the_baseline_has_no_delivery():
+    run = Run()
+    run.lines += [
+        EventSent(70, "limit", 70, 10, 10, None, limit_mw=11),
+        EventAnswer(70.1, "limit", "accepted", 10, 11),
+    ]
+    assert run.rules() == set()
+    assert (run.figures(1).time_to_target_s, run.figures(1).delivery) == (0, None)
+
+
+def test_a_record_survives_its_files_and_unknown_lines(tmp_path: Path):
+    record = Run().record()
+    write_record(record, tmp_path)
+    history = tmp_path / "history.jsonl"
+    assert '"hall":null' in history.read_text()
+    history.write_text('{"t_s": 0, "type": "newer"}\n' + history.read_text())
+    header = (tmp_path / "meter.csv").read_text().partition("\n")[0]
+    assert header == ",".join([*METER_COLUMNS, "hall0_w", "hall1_w"])
+    again = read_record(tmp_path)
+    assert again.history == record.history
+    assert again.meter.rows == pytest.approx(record.meter.rows)
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "cause"),
+    [
+        ("meter.csv", "t_s,site_w\n0,1\n", "no column work_rate"),
+        ("history.jsonl", '{"t_s": 1, "type": "event_cancelled"}\n', "`id`"),
+        ("history.jsonl", '{"t_s": 1, "ty', "history.jsonl"),
+    ],
+)
+def test_a_broken_file_is_named(tmp_path: Path, name, text, cause):
+    write_record(Run().record(), tmp_path)
+    (tmp_path / name).write_text(text)
+    with pytest.raises(RecordError, match=cause):
+        read_record(tmp_path)
