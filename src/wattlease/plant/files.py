@@ -1,0 +1,63 @@
+"""The checkpoint file of a simulated job."""
+
+import shutil
+import struct
+from pathlib import Path
+from typing import Protocol
+
+from wattlease.model.jobs import JobSpec
+
+FILE_NAME = "state"
+_HEAD = struct.Struct("<4sQId")
+_FORMAT = b"WLP1"
+
+
+def shard_bytes(spec: JobSpec, byte_scale: float) -> int:
+    return max(_HEAD.size, round(spec.checkpoint_gb * 1e9 * byte_scale / spec.servers))
+
+
+def shard_content(job: int, rank: int, progress_s: float, size: int) -> bytes:
+    return _HEAD.pack(_FORMAT, job, rank, progress_s).ljust(size, b"\0")
+
+
+def progress_in(content: bytes, job: int, rank: int) -> float | None:
+    """None unless this is a checkpoint of that very rank."""
+    if len(content) < _HEAD.size:
+        return None
+    *owner, progress_s = _HEAD.unpack_from(content)
+    return progress_s if owner == [_FORMAT, job, rank] else None
+
+
+class Files(Protocol):
+    """One server's local disk, as folders that each hold one checkpoint file."""
+
+    def empty(self, name: str) -> str:
+        """Make this folder empty, and give its path."""
+
+    def write(self, name: str, content: bytes) -> str:
+        """Make `content` the folder's file, and give the folder's path."""
+
+    def read(self, name: str) -> bytes:
+        """The folder's file; nothing if it has none."""
+
+
+class DiskFiles:
+    def __init__(self, root: Path) -> None:
+        self._root = root
+
+    def empty(self, name: str) -> str:
+        folder = self._root / name
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir(parents=True, exist_ok=True)
+        return str(folder)
+
+    def write(self, name: str, content: bytes) -> str:
+        folder = self.empty(name)
+        Path(folder, FILE_NAME).write_bytes(content)
+        return folder
+
+    def read(self, name: str) -> bytes:
+        try:
+            return (self._root / name / FILE_NAME).read_bytes()
+        except FileNotFoundError:
+            return b""

@@ -1,0 +1,47 @@
+"""What a plant is built from."""
+
+from collections.abc import Collection
+
+from msgspec import Struct
+
+from wattlease.model.jobs import JobSpec
+from wattlease.model.site import Site
+
+WORK_VARIABLE = "WATTLEASE_WORK_S"
+"""In a job's environment: the progress at which it is done. Without it the job is endless."""
+FIRST_CHECKPOINT = 1
+"""The number of the checkpoint that a job already running has."""
+
+
+class Running(Struct, frozen=True):
+    """A job that runs from the beginning."""
+
+    id: str
+    number: int
+    token: int
+    spec: JobSpec
+    servers: tuple[int, ...]
+    progress_s: float
+
+
+class Shape(Struct, frozen=True):
+    """What the servers' side of a plant needs to know."""
+
+    site_servers: int
+    servers: tuple[int, ...]
+    """The indices, in the site, of the servers that this plant stands for."""
+    cap_fail_rate: float
+    meter_noise: float
+    byte_scale: float
+
+
+class Hardware(Struct, frozen=True):
+    site: Site
+    """With the true workloads and ratings, which the control plane is never given."""
+    seed: int
+    byte_scale: float
+
+    def shape(self, halls: Collection[str] | None = None) -> Shape:
+        servers, ratings = self.site.servers, self.site.ratings
+        own = tuple(n for n, server in enumerate(servers) if halls is None or server.hall in halls)
+        return Shape(len(servers), own, ratings.cap_fail_rate, ratings.meter_noise, self.byte_scale)

@@ -1,0 +1,80 @@
+"""The plant's part of a drill's record."""
+
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import astuple
+
+Line = dict[str, Any]
+"""One object of history.jsonl."""
+
+
+class Sample(Struct, gc=False):
+    """One row of meter.csv."""
+
+    t_s: float
+    site_w: float
+    work_rate: float
+    work_full: float
+    paused_servers: int
+    paused_unpausable: int
+    off_servers: int
+    halls_w: list[float]
+
+    def values(self) -> list[float]:
+        return [*astuple(self)[:-1], *self.halls_w]
+
+    def row(self) -> str:
+        halls = ",".join(f"{hall_w:.1f}" for hall_w in self.halls_w)
+        return (
+            f"{self.t_s:.4f},{self.site_w:.1f},{self.work_rate:.4f},{self.work_full:.4f},"
+            f"{self.paused_servers},{self.paused_unpausable},{self.off_servers},{halls}"
+        )
+
+
+def meter_header(halls: int) -> str:
+    return ",".join([*Sample.__struct_fields__[:-1], *(f"hall{n}_w" for n in range(halls))])
+
+
+def merge_samples(plants: Sequence[Sequence[Sample]], lines: Iterable[Line]) -> list[Sample]:
+    """Add up several plants' samples, at the first one's times.
+
+    `work_full` comes from the history, since two plants both count a job that moved between them.
+    """
+    changes = list(_work_full(lines))
+    change_times = [t_s for t_s, _ in changes]
+    times = [[sample.t_s for sample in samples] for samples in plants]
+    merged = []
+    for t_s in times[0]:
+        parts = [
+            samples[max(0, bisect_right(own_times, t_s) - 1)]
+            for samples, own_times in zip(plants, times, strict=True)
+        ]
+        merged.append(
+            Sample(
+                t_s,
+                sum(part.site_w for part in parts),
+                sum(part.work_rate for part in parts),
+                changes[max(0, bisect_right(change_times, t_s) - 1)][1],
+                sum(part.paused_servers for part in parts),
+                sum(part.paused_unpausable for part in parts),
+                sum(part.off_servers for part in parts),
+                [sum(hall) for hall in zip(*(part.halls_w for part in parts), strict=True)],
+            )
+        )
+    return merged
+
+
+def _work_full(lines: Iterable[Line]) -> Iterator[tuple[float, float]]:
+    values: dict[str, float] = {}
+    total = 0.0
+    yield 0.0, total
+    for line in sorted(lines, key=lambda line: line["t_s"]):
+        if line["type"] == "instance_start" and line["job"] not in values:
+            values[line["job"]] = line["value"]
+            total += line["value"]
+        elif line["type"] == "instance_stop" and line["why"] == "done":
+            total -= values.pop(line["job"], 0.0)
+        yield line["t_s"], total
