@@ -1,0 +1,40 @@
+"""Writes a site file that reads back as the same `Site`."""
+
+from collections.abc import Iterator
+from itertools import groupby
+from typing import Any
+
+import tomli_w
+from msgspec import Struct, structs
+
+from wattlease.model.site import Site
+
+
+def dumps(site: Site) -> str:
+    lists = ("server_types", "workloads", "controllers", "relays", "stores")
+    return tomli_w.dumps(
+        {
+            "format": 1,
+            "name": site.name,
+            "ramp_mw_per_s": site.ramp_mw_per_s,
+            "storage_gb_per_s": site.storage_gb_per_s,
+            "ratings": _table(site.ratings),
+            "timing": _table(site.timing),
+            **{key: [_table(entry) for entry in getattr(site, key)] for key in lists},
+            "servers": list(_racks(site)),
+            **site.sections,
+        }
+    )
+
+
+def _table(entry: Struct) -> dict[str, Any]:
+    return {key: value for key, value in structs.asdict(entry).items() if value is not None}
+
+
+def _racks(site: Site) -> Iterator[dict[str, str]]:
+    for (kind, hall, rack), run in groupby(site.servers, lambda s: (s.type, s.hall, s.rack)):
+        names, hosts = zip(*((server.name, server.host) for server in run), strict=True)
+        table = {"names": ",".join(names), "type": kind, "hall": hall, "rack": rack}
+        if hosts != names:
+            table["hosts"] = hosts[0] if len(set(hosts)) == 1 else ",".join(hosts)
+        yield table
