@@ -61,3 +61,20 @@ class DiskFiles:
             return (self._root / name / FILE_NAME).read_bytes()
         except FileNotFoundError:
             return b""
+
+
+class MemoryFiles:
+    """For the simulator. A folder's path is its name."""
+
+    def __init__(self) -> None:
+        self._contents: dict[str, bytes] = {}
+
+    def empty(self, name: str) -> str:
+        return self.write(name, b"")
+
+    def write(self, name: str, content: bytes) -> str:
+        self._contents[name] = content
+        return name
+
+    def read(self, name: str) -> bytes:
+        return self._contents.get(name, b"")
