@@ -1,0 +1,131 @@
+"""Who leads: the timeout, the pre-vote and the vote."""
+
+from math import inf
+
+from wattlease.raft.local import Local
+from wattlease.raft.messages import Canvass, Poll, Support, Vote
+from wattlease.raft.records import MAX_TERM
+
+YIELD_HEARTBEATS = 2
+
+
+class Election:
+    def __init__(self, local: Local) -> None:
+        self._local = local
+        self.leader: str | None = None
+        self._leader_heard_at = -inf
+        self._polling_since = inf
+        self._support: dict[str, float] = {}
+        self._votes: set[str] = set()
+        self._yielded = False
+        self.deadline = local.now
+        self.restart_timer()
+
+    @property
+    def campaigning(self) -> bool:
+        return bool(self._votes or self._support)
+
+    @property
+    def loyal(self) -> bool:
+        """A member that has just heard from a leader helps nobody to replace it."""
+        return self._local.now - self._leader_heard_at < self._local.election_s
+
+    @property
+    def won(self) -> bool:
+        return bool(self._votes) and self._local.saved and self._local.is_quorum(self._votes)
+
+    def reset(self) -> None:
+        """Forget the leader and any campaign."""
+        self.leader = None
+        self._votes.clear()
+        self._stop_polling()
+        self._yielded = False
+
+    def follow(self, leader: str) -> None:
+        self.reset()
+        self.leader, self._leader_heard_at = leader, self._local.now
+        self.restart_timer()
+
+    def restart_timer(self) -> None:
+        self._wait(self._local.election_s)
+
+    def forget(self, name: str) -> None:
+        self._votes.discard(name)
+        self._support.pop(name, None)
+
+    def time_out(self, may_stand: bool) -> None:
+        local = self._local
+        self.leader = None
+        self._wait(YIELD_HEARTBEATS * local.heartbeat_s)
+        # While a vote is on its way to the disk, a new term would only queue behind it.
+        if not (may_stand and local.saved and self._eligible()):
+            return
+        self._polling_since = min(self._polling_since, local.now)
+        for name in local.other_voters:
+            local.send(name, Poll(local.head, local.log.position, local.now))
+        self._count_support(local.name, local.now)
+
+    def on_poll(self, sender: str, poll: Poll) -> None:
+        local, position = self._local, self._local.log.position
+        if poll.position < position:
+            if not self.campaigning and not self._yielded:
+                self.deadline = min(self.deadline, local.now)
+        elif local.saved:
+            local.send(sender, Support(local.head, poll.asked_at))
+            if not self._support or (poll.position, sender) > (position, local.name):
+                self._give_way()
+
+    def on_support(self, sender: str, support: Support) -> None:
+        if support.asked_at >= self._polling_since:
+            self._count_support(sender, support.asked_at)
+
+    def on_canvass(self, sender: str, canvass: Canvass) -> None:
+        local = self._local
+        if local.standing.voted_for in (None, sender) and canvass.position >= local.log.position:
+            local.enter_term(local.term, voted_for=sender)
+            local.send_when_saved(sender, Vote(local.head))
+            self._stop_polling()
+            self.restart_timer()
+
+    def on_vote(self, sender: str) -> None:
+        if self._votes:
+            self._votes.add(sender)
+
+    def _eligible(self) -> bool:
+        """A member whose removal is not committed may hold the only log that can finish it."""
+        log = self._local.log
+        members = (*log.members, *log.members_at(log.commit_index))
+        return any(member.name == self._local.name for member in members)
+
+    def _give_way(self) -> None:
+        """Keeps two members from standing at once. Done once a term, as the other may be deaf."""
+        if not self._yielded:
+            self._yielded = True
+            self._stop_polling()
+            local = self._local
+            self.deadline = max(self.deadline, local.now + YIELD_HEARTBEATS * local.heartbeat_s)
+
+    def _count_support(self, name: str, asked_at: float) -> None:
+        local = self._local
+        self._support[name] = max(asked_at, self._support.get(name, -inf))
+        oldest = local.now - 2 * local.election_s
+        if local.is_quorum([name for name, at in self._support.items() if at >= oldest]):
+            self._stand()
+
+    def _stand(self) -> None:
+        local = self._local
+        if local.term >= MAX_TERM:
+            raise OverflowError("every term has been used")
+        self.reset()
+        local.enter_term(local.term + 1, voted_for=local.name)
+        self._votes.add(local.name)
+        self._wait(local.election_s / 2)
+        for name in local.other_voters:
+            local.send(name, Canvass(local.head, local.log.position))
+
+    def _stop_polling(self) -> None:
+        self._polling_since = inf
+        self._support.clear()
+
+    def _wait(self, least_s: float) -> None:
+        self.deadline = self._local.now + least_s * (1 + self._local.rng.random())

@@ -1,0 +1,127 @@
+"""What a member keeps on its disk."""
+
+from zlib import crc32
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+MAX_TERM = 2**32 - 1
+MAX_MEMBERS = 9
+TERM_JUMP = 1000
+
+Position = tuple[int, int]
+"""The term and index of a log's last entry. The greater is the more up to date."""
+
+
+class Member(Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    address: str
+
+
+class Entry(Struct, frozen=True, array_like=True, gc=False):
+    index: int
+    term: int
+    data: bytes = b""
+    members: tuple[Member, ...] | None = None
+    """Set on a change of membership: the voters from this entry on."""
+
+
+class Snapshot(Struct, frozen=True, array_like=True):
+    """The state machine after entry `index`. Index 0 means that there is none."""
+
+    index: int = 0
+    term: int = 0
+    members: tuple[Member, ...] = ()
+    data: bytes = b""
+
+
+class Standing(Struct, frozen=True, array_like=True):
+    """What a member has promised, besides its log."""
+
+    epoch: int = 0
+    """Names one history. An override or a restore starts a higher one, which replaces it."""
+    term: int = 0
+    voted_for: str | None = None
+    boots: dict[str, int] = {}
+    """The crash vector: the highest boot id known for each member. Never changed in place."""
+
+
+class Write(Struct, frozen=True):
+    """One atomic change to a disk. Writes become durable in the order of their ids."""
+
+    id: int
+    standing: Standing
+    commit_index: int
+    snapshot: Snapshot | None
+    """Replaces the stored snapshot, and every entry up to its index."""
+    start: int
+    """Stored entries from this index on are replaced by `entries`."""
+    entries: list[Entry]
+
+
+class Stored(Struct):
+    """What a disk holds. `Stored()` is an empty disk."""
+
+    standing: Standing = field(default_factory=Standing)
+    commit_index: int = 0
+    """A lower bound, since a commit alone is not worth a write."""
+    snapshot: Snapshot = field(default_factory=Snapshot)
+    entries: list[Entry] = []
+
+    @property
+    def empty(self) -> bool:
+        return self.snapshot.index == 0
+
+    @property
+    def position(self) -> Position:
+        last = self.entries[-1] if self.entries else self.snapshot
+        return last.term, last.index
+
+    @property
+    def members(self) -> tuple[Member, ...]:
+        """The newest list of voters, committed or not."""
+        changes = (entry.members for entry in reversed(self.entries) if entry.members)
+        return next(changes, self.snapshot.members)
+
+    def apply(self, write: Write) -> None:
+        first = self.snapshot.index + 1
+        del self.entries[max(write.start - first, 0) :]
+        if write.snapshot is not None:
+            del self.entries[: max(write.snapshot.index + 1 - first, 0)]
+            self.snapshot = write.snapshot
+        self.entries += write.entries
+        self.standing, self.commit_index = write.standing, write.commit_index
+
+    def copy(self) -> "Stored":
+        return replace(self, entries=list(self.entries))
+
+
+def check_members(members: tuple[Member, ...]) -> None:
+    if not 1 <= len(members) <= MAX_MEMBERS:
+        raise ValueError(f"a cluster has 1 to {MAX_MEMBERS} members, not {len(members)}")
+    names = [member.name for member in members]
+    for name in names:
+        if names.count(name) > 1:
+            raise ValueError(f"there is already a member named {name!r}")
+
+
+def genesis(members: tuple[Member, ...] | list[Member], snapshot: bytes) -> Stored:
+    """The disk with which every member of a new cluster starts."""
+    check_members(tuple(members))
+    return Stored(Standing(term=1), 1, Snapshot(1, 1, tuple(members), snapshot))
+
+
+def refound(stored: Stored, founder: Member, least_term: int) -> Stored:
+    """Start a new history from this log, with `founder` as its only member.
+
+    `least_term` must exceed every term of the old history, including those that `stored` missed.
+    """
+    if stored.empty:
+        raise ValueError("an empty log cannot found a cluster")
+    term = max(least_term, stored.standing.term + TERM_JUMP)
+    if term > MAX_TERM - TERM_JUMP:
+        raise ValueError(f"term {term} leaves no room below the highest, {MAX_TERM}")
+    # The name breaks the tie if two members are refounded at once.
+    epoch = term << 32 | crc32(founder.name.encode())
+    change = Entry(stored.position[1] + 1, term, members=(founder,))
+    return Stored(Standing(epoch, term), change.index, stored.snapshot, [*stored.entries, change])

@@ -1,0 +1,42 @@
+"""The limits, and the rules on which safety rests."""
+
+from msgspec import Struct
+
+
+class Limits(Struct, frozen=True):
+    message_bytes: int = 256 << 10
+    """Entries or snapshot in one message. A larger entry travels alone."""
+    entry_bytes: int = 4 << 20
+    window_bytes: int = 1 << 20
+    """Sent to one follower and not yet received."""
+    uncommitted_bytes: int = 8 << 20
+    unwritten_bytes: int = 64 << 20
+    """Entries waiting for the disk. Past this a member takes no more, and does not lead."""
+    trailing_bytes: int = 2 << 20
+    """Kept in memory behind a snapshot, so that a follower just behind does not need it."""
+    join_s: float = 60.0
+    """How long a new member has to catch up."""
+
+
+def majority(voters: int) -> int:
+    return voters // 2 + 1
+
+
+class Rules:
+    """One rule a method, so that a test can break it in a subclass of `Node`."""
+
+    def must_recover(self) -> bool:
+        """Whether a member catches up after a start, before it votes or acknowledges."""
+        return True
+
+    def answers_needed(self, voters: int, others: int) -> int:
+        """How many of the `others` among the `voters` must answer a restarted member."""
+        return others
+
+    def outdated(self, boot: int, newest_boot: int) -> bool:
+        """Whether what a member said during `boot` is void."""
+        return boot < newest_boot
+
+    def read_confirmed(self, needed_serial: int, quorum_serial: int) -> bool:
+        """Whether a quorum has answered a heartbeat that was sent after the read arrived."""
+        return quorum_serial >= needed_serial
