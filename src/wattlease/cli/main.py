@@ -2,6 +2,8 @@
 
 import typer
 
+from wattlease.cli import calibrate, doctor
+
 app = typer.Typer(
     help="A fail-safe demand-response controller for batch clusters.",
     no_args_is_help=True,
@@ -14,6 +16,10 @@ app = typer.Typer(
 @app.callback()
 def _root() -> None:
     pass
+
+
+app.command("doctor")(doctor.command)
+app.command("calibrate")(calibrate.command)
 
 
 def main() -> None:

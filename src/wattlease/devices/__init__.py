@@ -1,1 +1,1 @@
-"""Real caps, meters and power switches."""
+"""Real hardware: caps, meters and power switches, behind the ports that the plant implements."""

@@ -1,0 +1,77 @@
+"""`wattlease doctor`: what this server supports."""
+
+import socket
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, styled, table
+
+if TYPE_CHECKING:
+    from rich.table import Table
+
+    from wattlease.devices.doctor import Finding
+    from wattlease.model.site import Site
+
+ServerOption = Annotated[
+    str | None, typer.Option(help="This server's name in the site file; by default its host name.")
+]
+
+_STYLES = {"ok": "green", "warning": "yellow", "absent": "dim", "failed": "bold red"}
+
+
+def command(
+    site_file: Annotated[
+        Path | None, typer.Argument(help="Also check what this site file says of the server.")
+    ] = None,
+    server: ServerOption = None,
+    site_meter: Annotated[
+        bool,
+        typer.Option("--site-meter", help="Read the site meter instead, as a controller would."),
+    ] = False,
+    output: FormatOption = Format.TEXT,
+) -> None:
+    """Say how this server can be capped and metered. Changes nothing."""
+    import asyncio
+
+    from wattlease.devices import doctor, settings
+
+    if site_file is None:
+        if site_meter:
+            fail("--site-meter needs a site file")
+        findings = doctor.survey()
+    elif site_meter:
+        findings = [asyncio.run(doctor.examine_meter(load_site(site_file)))]
+    else:
+        site = load_site(site_file)
+        name, kind = own_server(site, server)
+        own = doctor.examine(settings.read(site.sections), site.type_named[kind], name)
+        findings = [*doctor.survey(), *own]
+    show(findings, output, _render)
+    states = {finding.state for finding in findings}
+    if "failed" in states or "ok" not in states:
+        raise typer.Exit(Exit.FAILED)
+
+
+def load_site(path: Path) -> "Site":
+    from wattlease.devices import factory
+    from wattlease.runtime import sitefile
+
+    try:
+        return sitefile.load(path, {"devices": factory.check})
+    except sitefile.SiteFileError as error:
+        fail(str(error))
+
+
+def own_server(site: "Site", name: str | None) -> tuple[str, str]:
+    """This server's name and type."""
+    name = name or socket.gethostname().partition(".")[0]
+    if name not in site.index_of:
+        fail(f"the site file has no server named {name!r}: give --server")
+    return name, site.servers[site.index_of[name]].type
+
+
+def _render(findings: "list[Finding]") -> "Table":
+    rows = ((styled(it.state, _STYLES[it.state]), it.subject, it.detail) for it in findings)
+    return table(("", "", ""), rows)

@@ -1,0 +1,155 @@
+"""Measures a server's range and speed of response, by stepping its cap and freezing a load."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from statistics import fmean, pstdev
+from typing import Protocol
+
+from msgspec import Struct
+
+from wattlease.devices.control import Clock, Control, Limits
+from wattlease.model.ports import DeviceError
+
+READS_PER_SAMPLE = 5
+STEPS_PER_ROUND = 4
+TAIL_SHARE = 0.3
+"""The level after a step is the mean of this last share of its readings."""
+BAND_SHARE = 0.05
+"""A step has settled once the readings stay within this share of it, or within their noise."""
+LEAST_STEP_SHARE = 0.05
+NOISE_DEVIATIONS = 4
+
+Readings = list[tuple[float, float]]
+"""Seconds since a step, and watts."""
+
+
+class Load(Protocol):
+    """A steady job that draws all it can."""
+
+    def freeze(self) -> None: ...
+
+    def thaw(self) -> None: ...
+
+
+class Calibration(Struct, frozen=True):
+    idle_w: float
+    min_cap_w: float
+    busy_w: float
+    peak_w: float
+    cap_settle_s: float
+    pause_settle_s: float
+    meter_lag_s: float
+    meter_noise: float
+
+
+class Step(Struct, frozen=True):
+    before_w: float
+    after_w: float
+    noise_w: float
+    began_s: float
+    settled_s: float
+
+
+def calibrate(
+    control: Control,
+    load: Load,
+    clock: Clock,
+    fallback_range_w: tuple[float, float],
+    *,
+    watch_s: float,
+    rounds: int,
+) -> Calibration:
+    """Each time is the worst of the rounds. `fallback_range_w` serves if the BMC states none."""
+    control.draw_w()
+    lowest_w, highest_w = control.range_w() or fallback_range_w
+    bench = _Bench(control, clock, watch_s)
+    caps, pauses = [], []
+    with _restoring(control):
+        bench.step(lambda: control.set_cap(highest_w))
+        # Parts that are only metered draw more under the load, which moves the range.
+        lowest_w, highest_w = control.range_w() or fallback_range_w
+        for _ in range(rounds):
+            caps.append(bench.fall("the lowest cap", lambda: control.set_cap(lowest_w)))
+            bench.step(lambda: control.set_cap(highest_w))
+            pauses.append(bench.fall("freezing the load", load.freeze))
+            bench.step(load.thaw)
+    # Processes freeze within milliseconds, so the time until the meter first moves is its lag.
+    lag_s = min(step.began_s for step in pauses)
+    busy_w = max(step.before_w for step in caps)
+    return Calibration(
+        idle_w=max(step.after_w for step in pauses),
+        min_cap_w=max(lowest_w, *(step.after_w for step in caps)),
+        busy_w=busy_w,
+        peak_w=max(highest_w, busy_w),
+        cap_settle_s=max(bench.period_s, *(step.settled_s - lag_s for step in caps)),
+        pause_settle_s=max(bench.period_s, *(step.settled_s - lag_s for step in pauses)),
+        # The agent's readings are up to one sample old.
+        meter_lag_s=lag_s + control.sample_s,
+        meter_noise=max(step.noise_w / step.after_w for step in caps),
+    )
+
+
+@contextmanager
+def _restoring(control: Control) -> Iterator[None]:
+    found = control.limits()
+    try:
+        yield
+    finally:
+        try:
+            if control.limits() != found:
+                control.restore(found)
+        except DeviceError as error:
+            raise DeviceError(f"could not restore the limits to {dict(found)}: {error}") from error
+
+
+class _Bench:
+    def __init__(self, control: Control, clock: Clock, watch_s: float) -> None:
+        self._control = control
+        self._clock = clock
+        self._watch_s = watch_s
+        self.period_s = control.sample_s / READS_PER_SAMPLE
+        self._level_w = 0.0
+
+    def step(self, act: Callable[[], None]) -> Step:
+        began = self._clock.monotonic()
+        act()
+        limits = self._control.limits()
+        readings: Readings = []
+        while self._clock.monotonic() - began < self._watch_s or not readings:
+            draw_w = self._control.draw_w()
+            readings.append((self._clock.monotonic() - began, draw_w))
+            self._clock.sleep(self.period_s)
+        self._require_untouched(limits)
+        step = _analyse(self._level_w, readings)
+        self._level_w = step.after_w
+        return step
+
+    def fall(self, cause: str, act: Callable[[], None]) -> Step:
+        step = self.step(act)
+        change = f"{cause} took the server from {step.before_w:.0f} to {step.after_w:.0f} W"
+        if step.before_w - step.after_w < LEAST_STEP_SHARE * step.before_w:
+            raise DeviceError(f"{change}: the load is too light, or this has no effect")
+        if step.settled_s > self._watch_s / 2:
+            raise DeviceError(f"{change} but did not settle: use a steadier load or watch longer")
+        return step
+
+    def _require_untouched(self, limits: Limits) -> None:
+        if self._control.limits() != limits:
+            raise DeviceError("something else changed the limits: stop the agent and the guard")
+
+
+def _analyse(before_w: float, readings: Readings) -> Step:
+    tail_w = [draw_w for _, draw_w in readings[int(len(readings) * (1 - TAIL_SHARE)) :]]
+    after_w, noise_w = fmean(tail_w), pstdev(tail_w)
+    size_w = abs(before_w - after_w)
+    # Bounded, or a level that still drifts or swings would pass for noise.
+    band_w = min(max(BAND_SHARE * size_w, NOISE_DEVIATIONS * noise_w), 4 * BAND_SHARE * size_w)
+    last_s = readings[-1][0]
+    # Half way first, since noise can leave the band before the step has begun.
+    half_s = next((at_s for at_s, draw_w in readings if abs(draw_w - after_w) < size_w / 2), last_s)
+    still = [
+        at_s for at_s, draw_w in readings if at_s < half_s and abs(draw_w - before_w) <= band_w
+    ]
+    unsettled = [at_s for at_s, draw_w in readings if abs(draw_w - after_w) > band_w]
+    settled_s = next((at_s for at_s, _ in readings if at_s > max(unsettled, default=-1)), last_s)
+    return Step(before_w, after_w, noise_w, max(still, default=0.0), settled_s)

@@ -1,0 +1,121 @@
+"""Builds devices from the site file. A vendor's library is loaded only where it is configured."""
+
+import time
+from collections.abc import Callable, Mapping
+from functools import partial
+from importlib import import_module
+from types import ModuleType
+from typing import TYPE_CHECKING, Any
+
+from msgspec import Struct
+
+from wattlease.devices import nvml, rapl, settings
+from wattlease.devices.chips import Bank, ChipControl, Found
+from wattlease.devices.control import Clock, Control
+from wattlease.devices.power import ServerPower
+from wattlease.devices.settings import Settings
+from wattlease.model.ports import DeviceError
+from wattlease.model.site import ServerType, Site
+
+if TYPE_CHECKING:
+    from wattlease.devices.site_meter import SiteMeter
+    from wattlease.devices.switches import RedfishSwitches
+
+METER_LOW_SHARE = 0.05
+METER_HIGH_SHARE = 1.25
+"""A site meter's plausible readings, as shares of all servers' idle and peak power."""
+
+
+def _load_pynvml() -> ModuleType:
+    try:
+        return import_module("pynvml")
+    except ImportError as error:
+        raise DeviceError('GPUs need the nvidia extra: pip install ".[nvidia]"') from error
+
+
+class Machine(Struct, frozen=True):
+    """The drivers of the machine that this runs on."""
+
+    powercap: rapl.Files = rapl.Sysfs()
+    load_nvml: Callable[[], nvml.Library] = _load_pynvml
+    clock: Clock = time
+
+
+HERE = Machine()
+
+
+def check(site: Site) -> None:
+    """Raise `ValueError` if `[devices]` is wrong or does not fit the site. Touches no hardware."""
+    devices = settings.read(site.sections)
+    for name, own in devices.types.items():
+        if name not in site.type_named:
+            raise ValueError(f"devices.types.{name}: the site has no server type of that name")
+        if (own.rest_w or 0.0) >= site.type_named[name].min_cap_w:
+            raise ValueError(f"devices.types.{name}.rest_w: must be less than min_cap_w")
+    if devices.redfish is not None:
+        _check_switches(site, devices.redfish)
+
+
+def open_power(
+    sections: Mapping[str, Any], kind: ServerType, server: str, machine: Machine = HERE
+) -> ServerPower:
+    """Starts a thread, so call it after any fork. Missing hardware fails each call, not this."""
+    devices = settings.read(sections)
+    return ServerPower(open_control(devices, kind.name, server, machine), kind, devices.shutdown)
+
+
+def open_control(devices: Settings, kind: str, server: str, machine: Machine = HERE) -> Control:
+    own = devices.types.get(kind)
+    if own is None:
+        return ChipControl([Bank(partial(_unconfigured, kind))], 0.0)
+    if own.redfish and devices.redfish is not None:
+        from wattlease.devices.bmc_control import BmcControl
+        from wattlease.devices.redfish import Bmc
+
+        return BmcControl(Bmc(devices.redfish, server))
+    banks = []
+    if own.rapl != "off":
+        find = partial(rapl.find_cpus, machine.powercap, machine.clock, lowest_w=own.cpu_min_w)
+        banks.append(Bank(partial(find, cap=own.rapl == "cap")))
+    if own.gpus:
+        banks.append(Bank(lambda: nvml.find_gpus(machine.load_nvml(), own.gpus)))
+    return ChipControl(banks, own.rest_w or 0.0)
+
+
+def open_switches(site: Site) -> "RedfishSwitches | None":
+    redfish = settings.read(site.sections).redfish
+    if redfish is None:
+        return None
+    from wattlease.devices.switches import RedfishSwitches
+
+    _check_switches(site, redfish)
+    return RedfishSwitches(redfish)
+
+
+def open_site_meter(site: Site) -> "SiteMeter | None":
+    """Call it inside the running loop."""
+    meter = settings.read(site.sections).site_meter
+    if meter is None:
+        return None
+    try:
+        from wattlease.devices.site_meter import SiteMeter
+    except ImportError as error:
+        raise ValueError('a site meter needs the modbus extra: pip install ".[modbus]"') from error
+
+    kinds = [site.type_named[server.type] for server in site.servers]
+    lowest_w = METER_LOW_SHARE * sum(kind.idle_w for kind in kinds)
+    return SiteMeter(meter, (lowest_w, METER_HIGH_SHARE * sum(kind.peak_w for kind in kinds)))
+
+
+def _unconfigured(kind: str) -> Found:
+    raise DeviceError(f"the site file has no [devices.types.{kind}]: see `wattlease doctor`")
+
+
+def _check_switches(site: Site, redfish: settings.RedfishSettings) -> None:
+    """Reading the wrong server's switch as off would start a second instance of its job."""
+    owners: dict[tuple[str, str | None], str] = {}
+    for server in site.servers:
+        switch = redfish.url_of(server.name), redfish.system_of(server.name)
+        owner = owners.setdefault(switch, server.name)
+        if owner != server.name:
+            raise ValueError(f"devices.redfish: {owner} and {server.name} have the same switch")

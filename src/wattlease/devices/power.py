@@ -1,0 +1,148 @@
+"""`model.ports.Power` for a real server: a thread waits on the hardware, so no caller has to.
+
+The agent and the guard each have one, on the same hardware. So the thread never sets a cap that
+it was not just asked for: repeating an old one could undo the other process's.
+"""
+
+import logging
+import subprocess
+import threading
+import time
+from collections.abc import Sequence
+
+from wattlease.devices.control import Control
+from wattlease.model.ports import DeviceError
+from wattlease.model.site import ServerType
+
+CAP_WAIT_S = 0.02
+"""How long `set_cap` waits. Past this it goes by how the cap before fared."""
+OPEN_WAIT_S = 2.0
+CLOSE_WAIT_S = 15.0
+STALE_SAMPLES = 5
+RAISE_EXPIRES_S = 2.0
+"""A raise that has waited this long is dropped, since its lease may have lapsed."""
+PLAUSIBLE_FACTOR = 2.0
+"""A running server reads between its idle and peak power, give or take this factor."""
+
+_log = logging.getLogger(__name__)
+
+
+class ServerPower:
+    def __init__(self, control: Control, kind: ServerType, shutdown: Sequence[str]) -> None:
+        self._control = control
+        self._kind = kind
+        self._shutdown = shutdown
+        self._shutting_down: subprocess.Popen[bytes] | None = None
+        self._changed = threading.Condition()
+        self._asked: tuple[float, float] | None = None
+        """The cap that is not yet set, and when it was asked for."""
+        self._cap_w = kind.leaseless_cap_w
+        self._cap_failure: str | None = None
+        self._reading: float | str | None = None
+        """The draw, or why there is none."""
+        self._read_at = float("-inf")
+        self._closed = False
+        self._thread = threading.Thread(target=self._serve, name="power", daemon=True)
+        with self._changed:
+            self._thread.start()
+            self._changed.wait_for(lambda: self._reading is not None, OPEN_WAIT_S)
+
+    def set_cap(self, cap_w: float) -> None:
+        if not 0 < cap_w < float("inf"):
+            raise DeviceError(f"{cap_w} W is no cap")
+        with self._changed:
+            self._asked = cap_w, time.monotonic()
+            self._changed.notify_all()
+            self._changed.wait_for(lambda: self._asked is None, CAP_WAIT_S)
+            if self._cap_failure is not None:
+                raise DeviceError(self._cap_failure)
+
+    def read_w(self) -> float:
+        with self._changed:
+            reading, read_at = self._reading, self._read_at
+        if isinstance(reading, str):
+            raise DeviceError(reading)
+        if reading is None or time.monotonic() - read_at > STALE_SAMPLES * self._control.sample_s:
+            raise DeviceError("the meter has stopped answering")
+        return reading
+
+    def shut_down(self) -> None:
+        """Starts the command. If it fails, the next call says so."""
+        earlier, self._shutting_down = self._shutting_down, None
+        if earlier is not None:
+            if earlier.poll():
+                raise DeviceError(f"{self._shutdown[0]} exited with {earlier.returncode}")
+            self._shutting_down = earlier
+            return
+        try:
+            self._shutting_down = subprocess.Popen(self._shutdown, stdin=subprocess.DEVNULL)
+        except OSError as error:
+            raise DeviceError(f"{self._shutdown[0]}: {error.strerror}") from error
+
+    def close(self) -> None:
+        """Finish setting the last cap, which stays, and raise `DeviceError` if that failed."""
+        with self._changed:
+            self._closed = True
+            self._changed.notify_all()
+        self._thread.join(CLOSE_WAIT_S)
+        if self._asked is not None or self._cap_failure is not None:
+            raise DeviceError(self._cap_failure or "the hardware did not answer the last cap")
+
+    def _serve(self) -> None:
+        sample_at = 0.0
+        while True:
+            with self._changed:
+                self._changed.wait_for(
+                    lambda: self._asked is not None or self._closed, sample_at - time.monotonic()
+                )
+                asked = self._asked
+                if asked is None and self._closed:
+                    return
+            if asked is not None:
+                self._apply(asked)
+            if time.monotonic() >= sample_at:
+                sample_at = time.monotonic() + self._control.sample_s
+                self._sample()
+
+    def _apply(self, asked: tuple[float, float]) -> None:
+        cap_w, asked_at = asked
+        failure = None
+        try:
+            if cap_w > self._cap_w and time.monotonic() - asked_at > RAISE_EXPIRES_S:
+                raise DeviceError("the hardware was too slow to take a raise")
+            self._control.set_cap(cap_w)
+            self._cap_w = cap_w
+        except Exception as error:
+            failure = _cause(error, self._cap_failure)
+        with self._changed:
+            self._cap_failure = failure
+            if self._asked is asked:
+                self._asked = None
+            self._changed.notify_all()
+
+    def _sample(self) -> None:
+        reading: float | str
+        try:
+            reading = self._plausible(self._control.draw_w())
+        except Exception as error:
+            reading = _cause(error, self._reading)
+        with self._changed:
+            self._reading, self._read_at = reading, time.monotonic()
+            self._changed.notify_all()
+
+    def _plausible(self, draw_w: float) -> float:
+        kind = self._kind
+        if not kind.idle_w / PLAUSIBLE_FACTOR <= draw_w <= kind.peak_w * PLAUSIBLE_FACTOR:
+            raise DeviceError(
+                f"the meter reads far outside the {kind.idle_w:.0f} to {kind.peak_w:.0f} W "
+                f"of a server of type {kind.name}"
+            )
+        return draw_w
+
+
+def _cause(error: Exception, before: float | str | None) -> str:
+    """Any error is a device's failure here: a dead thread could never cap again."""
+    cause = str(error) if isinstance(error, DeviceError) else repr(error)
+    if cause != before:
+        _log.warning("power device failed: %s", cause)
+    return cause

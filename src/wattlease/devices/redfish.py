@@ -1,0 +1,174 @@
+"""A blocking Redfish client for one server. It uses `http.client` to keep the agent small."""
+
+import base64
+import http.client
+import json
+import ssl
+import time
+from functools import cache
+from typing import Any
+from urllib.parse import urljoin, urlsplit
+
+from wattlease.devices.settings import RedfishSettings
+from wattlease.model.ports import DeviceError
+
+MAX_BODY_BYTES = 1 << 20
+LOCKOUT_S = 60.0
+"""How long to stay away after a refused password. Polling with it would lock the account."""
+_REDIRECTS = (301, 302, 307, 308)
+
+
+class Resource:
+    def __init__(self, path: str, body: Any, etag: str | None) -> None:
+        self.path = path
+        self.etag = etag
+        self._body = body
+
+    def at(self, *keys: str | int) -> Any:
+        """A nested member, or None: nearly every one is optional, and may be null."""
+        value = self._body
+        for key in keys:
+            try:
+                value = value[key]
+            except (KeyError, IndexError, TypeError):
+                return None
+        return value
+
+    def link(self, *keys: str | int) -> str | None:
+        path = self.at(*keys, "@odata.id")
+        return path if isinstance(path, str) else None
+
+    def number(self, *keys: str | int) -> float | None:
+        value = self.at(*keys)
+        return float(value) if type(value) in (int, float) else None
+
+
+class Bmc:
+    """For one thread at a time. Keeps its connection, since a BMC's TLS handshake is slow."""
+
+    def __init__(self, settings: RedfishSettings, server: str) -> None:
+        self._settings = settings
+        self._server = server
+        self.url = settings.url_of(server)
+        self._connection: http.client.HTTPConnection | None = None
+        self._system_path = settings.system_of(server)
+        self._refused_at = float("-inf")
+
+    def system(self) -> Resource:
+        if self._system_path is None:
+            self._system_path = self._only_system()
+        return self.get(self._system_path)
+
+    def get(self, path: str) -> Resource:
+        response, body = self._request("GET", path)
+        if response.status in _REDIRECTS:
+            path = response.getheader("Location", "")
+            response, body = self._request("GET", path)
+        self._require_success("GET", path, response, body)
+        try:
+            return Resource(path, json.loads(body), response.getheader("ETag"))
+        except (ValueError, RecursionError) as error:
+            raise DeviceError(f"{self.url}{path} did not answer in JSON") from error
+
+    def patch(self, resource: Resource, change: dict[str, Any]) -> None:
+        headers = {"If-Match": resource.etag} if resource.etag else {}
+        answer = self._request("PATCH", resource.path, change, headers)
+        self._require_success("PATCH", resource.path, *answer)
+
+    def post(self, path: str, parameters: dict[str, Any]) -> None:
+        self._require_success("POST", path, *self._request("POST", path, parameters))
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+        self._connection = None
+
+    def _only_system(self) -> str:
+        """Guessing among several would take a neighbour's `Off` as proof that this one is dead."""
+        systems = self.get("/redfish/v1/Systems")
+        path = systems.link("Members", 0)
+        if path is None or systems.at("Members", 1) is not None:
+            raise DeviceError(
+                f"{self.url} does not have exactly one system: set devices.redfish.system"
+            )
+        return path
+
+    def _request(
+        self,
+        method: str,
+        path: str,
+        body: dict[str, Any] | None = None,
+        headers: dict[str, str] | None = None,
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        if time.monotonic() - self._refused_at < LOCKOUT_S:
+            raise DeviceError(f"{self.url} refused the user name or password")
+        reused = self._connection is not None
+        try:
+            headers = {"Accept": "application/json", **self._credentials(), **(headers or {})}
+            if body is not None:
+                headers["Content-Type"] = "application/json"
+            connection = self._connection = self._connection or self._connect()
+            sent = None if body is None else json.dumps(body).encode()
+            connection.request(method, self._own_path(path), sent, headers)
+            response = connection.getresponse()
+            received = response.read(MAX_BODY_BYTES + 1)
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            self.close()
+            if reused and isinstance(error, ConnectionError | ssl.SSLEOFError):
+                # The BMC had dropped the idle connection. Everything we send may be repeated.
+                return self._request(method, path, body, headers)
+            raise DeviceError(f"{self.url}: {error}") from error
+        except BaseException:
+            # An interrupted request must not spoil the one that then restores the limit.
+            self.close()
+            raise
+        if len(received) > MAX_BODY_BYTES:
+            self.close()
+            raise DeviceError(f"{self.url}{path} answered with more than {MAX_BODY_BYTES} bytes")
+        return response, received
+
+    def _own_path(self, link: str) -> str:
+        target = urlsplit(urljoin(self.url, link))
+        if target[:2] != urlsplit(self.url)[:2]:
+            raise DeviceError(f"{self.url} points to another host ({target.netloc!r})")
+        return target.path
+
+    def _credentials(self) -> dict[str, str]:
+        path = self._settings.password_file_of(self._server)
+        if path is None:
+            return {}
+        # Read each time, so that a password can be changed without a restart.
+        with open(path) as file:
+            password = file.read().rstrip("\r\n")
+        pair = f"{self._settings.username}:{password}"
+        return {"Authorization": f"Basic {base64.b64encode(pair.encode()).decode()}"}
+
+    def _connect(self) -> http.client.HTTPConnection:
+        url, timeout_s = urlsplit(self.url), self._settings.timeout_s
+        if url.scheme == "http":
+            return http.client.HTTPConnection(url.netloc, timeout=timeout_s)
+        context = _trusting(self._settings.ca_file)
+        return http.client.HTTPSConnection(url.netloc, timeout=timeout_s, context=context)
+
+    def _require_success(
+        self, method: str, path: str, response: http.client.HTTPResponse, body: bytes
+    ) -> None:
+        if response.status == 401:
+            self._refused_at = time.monotonic()
+            raise DeviceError(f"{self.url} refused the user name or password")
+        if response.status // 100 != 2:
+            raise DeviceError(f"{method} {self.url}{path}: {response.status} {_message(body)}")
+
+
+@cache
+def _trusting(ca_file: str | None) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca_file)
+
+
+def _message(body: bytes) -> str:
+    try:
+        error = Resource("", json.loads(body), None)
+    except (ValueError, RecursionError):
+        return ""
+    detail = error.at("error", "@Message.ExtendedInfo", 0, "Message")
+    return repr(detail or error.at("error", "message") or "")[:200]

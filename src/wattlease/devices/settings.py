@@ -1,0 +1,150 @@
+"""The site file's `[devices]` table."""
+
+import os
+from collections.abc import Mapping
+from typing import Annotated, Any, Literal
+from urllib.parse import quote, urlsplit
+
+import msgspec
+from msgspec import Meta, Struct
+
+from wattlease.runtime import addresses, quantities
+
+PLACEHOLDER = "{server}"
+LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+
+Watts = Annotated[float, Meta(ge=0, le=1e11)]
+Seconds = Annotated[float, Meta(gt=0, le=86_400)]
+
+
+class TypeSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """How the servers of one type are capped and metered: by their chips, or by their BMC."""
+
+    rapl: Literal["cap", "meter", "off"] = "off"
+    gpus: Annotated[int, Meta(ge=0, le=64)] = 0
+    rest_w: Watts | None = None
+    cpu_min_w: Watts | None = None
+    redfish: bool = False
+
+    def __post_init__(self) -> None:
+        if self.redfish:
+            if self.rapl != "off" or self.gpus or self.rest_w or self.cpu_min_w:
+                raise ValueError("with redfish = true the BMC caps the whole server: give no more")
+        elif self.rapl != "cap" and not self.gpus:
+            raise ValueError('nothing to cap: give rapl = "cap", gpus or redfish = true')
+        elif self.rest_w is None:
+            raise ValueError("give rest_w, the most that the server draws beyond its metered chips")
+
+
+class RedfishSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """`{server}` stands for a server's name in `url`, `system` and `password_file`."""
+
+    url: str | None = None
+    urls: dict[str, str] = {}
+    """By server, for BMCs that follow no pattern."""
+    system: str | None = None
+    username: str | None = None
+    password_file: str | None = None
+    ca_file: str | None = None
+    timeout_s: Seconds = 5.0
+
+    def __post_init__(self) -> None:
+        if self.url is None and not self.urls:
+            raise ValueError("give url or urls")
+        for url in filter(None, (self.url, *self.urls.values())):
+            _check_url(url)
+        if self.url is not None and PLACEHOLDER not in self.url + (self.system or ""):
+            raise ValueError(f"url or system must hold {PLACEHOLDER}, or all share one switch")
+        if (self.username is None) != (self.password_file is None):
+            raise ValueError("give both username and password_file, or neither")
+        for path in filter(None, (self.password_file, self.ca_file)):
+            if not os.path.isabs(path):
+                raise ValueError(f"{path!r} must be an absolute path")
+
+    def url_of(self, server: str) -> str:
+        url = self.urls.get(server, self.url)
+        if url is None:
+            raise ValueError(f"devices.redfish has no url for the server {server!r}")
+        return url.replace(PLACEHOLDER, server).rstrip("/")
+
+    def system_of(self, server: str) -> str | None:
+        return self.system and self.system.replace(PLACEHOLDER, quote(server, safe=""))
+
+    def password_file_of(self, server: str) -> str | None:
+        return self.password_file and self.password_file.replace(PLACEHOLDER, server)
+
+
+class SiteMeterSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    address: str
+    register: Annotated[int, Meta(ge=0, le=65_535)]
+    """As sent, from 0. A manual that counts from 1 or 40001 gives a higher number."""
+    format: Literal["int16", "uint16", "int32", "uint32", "int64", "uint64", "float32", "float64"]
+    word_order: Literal["big", "little"]
+    scale_w: Annotated[float, Meta(ge=-1e9, le=1e9)]
+    """What a reading of 1 stands for. Negative where the meter counts import as negative."""
+    table: Literal["holding", "input"] = "holding"
+    unit: Annotated[int, Meta(ge=0, le=255)] = 1
+    other_load_w: Watts = 0.0
+    poll_s: Seconds = 1.0
+    timeout_s: Seconds = 1.0
+    frozen_s: Seconds = 30.0
+
+    def __post_init__(self) -> None:
+        self.host_and_port()
+        if self.scale_w == 0:
+            raise ValueError("scale_w must not be 0")
+
+    def host_and_port(self) -> tuple[str, int]:
+        return addresses.split(self.address)
+
+
+class Settings(Struct, frozen=True, forbid_unknown_fields=True):
+    types: dict[str, TypeSettings] = {}
+    redfish: RedfishSettings | None = None
+    site_meter: SiteMeterSettings | None = None
+    shutdown: Annotated[tuple[str, ...], Meta(min_length=1)] = ("systemctl", "poweroff")
+
+    def __post_init__(self) -> None:
+        for name, kind in self.types.items():
+            if kind.redfish and self.redfish is None:
+                raise ValueError(f"types.{name} has redfish = true, so give [devices.redfish]")
+
+
+def read(sections: Mapping[str, Any]) -> Settings:
+    """Raises `ValueError`, naming the table and key."""
+    table = sections.get("devices", {})
+    if isinstance(table, dict) and isinstance(table.get("types"), dict):
+        # One by one, since an error inside a dict would not say which type it is about.
+        for name, kind in table["types"].items():
+            _convert(kind, TypeSettings, f"devices.types.{name}")
+    settings: Settings = _convert(table, Settings, "devices")
+    return settings
+
+
+def _convert(table: Any, shape: type[Struct], path: str) -> Any:
+    try:
+        return msgspec.convert(_without_units(table, path), shape)
+    except msgspec.ValidationError as error:
+        cause, _, inner = str(error).partition(" - at `$")
+        raise ValueError(f"{path}{inner.rstrip('`')}: {cause}") from error
+
+
+def _without_units(value: Any, path: str) -> Any:
+    if isinstance(value, dict) and not path.endswith(".urls"):
+        return {key: _without_units(inner, f"{path}.{key}") for key, inner in value.items()}
+    parse = {"_w": quantities.watts, "_s": quantities.seconds}.get(path[-2:])
+    if parse is None or not isinstance(value, str):
+        return value
+    try:
+        return parse(value)
+    except quantities.QuantityError as error:
+        raise ValueError(f"{path}: {error}") from error
+
+
+def _check_url(url: str) -> None:
+    parts = urlsplit(url)
+    plain = parts.scheme == "http" and parts.hostname in LOOPBACK_HOSTS
+    if not (parts.scheme == "https" or plain) or not parts.hostname:
+        raise ValueError(f"{url!r} must start with https://, since the password travels with it")
+    if parts.path.strip("/") or parts.username is not None:
+        raise ValueError("a BMC's url has only a host and port, like https://{server}-bmc.example")

@@ -1,0 +1,107 @@
+"""The site's own meter, over Modbus TCP. A reading that may be wrong is an error."""
+
+import time
+from collections.abc import Callable
+
+from pymodbus.client import AsyncModbusTcpClient
+from pymodbus.exceptions import ModbusException
+from pymodbus.pdu import PDUexception
+
+from wattlease.devices.settings import SiteMeterSettings
+from wattlease.model.ports import DeviceError
+
+TRUST_READINGS = 5
+"""Swapped words give a number that is close to random, and now and then a plausible one."""
+
+
+class SiteMeter:
+    """Make it inside the running loop. `range_w` is what the site's servers could draw."""
+
+    trust_readings = TRUST_READINGS
+
+    def __init__(
+        self,
+        settings: SiteMeterSettings,
+        range_w: tuple[float, float],
+        now: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self.poll_s = settings.poll_s
+        self._settings = settings
+        self._range_w = range_w
+        self._now = now
+        self._format = AsyncModbusTcpClient.DATATYPE[settings.format.upper()]
+        host, port = settings.host_and_port()
+        # The next poll is the retry: the library's own would hand over a late reading.
+        self._client = AsyncModbusTcpClient(
+            host, port=port, timeout=settings.timeout_s, retries=0, reconnect_delay=0
+        )
+        self._plausible_in_a_row = 0
+        self._words: list[int] = []
+        self._changed_at = now()
+
+    async def read_w(self) -> float:
+        """The servers' draw: the meter's reading less `other_load_w`."""
+        words = await self._fetch()
+        draw_w = self._decode(words)
+        if not self._plausible(draw_w):
+            self._plausible_in_a_row = 0
+            raise DeviceError(self._implausible(words))
+        self._require_moving(words)
+        self._plausible_in_a_row += 1
+        if self._plausible_in_a_row < TRUST_READINGS:
+            raise DeviceError(
+                f"the site meter has given {self._plausible_in_a_row} plausible readings in a "
+                f"row, and is trusted from {TRUST_READINGS}"
+            )
+        return draw_w
+
+    def close(self) -> None:
+        self._client.close()
+
+    async def _fetch(self) -> list[int]:
+        settings, client = self._settings, self._client
+        count = self._format.value[1]
+        holding = settings.table == "holding"
+        read = client.read_holding_registers if holding else client.read_input_registers
+        try:
+            if not client.connected and not await client.connect():
+                raise DeviceError(f"the site meter at {settings.address} is out of reach")
+            answer = await read(settings.register, count=count, device_id=settings.unit)
+        except (ModbusException, OSError) as error:
+            client.close()
+            raise DeviceError(f"the site meter at {settings.address}: {error}") from error
+        if isinstance(answer, PDUexception):
+            raise DeviceError(
+                f"the site meter refused {count} {settings.table} registers at "
+                f"{settings.register} (Modbus exception {answer.exception_code})"
+            )
+        if len(answer.registers) != count:
+            raise DeviceError(f"the site meter gave {len(answer.registers)} of {count} registers")
+        return list(answer.registers)
+
+    def _decode(self, words: list[int]) -> float:
+        settings = self._settings
+        value = self._client.convert_from_registers(words, self._format, settings.word_order)
+        if not isinstance(value, int | float):
+            raise TypeError(f"{settings.format} gave {value!r}, not one number")
+        return value * settings.scale_w - settings.other_load_w
+
+    def _plausible(self, draw_w: float) -> bool:
+        return self._range_w[0] <= draw_w <= self._range_w[1]
+
+    def _implausible(self, words: list[int]) -> str:
+        swapped = self._plausible(self._decode(words[::-1]))
+        hint = "word_order looks wrong" if swapped else "check register, format and scale_w"
+        return (
+            f"the site meter leaves {self._decode(words):.4g} W for the servers, which draw "
+            f"{self._range_w[0]:.0f} to {self._range_w[1]:.0f} W: {hint}"
+        )
+
+    def _require_moving(self, words: list[int]) -> None:
+        """A gateway that has lost its meter can go on serving the last value."""
+        if words != self._words:
+            self._words, self._changed_at = words, self._now()
+        elif self._now() - self._changed_at > self._settings.frozen_s:
+            raise DeviceError(
+                f"the site meter's value has not changed for {self._settings.frozen_s:g} s"
+            )

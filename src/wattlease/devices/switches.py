@@ -1,0 +1,83 @@
+"""Servers' power switches, through Redfish. A controller only reads them and turns them on."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from typing import TypeVar
+
+from wattlease.devices.redfish import Bmc, Resource
+from wattlease.devices.settings import RedfishSettings
+from wattlease.model.ports import DeviceError
+
+THREADS = 32
+MAX_WAITING = 1024
+POWERED_STATES = ("On", "PoweringOn", "PoweringOff", "Paused")
+"""Only `Off` proves that a server's job is gone."""
+ON_TYPES = ("On", "ForceOn")
+"""Not `PushPowerButton`: it toggles, so a deposed leader could turn a server off with it."""
+
+Answer = TypeVar("Answer")
+
+
+class RedfishSwitches:
+    def __init__(self, settings: RedfishSettings) -> None:
+        self._settings = settings
+        self._threads = ThreadPoolExecutor(THREADS, thread_name_prefix="redfish")
+        self._bmcs: dict[str, tuple[Bmc, asyncio.Lock]] = {}
+        self._waiting = 0
+
+    async def is_on(self, server: str) -> bool:
+        return await self._call(server, is_on)
+
+    async def turn_on(self, server: str) -> None:
+        await self._call(server, _turn_on)
+
+    async def close(self) -> None:
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    async def _call(self, server: str, action: Callable[[Bmc], Answer]) -> Answer:
+        if self._waiting >= MAX_WAITING:
+            raise DeviceError(f"{MAX_WAITING} calls to power switches are already waiting")
+        if server not in self._bmcs:
+            self._bmcs[server] = Bmc(self._settings, server), asyncio.Lock()
+        bmc, turn = self._bmcs[server]
+        self._waiting += 1
+        try:
+            async with turn:
+                loop = asyncio.get_running_loop()
+                return await loop.run_in_executor(self._threads, _then_hang_up, action, bmc)
+        finally:
+            self._waiting -= 1
+
+
+def is_on(bmc: Bmc) -> bool:
+    state = bmc.system().at("PowerState")
+    if state != "Off" and state not in POWERED_STATES:
+        raise DeviceError(f"{bmc.url} gives the power state as {state!r}")
+    return state in POWERED_STATES
+
+
+def _turn_on(bmc: Bmc) -> None:
+    system = bmc.system()
+    # Many BMCs answer `On` with an error when the server already is.
+    if system.at("PowerState") in ("On", "PoweringOn"):
+        return
+    target = system.at("Actions", "#ComputerSystem.Reset", "target")
+    if not isinstance(target, str):
+        raise DeviceError(f"{bmc.url} offers no reset action")
+    bmc.post(target, {"ResetType": _on_type(bmc, system)})
+
+
+def _on_type(bmc: Bmc, system: Resource) -> str:
+    allowed = system.at("Actions", "#ComputerSystem.Reset", "ResetType@Redfish.AllowableValues")
+    for name in ON_TYPES:
+        if not isinstance(allowed, list) or name in allowed:
+            return name
+    raise DeviceError(f"{bmc.url} offers neither of the reset types {' and '.join(ON_TYPES)}")
+
+
+def _then_hang_up(action: Callable[[Bmc], Answer], bmc: Bmc) -> Answer:
+    """A controller cannot keep a socket open to every BMC of a site."""
+    with closing(bmc):
+        return action(bmc)

@@ -1,0 +1,138 @@
+"""`ServerPower`, as the agent and the guard use it."""
+
+import subprocess
+import sys
+import time
+from contextlib import closing
+
+import pytest
+
+from tests.devices.fakes import FakeServer, eventually
+from tests.devices.sites import CHIPS, CPU, GPU, redfish_table
+from wattlease.agent.capping import Capper
+from wattlease.devices import power as power_module
+from wattlease.devices.factory import open_power
+from wattlease.model.ports import DeviceError
+from wattlease.model.timing import Ratings
+
+
+def failure(call) -> str:
+    try:
+        call()
+    except DeviceError as error:
+        return str(error)
+    return ""
+
+
+def chip_power(server, **more):
+    return open_power({"devices": CHIPS | more}, GPU, "n0", server.machine)
+
+
+def bmc_power(bmc, folder):
+    devices = {"types": {"cpu": {"redfish": True}}, "redfish": redfish_table(bmc, folder)}
+    return open_power({"devices": devices}, CPU, "n0")
+
+
+def reads_under(power, most_w):
+    return eventually(lambda: not failure(power.read_w) and power.read_w() < most_w)
+
+
+def test_the_agents_check_mends_a_cap_that_other_software_reset():
+    server = FakeServer(time)
+    with closing(chip_power(server)) as power:
+        capper = Capper(Ratings(), power)
+        capper.set(2500, 0.0)
+        assert reads_under(power, 2550)
+        server.nvml.boards[0].limit_mw = 700_000
+        assert eventually(lambda: power.read_w() > 2700)
+        capper.check(10.0)
+        assert capper.over
+        assert reads_under(power, 2550)
+
+
+def test_the_agents_old_cap_does_not_undo_the_guards():
+    server = FakeServer(time)
+    with closing(chip_power(server)) as agent:
+        agent.set_cap(4100)
+        assert eventually(lambda: server.cpu_limits_w == [350, 350])
+        with closing(chip_power(server)) as guard:
+            guard.set_cap(1800)
+        assert reads_under(agent, 1850)
+        time.sleep(0.6)
+        assert max(server.gpu_limits_w) < 250
+
+
+def test_a_cap_that_fails_is_raised_and_the_meter_still_reads():
+    server = FakeServer(time)
+    server.powercap.cpus[0].locked = True
+    power = chip_power(server)
+    assert eventually(lambda: "BIOS" in failure(lambda: power.set_cap(2500)))
+    assert reads_under(power, 4100)
+    server.powercap.cpus[0].locked = False
+    assert eventually(lambda: not failure(lambda: power.set_cap(2500)))
+    power.close()
+
+
+def test_a_type_without_devices_can_be_neither_capped_nor_metered():
+    power = open_power({}, GPU, "n0", FakeServer().machine)
+    assert eventually(lambda: "no [devices.types.gpu]" in failure(power.read_w))
+    assert eventually(lambda: "no [devices.types.gpu]" in failure(lambda: power.set_cap(2000)))
+    assert failure(power.close)
+
+
+@pytest.mark.parametrize("cap_w", [0.0, -1.0, float("nan"), float("inf")])
+def test_a_senseless_cap_changes_nothing(cap_w):
+    server = FakeServer(time)
+    with closing(chip_power(server)) as power:
+        assert "is no cap" in failure(lambda: power.set_cap(cap_w))
+    assert server.gpu_limits_w == [700] * 4
+
+
+def test_a_hung_bmc_holds_no_call_up_and_its_reading_goes_stale(bmc, tmp_path):
+    with closing(bmc_power(bmc, tmp_path)) as power:
+        assert reads_under(power, 811)
+        bmc.answering.clear()
+        power.set_cap(600)
+        assert bmc.limit["LimitInWatts"] is None
+        assert eventually(lambda: failure(power.read_w))
+        bmc.answering.set()
+        assert eventually(lambda: not failure(lambda: power.set_cap(500)))
+        assert eventually(lambda: bmc.limit["LimitInWatts"] == 500)
+
+
+def test_a_raise_that_waited_too_long_is_dropped(bmc, tmp_path):
+    power = bmc_power(bmc, tmp_path)
+    bmc.answering.clear()
+    asked = len(bmc.requests)
+    assert eventually(lambda: len(bmc.requests) > asked)
+    power.set_cap(1000)
+    time.sleep(power_module.RAISE_EXPIRES_S + 0.1)
+    bmc.answering.set()
+    assert "too slow" in failure(power.close)
+    assert bmc.sent("PATCH") == []
+
+
+def test_a_reading_of_nothing_is_an_error(bmc, tmp_path):
+    bmc.resources[bmc.power_path]["PowerControl"][0]["PowerConsumedWatts"] = 0
+    with closing(bmc_power(bmc, tmp_path)) as power:
+        assert eventually(lambda: "far outside" in failure(power.read_w))
+
+
+def test_shutting_down_runs_the_command_once_and_reports_a_failure(tmp_path):
+    mark = tmp_path / "down"
+    with closing(chip_power(FakeServer(time), shutdown=["sh", "-c", f"echo >>{mark}"])) as power:
+        power.shut_down()
+        assert eventually(mark.exists)
+        power.shut_down()
+    assert mark.read_text() == "\n"
+    with closing(chip_power(FakeServer(time), shutdown=["false"])) as power:
+        assert eventually(lambda: "exited with 1" in failure(power.shut_down))
+    with closing(chip_power(FakeServer(time), shutdown=[str(tmp_path / "none")])) as power:
+        assert "No such file" in failure(power.shut_down)
+
+
+def test_the_factory_loads_nothing_heavy():
+    script = "import sys, wattlease.devices.factory; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    heavy = {"numpy", "typer", "rich", "aiohttp", "httpx", "asyncio", "pynvml", "pymodbus", "ssl"}
+    assert not heavy & set(loaded)
