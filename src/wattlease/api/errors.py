@@ -36,3 +36,8 @@ class ApiError(Exception):
 
     def __str__(self) -> str:
         return self.message
+
+    @property
+    def undecided(self) -> bool:
+        """Whether a change may have been made all the same."""
+        return self.code in ("unavailable", "internal")

@@ -96,7 +96,7 @@ class Failover:
 
 
 def _undecided(outcome: bytes | ApiError) -> bool:
-    return isinstance(outcome, ApiError) and outcome.code in ("unavailable", "internal")
+    return isinstance(outcome, ApiError) and outcome.undecided
 
 
 class _Race:

@@ -2,7 +2,7 @@
 
 import typer
 
-from wattlease.cli import calibrate, doctor
+from wattlease.cli import audit, calibrate, doctor, event, job, member, node, offer, status
 
 app = typer.Typer(
     help="A fail-safe demand-response controller for batch clusters.",
@@ -13,9 +13,13 @@ app = typer.Typer(
 )
 
 
-@app.callback()
-def _root() -> None:
-    pass
+app.command("status")(status.command)
+app.command("offer")(offer.command)
+app.command("audit")(audit.command)
+app.add_typer(event.app, name="event")
+app.add_typer(job.app, name="job")
+app.add_typer(node.app, name="node")
+app.add_typer(member.app, name="member")
 
 
 app.command("doctor")(doctor.command)

@@ -1,0 +1,113 @@
+"""`wattlease job submit`."""
+
+import os
+import shlex
+from enum import StrEnum
+from typing import Annotated, Any
+
+import typer
+
+from wattlease.cli.connection import ConfigOption, connect
+from wattlease.cli.job_text import render_job
+from wattlease.cli.options import IdOption, fresh_id, quantity
+from wattlease.cli.terminal import Format, FormatOption, fail, show
+from wattlease.runtime.quantities import gigabytes, seconds
+
+
+class Pause(StrEnum):
+    FREEZE = "freeze"
+    STEP = "step"
+    NEVER = "never"
+
+
+class Checkpoint(StrEnum):
+    NONE = "none"
+    API = "api"
+    EXIT = "exit"
+
+
+def _saving(metavar: str, text: str, *names: str) -> Any:
+    return typer.Option(*names, metavar=metavar, help=text, rich_help_panel="Checkpoints")
+
+
+def command(
+    program: Annotated[list[str], typer.Argument(metavar="PROGRAM [ARGUMENT]...")],
+    workload: Annotated[str, typer.Option(help="Its power profile, from the site file.")],
+    id: IdOption = None,
+    servers: Annotated[int, typer.Option(help="The size of its gang.")] = 1,
+    weight: Annotated[float, typer.Option(help="The value of its work, for each server.")] = 1.0,
+    pause: Annotated[Pause, typer.Option(help="How it may be paused.")] = Pause.NEVER,
+    pause_within: Annotated[
+        str, typer.Option(metavar="TIME", help="With step: the longest time between safe points.")
+    ] = "0s",
+    env: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME=VALUE", help="A variable; NAME alone passes yours. Repeatable."),
+    ] = None,
+    checkpoint: Annotated[
+        Checkpoint, _saving("none|api|exit", "By our Python API, or by files written on exit.")
+    ] = Checkpoint.NONE,
+    checkpoint_size: Annotated[str, _saving("SIZE", "About how large, for the whole job.")] = "1GB",
+    checkpoint_every: Annotated[str, _saving("TIME", "How often.")] = "30m",
+    files: Annotated[
+        list[str] | None, _saving("GLOB", "With exit: the files it writes. Repeatable.", "--file")
+    ] = None,
+    resume: Annotated[str | None, _saving("COMMAND", "With exit: continues from them.")] = None,
+    signal: Annotated[str | None, _saving("NAME", "With exit: tells it to save.")] = None,
+    stop_file: Annotated[str | None, _saving("NAME", "Or a file that tells it to.")] = None,
+    output: FormatOption = Format.TEXT,
+    config: ConfigOption = None,
+) -> None:
+    """Queue a job. It starts when servers are free and commitments allow."""
+    import msgspec
+
+    from wattlease.model.jobs import JobSpec
+
+    fields = {
+        "workload": workload,
+        "command": program,
+        "servers": servers,
+        "weight": weight,
+        "pause": pause.value,
+        "pause_s": quantity(seconds, "--pause-within", pause_within),
+        "env": dict(map(_variable, env or ())),
+        "checkpoint": checkpoint.value,
+        "checkpoint_gb": quantity(gigabytes, "--checkpoint-size", checkpoint_size),
+        "checkpoint_every_s": quantity(seconds, "--checkpoint-every", checkpoint_every),
+        "on_exit": _on_exit(checkpoint, files, resume, signal, stop_file),
+    }
+    try:
+        spec = msgspec.convert(fields, JobSpec)
+    except ValueError as error:
+        fail(str(error))
+    id = fresh_id("job") if id is None else id
+    advice = f"It may still have been queued: run this again with `--id {shlex.quote(id)}`."
+    with connect(config, undecided=advice) as client:
+        show(client.submit_job(id, spec), output, render_job)
+
+
+def _variable(text: str) -> tuple[str, str]:
+    name, equals, value = text.partition("=")
+    if not equals and name not in os.environ:
+        fail(f"--env: {name!r} has no =VALUE, and is not set here either")
+    return name, value if equals else os.environ[name]
+
+
+def _on_exit(
+    checkpoint: Checkpoint,
+    files: list[str] | None,
+    resume: str | None,
+    signal: str | None,
+    stop_file: str | None,
+) -> dict[str, object] | None:
+    if checkpoint is not Checkpoint.EXIT:
+        if files or resume or signal or stop_file:
+            fail("--file, --resume, --signal and --stop-file go with --checkpoint exit")
+        return None
+    if not files or not resume or not (signal or stop_file):
+        fail("--checkpoint exit needs --file, --resume, and --signal or --stop-file")
+    try:
+        words = shlex.split(resume)
+    except ValueError as error:
+        fail(f"--resume: {error}")
+    return {"files": files, "resume": words, "signal": signal, "stop_file": stop_file}

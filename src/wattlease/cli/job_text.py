@@ -1,0 +1,70 @@
+"""Jobs as text."""
+
+import shlex
+from typing import TYPE_CHECKING
+
+from wattlease.cli.terminal import facts, styled
+from wattlease.cli.wording import duration, watts
+
+if TYPE_CHECKING:
+    from rich.console import RenderableType
+
+    from wattlease.model.views import CheckpointView, JobView
+
+HEADINGS = ("ID", "STATE", "WORKLOAD", "SERVERS", "HALL", "DRAW", "SPEED", "WHY")
+SERVERS_SHOWN = 8
+
+
+def _state(job: "JobView") -> object:
+    if job.action == "none":
+        return job.state
+    return styled(
+        f"{job.state}, {job.action}", "bold red" if job.action == "stranded" else "yellow"
+    )
+
+
+def _pace(job: "JobView") -> tuple[str | None, str | None]:
+    if job.state not in ("running", "leaving", "stopping"):
+        return None, None
+    return watts(job.draw_kw * 1e3), f"{job.speed:.0%}"
+
+
+def job_row(job: "JobView") -> tuple[object, ...]:
+    return job.id, _state(job), job.spec.workload, job.spec.servers, job.hall, *_pace(job), job.why
+
+
+def render_job(job: "JobView") -> "RenderableType":
+    spec, (draw, speed) = job.spec, _pace(job)
+    return facts(
+        ("id", job.id),
+        ("state", _state(job)),
+        ("why", job.why),
+        ("command", shlex.join(spec.command)),
+        ("external", spec.external),
+        ("workload", f"{spec.workload}, weight {spec.weight:g}"),
+        ("servers", _servers(job)),
+        ("hall", job.hall),
+        ("draw", draw),
+        ("cap a server", watts(job.cap_w)),
+        ("speed", speed),
+        ("pause", spec.pause),
+        ("checkpoint", _checkpoint(job.checkpoint, spec.checkpoint)),
+        ("restarts", job.restarts),
+        ("submitted by", job.submitted_by),
+    )
+
+
+def _servers(job: "JobView") -> str:
+    if not job.servers:
+        return f"{job.spec.servers}, not placed"
+    more = len(job.servers) - SERVERS_SHOWN
+    return ", ".join(job.servers[:SERVERS_SHOWN]) + (f" and {more} more" if more > 0 else "")
+
+
+def _checkpoint(saved: "CheckpointView | None", mode: str) -> str:
+    from rich.filesize import decimal
+
+    if saved is None:
+        return "does not save" if mode == "none" else "none"
+    progress = duration(saved.progress_s)
+    return f"number {saved.number} at {progress}, {decimal(saved.size)}, copies: {saved.copies}"

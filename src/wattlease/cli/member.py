@@ -1,0 +1,59 @@
+"""`wattlease member`: the controllers that hold the log."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from wattlease.cli.connection import ConfigOption, connect
+from wattlease.cli.terminal import Format, FormatOption, fail, show, table
+
+if TYPE_CHECKING:
+    from rich.console import RenderableType
+
+    from wattlease.model.views import ControllerView
+
+app = typer.Typer(help="List, add and remove controllers.", no_args_is_help=True)
+
+Name = Annotated[str, typer.Argument(help="The controller's name.")]
+
+CHANGE_S = 30.0
+"""A new member must copy the log first."""
+_CHECK = "The change may have been made: see `wattlease member list`."
+
+
+@app.command("list")
+def list_all(output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
+    """List the controllers."""
+    with connect(config) as client:
+        show(client.status().controllers, output, _render)
+
+
+@app.command()
+def add(
+    name: Name,
+    address: Annotated[str, typer.Argument(help="Its HOST:PORT for cluster traffic.")],
+    output: FormatOption = Format.TEXT,
+    config: ConfigOption = None,
+) -> None:
+    """Add one controller, which must already be running."""
+    from wattlease.runtime import addresses
+
+    try:
+        addresses.split(address)
+    except ValueError as error:
+        fail(str(error))
+    with connect(config, undecided=_CHECK, timeout_s=CHANGE_S) as client:
+        show(client.add_member(name, address), output, _render)
+
+
+@app.command()
+def remove(name: Name, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
+    """Remove one controller."""
+    with connect(config, undecided=_CHECK, timeout_s=CHANGE_S) as client:
+        show(client.remove_member(name), output, _render)
+
+
+def _render(members: "list[ControllerView]") -> "RenderableType":
+    return table(
+        ("NAME", "ADDRESS", "ROLE"), [(one.name, one.address, one.role) for one in members]
+    )

@@ -1,0 +1,81 @@
+"""`wattlease node`: servers."""
+
+import sys
+from functools import partial
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from wattlease.cli import paging
+from wattlease.cli.connection import ConfigOption, connect
+from wattlease.cli.options import HallOption
+from wattlease.cli.terminal import Exit, Format, FormatOption, fail, plain, show, table
+from wattlease.cli.wording import duration, watts
+
+if TYPE_CHECKING:
+    from rich.console import RenderableType
+
+    from wattlease.model.views import NodeView
+
+app = typer.Typer(help="List servers and take them out of service.", no_args_is_help=True)
+
+Name = Annotated[str, typer.Argument(help="The server's name.")]
+
+_HEADINGS = ("NAME", "TYPE", "HALL", "RACK", "STATE", "SERVICE", "JOB", "CAP", "DRAW", "HEARD")
+_CHECK = "The change may have been made: see `wattlease node list`."
+
+
+@app.command("list")
+def list_all(
+    hall: HallOption = None,
+    state: Annotated[str | None, typer.Option(help="Such as capped, silent or stuck.")] = None,
+    count: paging.CountOption = paging.COUNT,
+    output: FormatOption = Format.TEXT,
+    config: ConfigOption = None,
+) -> None:
+    """List servers."""
+    with connect(config) as client:
+        page = paging.collect(partial(client.nodes, hall=hall, state=state), count)
+    paging.show_page(page, output, _HEADINGS, _row)
+
+
+@app.command()
+def drain(name: Name, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
+    """Take a server out of service."""
+    with connect(config, undecided=_CHECK) as client:
+        show(client.drain_node(name), output, _render)
+
+
+@app.command()
+def undrain(name: Name, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
+    """Put a drained or dead server back in service."""
+    with connect(config, undecided=_CHECK) as client:
+        show(client.drain_node(name, drain=False), output, _render)
+
+
+@app.command("declare-dead")
+def declare_dead(
+    name: Name,
+    yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
+    output: FormatOption = Format.TEXT,
+    config: ConfigOption = None,
+) -> None:
+    """Vouch that a silent server runs nothing, so that its job may restart elsewhere."""
+    if not yes:
+        risk = f"If {name} is only cut off, its job will run twice."
+        if not sys.stdin.isatty():
+            fail(f"{risk} Check that it is off, then add --yes.")
+        if not typer.confirm(plain(f"{risk} Have you checked that it is off?"), err=True):
+            fail("nothing was changed", Exit.FAILED)
+    with connect(config, undecided=_CHECK) as client:
+        show(client.declare_dead(name), output, _render)
+
+
+def _render(node: "NodeView") -> "RenderableType":
+    return table(_HEADINGS, [_row(node)])
+
+
+def _row(node: "NodeView") -> tuple[object, ...]:
+    heard = "never" if node.heard_s is None else f"{duration(round(node.heard_s, 1))} ago"
+    place = (node.name, node.type, node.hall, node.rack)
+    return *place, node.state, node.service, node.job, watts(node.cap_w), watts(node.draw_w), heard

@@ -1,0 +1,33 @@
+"""`wattlease offer`."""
+
+from typing import TYPE_CHECKING
+
+from wattlease.cli.connection import ConfigOption, connect
+from wattlease.cli.options import HallOption
+from wattlease.cli.terminal import Format, FormatOption, show, stack, styled, table
+from wattlease.cli.wording import at_most, duration, power
+
+if TYPE_CHECKING:
+    from rich.console import RenderableType
+
+    from wattlease.model.views import Offer
+
+
+def command(
+    hall: HallOption = None, output: FormatOption = Format.TEXT, config: ConfigOption = None
+) -> None:
+    """Show the firm drop on offer at each deadline, and what limits it."""
+    with connect(config) as client:
+        show(client.offer(hall=hall), output, _render)
+
+
+def _render(offer: "Offer") -> "RenderableType":
+    rows = [
+        (duration(firm.deadline_s), at_most(firm.firm_mw), firm.limited_by) for firm in offer.firm
+    ]
+    return stack(
+        styled(
+            f"From a baseline of {power(offer.baseline_mw)} in {offer.hall or 'the whole site'}:"
+        ),
+        table(("WITHIN", "FIRM DROP", "LIMITED BY"), rows),
+    )

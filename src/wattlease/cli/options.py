@@ -1,0 +1,49 @@
+"""Options that several commands share, and the reading of their values."""
+
+import secrets
+from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
+from typing import Annotated
+
+import typer
+
+from wattlease.cli.terminal import fail
+from wattlease.runtime import quantities
+
+HallOption = Annotated[str | None, typer.Option("--hall", help="One hall, not the whole site.")]
+IdOption = Annotated[
+    str | None,
+    typer.Option("--id", help="A name of your own, which makes the command safe to run again."),
+]
+
+
+def quantity(read: Callable[[str], float], option: str, text: str) -> float:
+    try:
+        return read(text)
+    except ValueError as error:
+        fail(f"{option}: {error}")
+
+
+def positive(read: Callable[[str], float], option: str, text: str) -> float:
+    value = quantity(read, option, text)
+    if value <= 0:
+        fail(f"{option}: {text!r} must be more than zero")
+    return value
+
+
+def instant(option: str, text: str) -> datetime:
+    """A time with its zone, or `+10m` from now."""
+    try:
+        if text.startswith("+"):
+            ahead_s = quantity(quantities.seconds, option, text[1:])
+            return datetime.now(UTC) + timedelta(seconds=ahead_s)
+        at = datetime.fromisoformat(text)
+        if at.tzinfo is None:
+            fail(f"{option}: {text!r} has no time zone: end it with Z or an offset like +01:00")
+        return at.astimezone(UTC)
+    except (ValueError, OverflowError):
+        fail(f"{option}: {text!r} is not a time like 2030-07-01T17:00+02:00 or +10m")
+
+
+def fresh_id(kind: str) -> str:
+    return f"{kind}-{datetime.now(UTC):%Y%m%d-%H%M%S}-{secrets.token_hex(3)}"

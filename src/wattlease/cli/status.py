@@ -1,0 +1,152 @@
+"""`wattlease status`."""
+
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from wattlease.cli.connection import TIMEOUT_S, ConfigOption, connect
+from wattlease.cli.event_text import HEADINGS, event_row
+from wattlease.cli.terminal import (
+    Format,
+    FormatOption,
+    console,
+    facts,
+    print_json,
+    show,
+    stack,
+    styled,
+    table,
+    warn,
+)
+from wattlease.cli.wording import counts, moment, power
+
+if TYPE_CHECKING:
+    from rich.console import RenderableType
+
+    from wattlease.api.blocking import Client
+    from wattlease.model.views import PeerView, ServerCounts, Status
+
+WATCH_S = 1.0
+
+
+def command(
+    watch: Annotated[
+        bool, typer.Option("--watch", help="Refresh every second; as json, one line each.")
+    ] = False,
+    output: FormatOption = Format.TEXT,
+    config: ConfigOption = None,
+) -> None:
+    """Show power, commitments, servers, jobs and controllers."""
+    with connect(config, timeout_s=WATCH_S if watch else TIMEOUT_S) as client:
+        if not watch:
+            show(client.status(), output, render)
+            return
+        with suppress(KeyboardInterrupt):
+            if output is Format.TEXT and sys.stdout.isatty():
+                _redraw(_readings(client))
+            else:
+                _append(_readings(client), output)
+
+
+def _readings(client: "Client") -> Iterator["Status | str"]:
+    """The status, or why there is none. An outage is when a watcher is most needed."""
+    from wattlease.api.errors import ApiError
+
+    while True:
+        next_at = time.monotonic() + WATCH_S
+        try:
+            yield client.status()
+        except ApiError as error:
+            if error.code not in ("unavailable", "rate_limited"):
+                raise
+            yield error.message
+        time.sleep(max(0, next_at - time.monotonic()))
+
+
+def _append(readings: Iterator["Status | str"], output: Format) -> None:
+    for reading in readings:
+        if isinstance(reading, str):
+            warn(reading)
+        elif output is Format.JSON:
+            print_json(reading, indent=None)
+        else:
+            console().print(render(reading), "")
+
+
+def _redraw(readings: Iterator["Status | str"]) -> None:
+    from rich.live import Live
+    from rich.styled import Styled
+
+    last: RenderableType = ""
+    with Live(console=console(), auto_refresh=False) as live:
+        for reading in readings:
+            if isinstance(reading, str):
+                alarm = [styled(line, "bold red") for line in f"STALE: {reading}".splitlines()]
+                live.update(stack(*alarm, Styled(last, "dim strike")), refresh=True)
+            else:
+                last = render(reading)
+                live.update(last, refresh=True)
+
+
+def render(status: "Status") -> "RenderableType":
+    halls = [
+        (hall.name, power(hall.power_mw), power(hall.target_mw), _servers(hall.servers))
+        for hall in status.halls
+    ]
+    events = ["", table(HEADINGS, map(event_row, status.events))] if status.events else []
+    return stack(
+        styled(f"{status.site} at {moment(status.at)}", "bold"),
+        *(styled(alarm, "bold red") for alarm in _alarms(status)),
+        _summary(status),
+        "",
+        table(("HALL", "POWER", "TARGET", "SERVERS"), halls),
+        *events,
+    )
+
+
+def _alarms(status: "Status") -> Iterator[str]:
+    if status.at_risk:
+        yield "A commitment is at risk."
+    if status.stranded_jobs:
+        yield f"Stranded jobs: {status.stranded_jobs}. See `wattlease job list --affected`."
+    if status.lost_copies:
+        yield f"Checkpoints with no copy in reach: {status.lost_copies}."
+    if status.single_copies:
+        yield f"Checkpoints with a single copy: {status.single_copies}."
+
+
+def _summary(status: "Status") -> "RenderableType":
+    guessed = f" ({power(status.estimated_mw)} estimated)" if status.estimated_mw else ""
+    silent = [node.name for node in status.controllers if node.role == "silent"]
+    controllers = _up(len(status.controllers), silent)
+    return facts(
+        ("power", f"{power(status.power_mw)}{guessed}"),
+        ("baseline", power(status.baseline_mw)),
+        ("target", power(status.target_mw) or "none"),
+        ("work", f"{status.work_share:.1%} of the full rate"),
+        ("doing", status.doing),
+        ("servers", _servers(status.servers)),
+        ("jobs", counts(status.jobs)),
+        ("controllers", f"{controllers}; {status.leader} leads in term {status.term}"),
+        ("relays", _peers(status.relays)),
+        ("stores", _peers(status.stores)),
+    )
+
+
+def _servers(servers: "ServerCounts") -> str:
+    from msgspec.structs import asdict
+
+    return counts(asdict(servers))
+
+
+def _peers(peers: "list[PeerView]") -> str:
+    return _up(len(peers), [peer.name for peer in peers if not peer.up])
+
+
+def _up(total: int, silent: list[str]) -> str:
+    named = f" (silent: {', '.join(silent)})" if silent else ""
+    return f"{total - len(silent)} of {total} up{named}"
