@@ -1,8 +1,12 @@
 """The clock that leases are timed on."""
 
 import time
+from collections.abc import Callable
 
 from wattlease.model.timing import LeaseTime
+
+Later = Callable[[float, Callable[[], None]], object]
+"""Runs a callback after a delay in seconds."""
 
 
 def now() -> LeaseTime:

@@ -6,10 +6,11 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import get_args
 
+from wattlease.api.profile import Profile
 from wattlease.model.site import Controller, Site
 from wattlease.runtime import addresses, certificates
 from wattlease.runtime.files import CredentialError, read_private, write_private
-from wattlease.runtime.keys import NODE_KEY_FILE, ClusterKey, Role
+from wattlease.runtime.keys import NODE_KEY_FILE, ClusterKey, roles
 from wattlease.runtime.tokens import TokenRole, Tokens
 
 AUTHORITY_FILE = "ca.pem"
@@ -17,15 +18,6 @@ TLS_FILE = "tls.pem"
 TOKENS_FILE = "tokens.json"
 
 _TOKEN_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}")
-
-
-def roles(site: Site) -> dict[str, Role]:
-    """Every node's role, by name."""
-    found: dict[str, Role] = {server.name: "agent" for server in site.servers}
-    found.update({node.name: "controller" for node in site.controllers})
-    found.update({node.name: "relay" for node in site.relays})
-    found.update({node.name: "store" for node in site.stores})
-    return found
 
 
 class Credentials:
@@ -43,6 +35,10 @@ class Credentials:
 
     def token_file(self, name: str) -> Path:
         return self.folder / "tokens" / f"{name}.token"
+
+    def profile_file(self, name: str) -> Path:
+        """What `--config` takes, to act with the token of this name."""
+        return self.folder / "tokens" / f"{name}.toml"
 
     def token(self, name: str) -> str:
         return read_private(self.token_file(name)).decode().strip()
@@ -62,12 +58,15 @@ class Credentials:
         for controller in site.controllers:
             if controller.name in wanted:
                 self._equip(controller)
+        for identity in self.tokens().identities:
+            self._write_profile(site, identity.name)
 
     def add_token(self, site: Site, name: str, role: TokenRole) -> None:
         if not _TOKEN_NAME.fullmatch(name):
             raise CredentialError(f"{name!r} cannot name a token: use letters, digits and _.@-")
         tokens = self.tokens()
         write_private(self.token_file(name), f"{tokens.add(name, role)}\n".encode())
+        self._write_profile(site, name)
         self._publish(site, tokens)
 
     def revoke_token(self, site: Site, name: str) -> None:
@@ -75,6 +74,12 @@ class Credentials:
         tokens.revoke(name)
         self._publish(site, tokens)
         self.token_file(name).unlink(missing_ok=True)
+        self.profile_file(name).unlink(missing_ok=True)
+
+    def _write_profile(self, site: Site, name: str) -> None:
+        apis = tuple(controller.api for controller in site.controllers)
+        profile = Profile(apis, f"../{AUTHORITY_FILE}", token_file=self.token_file(name).name)
+        profile.write(self.profile_file(name))
 
     def _publish(self, site: Site, tokens: Tokens) -> None:
         tokens.save(self.folder / TOKENS_FILE)

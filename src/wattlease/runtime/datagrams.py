@@ -18,6 +18,7 @@ import msgspec
 
 from wattlease.model.leases import Lease, Report
 from wattlease.runtime.addresses import SocketAddress
+from wattlease.runtime.clock import Later
 from wattlease.runtime.gate import Gate
 from wattlease.runtime.keys import Keyring, Role
 
@@ -33,8 +34,6 @@ _REPORTS = msgspec.msgpack.Decoder(Report)
 _LEASES = msgspec.msgpack.Decoder(Lease)
 
 Inbound = TypeVar("Inbound", Report, Lease)
-Later = Callable[[float, Callable[[], None]], object]
-"""Runs a callback after a delay in seconds."""
 
 
 def _header(generation: int, name: str) -> bytes:

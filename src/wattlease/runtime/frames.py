@@ -26,8 +26,6 @@ NONCE_BYTES = 16
 MAC_BYTES = 16
 MAX_HELLO_BYTES = 400
 MAX_FRAME_BYTES = 16 << 20
-MAX_CONTROLLER_FRAME_BYTES = 256 << 20
-"""Between controllers, where one frame may hold a snapshot."""
 
 _HELLO_PREFIX = struct.Struct("!4sH")
 _LENGTH = struct.Struct("!I")
@@ -59,7 +57,6 @@ class Session:
         self._buffer = bytearray()
         self._out_key = self._in_key = b""
         self._sent = self._received = 0
-        self._frame_limit = 0
         self._outgoing = b"" if peer is None else self._hello()
 
     def handshake_bytes(self) -> bytes:
@@ -77,11 +74,6 @@ class Session:
         if self._in_key or self._read_hello():
             while (body := self._read_frame()) is not None:
                 yield body
-
-    @property
-    def frame_limit(self) -> int:
-        """Nobody may make this end buffer anything before proving who they are."""
-        return self._frame_limit
 
     def _hello(self) -> bytes:
         hello = Hello(self._keys.role, self._keys.name, self.generation, self._nonce)
@@ -126,8 +118,10 @@ class Session:
         if len(buffer) < _LENGTH.size:
             return None
         (length,) = _LENGTH.unpack_from(buffer)
-        if length > self._frame_limit:
-            raise LinkError("oversized", f"a frame of {length} bytes is over {self._frame_limit}")
+        # Nobody may make this end buffer anything before proving who they are.
+        limit = MAX_FRAME_BYTES if self.proven else 0
+        if length > limit:
+            raise LinkError("oversized", f"a frame of {length} bytes is over the limit of {limit}")
         end = _LENGTH.size + length
         if len(buffer) < end + MAC_BYTES:
             return None
@@ -137,10 +131,7 @@ class Session:
         if not compare_digest(mac, buffer[end : end + MAC_BYTES]):
             raise LinkError("bad_mac", "a frame is forged, replayed or from another cluster")
         del buffer[: end + MAC_BYTES]
-        if not self.proven and self.peer is not None:
-            self.proven = True
-            controllers = self.peer[0] == self._keys.role == "controller"
-            self._frame_limit = MAX_CONTROLLER_FRAME_BYTES if controllers else MAX_FRAME_BYTES
+        self.proven = True
         return body
 
 

@@ -40,6 +40,15 @@ _TALKS_TO: dict[Role, tuple[Role, ...]] = {
 _Stored = TypeVar("_Stored")
 
 
+def roles(site: Site) -> dict[str, Role]:
+    """Every node's role, by name."""
+    found: dict[str, Role] = {server.name: "agent" for server in site.servers}
+    found.update({node.name: "controller" for node in site.controllers})
+    found.update({node.name: "relay" for node in site.relays})
+    found.update({node.name: "store" for node in site.stores})
+    return found
+
+
 def derive(key: bytes, *labels: str | bytes) -> bytes:
     """A key for one purpose. Labels are length-prefixed, so no two lists of them run together."""
     state = blake2s(key=key, person=b"wl-key-1")
@@ -138,6 +147,13 @@ class Keyring:
         return secrets.pairs.get(f"{role}/{name}")
 
 
+def load_node_keys(folder: Path, role: Role) -> Keyring:
+    keys = Keyring.load(folder / NODE_KEY_FILE)
+    if keys.role != role:
+        raise CredentialError(f"{folder} has the keys of the {keys.role} {keys.name}, no {role}'s")
+    return keys
+
+
 class ClusterKey(Struct, frozen=True, forbid_unknown_fields=True):
     """A cluster's identity, and the roots from which every node's keys are issued."""
 
@@ -169,15 +185,21 @@ class ClusterKey(Struct, frozen=True, forbid_unknown_fields=True):
         }
         return Keyring(NodeKey(1, self.cluster_id, role, name, self.current, generations))
 
+    @property
+    def next_step(self) -> Literal["add", "switch", "drop"]:
+        if len(self.roots) == 1:
+            return "add"
+        return "drop" if self.current == max(self.roots) else "switch"
+
     def rotated(self) -> Self:
         """The next of three steps: accept a new generation, send with it, forget the old one.
 
         Nodes one step apart understand each other, so each step can be rolled out at leisure.
         """
         newest = max(self.roots)
-        if len(self.roots) == 1:
+        if self.next_step == "add":
             return structs.replace(self, roots={**self.roots, newest + 1: os.urandom(KEY_BYTES)})
-        if self.current != newest:
+        if self.next_step == "switch":
             return structs.replace(self, current=newest)
         return structs.replace(self, roots={newest: self.roots[newest]})
 

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, cast
 import msgspec
 
 from wattlease.runtime import addresses
-from wattlease.runtime.frames import NONCE_BYTES, LinkError, Session
+from wattlease.runtime.frames import MAX_FRAME_BYTES, NONCE_BYTES, LinkError, Session
 from wattlease.runtime.gate import Gate
 from wattlease.runtime.keys import Keyring, Role
 from wattlease.runtime.logs import Log
@@ -212,7 +212,7 @@ class _Connection(asyncio.Protocol):
 
     def send(self, body: bytes) -> bool:
         transport = self._transport
-        if transport is None or transport.is_closing() or len(body) > self.session.frame_limit:
+        if transport is None or transport.is_closing() or len(body) > MAX_FRAME_BYTES:
             return False
         if transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
             return False
@@ -229,7 +229,7 @@ class _Connection(asyncio.Protocol):
 
     def _read(self, data: bytes) -> None:
         links, session = self._links, self.session
-        # Any bytes show life, since a snapshot's frame may take long to arrive whole.
+        # Any bytes show life, since a large frame may take long to arrive whole.
         alive = session.proven
         for body in session.feed(data):
             self._shake_hands()

@@ -24,7 +24,7 @@ READ_BATCH = 256
 
 class RelayDaemon:
     def __init__(self, site: Site, keys: Keyring, log: Log, gate: Gate | None = None) -> None:
-        self._site, self._log = site, log
+        self._site = site
         self._loop = asyncio.get_running_loop()
         index = [relay.name for relay in site.relays].index(keys.name)
         self._address = site.relays[index].address
@@ -101,7 +101,8 @@ def run_relay(site: Site, keys: Keyring, gate: Gate | None = None) -> None:
         daemons.append(daemon)
         await daemon.start()
         gc.freeze()
-        log("started", role="relay", cluster=keys.cluster_id)
+        log("started", role="relay", cluster=keys.cluster_id, generation=keys.current)
+        log.tally(daemon.links.drops, asyncio.get_running_loop().call_later)
         await stop.wait()
         daemon.close()
 

@@ -53,10 +53,7 @@ class Tokens:
         write_private(path, msgspec.json.encode(_File(1, self._by_hash)))
 
     def identify(self, secret: str) -> Identity | None:
-        return self.by_digest(_hash(secret))
-
-    def by_digest(self, digest: str) -> Identity | None:
-        return self._by_hash.get(digest)
+        return self._by_hash.get(_hash(secret))
 
     def add(self, name: str, role: TokenRole) -> str:
         """Make a token and return its secret, which is kept nowhere here."""

@@ -9,13 +9,14 @@ from msgspec import Struct, structs
 
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
 from wattlease.model.timing import Ratings, Timing
+from wattlease.runtime.keys import roles
 from wattlease.runtime.sitefile import rules
 from wattlease.runtime.sitefile.document import Document, SiteFileError
 from wattlease.runtime.sitefile.inventory import read_inventory
 from wattlease.runtime.sitefile.roster import Block, BlockError, Roster
 from wattlease.runtime.sitefile.tables import hint, read_table, read_tables
 
-SECTIONS = ("devices", "jobs", "openadr", "slurm")
+SECTIONS = ("devices", "jobs", "store", "openadr", "slurm")
 """Tables that are passed on as they are, to the code that uses them."""
 
 SectionCheck = Callable[[Site], object]
@@ -92,8 +93,7 @@ def _read_all_but_servers(document: Document, top: _Top) -> Site:
 def _read_servers(document: Document, top: _Top, site: Site) -> tuple[Server, ...]:
     if not site.server_types:
         raise document.error((), "there are no [[server_types]]")
-    others = [node.name for node in (*site.controllers, *site.relays, *site.stores)]
-    roster = Roster(site.type_named, others)
+    roster = Roster(site.type_named, roles(site))
     servers: list[Server] = []
     for at, block in enumerate(read_tables(document, "servers", Block)):
         try:

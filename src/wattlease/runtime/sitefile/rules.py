@@ -14,6 +14,8 @@ from wattlease.runtime.sitefile.tables import hint
 MAX_CONTROLLERS = 7
 MAX_PEAK_W = 1e6
 
+_DAEMONS = ("controllers", "relays", "stores")
+
 Breaches = Iterator[tuple[Place, str]]
 
 
@@ -28,8 +30,8 @@ def warnings(site: Site) -> Iterator[str]:
         yield f"there are {len(site.controllers)} controllers: run 3 or 5"
     if len(site.stores) < 3:
         yield "with 2 stores, no checkpoint can be acknowledged while one is down: run 3 or more"
-    kinds = {"controllers": site.controllers, "relays": site.relays, "stores": site.stores}
-    for key, nodes in kinds.items():
+    for key in _DAEMONS:
+        nodes = getattr(site, key)
         if len({addresses.split(node.address)[0] for node in nodes}) < len(nodes):
             yield f"some {key} share a host, and so fail together"
 
@@ -43,7 +45,7 @@ def _attempt(place: Place, check: Callable[..., object], *arguments: object) -> 
 
 def _names(site: Site) -> Breaches:
     yield from _attempt(("name",), check_label, "site's name", site.name)
-    for keys in (("server_types",), ("workloads",), ("controllers", "relays", "stores")):
+    for keys in (("server_types",), ("workloads",), _DAEMONS):
         seen: set[str] = set()
         for key in keys:
             for at, entry in enumerate(getattr(site, key)):
@@ -58,7 +60,7 @@ def _names(site: Site) -> Breaches:
 
 def _addresses(site: Site) -> Breaches:
     user_of: dict[str, str] = {}
-    fields = [(key, "address") for key in ("controllers", "relays", "stores")]
+    fields = [(key, "address") for key in _DAEMONS]
     for key, field in (*fields, ("controllers", "api")):
         for at, node in enumerate(getattr(site, key)):
             place, address = (key, at, field), getattr(node, field)

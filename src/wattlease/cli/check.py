@@ -1,0 +1,53 @@
+"""`wattlease check`."""
+
+from collections import Counter
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from wattlease.cli.setup import SiteArgument, load_site
+from wattlease.cli.terminal import Format, console, facts, print_json, table, warn
+
+if TYPE_CHECKING:
+    from wattlease.model.site import Site
+
+
+def command(
+    site_file: SiteArgument,
+    output: Annotated[
+        Format, typer.Option("--format", help="json is the whole site.")
+    ] = Format.TEXT,
+) -> None:
+    """Check a site file and its inventory, and show what they describe."""
+    from wattlease.runtime.sitefile.rules import warnings
+
+    site = load_site(site_file)
+    for warning in warnings(site):
+        warn(f"warning: {warning}")
+    if output is Format.JSON:
+        print_json(site, indent=2)
+    else:
+        _describe(site)
+
+
+def _describe(site: "Site") -> None:
+    counts = Counter((server.hall, server.type) for server in site.servers)
+    rows = []
+    for (hall, name), count in counts.items():
+        kind = site.type_named[name]
+        totals_w = count * kind.leaseless_cap_w, count * kind.peak_w
+        rows.append((hall, name, count, *(f"{total_w / 1e3:,.1f} kW" for total_w in totals_w)))
+    daemons = f"{len(site.controllers)} controllers, {len(site.relays)} relays"
+    screen = console()
+    screen.print(table(("hall", "type", "servers", "at safe caps", "at peak"), rows), "")
+    screen.print(
+        facts(
+            ("site", site.name),
+            ("nodes", f"{len(site.servers)} servers, {daemons}, {len(site.stores)} stores"),
+            ("ramp limit", f"{site.ramp_mw_per_s:g} MW/s"),
+            (
+                "cut off",
+                f"a server is at its safe cap in {site.timing.self_cap_s(site.ratings):g} s",
+            ),
+        )
+    )

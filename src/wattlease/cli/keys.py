@@ -1,0 +1,111 @@
+"""`wattlease keys`. Each command works on the folder that `wattlease init` made."""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from wattlease.cli.setup import SiteArgument, explaining_errors, load_site
+from wattlease.cli.terminal import console, fail, plain, table
+
+app = typer.Typer(help="Issue and rotate node keys and API tokens.", no_args_is_help=True)
+
+SECRETS = Path("secrets")
+SecretsOption = Annotated[Path, typer.Option("--secrets", help="The folder that init made.")]
+TokenName = Annotated[str, typer.Argument(help="Who uses it. The audit record shows this name.")]
+
+
+class TokenRole(StrEnum):
+    READ = "read"
+    GRID = "grid"
+    OPERATOR = "operator"
+
+
+class Step(StrEnum):
+    ADD = "add"
+    SWITCH = "switch"
+    DROP = "drop"
+
+
+@app.command()
+def issue(
+    site_file: SiteArgument,
+    names: Annotated[list[str] | None, typer.Argument(help="Names or ranges; else all.")] = None,
+    secrets: SecretsOption = SECRETS,
+) -> None:
+    """Write key folders for new nodes, or again after the site file has changed."""
+    from wattlease.runtime.credentials import Credentials
+    from wattlease.runtime.keys import roles
+    from wattlease.runtime.sitefile.hosts import expand
+
+    site = load_site(site_file)
+    with explaining_errors():
+        wanted = set(expand(",".join(names)) if names else roles(site))
+        Credentials(secrets).issue(site, wanted)
+    print(plain(f"Wrote {len(wanted)} of the key folders under {secrets}/nodes."))
+
+
+@app.command()
+def rotate(
+    site_file: SiteArgument,
+    step: Annotated[Step, typer.Argument(help="The three steps go in this order.")],
+    secrets: SecretsOption = SECRETS,
+) -> None:
+    """Replace every node's keys, in three steps. Roll each one out before taking the next."""
+    from wattlease.runtime.credentials import Credentials
+    from wattlease.runtime.keys import roles
+
+    site, credentials = load_site(site_file), Credentials(secrets)
+    with explaining_errors():
+        cluster_key = credentials.cluster_key()
+        if step != cluster_key.next_step:
+            fail(f"the next step is {cluster_key.next_step}, not {step}")
+        rotated = cluster_key.rotated()
+        rotated.save(credentials.cluster_key_file)
+        credentials.issue(site, roles(site))
+    accepted = " and ".join(map(str, rotated.roots))
+    print(f"The new key folders send with generation {rotated.current} and accept {accepted}.")
+    then = "" if step is Step.DROP else f" Then take the step {rotated.next_step}."
+    print(f"Copy them to every node, and send each daemon SIGHUP.{then}")
+
+
+@app.command()
+def token(
+    site_file: SiteArgument,
+    name: TokenName,
+    role: Annotated[TokenRole, typer.Option(help="What it may do.")] = TokenRole.READ,
+    secrets: SecretsOption = SECRETS,
+) -> None:
+    """Make an API token and its client profile."""
+    from wattlease.runtime.credentials import Credentials
+
+    site, credentials = load_site(site_file), Credentials(secrets)
+    with explaining_errors():
+        credentials.add_token(site, name, role.value)
+    print(plain(f"Wrote {credentials.token_file(name)} and {credentials.profile_file(name)}."))
+    print("It works once the controllers have their new tokens.json, and SIGHUP.")
+
+
+@app.command()
+def revoke(site_file: SiteArgument, name: TokenName, secrets: SecretsOption = SECRETS) -> None:
+    """Withdraw an API token."""
+    from wattlease.runtime.credentials import Credentials
+
+    site = load_site(site_file)
+    with explaining_errors():
+        Credentials(secrets).revoke_token(site, name)
+    print("It stops working once the controllers have their new tokens.json, and SIGHUP.")
+
+
+@app.command()
+def show(secrets: SecretsOption = SECRETS) -> None:
+    """Show the cluster's id, its key generations and its tokens' names."""
+    from wattlease.runtime.credentials import Credentials
+
+    credentials = Credentials(secrets)
+    with explaining_errors():
+        key, identities = credentials.cluster_key(), credentials.tokens().identities
+    print(plain(f"cluster {key.cluster_id}"))
+    print(f"generation {key.current} of {list(key.roots)}; next rotation step: {key.next_step}")
+    console().print(table(("token", "role"), [(each.name, each.role) for each in identities]))

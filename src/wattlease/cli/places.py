@@ -1,0 +1,8 @@
+"""Where an installed daemon looks, unless its command line says otherwise."""
+
+from pathlib import Path
+
+SITE = Path("/etc/wattlease/site.toml")
+KEYS = Path("/etc/wattlease/keys")
+STATE = Path("/var/lib/wattlease")
+WATCHDOG = Path("/run/wattlease/watchdog")

@@ -1,0 +1,112 @@
+"""`wattlease-agent` and `wattlease-guard`. They run on every server, so they import little."""
+
+import argparse
+import gc
+import sys
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+
+from wattlease.cli import places
+from wattlease.devices.factory import open_power
+from wattlease.devices.power import ServerPower
+from wattlease.model.site import Site
+from wattlease.runtime import sitefile
+from wattlease.runtime.jobs.runner import ProcessRunner
+from wattlease.runtime.jobs.settings import job_settings
+from wattlease.runtime.keys import Keyring, load_node_keys
+from wattlease.runtime.logs import Log
+from wattlease.runtime.loop import Loop, reload_safely
+from wattlease.runtime.watchdog import FileWatchdog
+
+BAD_SETUP = 2
+
+
+def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -> None:
+    from wattlease.agent.core import Ports
+    from wattlease.runtime.agent import Agents
+    from wattlease.runtime.stores.shipper import StoreShipper
+
+    keys = load_node_keys(keys_folder, "agent")
+    site = _own_part(site_file, keys.name)
+    _require_relay_keys(site, keys)
+    log, loop, runner = Log(keys.name), Loop(), _runner(site, state)
+    log.capture_logging()
+    agents = Agents(loop, site)
+
+    def reload() -> None:
+        keys.reload()
+        agents.rekey()
+
+    with closing(_power(site)) as power, closing(StoreShipper(site, keys)) as shipper:
+        agents.add(keys, Ports(power, runner, shipper, FileWatchdog(watchdog)))
+        log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
+        log.tally(agents.drops, loop.call_later)
+        loop.run(lambda: reload_safely(log, reload))
+    log("stopped")
+
+
+def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -> None:
+    from wattlease.runtime.guard import Guards
+
+    name = load_node_keys(keys_folder, "agent").name
+    site = _own_part(site_file, name)
+    log, loop, runner = Log(name), Loop(), _runner(site, state)
+    log.capture_logging()
+    with closing(_power(site)) as power:
+        Guards(loop, site).add(name, power, runner, FileWatchdog(watchdog))
+        log("started", role="guard")
+        loop.run()
+    log("stopped")
+
+
+def agent_main() -> None:
+    _main(run_agent, "Hold this server's lease, set its cap and run its job.")
+
+
+def guard_main() -> None:
+    _main(run_guard, "Cap this server when its lease runs out and its agent does not.")
+
+
+def _main(run: Callable[[Path, Path, Path, Path], None], description: str) -> None:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--site", type=Path, default=places.SITE, help="the site file")
+    parser.add_argument("--keys", type=Path, default=places.KEYS, help="this server's key folder")
+    parser.add_argument("--state", type=Path, default=places.STATE, help="holds the folder jobs/")
+    parser.add_argument("--watchdog", type=Path, default=places.WATCHDOG, help="a file on tmpfs")
+    given = parser.parse_args()
+    try:
+        run(given.site, given.keys, given.state, given.watchdog)
+    except (OSError, ValueError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(BAD_SETUP)
+
+
+def _own_part(site_file: Path, name: str) -> Site:
+    # Any object that is left from reading a large inventory keeps a whole megabyte of the heap
+    # from going back to the system. So all are let go, and the little needed is built anew.
+    packed = msgspec.msgpack.encode(sitefile.load_for_server(site_file, name))
+    gc.collect()
+    return msgspec.msgpack.decode(packed, type=Site)
+
+
+def _require_relay_keys(site: Site, keys: Keyring) -> None:
+    for relay in site.relays:
+        if keys.pair("relay", relay.name, keys.current) is None:
+            raise ValueError(
+                f"the site file gives {keys.name} the relay {relay.name}, for which it has no key: "
+                "run `wattlease keys issue` and copy the new key here"
+            )
+
+
+def _power(site: Site) -> ServerPower:
+    (server,) = site.servers
+    return open_power(site.sections, site.type_named[server.type], server.name)
+
+
+def _runner(site: Site, state: Path) -> ProcessRunner:
+    return ProcessRunner(state / "jobs", site.servers[0].name, job_settings(site.sections))

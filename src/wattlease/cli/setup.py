@@ -1,0 +1,44 @@
+"""What the commands that set a cluster up have in common."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from wattlease.cli.terminal import Exit, fail
+
+if TYPE_CHECKING:
+    from wattlease.model.site import Site
+
+SiteArgument = Annotated[Path, typer.Argument(metavar="SITE", help="The site file.")]
+SiteOption = Annotated[Path, typer.Option("--site", help="The site file.")]
+
+
+@contextmanager
+def explaining_errors() -> Iterator[None]:
+    from wattlease.runtime.logdisk import LogDiskError
+
+    try:
+        yield
+    except ValueError as error:
+        fail(str(error))
+    except (OSError, LogDiskError) as error:
+        fail(str(error), Exit.FAILED)
+
+
+def load_site(path: Path) -> "Site":
+    """Read the site file, and have each of its sections checked by the code that uses it."""
+    from wattlease.devices import factory
+    from wattlease.runtime import sitefile
+    from wattlease.runtime.jobs.settings import job_settings
+    from wattlease.runtime.stores.scrub import StoreSettings
+
+    checks: dict[str, sitefile.SectionCheck] = {
+        "devices": factory.check,
+        "jobs": lambda site: job_settings(site.sections),
+        "store": lambda site: sitefile.section(site, "store", StoreSettings),
+    }
+    with explaining_errors():
+        return sitefile.load(path, checks)
