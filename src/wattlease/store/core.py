@@ -150,7 +150,9 @@ class Store:
         if news.job not in self._ended and (news.token > old.token or news.number > old.number):
             token, number = max(old.token, news.token), max(old.number, news.number)
             self._fences[news.job] = Fence(news.job, token, number)
-            self._unsaved.add(news.job)
+            # Only a token is worth an fsync: an old number just leaves garbage for the audit.
+            if token > old.token:
+                self._unsaved.add(news.job)
             self._sweep(news.job)
 
     def _left_out(self, sync: Sync) -> list[int]:
