@@ -2,7 +2,21 @@
 
 import typer
 
-from wattlease.cli import audit, calibrate, doctor, event, job, member, node, offer, status
+from wattlease.cli import (
+    audit,
+    calibrate,
+    check,
+    doctor,
+    event,
+    init,
+    job,
+    keys,
+    member,
+    node,
+    offer,
+    run,
+    status,
+)
 
 app = typer.Typer(
     help="A fail-safe demand-response controller for batch clusters.",
@@ -24,6 +38,10 @@ app.add_typer(member.app, name="member")
 
 app.command("doctor")(doctor.command)
 app.command("calibrate")(calibrate.command)
+app.command("check")(check.command)
+app.command("init")(init.command)
+app.add_typer(keys.app, name="keys")
+app.add_typer(run.app, name="run")
 
 
 def main() -> None:

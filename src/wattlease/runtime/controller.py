@@ -7,8 +7,11 @@ import sys
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import closing
 from datetime import UTC, datetime
+from functools import reduce
+from operator import or_
 from pathlib import Path
 from random import Random
+from typing import get_args
 
 from wattlease.api.server import serve
 from wattlease.control.host import Health
@@ -29,7 +32,7 @@ from wattlease.runtime.links import Links, Peer
 from wattlease.runtime.logdisk import LogDisk
 from wattlease.runtime.logs import Log
 from wattlease.runtime.logwriter import LogWriter
-from wattlease.runtime.service import Ticker, run_service
+from wattlease.runtime.service import Ticker, run_service, start_task, stop_daemon
 from wattlease.runtime.switching import Switchboard
 from wattlease.runtime.tokens import Tokens
 
@@ -37,7 +40,9 @@ MEMBERS_S = 0.25
 THREAD_TURN_S = 0.0005
 """The log's thread takes the interpreter back after each call to SQLite; by default in 5 ms."""
 
-_ACCEPTS: dict[Role, object] = {"controller": ToController, "relay": Digest, "store": FromStore}
+_FROM_OTHER_ROLES = (Digest, *get_args(FromStore))
+_FromController = reduce(or_, (it for it in get_args(ToController) if it not in _FROM_OTHER_ROLES))
+_ACCEPTS: dict[Role, object] = {"controller": _FromController, "relay": Digest, "store": FromStore}
 _STOPPING = Problem("unavailable", "this controller is stopping")
 
 
@@ -62,7 +67,7 @@ class Controller:
         self._members: tuple[Member, ...] | None = None
         self._open = True
         self._replica = Replica(site, self.name, stored, self, Random(), clock.now())
-        self._ticker = Ticker(self._replica)
+        self._ticker = Ticker(self._replica, self._fail)
         self._follow_members()
 
     async def request(self, request: Request, actor: str) -> Outcome:
@@ -116,12 +121,14 @@ class Controller:
         try:
             call(*arguments, clock.now())
         except Exception as error:
-            self._open = False
-            self._ticker.close()
-            context = {"message": "the replica failed", "exception": error}
-            asyncio.get_running_loop().call_exception_handler(context)
+            self._fail(error)
         else:
             self._ticker.rearm()
+
+    def _fail(self, error: Exception) -> None:
+        self._open = False
+        self._ticker.close()
+        stop_daemon(error)
 
     def _deliver(self, sender: str, message: ToController) -> None:
         self._step(self._replica.receive, sender, message)
@@ -133,7 +140,7 @@ class Controller:
         self._step(self._replica.switch_read, server, on)
 
     def _follow_members(self) -> None:
-        """The site file's controllers are dialled too, since an old disk may name none that live."""
+        """The site file's controllers are dialled too, as an old disk may name none that live."""
         if not self._open:
             return
         asyncio.get_running_loop().call_later(MEMBERS_S, self._follow_members)
@@ -177,12 +184,12 @@ def run_controller(
         with closing(Controller(site, keys, disk, tokens, switches, gate)) as controller:
             await controller.links.listen(own.address)
             api = await serve(controller, own.api, tls)
-            tasks = [asyncio.create_task(service(controller)) for service in services]
-            for task in tasks:
-                task.add_done_callback(lambda done: done.cancelled() or done.result())
+            tasks = [start_task(service(controller)) for service in services]
             gc.freeze()
             log("started", role="controller", cluster=keys.cluster_id, generation=keys.current)
             await stop.wait()
+        for task in tasks:
+            task.cancel()
         await api.cleanup()
 
     with closing(LogDisk(folder)) as disk:

@@ -16,7 +16,7 @@ MARKER_FILE = "cluster-id"
 def create_logs(
     site: Site, cluster_id: str, folders: Mapping[str, Path], snapshot: bytes | None = None
 ) -> None:
-    """Write the same first log in each controller's folder. `snapshot` is a ledger to start with."""
+    """Write the same first log in each controller's folder. `snapshot` is its first ledger."""
     members = [raft.Member(node.name, node.address) for node in site.controllers]
     stored = raft.genesis(members, state.encode(State()) if snapshot is None else snapshot)
     for folder in folders.values():

@@ -17,6 +17,7 @@ from wattlease.runtime.frames import MAX_FRAME_BYTES, NONCE_BYTES, LinkError, Se
 from wattlease.runtime.gate import Gate
 from wattlease.runtime.keys import Keyring, Role
 from wattlease.runtime.logs import Log
+from wattlease.runtime.service import start_task, stop_daemon
 
 BEAT_S = 0.2
 SILENT_BEATS = 4
@@ -65,7 +66,7 @@ class Links:
         for unwanted in self._diallers.keys() - peers.items():
             self._diallers.pop(unwanted).cancel()
         for wanted in peers.items() - self._diallers.keys():
-            self._diallers[wanted] = self._loop.create_task(self._keep_dialling(*wanted))
+            self._diallers[wanted] = start_task(self._keep_dialling(*wanted))
 
     def connected(self, name: str) -> bool:
         return name in self._proven
@@ -176,7 +177,7 @@ class Links:
             self._deliver(peer.name, message)
         except Exception as error:
             # asyncio would only close this connection, and hide a broken invariant.
-            self._loop.call_exception_handler({"message": "delivery failed", "exception": error})
+            stop_daemon(error)
 
 
 class _Connection(asyncio.Protocol):

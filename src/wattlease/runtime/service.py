@@ -2,7 +2,7 @@
 
 import asyncio
 import signal
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Protocol
 
 import uvloop
@@ -22,11 +22,16 @@ class Core(Protocol):
     def tick(self, now: float) -> None: ...
 
 
+def stop_daemon(error: Exception) -> None:
+    """Have `run_service` stop and raise this, from where asyncio would only log it."""
+    asyncio.get_running_loop().call_exception_handler({"message": "failed", "exception": error})
+
+
 class Ticker:
     """Ticks a core when it asks. Call `rearm` after every other call into the core."""
 
-    def __init__(self, core: Core) -> None:
-        self._core = core
+    def __init__(self, core: Core, failed: Callable[[Exception], None] = stop_daemon) -> None:
+        self._core, self._failed = core, failed
         self._loop = asyncio.get_running_loop()
         self._handle: asyncio.Handle | None = None
         self._due_at = float("inf")
@@ -53,10 +58,22 @@ class Ticker:
 
     def _fire(self) -> None:
         now = clock.now()
-        if now >= self._core.wake_at:
-            self._core.tick(now)
-        self._handle = None
-        self.rearm()
+        try:
+            if now >= self._core.wake_at:
+                self._core.tick(now)
+        except Exception as error:
+            self.close()
+            self._failed(error)
+        else:
+            self._handle = None
+            self.rearm()
+
+
+def start_task(work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+    """A task whose failure stops the daemon. The caller must keep a reference to it."""
+    task = asyncio.create_task(work)
+    task.add_done_callback(lambda done: done.cancelled() or done.result())
+    return task
 
 
 def run_service(

@@ -5,9 +5,12 @@ from collections.abc import Callable, Coroutine
 
 from wattlease.model.ports import DeviceError, Switches
 from wattlease.runtime.logs import Log
+from wattlease.runtime.service import start_task
 
 MAX_AT_ONCE = 32
 TIMEOUT_S = 10.0
+
+_Work = Callable[[str], Coroutine[None, None, None]]
 
 
 class Switchboard:
@@ -18,31 +21,23 @@ class Switchboard:
     ) -> None:
         self._switches, self._answer, self._log = switches, answer, log
         self._turns = asyncio.Semaphore(MAX_AT_ONCE)
-        self._tasks: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._tasks: dict[tuple[_Work, str], asyncio.Task[None]] = {}
 
     def read(self, server: str) -> None:
-        # An answer must come from after the question, or "off" could predate a boot.
-        if earlier := self._tasks.pop(("read", server), None):
-            earlier.cancel()
-        self._start(("read", server), self._read(server))
+        self._start(self._read, server)
 
     def turn_on(self, server: str) -> None:
-        if ("turn on", server) not in self._tasks:
-            self._start(("turn on", server), self._turn_on(server))
+        self._start(self._turn_on, server)
 
     def close(self) -> None:
         for task in self._tasks.values():
             task.cancel()
 
-    def _start(self, key: tuple[str, str], work: Coroutine[None, None, None]) -> None:
-        def finish(task: asyncio.Task[None]) -> None:
-            if self._tasks.get(key) is task:
-                del self._tasks[key]
-            if not task.cancelled():
-                task.result()
-
-        self._tasks[key] = asyncio.create_task(work)
-        self._tasks[key].add_done_callback(finish)
+    def _start(self, work: _Work, server: str) -> None:
+        """The same work for the same server is not begun again while it is under way."""
+        earlier = self._tasks.get((work, server))
+        if earlier is None or earlier.done():
+            self._tasks[work, server] = start_task(work(server))
 
     async def _read(self, server: str) -> None:
         on = None
@@ -52,7 +47,7 @@ class Switchboard:
                     on = await self._switches.is_on(server)
             except (DeviceError, TimeoutError) as error:
                 self._log.rarely("switch_unreadable", server=server, why=repr(error))
-        self._answer(server, on)
+        asyncio.get_running_loop().call_soon(self._answer, server, on)
 
     async def _turn_on(self, server: str) -> None:
         if self._switches is None:
