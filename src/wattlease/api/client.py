@@ -1,14 +1,13 @@
 """The asyncio client."""
 
 import asyncio
-import time
 from collections.abc import Sequence
 from typing import Self, TypeVar
 
 import msgspec
 
 from wattlease.api.errors import ApiError
-from wattlease.api.failover import Failover
+from wattlease.api.failover import Failover, loop_time
 from wattlease.api.link import Link, Message, encode
 from wattlease.api.profile import Profile
 from wattlease.api.routes import ROUTE_OF, Route
@@ -69,7 +68,7 @@ class AsyncClient:
             return await self._send(route, message)
 
     async def _send(self, route: Route, message: Message) -> bytes:
-        failover, until = self._failover, time.monotonic() + self._timeout_s
+        failover, until = self._failover, loop_time() + self._timeout_s
         if not self._retry:
             outcome = await failover.attempt(failover.ranked()[0], message, self._timeout_s)
             if isinstance(outcome, ApiError):
@@ -84,7 +83,7 @@ class AsyncClient:
         return msgspec.json.decode(await self.call(request), type=view)
 
     async def whoami(self) -> Identity:
-        until = time.monotonic() + self._timeout_s
+        until = loop_time() + self._timeout_s
         _, body = await self._failover.race(_WHOAMI, until, urgent=False)
         return msgspec.json.decode(body, type=Identity)
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -26,6 +25,10 @@ TRIES_EACH = 2
 Send = Callable[[str, Message], Awaitable[Answer]]
 
 
+def loop_time() -> float:
+    return asyncio.get_running_loop().time()
+
+
 @dataclass
 class _Record:
     served_at: float = -math.inf
@@ -42,7 +45,7 @@ class Failover:
 
     def ranked(self) -> list[str]:
         """The leader, then whoever served last, and at the end those that just failed."""
-        now = time.monotonic()
+        now = loop_time()
 
         def rank(address: str) -> tuple[float, bool, float]:
             record = self._records[address]
@@ -59,7 +62,7 @@ class Failover:
         return self._records[address].served_at
 
     def note_failure(self, address: str) -> None:
-        self._records[address].failed_at = time.monotonic()
+        self._records[address].failed_at = loop_time()
 
     async def attempt(self, address: str, message: Message, limit_s: float) -> bytes | ApiError:
         try:
@@ -72,7 +75,7 @@ class Failover:
         if _undecided(outcome):
             self.note_failure(address)
         else:
-            self._records[address].served_at = time.monotonic()
+            self._records[address].served_at = loop_time()
         return outcome
 
     async def race(self, message: Message, until: float, *, urgent: bool) -> tuple[str, bytes]:
@@ -86,11 +89,11 @@ class Failover:
         """
         while True:
             address, _ = await self.race(Message("GET", "/readiness"), until, urgent=False)
-            outcome = await self.attempt(address, message, until - time.monotonic())
+            outcome = await self.attempt(address, message, until - loop_time())
             if isinstance(outcome, bytes):
                 return outcome
             again = isinstance(outcome, NotConnectedError) or (repeat and _undecided(outcome))
-            if not again or time.monotonic() + RETRY_S >= until:
+            if not again or loop_time() + RETRY_S >= until:
                 raise outcome
             await asyncio.sleep(RETRY_S)
 
@@ -111,7 +114,7 @@ class _Race:
 
     async def run(self) -> tuple[str, bytes]:
         try:
-            while (now := time.monotonic()) < self._until:
+            while (now := loop_time()) < self._until:
                 wait_s = min(self._start_next(now), self._until) - now
                 if won := await self._wait(wait_s):
                     return won
@@ -158,16 +161,16 @@ class _Race:
     def _note(self, address: str, error: ApiError) -> None:
         if error.code == "rate_limited":
             # Going to the other controllers at once would defeat the limit.
-            resume_at = time.monotonic() + BACK_OFF_S
+            resume_at = loop_time() + BACK_OFF_S
             self._rest_until.update(dict.fromkeys(self._failover.ranked(), resume_at))
         elif error.code == "unavailable":
-            self._rest_until[address] = time.monotonic() + RETRY_S
+            self._rest_until[address] = loop_time() + RETRY_S
         else:
             raise error
         self._errors[address] = error
 
     def _abandon(self) -> None:
-        now = time.monotonic()
+        now = loop_time()
         for task, (address, sent_at) in self._tries.items():
             task.cancel()
             if now - max(sent_at, self._failover.served_at(address)) >= HEDGE_S:

@@ -1,8 +1,9 @@
 """Turns the parts of an HTTP request into a checked `Request`."""
 
+import json
 from collections.abc import Iterable, Mapping
 from functools import cache
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct, structs
@@ -13,6 +14,10 @@ from wattlease.model import api
 from wattlease.model.jobs import MAX_GANG, Name
 
 MAX_MESSAGE = 300
+YEARS = range(2000, 3000)
+"""Keeps every sum of an event's times inside the calendar."""
+
+Value = TypeVar("Value")
 
 _BOUNDED: dict[str, Any] = {
     "id": Name,
@@ -69,17 +74,33 @@ def _rest(route: Route, query: list[tuple[str, str]], body: bytes) -> Struct:
         return _from_text(query, rest_type(route))
     if query:
         raise ApiError("invalid", "this request takes its fields in a JSON body, not in the query")
-    return msgspec.json.decode(body or b"{}", type=rest_type(route))
+    rest = msgspec.json.decode(body or b"{}", type=rest_type(route))
+    if isinstance(rest, api.EventRequest):
+        _check_event(rest, body)
+    return rest
 
 
-def _from_text(pairs: Iterable[tuple[str, str]], kind: type[Struct]) -> Struct:
-    values: dict[str, str] = {}
+def _check_event(event: api.EventRequest, body: bytes) -> None:
+    # msgspec lets the last of two equal keys win, and a promise must not rest on such a guess.
+    json.loads(body, object_pairs_hook=_without_repeats)
+    if event.start is not None and event.start.year not in YEARS:
+        raise ApiError("invalid", f"`start` must lie in the years {YEARS[0]} to {YEARS[-1]}")
+
+
+def _without_repeats(pairs: Iterable[tuple[str, Value]]) -> dict[str, Value]:
+    values: dict[str, Value] = {}
     for key, value in pairs:
-        # A URL's bytes that are not UTF-8 arrive as lone surrogates, which no message can carry.
-        (key + value).encode()
         if key in values:
             raise ApiError("invalid", f"`{key[:MAX_MESSAGE]}` is given twice")
         values[key] = value
+    return values
+
+
+def _from_text(pairs: Iterable[tuple[str, str]], kind: type[Struct]) -> Struct:
+    # Encoding refuses the lone surrogates that stand for a URL's bytes that are not UTF-8.
+    values = _without_repeats(
+        (key.encode().decode(), value.encode().decode()) for key, value in pairs
+    )
     return msgspec.convert(values, kind, strict=False)
 
 

@@ -97,7 +97,7 @@ def render(status: "Status") -> "RenderableType":
         (hall.name, power(hall.power_mw), power(hall.target_mw), _servers(hall.servers))
         for hall in status.halls
     ]
-    events = ["", table(HEADINGS, map(event_row, status.events))] if status.events else []
+    events = ("", table(HEADINGS, map(event_row, status.events))) if status.events else ()
     return stack(
         styled(f"{status.site} at {moment(status.at)}", "bold"),
         *(styled(alarm, "bold red") for alarm in _alarms(status)),

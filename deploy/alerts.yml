@@ -1,0 +1,85 @@
+# Prometheus rules; see docs/monitoring.md. Every controller reports the whole site, so each rule
+# aggregates by site and a failover neither repeats nor resets an alert.
+groups:
+  - name: wattlease
+    rules:
+      # Put your contract here: the drop in watts, and its deadline (1, 2, 10, 60 or 600).
+      - record: wattlease:contract_watts
+        expr: vector(6e6)
+        labels: { within_seconds: "10" }
+
+      - alert: WattleaseOfferBelowContract
+        expr: >
+          min by (site, within_seconds) (wattlease_offer_watts)
+          < on (within_seconds) group_left wattlease:contract_watts
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.site }} can promise only {{ $value | humanize }}W"
+          action: "`wattlease offer` says what limits it."
+
+      - alert: WattleaseEventAtRisk
+        expr: max by (site) (wattlease_at_risk) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "A commitment of {{ $labels.site }} is at risk"
+          action: "Look for silent and stuck servers in `wattlease status`, and warn the grid."
+
+      - alert: WattleaseEventMissed
+        expr: max by (site) (wattlease_events_missed) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.site }} passed the limit of an event that is still running"
+          action: "`wattlease event report ID` shows when, and by how much."
+
+      # The sum falls when an agent restarts, which increase() would take for a counter's reset.
+      - alert: WattleaseLeasesLapsed
+        expr: >
+          max by (site) (wattlease_lease_lapses)
+          - max by (site) (min_over_time(wattlease_lease_lapses[5m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} leases ran out in {{ $labels.site }}, and their servers capped themselves"
+          action: "Check the relays and the network: `wattlease node list --state silent`."
+
+      - alert: WattleaseSingleCopy
+        expr: max by (site) (wattlease_single_copies) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} checkpoints in {{ $labels.site }} have a single copy"
+          action: "Bring the silent store back, or make room on the others."
+
+      - alert: WattleaseCheckpointLost
+        expr: max by (site) (wattlease_lost_copies) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} checkpoints in {{ $labels.site }} have no copy in reach"
+          action: "Bring the silent stores back, or run `wattlease job checkpoint` on the jobs."
+
+      - alert: WattleaseStrandedJob
+        expr: max by (site) (wattlease_stranded_jobs) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} jobs in {{ $labels.site }} cannot be proved stopped"
+          action: "`wattlease job list --affected` says what each is waiting for."
+
+      - alert: WattleaseNoLeader
+        expr: max by (site) (wattlease_quorum) == 0 or absent(wattlease_quorum)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No leader: servers are at their safe caps, and no event can be accepted"
+          action: "Start the missing controllers, or mend the network between them."
+
+      - alert: WattleaseDaemonSilent
+        expr: >
+          max by (site, name) (wattlease_controller_up or wattlease_relay_up or wattlease_store_up) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.name }} in {{ $labels.site }} is silent"
+          action: "Start it again before a second one fails."

@@ -1,0 +1,196 @@
+"""Real HTTPS servers in front of controllers that answer from a script."""
+
+import asyncio
+import socket
+import ssl
+import threading
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+
+from wattlease.api.limits import LIMITS
+from wattlease.api.profile import Profile
+from wattlease.api.routes import ROUTE_OF
+from wattlease.api.server import serve
+from wattlease.model import api, views
+from wattlease.model.jobs import JobSpec
+from wattlease.model.site import Controller, Site
+from wattlease.runtime import certificates
+from wattlease.runtime.tokens import Tokens
+
+NOON = datetime(2030, 7, 1, 12, tzinfo=UTC)
+NO_LEADER = api.Problem("unavailable", "no leader")
+NASTY = "[bold]<script>:smile:\x9b31m\u202e"
+
+
+def event_view(request=None, **changes):
+    request = request or api.EventRequest(NASTY, 10, 1800, drop_mw=6)
+    start = request.start or NOON
+    due = start + timedelta(seconds=request.deadline_s)
+    fields = {
+        "id": request.id,
+        "request": request,
+        "result": "accepted",
+        "state": "holding",
+        "baseline_mw": 38.0,
+        "target_mw": request.limit_mw or 38.0 - request.drop_mw,
+        "feasible_mw": None,
+        "reason": None,
+        "start": start,
+        "due": due,
+        "end": due + timedelta(seconds=request.hold_s),
+        "submitted_by": "grid",
+        "cancelled_by": None,
+        "verdict": "pending",
+    }
+    return views.EventView(**fields | changes)
+
+
+COUNTS = views.ServerCounts(leased=90, capped=10)
+MEMBERS = [views.ControllerView("c0", "10.0.0.1:7400", "leader")]
+JOB = views.JobView(
+    *(NASTY, JobSpec("train", ("sleep", "\x1b[2J")), "running", 1, ["gpu1"], "hall0"),
+    *("capped", "for an event", 5000.0, 5.0, 0.8, views.CheckpointView(1, 60, 1000, 2), 0, "me"),
+)
+NODE = views.NodeView("gpu1", "gpu", "hall0", "r1", "capped", "in service", NASTY, 5e3, 4e3, 0.2)
+STATUS = views.Status(
+    site="test",
+    at=NOON,
+    leader="c0",
+    term=3,
+    power_mw=31.9,
+    estimated_mw=0.1,
+    baseline_mw=38.0,
+    target_mw=32.0,
+    steady=True,
+    at_risk=False,
+    holding_starts=True,
+    doing="holding",
+    work_share=0.96,
+    servers=COUNTS,
+    lapses=0,
+    halls=[views.HallView("hall0", 31.9, 32.0, COUNTS)],
+    jobs={"running": 1},
+    stranded_jobs=0,
+    single_copies=0,
+    lost_copies=0,
+    controllers=MEMBERS,
+    relays=[views.PeerView("r0", True)],
+    stores=[views.PeerView("s0", False)],
+    accepted_ids=[NASTY],
+    events=[event_view()],
+)
+VIEWS = {
+    views.EventView: event_view(),
+    views.Page[views.EventView]: views.Page([event_view()], 1),
+    views.Preview: views.Preview(True, 38, 32, 25, "pausable jobs", 10, 2, 0, 0, 0.04),
+    views.Trace: views.Trace(event_view(), [], [], True, False),
+    views.Offer: views.Offer(None, 38, [views.Firm(s, 22.0, "x") for s in views.OFFER_DEADLINES_S]),
+    views.Status: STATUS,
+    list[views.Sample]: [views.Sample(NOON, 38, 0, 1)],
+    list[views.RackView]: [views.RackView("r1", "hall0", 100, COUNTS)],
+    views.JobView: JOB,
+    views.Page[views.JobView]: views.Page([JOB], 1),
+    views.JobLog: views.JobLog("j", 0, "gpu1", "step\t1\n\x1b]0;owned\x07step 2\n"),
+    views.Reservation: views.Reservation(True, ""),
+    views.NodeView: NODE,
+    views.Page[views.NodeView]: views.Page([NODE], 1),
+    list[views.ControllerView]: MEMBERS,
+    views.Page[views.AuditLine]: views.Page([views.AuditLine(NOON, "grid", "submit", NASTY)], 1),
+}
+
+
+def canned(request):
+    return VIEWS[ROUTE_OF[type(request)].view]
+
+
+class FakeController:
+    """`answer` gives a view, a `Problem`, or `None` to hang."""
+
+    def __init__(self, name, site, tokens):
+        self.name, self.site, self.tokens = name, site, tokens
+        self.reset()
+
+    def reset(self):
+        self.asked = []
+        self.answer = canned
+        self.leader = "c0"
+
+    async def request(self, request, actor):
+        # As when it is forwarded to the leader.
+        request = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=api.Request)
+        self.asked.append((request, actor))
+        answer = self.answer(request)
+        if answer is None:
+            await asyncio.Event().wait()
+        return answer if isinstance(answer, api.Problem) else msgspec.json.encode(answer)
+
+    def health(self):
+        role = "leader" if self.leader == self.name else "follower"
+        ready = self.leader is not None
+        return SimpleNamespace(role=role, leader=self.leader, term=3, ready=ready, commit_index=9)
+
+    def counts(self):
+        return {"garbled": 2}
+
+
+def free_address():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{probe.getsockname()[1]}"
+
+
+class FakeCluster:
+    """Serves on a thread of its own, so that blocking clients can be tested too."""
+
+    def __init__(self, folder: Path, size=3, limits=LIMITS):
+        self.addresses = tuple(free_address() for _ in range(size))
+        nodes = tuple(Controller(f"c{n}", "unused:1", at) for n, at in enumerate(self.addresses))
+        site = Site("test", (), (), (), nodes, (), ())
+        tokens = Tokens()
+        self.secrets = {role: tokens.add(role, role) for role in ("read", "grid", "operator")}
+        self.controllers = [FakeController(node.name, site, tokens) for node in nodes]
+        key, authority = certificates.new_authority("test")
+        self.ca_file = folder / "ca.pem"
+        self.ca_file.write_bytes(authority)
+        (folder / "tls.pem").write_bytes(
+            certificates.new_certificate(key, authority, ["127.0.0.1"])
+        )
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(folder / "tls.pem")
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+        self._runners = [
+            self._run(serve(controller, address, tls, limits))
+            for controller, address in zip(self.controllers, self.addresses, strict=True)
+        ]
+
+    def _run(self, work):
+        return asyncio.run_coroutine_threadsafe(work, self._loop).result()
+
+    def profile(self, role="operator", controllers=None):
+        return Profile(controllers or self.addresses, str(self.ca_file), self.secrets[role])
+
+    def answer(self, script):
+        for controller in self.controllers:
+            controller.answer = script
+
+    @property
+    def asked(self):
+        return [request for one in self.controllers for request, _ in one.asked]
+
+    def reset(self):
+        for controller in self.controllers:
+            controller.reset()
+
+    def close(self):
+        async def stop():
+            await asyncio.gather(*(runner.cleanup() for runner in self._runners))
+
+        self._run(stop())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()

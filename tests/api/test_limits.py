@@ -1,0 +1,74 @@
+import asyncio
+from contextlib import ExitStack, closing
+from itertools import pairwise
+
+import pytest
+
+from tests.api.fakes import FakeCluster
+from wattlease.api import ApiError, Client
+from wattlease.api.limits import LIMITS, PER_TURN, Allowance, Limit, Turnstile
+from wattlease.model.api import EventRequest
+
+
+def granted(allowance, tries):
+    count = 0
+    for _ in range(tries):
+        try:
+            with allowance.spend():
+                count += 1
+        except ApiError as error:
+            assert error.code == "rate_limited"
+    return count
+
+
+def test_an_allowance_refills_up_to_its_burst():
+    now = 0.0
+    allowance = Allowance("read", Limit(per_s=10, burst=20, under_way=5), lambda: now)
+    assert granted(allowance, 100) == 20
+    now = 0.5
+    assert granted(allowance, 100) == 5
+    now = 3600.0
+    assert granted(allowance, 100) == 20
+
+
+def test_requests_under_way_are_bounded():
+    allowance = Allowance("read", Limit(per_s=10, burst=20, under_way=2), lambda: 0.0)
+    with allowance.spend(), allowance.spend():
+        assert granted(allowance, 1) == 0
+    assert granted(allowance, 1) == 1
+
+
+def test_a_whole_campus_of_jobs_fits_in_one_burst():
+    allowance = Allowance("change", LIMITS["change"], lambda: 0.0)
+    with ExitStack() as under_way:
+        for _ in range(40_000):
+            under_way.enter_context(allowance.spend())
+        assert granted(allowance, 1) == 1
+
+
+def test_a_crowd_passes_a_few_in_each_turn_of_the_loop():
+    async def turns():
+        turnstile, passed = Turnstile(), [0]
+        tasks = [asyncio.create_task(turnstile.enter()) for _ in range(500)]
+        while passed[-1] < len(tasks):
+            await asyncio.sleep(0)
+            passed.append(sum(task.done() for task in tasks))
+        return passed
+
+    passed = asyncio.run(turns())
+    assert max(after - before for before, after in pairwise(passed)) == PER_TURN
+
+
+def test_a_flood_of_reads_locks_out_neither_events_nor_other_tokens(tmp_path):
+    limits = {**LIMITS, "read": Limit(per_s=1e-9, burst=3, under_way=10)}
+    with (
+        closing(FakeCluster(tmp_path, 1, limits)) as cluster,
+        Client(cluster.profile("grid"), retry=False) as grid,
+        Client(cluster.profile("read")) as other,
+    ):
+        for _ in range(3):
+            grid.status()
+        with pytest.raises(ApiError, match="too many read requests"):
+            grid.status()
+        assert grid.submit_event(EventRequest("e", 10, 60, drop_mw=6)).result == "accepted"
+        assert other.status().leader == "c0"

@@ -1,0 +1,43 @@
+import re
+from pathlib import Path
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from tests.api.fakes import NO_LEADER
+
+ALERTS = Path(__file__).parents[2] / "deploy" / "alerts.yml"
+
+
+def scrape(http):
+    families = text_string_to_metric_families(http.get("/metrics").text)
+    return {
+        (
+            sample.name,
+            *(value for key, value in sample.labels.items() if key != "site"),
+        ): sample.value
+        for family in families
+        for sample in family.samples
+    }
+
+
+def test_the_site_is_reported_in_base_units(http):
+    samples = scrape(http)
+    assert samples["wattlease_target_watts",] == 32e6
+    assert samples["wattlease_offer_watts", "10"] == 22e6
+    assert samples["wattlease_jobs", "queued"] == 0
+    assert samples["wattlease_store_up", "s0"] == 0
+    assert samples["wattlease_transport_drops_total", "garbled"] == 2
+
+
+def test_without_a_quorum_no_stale_figure_is_given(cluster, http):
+    cluster.answer(lambda _: NO_LEADER)
+    samples = scrape(http)
+    assert samples["wattlease_quorum",] == 0
+    assert samples["wattlease_term", "c0"] == 3
+    assert ("wattlease_power_watts",) not in samples
+
+
+def test_the_alerts_use_only_metrics_that_exist(http):
+    used = set(re.findall(r"\bwattlease_\w+", ALERTS.read_text()))
+    assert used
+    assert used <= {name for name, *_ in scrape(http)}

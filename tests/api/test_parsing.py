@@ -1,0 +1,66 @@
+"""Whatever arrives, the parser gives a clear error or a request that the cluster can carry."""
+
+import json
+
+import msgspec
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from wattlease.api.errors import ApiError
+from wattlease.api.parsing import MAX_MESSAGE, parse, rest_type
+from wattlease.api.routes import ROUTE_OF, ROUTES
+from wattlease.model import api
+
+SEEDED = settings(derandomize=True, deadline=None, max_examples=500, database=None)
+
+texts = st.text(st.characters(exclude_categories=()), max_size=20)
+numerals = (st.integers() | st.floats()).map(str)
+times = st.builds(
+    lambda at, zone: at.isoformat() + zone, st.datetimes(), st.sampled_from(["", "Z", "-23:59"])
+)
+values = st.recursive(
+    st.none() | st.booleans() | st.integers() | st.floats() | texts | times,
+    lambda inner: st.lists(inner, max_size=3) | st.dictionaries(texts, inner, max_size=3),
+    max_leaves=4,
+)
+EVENT = {"id": "e", "deadline_s": 1, "hold_s": 1, "drop_mw": 1, "start": None, "hall": None}
+SPEC = {"workload": "w", "command": ["x"], "env": {}, "servers": 1, "weight": 1, "on_exit": None}
+
+
+def check(route, path=(), query=(), body=b""):
+    try:
+        request = parse(route, dict(path), query, body)
+    except ApiError as error:
+        assert error.code == "invalid"
+        assert 0 < len(error.message.encode()) < 8 * MAX_MESSAGE
+    else:
+        wire = msgspec.msgpack.encode(request)
+        assert msgspec.msgpack.decode(wire, type=api.Request) == request
+
+
+@SEEDED
+@given(st.sampled_from(sorted(EVENT)), values)
+def test_an_event_with_one_odd_field(key, value):
+    check(ROUTE_OF[api.SubmitEvent], body=json.dumps(EVENT | {key: value}).encode())
+
+
+@SEEDED
+@given(st.sampled_from(sorted(SPEC)), values)
+def test_a_job_with_one_odd_field(key, value):
+    body = {"id": "j", "spec": SPEC | {key: value}}
+    check(ROUTE_OF[api.SubmitJob], body=json.dumps(body).encode())
+
+
+@SEEDED
+@given(st.integers(0, 90), st.integers(0, 5), st.binary(max_size=5))
+def test_a_garbled_body(at, cut, noise):
+    body = json.dumps(EVENT).encode()
+    check(ROUTE_OF[api.SubmitEvent], body=body[:at] + noise + body[at + cut :])
+
+
+@SEEDED
+@given(st.sampled_from(ROUTES), st.data())
+def test_any_path_and_query(route, data):
+    path = {name: data.draw(texts) for name in route.path_fields}
+    keys = st.sampled_from([*rest_type(route).__struct_fields__, "other"])
+    check(route, path, data.draw(st.lists(st.tuples(keys, texts | numerals), max_size=2)))
