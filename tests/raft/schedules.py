@@ -20,10 +20,10 @@ class PlainRaft(Node):
 
 
 class NoCrashVectors(Node):
-    """Three answers of four will do, and what an earlier boot said still counts."""
+    """Three answers of four will do, and a restart is known only to those who hear of it directly."""
 
-    def outdated(self, boot: int, newest_boot: int) -> bool:
-        return False
+    def boots_told(self, sender: str, boots: dict[str, int]) -> dict[str, int]:
+        return {name: boot for name, boot in boots.items() if name in (sender, self.name)}
 
 
 class LocalReads(Node):
@@ -61,10 +61,12 @@ class Schedule:
         self.loss, self.late = rng.choice([0, 0, 0.05, 0.25]), rng.choice([0, 0.02, 0.2])
         self.lags: dict[tuple[str, str], float] = {}
         self.proposals = 0
+        self.spares = spares
         cluster.delays = self.delays
         faults = [self.crash, self.restart, self.spoil_disk, self.cut_link, self.cut_off]
         faults += [self.power_loss, self.freeze, self.slow_disk, self.lag_link, self.split]
-        faults += [self.compact, self.copy_disk, self.read, *[self.change_members] * bool(spares)]
+        faults += [self.ambush, self.ambush]
+        faults += [self.compact, self.copy_disk, self.read, self.change_members]
         # Leaving some out lets the others go deeper.
         self.actions = [fault for fault in faults for _ in range(rng.choice([0, 1, 1, 3]))]
         self.actions += [self.propose, self.propose, self.restart, self.restart, self.heal] * 2
@@ -114,7 +116,7 @@ class Schedule:
 
     def change_members(self) -> None:
         name, now = self.anyone(), self.cluster.now
-        for node in self.leaders():
+        for node in self.leaders() if self.spares else ():
             if member(name) not in node.members:
                 self.cluster.call(node.name, lambda n: n.add_member(member(name), now))
             elif len(node.members) > 3:
@@ -138,8 +140,28 @@ class Schedule:
         for name, machine in self.cluster.machines.items():
             self.copies[name].append(machine.disk.copy())
 
-    def spoil_disk(self) -> None:
-        name = self.anyone() if self.repaired() or not self.bad else self.bad.name
+    def ambush(self) -> None:
+        """Spoil a disk in the middle of a round, whose messages go at very different speeds."""
+        cluster, rng = self.cluster, self.rng
+        for leader in self.leaders():
+            others = [name for name in cluster.machines if name != leader.name]
+            victim, *rest = rng.sample(others, len(others))
+            cluster.cut |= {(leader.name, name) for name in rest if rng.random() < 0.6}
+            self.lags |= {(leader.name, name): rng.uniform(0, 0.3) for name in rest}
+            with suppress(BusyError):
+                rng.choice([self.propose, self.propose, self.change_members])()
+            cluster.run(rng.uniform(0, 0.05))
+            cluster.cut |= {(leader.name, victim), (victim, leader.name)}
+            self.spoil_disk(victim)
+            cluster.run(rng.uniform(0, 0.5))
+            self.heal()
+            self.lags.clear()
+            cluster.isolate(leader.name, rng.choice(rest))
+            cluster.run(rng.uniform(0, 1.5))
+            return
+
+    def spoil_disk(self, name: str | None = None) -> None:
+        name = (name or self.anyone()) if self.repaired() or not self.bad else self.bad.name
         self.bad = self.cluster.machines[name]
         self.cluster.start(name, self.rng.choice([Stored(), *self.copies[name]]))
 

@@ -10,6 +10,7 @@ from wattlease.raft.transfer import Transfer
 class Follower:
     def __init__(self, local: Local, transfer: Transfer, leader: str) -> None:
         self._local, self._transfer, self._leader = local, transfer, leader
+        self.term = local.term
         self._agreed = Watermark(local)
         self._newest = (0, 0.0)
         self._reply_due = False

@@ -241,6 +241,8 @@ class Node(Rules):
             self._transfer.cancel()
             # The last boot may have voted in this term.
             local.enter_term(local.term, voted_for=self.name)
+        if self._follower and self._follower.term != local.term:
+            self._follower = None
         if self._election.won:
             self._election.reset()
             self._leader = Leader(local)
@@ -276,15 +278,14 @@ class Node(Rules):
         local = self._local
         if head.boots == local.standing.boots:
             return True
-        for name, boot in head.boots.items():
+        for name, boot in self.boots_told(sender, head.boots).items():
             known = local.boot_of(name)
             if boot > known and name == self.name:
                 self._boot(above=boot)
             elif boot > known:
                 local.learn_boots({name: boot})
-                if name == sender or self.outdated(known, boot):
-                    self._forget(name)
-        return not self.outdated(head.boots.get(sender, 0), local.boot_of(sender))
+                self._forget(name)
+        return head.boots.get(sender, 0) == local.boot_of(sender)
 
     def _forget(self, name: str) -> None:
         for part in (self._election, self._leader, self._recovery):

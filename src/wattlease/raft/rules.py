@@ -30,12 +30,16 @@ class Rules:
         return True
 
     def answers_needed(self, voters: int, others: int) -> int:
-        """How many of the `others` among the `voters` must answer a restarted member."""
-        return others
+        """How many of the `others` among the `voters` must answer a restarted member.
 
-    def outdated(self, boot: int, newest_boot: int) -> bool:
-        """Whether what a member said during `boot` is void."""
-        return boot < newest_boot
+        A majority that leaves out the member itself meets every quorum in some other member: each
+        quorum of these voters, and each one after a voter is added or removed.
+        """
+        return min(majority(voters), others)
+
+    def boots_told(self, sender: str, boots: dict[str, int]) -> dict[str, int]:
+        """The restarts to learn from a message: third parties' too, which is the crash vector."""
+        return boots
 
     def read_confirmed(self, needed_serial: int, quorum_serial: int) -> bool:
         """Whether a quorum has answered a heartbeat that was sent after the read arrived."""
