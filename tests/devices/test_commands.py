@@ -23,7 +23,7 @@ def site_file(bmc, tmp_path):
         "name": "bench",
         "server_types": [{"name": "cpu", "idle_w": 200, "min_cap_w": 400, "peak_w": 1000}],
         "workloads": [{"name": "any", "server_type": "cpu", "busy_w": 900, "slowdown": 0.5}],
-        "servers": [{"name": "n0", "type": "cpu", "hall": "a", "rack": "a1"}],
+        "servers": [{"names": "n0", "type": "cpu", "hall": "a", "rack": "a1"}],
         "controllers": [{"name": "c", "address": next(ports), "api": next(ports)}],
         "relays": [{"name": name, "address": next(ports)} for name in ("r0", "r1")],
         "stores": [{"name": name, "address": next(ports)} for name in ("s0", "s1")],

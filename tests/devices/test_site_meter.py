@@ -135,7 +135,7 @@ def test_a_value_that_never_changes_is_an_error():
 
 def test_reading_resumes_when_the_meter_is_back():
     async def run():
-        async with metered() as (panel, meter):
+        async with metered(timeout_s=2) as (panel, meter):
             await panel.show("f", 38_000.0)
             await trusted_w(meter)
             await panel.server.shutdown()

@@ -28,7 +28,7 @@ def command(
     server: ServerOption = None,
     site_meter: Annotated[
         bool,
-        typer.Option("--site-meter", help="Read the site meter instead, as a controller would."),
+        typer.Option("--site-meter", help="Read the site meter instead."),
     ] = False,
     output: FormatOption = Format.TEXT,
 ) -> None:
