@@ -1,0 +1,167 @@
+"""An all-reduce with no timeout, for ranks that wait.
+
+A program's own collectives give up after a while, and a pause has no bound. So waiting ranks talk
+over plain TCP instead: each sends its numbers to rank 0, which answers with the greatest of each.
+"""
+
+import selectors
+import socket
+import struct
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+
+from wattlease.job.mailbox import FORMAT
+
+WIDTH = 4
+"""How many numbers each rank brings to a round."""
+RETRY_S = 0.1
+MAX_STRANGERS = 64
+
+# Format, token, round, rank, then the numbers.
+_MESSAGE = struct.Struct(f"!IQQI{WIDTH}q")
+
+
+class Chair:
+    """Rank 0's side."""
+
+    def __init__(self, host: str, port: int, token: int, size: int) -> None:
+        self._token = token
+        self._size = size
+        self._round = 0
+        self._answer = b""
+        self._partial: dict[socket.socket, bytes] = {}
+        self._guests: dict[int, socket.socket] = {}
+        family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        self._listener = socket.create_server(address, family=family, backlog=size + MAX_STRANGERS)
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(self._listener, selectors.EVENT_READ, self._listener)
+
+    def maximum(self, numbers: Sequence[int]) -> list[int]:
+        self._round += 1
+        brought = {0: numbers}
+        while len(brought) < self._size:
+            for key, _ in self._selector.select():
+                if key.data is self._listener:
+                    self._accept()
+                elif key.data in self._partial:
+                    self._read(key.data, brought)
+        greatest = [max(column) for column in zip(*brought.values(), strict=True)]
+        self._answer = _MESSAGE.pack(FORMAT, self._token, self._round, 0, *greatest)
+        for connection in self._guests.values():
+            self._send_answer(connection)
+        return greatest
+
+    def close(self) -> None:
+        for connection in [self._listener, *self._partial]:
+            connection.close()
+        self._selector.close()
+
+    def _accept(self) -> None:
+        connection, _ = self._listener.accept()
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._partial[connection] = b""
+        self._selector.register(connection, selectors.EVENT_READ, connection)
+        if len(self._partial) > self._size + MAX_STRANGERS:
+            known = set(self._guests.values())
+            self._drop(next(other for other in self._partial if other not in known))
+
+    def _read(self, connection: socket.socket, brought: dict[int, Sequence[int]]) -> None:
+        chunk = _receive(connection, _MESSAGE.size - len(self._partial[connection]))
+        if not chunk:
+            self._drop(connection)
+            return
+        self._partial[connection] += chunk
+        if len(self._partial[connection]) < _MESSAGE.size:
+            return
+        version, token, round_number, rank, *numbers = _MESSAGE.unpack(self._partial[connection])
+        self._partial[connection] = b""
+        if (version, token) != (FORMAT, self._token) or not 0 < rank < self._size:
+            self._drop(connection)
+        elif round_number == self._round:
+            self._guests[rank] = connection
+            brought[rank] = numbers
+        elif round_number == self._round - 1:
+            # Its connection broke before the last answer arrived.
+            self._send_answer(connection)
+
+    def _send_answer(self, connection: socket.socket) -> None:
+        with suppress(OSError):  # The guest connects again and repeats its question.
+            connection.sendall(self._answer)
+
+    def _drop(self, connection: socket.socket) -> None:
+        self._selector.unregister(connection)
+        del self._partial[connection]
+        connection.close()
+
+
+class Guest:
+    """Any other rank's side."""
+
+    def __init__(self, host: str, port: int, token: int, rank: int) -> None:
+        self._address = (host, port)
+        self._token = token
+        self._rank = rank
+        self._round = 0
+        self._connection: socket.socket | None = None
+
+    def maximum(self, numbers: Sequence[int]) -> list[int]:
+        self._round += 1
+        question = _MESSAGE.pack(FORMAT, self._token, self._round, self._rank, *numbers)
+        while True:
+            with suppress(OSError):
+                return self._ask(question)
+            self.close()
+            time.sleep(RETRY_S)
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    def _ask(self, question: bytes) -> list[int]:
+        if self._connection is None:
+            self._connection = socket.create_connection(self._address, timeout=None)
+            self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # Without probes, a connection that the chair gave up during a partition looks idle.
+            self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10)
+            self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
+        self._connection.sendall(question)
+        answer = b""
+        while len(answer) < _MESSAGE.size:
+            chunk = self._connection.recv(_MESSAGE.size - len(answer))
+            if not chunk:
+                raise ConnectionResetError("rank 0 closed the connection")
+            answer += chunk
+        version, token, round_number, _, *greatest = _MESSAGE.unpack(answer)
+        if (version, token, round_number) != (FORMAT, self._token, self._round):
+            raise ConnectionError("the answer is to another question")
+        return greatest
+
+
+class Alone:
+    """A gang of one."""
+
+    def maximum(self, numbers: Sequence[int]) -> list[int]:
+        return list(numbers)
+
+    def close(self) -> None:
+        pass
+
+
+Meeting = Chair | Guest | Alone
+
+
+def join(host: str, port: int, token: int, rank: int, size: int) -> Meeting:
+    """Take a rank's place at the meeting on rank 0's host."""
+    if size == 1:
+        return Alone()
+    return Chair(host, port, token, size) if rank == 0 else Guest(host, port, token, rank)
+
+
+def _receive(connection: socket.socket, size: int) -> bytes:
+    try:
+        return connection.recv(size)
+    except OSError:
+        return b""

@@ -1,0 +1,81 @@
+"""The calls that a program makes."""
+
+import math
+import os
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+from pathlib import Path
+
+from wattlease.job.attendance import Attendance, Wish
+from wattlease.job.mailbox import FOLDER_VARIABLE
+
+REPORT_EVERY_S = 0.05
+
+Maximum = Callable[[list[int]], Sequence[int]]
+
+
+class Job:
+    """This process's place in its job. Make one, in one process on each server.
+
+    `maximum` is the program's own all-reduce: given a few integers on each rank, it returns the
+    greatest of each. Without it a gang agrees over TCP through rank 0, which is slower when large.
+    """
+
+    def __init__(
+        self, maximum: Maximum | None = None, environment: Mapping[str, str] = os.environ
+    ) -> None:
+        self.managed = FOLDER_VARIABLE in environment
+        """Whether wattlease started this process."""
+        self.rank = int(environment.get("WATTLEASE_RANK", 0))
+        self.size = int(environment.get("WATTLEASE_SIZE", 1))
+        self.hosts = tuple(environment.get("WATTLEASE_HOSTS", "localhost").split(","))
+        restore = environment.get("WATTLEASE_RESTORE")
+        self.restore_folder = Path(restore) if restore else None
+        """What this rank saved in the checkpoint to resume from; None on a first start."""
+        self._maximum = maximum
+        self._attendance = Attendance(environment) if self.managed else None
+        self._progress_s = float(environment.get("WATTLEASE_PROGRESS_S", 0))
+        self._reported_at = -math.inf
+
+    def wait_for_gang(self) -> None:
+        """Return once every rank is here. Call it before a rendezvous that can time out."""
+        if self._attendance is not None:
+            self._attendance.gather()
+
+    def safe_point(self, save: Callable[[Path], object] | None = None) -> None:
+        """Pause or checkpoint here if any rank was asked to. Every rank calls it at each step.
+
+        `save` writes this rank's state, as plain files, into the empty folder that it is given.
+        It is called on all ranks or on none. An `OSError` from it fails only that checkpoint.
+        """
+        if self._attendance is None:
+            return
+        if self._maximum is None:
+            wish = self._attendance.agree()
+        else:
+            wish = Wish(*map(int, self._maximum(list(self._attendance.wish()))))
+        if any(wish):
+            self._attendance.attend(wish, save, self._progress_s)
+
+    def progress(self, work_s: float) -> None:
+        """Say how much work is done since the job first began, in seconds at full speed."""
+        if not 0 <= work_s < math.inf:
+            raise ValueError(f"progress must be a finite number of seconds, not {work_s}")
+        self._progress_s = float(work_s)
+        if self._attendance is None:
+            return
+        self._attendance.status = replace(self._attendance.status, progress_s=self._progress_s)
+        if time.monotonic() - self._reported_at >= REPORT_EVERY_S:
+            self._reported_at = time.monotonic()
+            self._attendance.report(waiting=False)
+
+    @property
+    def acknowledged(self) -> int:
+        """The number of the newest checkpoint known to be safe on two stores; 0 if none is."""
+        return self._attendance.mailbox.read_orders().acknowledged if self._attendance else 0
+
+    def close(self) -> None:
+        """Close the gang's sockets. Ending the process does the same."""
+        if self._attendance is not None:
+            self._attendance.close()

@@ -1,0 +1,86 @@
+"""Processes, as /proc shows them. Any of them may end while we look."""
+
+import os
+import signal
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import NamedTuple
+
+
+class Process(NamedTuple):
+    pid: int
+    started: int
+    """Clock ticks after boot. With the pid it names one process, though pids are used again."""
+    parent: int
+    state: str
+    name: str
+
+
+def boot_id() -> str:
+    return _read("/proc/sys/kernel/random/boot_id").decode().strip()
+
+
+def look(pid: int) -> Process | None:
+    """The process, unless it has ended."""
+    head, _, tail = _read(f"/proc/{pid}/stat").rpartition(b") ")
+    fields = tail.split()
+    # A process whose first thread has ended shows as a zombie while its other threads work.
+    if not fields or (fields[0] in b"ZX" and int(fields[17]) <= 1):
+        return None
+    name = head.partition(b"(")[2].decode(errors="replace")
+    return Process(pid, int(fields[19]), int(fields[1]), fields[0].decode(), name)
+
+
+def look_again(pid: int, started: int) -> Process | None:
+    process = look(pid)
+    return process if process is not None and process.started == started else None
+
+
+def everything() -> list[Process]:
+    found = (look(int(name)) for name in os.listdir("/proc") if name.isdigit())
+    return [process for process in found if process is not None]
+
+
+def descendants(roots: Iterable[int], table: list[Process]) -> list[Process]:
+    """Parents come before their children."""
+    children = defaultdict(list)
+    for process in table:
+        children[process.parent].append(process)
+    found = [child for root in roots for child in children.pop(root, ())]
+    for process in found:
+        found.extend(children.pop(process.pid, ()))
+    return found
+
+
+def has_variable(pid: int, name: str, value: str) -> bool:
+    return os.fsencode(f"{name}={value}") in _read(f"/proc/{pid}/environ").split(b"\0")
+
+
+def title(pid: int) -> str:
+    return _read(f"/proc/{pid}/cmdline").partition(b"\0")[0].decode(errors="replace")
+
+
+def status(pid: int) -> dict[str, list[str]]:
+    lines = _read(f"/proc/{pid}/status").decode(errors="replace").splitlines()
+    return {name: rest.split() for name, _, rest in (line.partition(":") for line in lines)}
+
+
+def send(processes: Iterable[Process], number: signal.Signals) -> None:
+    """Signal these very processes, and never one that has taken over a pid."""
+    for process in processes:
+        with suppress(ProcessLookupError, PermissionError):
+            handle = os.pidfd_open(process.pid)
+            try:
+                if look_again(process.pid, process.started):
+                    signal.pidfd_send_signal(handle, number)
+            finally:
+                os.close(handle)
+
+
+def _read(path: str) -> bytes:
+    try:
+        with open(path, "rb", buffering=0) as file:
+            return file.read()
+    except (FileNotFoundError, ProcessLookupError, PermissionError):
+        return b""

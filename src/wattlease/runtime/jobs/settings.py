@@ -1,0 +1,50 @@
+"""The site file's `[jobs]` table, and the account that jobs run as."""
+
+import os
+import pwd
+from collections.abc import Mapping
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct
+
+Port = Annotated[int, Meta(ge=1024, le=65_535)]
+
+
+class JobSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    user: str = "nobody"
+    """Used when the agent is root. Any other agent can only run jobs as itself."""
+    cgroups: bool = True
+    first_port: Port = 20_000
+    last_port: Port = 29_999
+
+    def __post_init__(self) -> None:
+        if self.last_port <= self.first_port:
+            raise ValueError("last_port must be above first_port: a gang needs two ports")
+
+
+class Account(Struct, frozen=True):
+    name: str
+    uid: int
+    gid: int
+    groups: tuple[int, ...]
+
+
+def job_settings(sections: Mapping[str, Any]) -> JobSettings:
+    try:
+        return msgspec.convert(sections.get("jobs", {}), JobSettings)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"[jobs]: {error}") from error
+
+
+def job_account(settings: JobSettings) -> Account:
+    if os.geteuid() != 0:
+        return Account(os.environ.get("USER", "wattlease"), os.geteuid(), os.getegid(), ())
+    try:
+        entry = pwd.getpwnam(settings.user)
+    except KeyError:
+        raise ValueError(f"[jobs]: this server has no user {settings.user!r}") from None
+    groups = tuple(os.getgrouplist(entry.pw_name, entry.pw_gid))
+    if entry.pw_uid == 0 or 0 in groups:
+        raise ValueError(f"[jobs]: {settings.user!r} is root or in its group: jobs never run so")
+    return Account(entry.pw_name, entry.pw_uid, entry.pw_gid, groups)

@@ -1,0 +1,47 @@
+"""A Slurm job's processes on this server. Slurm owns them: we only freeze and thaw."""
+
+import re
+
+from wattlease.runtime.jobs import procfs
+from wattlease.runtime.jobs.groups import SignalledGroup
+from wattlease.runtime.jobs.procfs import Process
+
+PREFIX = "slurm:"
+
+
+class SlurmJob(SignalledGroup):
+    """Everything below the job's step daemons, which stay awake to answer Slurm.
+
+    It uses signals, as Slurm's own suspend does: moving a process to a cgroup of ours would take
+    it out of Slurm's limits and accounts.
+    """
+
+    def __init__(self, external: str, node: str) -> None:
+        super().__init__()
+        if not re.fullmatch(rf"{PREFIX}\d+", external):
+            raise ValueError(f"{external!r} is not of the form {PREFIX}JOBID")
+        self._step_title = f"slurmstepd: [{external.removeprefix(PREFIX)}."
+        self._node = node
+
+    def alive(self) -> bool:
+        """Between two steps a job has no process here, so only Slurm can say that it is over."""
+        return True
+
+    def members(self) -> list[Process]:
+        table = procfs.everything()
+        found = []
+        for step in filter(self._is_step_daemon, table):
+            below = procfs.descendants([step.pid], table)
+            # Several slurmd can share a host. The daemon's own environment does not name its node.
+            if any(procfs.has_variable(p.pid, "SLURMD_NODENAME", self._node) for p in below):
+                found += below
+        return found
+
+    def end(self) -> bool:
+        self.thaw()
+        return True
+
+    def _is_step_daemon(self, process: Process) -> bool:
+        return process.name == "slurmstepd" and procfs.title(process.pid).startswith(
+            self._step_title
+        )
