@@ -6,7 +6,9 @@ from wattlease.cli import (
     audit,
     calibrate,
     check,
+    demo,
     doctor,
+    drill,
     event,
     init,
     job,
@@ -16,6 +18,7 @@ from wattlease.cli import (
     offer,
     run,
     status,
+    up,
 )
 
 app = typer.Typer(
@@ -36,6 +39,9 @@ app.add_typer(node.app, name="node")
 app.add_typer(member.app, name="member")
 
 
+app.command("demo")(demo.command)
+app.command("up")(up.command)
+app.command("drill")(drill.command)
 app.command("doctor")(doctor.command)
 app.command("calibrate")(calibrate.command)
 app.command("check")(check.command)

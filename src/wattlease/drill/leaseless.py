@@ -46,7 +46,7 @@ class LeaseWatch:
         self._since_s = np.where(lost, np.minimum(self._since_s, now_s), np.inf)
 
     def audit(
-        self, now_s: float, draw_w: Floats, stuck: NDArray[np.bool_], ignored: NDArray[np.int64]
+        self, now_s: float, draw_w: Floats, stuck: NDArray[np.bool_], ignored: NDArray[np.uint64]
     ) -> LeaseAudit | None:
         """Call a few times a second. `ignored` counts each server's ignored cap commands ever."""
         ratings = self._site.ratings

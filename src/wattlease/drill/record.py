@@ -77,6 +77,8 @@ class InstanceStart(_Line, tag="instance_start"):
     instance: int
     progress_s: float
     pausable: bool
+    value: float | UnsetType = UNSET
+    """The job's value a second at full speed."""
 
 
 class InstanceStop(_Line, tag="instance_stop"):
@@ -91,6 +93,7 @@ class CheckpointAck(_Line, tag="checkpoint_ack"):
     instance: int
     progress_s: float
     stores: list[str]
+    number: int | UnsetType = UNSET
 
 
 class CheckpointRejected(_Line, tag="checkpoint_rejected"):
@@ -120,6 +123,14 @@ class ProcessExit(_Line, tag="process_exit"):
     exit_code: int
 
 
+class RequestFailed(_Line, tag="request_failed"):
+    """The API gave an error for an event, a cancel or a job."""
+
+    id: str
+    code: str
+    message: str
+
+
 Line = (
     EventSent
     | EventAnswer
@@ -133,6 +144,7 @@ Line = (
     | CopiesAudit
     | LeaseAudit
     | ProcessExit
+    | RequestFailed
 )
 SomeLine = TypeVar("SomeLine", bound=_Line)
 _KNOWN_TYPES = {kind.__struct_config__.tag for kind in get_args(Line)}
@@ -205,7 +217,11 @@ def meter_header(halls: int) -> list[str]:
 def write_record(record: Record, folder: Path) -> None:
     header = ",".join(meter_header(record.meter.halls))
     np.savetxt(folder / METER_FILE, record.meter.rows, "%.10g", ",", header=header, comments="")
-    (folder / HISTORY_FILE).write_bytes(msgspec.json.Encoder().encode_lines(record.history))
+    write_history(record.history, folder)
+
+
+def write_history(history: list[Line], folder: Path) -> None:
+    (folder / HISTORY_FILE).write_bytes(msgspec.json.Encoder().encode_lines(history))
 
 
 def read_record(folder: Path) -> Record:

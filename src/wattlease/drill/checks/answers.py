@@ -10,7 +10,7 @@ _RESULT = {"accept": "accepted", "refuse": "refused"}
 
 
 def check(record: Record, terms: Terms) -> Iterator[Finding]:
-    answers = {event.sent.id: event.answer for event in exchanges(record)}
+    answers = {event.sent.id: event.answer for event in exchanges(record.history)}
     for answer in answers.values():
         if answer.result == "refused" and not _states_offer(answer):
             yield Finding("refusal", f"{answer.id}: refused with no feasible amount or no reason")

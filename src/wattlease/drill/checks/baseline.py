@@ -21,7 +21,7 @@ def tolerance(servers: int) -> float:
 
 def true_baselines_mw(record: Record) -> dict[str, float]:
     """By event id. An event with no free sample before it is left out."""
-    events = exchanges(record)
+    events = exchanges(record.history)
     held = [(event, _held_span(record.meter, event)) for event in events if event.accepted]
     baselines = {}
     for event in events:
@@ -82,7 +82,7 @@ def _share(meter: Meter, at_s: float) -> float:
 
 def check(record: Record, terms: Terms) -> Iterator[Finding]:
     true_mw = true_baselines_mw(record)
-    for event in exchanges(record):
+    for event in exchanges(record.history):
         name, stated_mw = event.sent.id, event.answer.baseline_mw
         if name not in true_mw:
             yield Finding("incomplete", f"{name}: the meter has no free second before the request")

@@ -14,6 +14,7 @@ from wattlease.drill.record import (
     Meter,
     ProcessExit,
     Record,
+    RequestFailed,
     StatusRead,
 )
 
@@ -66,6 +67,8 @@ def _event_gaps(record: Record, terms: Terms) -> Iterator[str]:
     for event in terms.events:
         if event.take_offer and event.id in answers and (answers[event.id].feasible_mw or 0) > 0:
             due.add(offer_id(event.id))
+    for failed in record.lines(RequestFailed):
+        yield f"the request for {failed.id} failed as {failed.code}: {failed.message}"
     yield from (f"{name} was never sent" for name in sorted((due | answers.keys()) - sent))
     yield from (f"{name} was never answered" for name in sorted(sent - answers.keys()))
 

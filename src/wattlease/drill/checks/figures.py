@@ -59,7 +59,7 @@ def measure(record: Record) -> Figures:
     return Figures(
         events=[
             _of_event(record.meter, event, true_mw.get(event.sent.id))
-            for event in exchanges(record)
+            for event in exchanges(record.history)
         ],
         ramp_mw_per_s=steepest_rise(record)[0],
         standby_loss=1 - float(np.median(standby)) if len(standby) else None,

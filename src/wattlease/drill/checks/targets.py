@@ -41,7 +41,7 @@ def delivery(meter: Meter, event: Exchange) -> float | None:
 
 def check(record: Record, terms: Terms) -> Iterator[Finding]:
     # Each event is held to its own target, so where windows overlap the lowest one rules.
-    for event in exchanges(record):
+    for event in exchanges(record.history):
         if event.accepted:
             yield from _check_stated_target(event)
             if len(window(record.meter, event)):

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from math import inf
 
-from wattlease.drill.record import EventAnswer, EventCancelled, EventSent, Record
+from wattlease.drill.record import EventAnswer, EventCancelled, EventSent, Line
 
 
 @dataclass(frozen=True)
@@ -35,12 +35,12 @@ class Exchange:
         return hall is None or self.sent.hall in (None, hall)
 
 
-def exchanges(record: Record) -> list[Exchange]:
+def exchanges(history: list[Line]) -> list[Exchange]:
     """The events that were answered, in the order in which they were sent."""
-    answers = {line.id: line for line in reversed(record.lines(EventAnswer))}
-    cancels = {line.id: line.t_s for line in reversed(record.lines(EventCancelled))}
+    answers = {line.id: line for line in reversed(history) if isinstance(line, EventAnswer)}
+    cancels = {line.id: line.t_s for line in reversed(history) if isinstance(line, EventCancelled)}
     return [
         Exchange(sent, answers[sent.id], cancels.get(sent.id, inf))
-        for sent in record.lines(EventSent)
-        if sent.id in answers
+        for sent in history
+        if isinstance(sent, EventSent) and sent.id in answers
     ]

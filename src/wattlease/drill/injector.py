@@ -1,0 +1,62 @@
+"""Injects a scenario's faults into a cluster, wherever that runs."""
+
+from random import Random
+from typing import Protocol
+
+from wattlease.drill import record, victims
+from wattlease.drill.readers import Readers
+from wattlease.drill.scenario import Fault, FaultKind
+from wattlease.drill.witness import Witness
+from wattlease.model.site import Site
+
+
+class Faultable(Protocol):
+    @property
+    def site(self) -> Site: ...
+
+    async def draws_w(self) -> list[float]: ...
+
+    def under_fault(self) -> set[str]: ...
+
+    def set_loss(self, share: float | None) -> None: ...
+
+    async def begin_fault(self, kind: FaultKind, names: list[str]) -> None: ...
+
+    async def end_fault(self, kind: FaultKind, names: list[str]) -> None: ...
+
+
+class Injector:
+    def __init__(self, cluster: Faultable, readers: Readers, witness: Witness) -> None:
+        self._cluster, self._readers, self._witness = cluster, readers, witness
+        self._losses: list[float] = []
+
+    async def inject(self, fault: Fault, rng: Random) -> None:
+        """Begin a fault now, and end it when its time is up."""
+        witness, names = self._witness, await self._victims(fault, rng)
+        began_s = witness.now_s()
+        witness.write(record.Fault(began_s, fault.kind, fault.target, names, "begin"))
+        if fault.kind == "loss":
+            self._losses.append(fault.share or 0.0)
+            self._cluster.set_loss(max(self._losses))
+        else:
+            await self._cluster.begin_fault(fault.kind, names)
+        if fault.for_s is None:
+            return
+        await witness.until(began_s + fault.for_s)
+        witness.write(record.Fault(witness.now_s(), fault.kind, fault.target, names, "end"))
+        if fault.kind == "loss":
+            self._losses.remove(fault.share or 0.0)
+            self._cluster.set_loss(max(self._losses, default=None))
+        else:
+            await self._cluster.end_fault(fault.kind, names)
+
+    async def _victims(self, fault: Fault, rng: Random) -> list[str]:
+        cluster, leader = self._cluster, self._readers.leader
+        if fault.target == "leader":
+            # Between two leaders, the fault waits for the next one.
+            while (leader := self._readers.leader) is None or leader in cluster.under_fault():
+                await self._readers.hurry()
+        draws_w = await cluster.draws_w() if fault.pick == "hottest" else []
+        return victims.choose(
+            fault, cluster.site, rng, faulty=cluster.under_fault(), leader=leader, draws_w=draws_w
+        )

@@ -1,0 +1,82 @@
+"""The nodes' disks: filled before the start, kept at time 0, spoiled by faults, and audited."""
+
+import os
+import shutil
+from collections.abc import Mapping
+from datetime import UTC, datetime
+from pathlib import Path
+
+from wattlease.drill.genesis import Genesis
+from wattlease.drill.local.blueprint import Folders
+from wattlease.ledger.state import encode
+from wattlease.model.site import Site
+from wattlease.plant.files import FILE_NAME
+from wattlease.runtime import credentials
+from wattlease.runtime.genesis import create_logs
+from wattlease.runtime.stores import layout
+from wattlease.runtime.stores.seed import Seeder
+from wattlease.runtime.stores.survey import Survey
+
+
+class Disks:
+    def __init__(self, site: Site, folders: Folders) -> None:
+        self._site, self._folders = site, folders
+        self._stores = {store.name: folders.disk(store.name) for store in site.stores}
+
+    def create(self, genesis: Genesis) -> None:
+        """New credentials, and a log and stores that know of the jobs already running."""
+        site, folders = self._site, self._folders
+        secrets = credentials.create(site, folders.credentials.folder, servers=False)
+        seeder = Seeder(self._stores)
+        state = genesis.seed(
+            lambda key, _, content, stores: seeder.put(key, {FILE_NAME: content}, stores),
+            datetime.now(UTC),
+        )
+        seeder.write()
+        logs = {node.name: folders.disk(node.name) for node in site.controllers}
+        create_logs(site, secrets.cluster_key().cluster_id, logs, encode(state))
+
+    def keep(self, node: str) -> None:
+        """Copy a disk for `roll_back`, while its daemon is frozen."""
+        _clone(self._folders.disk(node), self._kept(node))
+
+    def erase(self, node: str) -> None:
+        if self._folders.disk(node).exists():
+            shutil.rmtree(self._folders.disk(node))
+
+    def roll_back(self, node: str) -> None:
+        self.erase(node)
+        _clone(self._kept(node), self._folders.disk(node))
+
+    def _kept(self, node: str) -> Path:
+        return Path(self._folders.state, "at-zero", node)
+
+    def audit(self, newest: Mapping[int, tuple[int, int]]) -> tuple[int, int]:
+        """How many of these checkpoints have a shard with no intact copy, and with one."""
+        survey = Survey(self._stores)
+        copies = [self._copies(survey, job, *checkpoint) for job, checkpoint in newest.items()]
+        return copies.count(0), copies.count(1)
+
+    def _copies(self, survey: Survey, job: int, number: int, ranks: int) -> int:
+        copies = len(survey.holders(job, number, ranks))
+        if copies >= 2:
+            return copies
+        # It is deleted once a newer one is in the log, which its job may not have heard yet.
+        buckets = (layout.bucket(folder, job) for folder in self._stores.values())
+        newer = {
+            key.number
+            for bucket in buckets
+            if os.path.isdir(bucket)
+            for key, _ in layout.copies_in(bucket)
+            if key.job == job and key.number > number
+        }
+        return max([copies, *(len(survey.holders(job, later, ranks)) for later in newer)])
+
+
+def _clone(source: Path, target: Path) -> None:
+    def copy(path: str, to: str) -> None:
+        # A store never changes a shard's file, so a link is as good as a copy.
+        (os.link if "shards" in Path(path).relative_to(source).parts else shutil.copy2)(path, to)
+
+    if source.exists():
+        shutil.copytree(source, target, copy_function=copy)
