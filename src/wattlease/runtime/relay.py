@@ -29,7 +29,7 @@ class RelayDaemon:
         index = [relay.name for relay in site.relays].index(keys.name)
         self._address = site.relays[index].address
         self._index_of = {site.servers[server].name: server for server in site.served_by(index)}
-        self._sources: dict[int, SocketAddress] = {}
+        self.sources: dict[int, SocketAddress] = {}
         codec = relay_codec(keys, list(self._index_of))
         self.links = Links(keys, {"controller": Grant}, self._on_grant, log, gate)
         self.endpoint = Endpoint(
@@ -65,21 +65,21 @@ class RelayDaemon:
     def _on_report(self, name: str, report: Report, source: SocketAddress) -> None:
         # The answer goes to this datagram's source, but a replay must not redirect later pushes.
         server = self._index_of[name]
-        trusted = self._sources.get(server)
-        self._sources[server] = source
+        trusted = self.sources.get(server)
+        self.sources[server] = source
         if self._core.on_report(server, report, clock.now()):
             return
         if trusted is None:
-            del self._sources[server]
+            del self.sources[server]
         else:
-            self._sources[server] = trusted
+            self.sources[server] = trusted
 
     def _on_grant(self, controller: str, grant: Grant) -> None:
         self._core.on_grant(controller, grant, clock.now())
         self._ticker.rearm()
 
     def _to_agent(self, server: int, lease: Lease) -> None:
-        if source := self._sources.get(server):
+        if source := self.sources.get(server):
             self.endpoint.send(self._site.servers[server].name, source, lease)
 
     def _to_controller(self, controller: str, digest: Digest) -> None:

@@ -34,7 +34,7 @@ def read_inventory(path: Path, roster: Roster) -> list[Server]:
     delimiter, (header_line, header) = _find_header(path, text)
     columns = _columns(header)
     servers: list[Server] = []
-    for line, cells in _rows(path, text, delimiter):
+    for line, cells in _rows(path, text, delimiter, strict=True):
         if line > header_line and any(cells) and cells != header:
             try:
                 servers += roster.admit(_block(columns, cells))
@@ -45,8 +45,10 @@ def read_inventory(path: Path, roster: Roster) -> list[Server]:
     return sorted(servers, key=lambda server: (server.hall, server.rack, server.name))
 
 
-def _rows(path: Path, text: str, delimiter: str) -> Iterator[Row]:
-    reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
+def _rows(path: Path, text: str, delimiter: str, strict: bool = False) -> Iterator[Row]:
+    """Unless `strict`, a quote that is never closed swallows every later row."""
+    lines = io.StringIO(text, newline="")
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=strict)
     line = 1
     try:
         for cells in reader:
