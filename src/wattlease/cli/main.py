@@ -4,6 +4,7 @@ import typer
 
 from wattlease.cli import (
     audit,
+    backup,
     calibrate,
     check,
     demo,
@@ -16,6 +17,8 @@ from wattlease.cli import (
     member,
     node,
     offer,
+    override,
+    restore,
     run,
     status,
     up,
@@ -48,6 +51,9 @@ app.command("check")(check.command)
 app.command("init")(init.command)
 app.add_typer(keys.app, name="keys")
 app.add_typer(run.app, name="run")
+app.command("backup")(backup.command)
+app.command("restore")(restore.command)
+app.command("override")(override.command)
 
 
 def main() -> None:

@@ -79,11 +79,6 @@ class Node(Rules):
         return self._local.term
 
     @property
-    def founding_term(self) -> int:
-        """The term of the last override or restore, which may have lost entries; else 0."""
-        return self._local.standing.epoch >> 32
-
-    @property
     def leader(self) -> str | None:
         return self.name if self._leader else self._election.leader
 

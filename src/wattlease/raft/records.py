@@ -111,17 +111,15 @@ def genesis(members: tuple[Member, ...] | list[Member], snapshot: bytes) -> Stor
     return Stored(Standing(term=1), 1, Snapshot(1, 1, tuple(members), snapshot))
 
 
-def refound(stored: Stored, founder: Member, least_term: int) -> Stored:
-    """Start a new history from this log, with `founder` as its only member.
+def refound(stored: Stored, founder: Member, snapshot: bytes, least_term: int) -> Stored:
+    """Start a new history that replaces this one, with `founder` as its only member.
 
     `least_term` must exceed every term of the old history, including those that `stored` missed.
     """
-    if stored.empty:
-        raise ValueError("an empty log cannot found a cluster")
     term = max(least_term, stored.standing.term + TERM_JUMP)
     if term > MAX_TERM - TERM_JUMP:
         raise ValueError(f"term {term} leaves no room below the highest, {MAX_TERM}")
     # The name breaks the tie if two members are refounded at once.
     epoch = term << 32 | crc32(founder.name.encode())
-    change = Entry(stored.position[1] + 1, term, members=(founder,))
-    return Stored(Standing(epoch, term), change.index, stored.snapshot, [*stored.entries, change])
+    index = stored.position[1] + 1
+    return Stored(Standing(epoch, term), index, Snapshot(index, term, (founder,), snapshot))

@@ -5,7 +5,7 @@ import logging
 import os
 import sqlite3
 import threading
-from collections.abc import Iterable
+from collections.abc import Sequence
 from itertools import count
 from pathlib import Path
 from typing import TypeVar
@@ -59,6 +59,7 @@ class LogDisk:
         self._mutex = threading.Lock()
         self._connection: sqlite3.Connection | None = None
         self._snapshot_index = 0
+        self._epoch = 0
         self.set_aside: Path | None = None
         """Where the previous file went, if it was damaged or replaced."""
 
@@ -71,10 +72,10 @@ class LogDisk:
                 self._move_aside("damaged")
                 logger.warning("%s; moved to %s", error, self.set_aside)
                 stored = Stored()
-            self._open(stored.snapshot.index)
+            self._open(stored)
             return stored
 
-    def write(self, writes: Iterable[Write]) -> None:
+    def write(self, writes: Sequence[Write]) -> None:
         """Returns once all of them are durable. After an error the controller must stop."""
         if self._connection is None:
             self.load()
@@ -87,7 +88,7 @@ class LogDisk:
             self._disconnect()
             if self.path.exists():
                 self._move_aside("replaced")
-            self._open(0)
+            self._open(Stored())
             whole = Write(
                 0, stored.standing, stored.commit_index, stored.snapshot, 0, stored.entries
             )
@@ -100,9 +101,11 @@ class LogDisk:
                 os.close(self._folder)
                 self._folder = -1
 
-    def _open(self, snapshot_index: int) -> None:
+    def _open(self, stored: Stored) -> None:
         self._disconnect()
-        self.path.touch(mode=0o600)
+        # Closing any descriptor of an open database would drop this process's locks on it.
+        if not self.path.exists():
+            self.path.touch(mode=0o600)
         connection = sqlite3.connect(self.path, check_same_thread=False)
         if _format_of(connection) == 0:
             connection.execute("PRAGMA auto_vacuum = FULL")
@@ -111,28 +114,38 @@ class LogDisk:
         connection.execute("PRAGMA synchronous = FULL")
         connection.execute(f"PRAGMA journal_size_limit = {_WAL_LIMIT_BYTES}")
         os.fsync(self._folder)
-        self._connection, self._snapshot_index = connection, snapshot_index
+        self._connection = connection
+        self._snapshot_index, self._epoch = stored.snapshot.index, stored.standing.epoch
 
-    def _commit(self, writes: Iterable[Write]) -> None:
+    def _commit(self, writes: Sequence[Write]) -> None:
         connection, snapshot_index = self._connection, self._snapshot_index
         if connection is None:
             raise LogDiskError(f"{self.path} is closed")
+        epoch = writes[-1].standing.epoch if writes else self._epoch
+        if epoch != self._epoch and snapshot_index:
+            # An override elsewhere is about to erase this log, which may hold what that one lost.
+            self.set_aside = self._spare_name("replaced")
+            self.set_aside.touch(mode=0o600)
+            connection.execute("VACUUM INTO ?", (str(self.set_aside),))
         with connection:
             for write in writes:
                 if write.snapshot is not None:
                     snapshot_index = write.snapshot.index
                 _apply(connection, write, snapshot_index)
-        self._snapshot_index = snapshot_index
+        self._snapshot_index, self._epoch = snapshot_index, epoch
 
     def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
 
+    def _spare_name(self, reason: str) -> Path:
+        names = (self.path.with_name(f"{reason}-{number}.sqlite") for number in count(1))
+        return next(name for name in names if not name.exists())
+
     def _move_aside(self, reason: str) -> None:
         self._disconnect()
-        names = (self.path.with_name(f"{reason}-{number}.sqlite") for number in count(1))
-        self.set_aside = next(name for name in names if not name.exists())
+        self.set_aside = self._spare_name(reason)
         # The main file goes last, so that a crash cannot leave its journal to a new one.
         for suffix in ("-wal", "-shm", "-journal", ""):
             part = Path(f"{self.path}{suffix}")
@@ -182,9 +195,9 @@ def _read(connection: sqlite3.Connection, path: Path) -> Stored:
     rows = connection.execute("SELECT * FROM entries ORDER BY number").fetchall()
     if not records and not rows:
         return Stored()
-    summary = _unseal(records.get("summary", (None, None)), _Summary)
-    snapshot = _unseal(records["snapshot"], Snapshot) if "snapshot" in records else Snapshot()
-    entries = [_unseal(row[1:], Entry) for row in rows]
+    summary = unseal(records.get("summary", (None, None)), _Summary)
+    snapshot = unseal(records["snapshot"], Snapshot) if "snapshot" in records else Snapshot()
+    entries = [unseal(row[1:], Entry) for row in rows]
     expected = list(range(summary.snapshot_index + 1, summary.last_index + 1))
     if snapshot.index != summary.snapshot_index or not (
         expected == [entry.index for entry in entries] == [row[0] for row in rows]
@@ -198,20 +211,20 @@ def _apply(connection: sqlite3.Connection, write: Write, snapshot_index: int) ->
     connection.execute("DELETE FROM entries WHERE number >= ?", (write.start,))
     if write.snapshot is not None:
         connection.execute("DELETE FROM entries WHERE number <= ?", (snapshot_index,))
-        connection.execute(put, ("snapshot", *_seal(write.snapshot)))
-    rows = [(entry.index, *_seal(entry)) for entry in write.entries]
+        connection.execute(put, ("snapshot", *seal(write.snapshot)))
+    rows = [(entry.index, *seal(entry)) for entry in write.entries]
     connection.executemany("INSERT INTO entries VALUES (?, ?, ?)", rows)
     last_index = max(write.start - 1, snapshot_index) + len(rows)
     summary = _Summary(write.standing, write.commit_index, snapshot_index, last_index)
-    connection.execute(put, ("summary", *_seal(summary)))
+    connection.execute(put, ("summary", *seal(summary)))
 
 
-def _seal(record: Struct) -> tuple[bytes, int]:
+def seal(record: Struct) -> tuple[bytes, int]:
     body = msgpack.encode(record)
     return body, crc32(body)
 
 
-def _unseal(sealed: tuple[object, ...], kind: type[Record]) -> Record:
+def unseal(sealed: tuple[object, ...], kind: type[Record]) -> Record:
     body, checksum = sealed
     if not isinstance(body, bytes) or crc32(body) != checksum:
         raise ValueError("a record fails its checksum")
