@@ -17,6 +17,7 @@ from wattlease.cli import (
     member,
     node,
     offer,
+    openadr,
     override,
     restore,
     run,
@@ -36,6 +37,7 @@ app = typer.Typer(
 app.command("status")(status.command)
 app.command("offer")(offer.command)
 app.command("audit")(audit.command)
+app.command("openadr")(openadr.command)
 app.add_typer(event.app, name="event")
 app.add_typer(job.app, name="job")
 app.add_typer(node.app, name="node")

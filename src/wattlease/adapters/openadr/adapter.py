@@ -1,0 +1,93 @@
+"""The adapter's loop: poll the grid, settle its events with the cluster, and answer.
+
+openleadr's own loop opts out of every event, active ones too, when a handler raises once.
+"""
+
+import asyncio
+import math
+from datetime import UTC, datetime
+from functools import partial
+
+from wattlease.adapters.openadr.desk import Desk
+from wattlease.adapters.openadr.dispatch import read_events, text_at
+from wattlease.adapters.openadr.session import NoReplyError, Session
+from wattlease.adapters.openadr.settings import Settings
+from wattlease.adapters.openadr.telemetry import Telemetry
+from wattlease.api.client import AsyncClient
+from wattlease.model.site import Site
+from wattlease.runtime import clock
+from wattlease.runtime.logs import Log
+
+CALL_S = 2.0
+"""How long a call to the cluster may hold up polling. It covers a failover."""
+SYNC_S = 30.0
+"""How often the whole list of events is asked for, in case a message was lost."""
+REGISTER_S = 2.0
+"""The least time between two attempts to register."""
+
+_calendar = partial(datetime.now, UTC)
+
+
+class Adapter:
+    def __init__(self, site: Site, settings: Settings, client: AsyncClient, log: Log) -> None:
+        self._site = site
+        self._settings = settings
+        self._client = client
+        self._log = log
+        self._desk = Desk(client, log, implied_cancel=settings.implied_cancel)
+        self._session: Session | None = None
+        self._register_at = self._sync_at = -math.inf
+        self._polled_at: datetime | None = None
+
+    async def run(self) -> None:
+        """Runs until it is cancelled. What was promised stays promised."""
+        await self._client.warm()
+        try:
+            while True:
+                next_at = clock.now() + self._settings.poll_s
+                await self._round()
+                await asyncio.sleep(next_at - clock.now())
+        finally:
+            await self._hang_up()
+
+    async def _round(self) -> None:
+        try:
+            if self._session is None and clock.now() >= self._register_at:
+                await self._register()
+            if self._session is not None:
+                await self._listen(self._session)
+            await self._desk.work(self._session.answer if self._session else None, _calendar)
+        except Exception as error:
+            # openleadr raises whatever its parser trips over, and the grid must still be served.
+            self._log.rarely("grid_not_answering", why=repr(error))
+            # The server sends a change once, whether or not it arrives.
+            self._sync_at = -math.inf
+            if not isinstance(error, NoReplyError):
+                await self._hang_up()
+            await self._desk.work(None, _calendar)
+
+    async def _register(self) -> None:
+        self._register_at = clock.now() + REGISTER_S
+        session = Session(self._settings, Telemetry(self._client))
+        try:
+            asked_s = await session.open()
+        except BaseException:
+            await session.close()
+            raise
+        self._session = session
+        self._log("registered", poll_s=self._settings.poll_s, server_asks_poll_s=asked_s)
+
+    async def _listen(self, session: Session) -> None:
+        sent_at, syncing = _calendar(), clock.now() >= self._sync_at
+        message = await (session.request_events() if syncing else session.poll())
+        if message is not None:
+            events = read_events(message, self._settings, self._site)
+            self._desk.receive(text_at(message, "requestID"), events, self._polled_at or sent_at)
+        if syncing:
+            self._sync_at = clock.now() + SYNC_S
+        self._polled_at = sent_at
+
+    async def _hang_up(self) -> None:
+        session, self._session = self._session, None
+        if session is not None:
+            await session.close()

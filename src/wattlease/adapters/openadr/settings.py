@@ -1,0 +1,40 @@
+"""The site file's `[openadr]` table."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from wattlease.model.jobs import Name
+from wattlease.model.site import Site
+from wattlease.runtime import sitefile
+
+
+class Settings(Struct, frozen=True):
+    vtn_url: str
+    ven_name: Name
+    cert_file: str
+    key_file: str
+    ca_file: str
+    delta_sheds: Literal["positive", "negative"]
+    """Which sign of a delta means less load. A wrong guess would do the opposite, so no default."""
+    ven_id: Name | None = None
+    vtn_fingerprint: str | None = None
+    sign_messages: bool = True
+    unit: Literal["W", "kW", "MW"] | None = None
+    """For a signal that states none."""
+    ramp_up_s: Annotated[float, Meta(gt=0, le=86_400)] = 10.0
+    """For an event that states none."""
+    poll_s: Annotated[float, Meta(ge=0.05, le=3600)] = 1.0
+    implied_cancel: bool = False
+    hertz: Annotated[int, Meta(ge=0)] = 50
+    voltage: Annotated[int, Meta(gt=0)] = 230
+
+
+def read(site: Site) -> Settings:
+    """Raises `ValueError`, naming the key."""
+    settings = sitefile.section(site, "openadr", Settings)
+    if settings is None:
+        raise ValueError("the site file has no [openadr] table")
+    if not settings.vtn_url.startswith("https://"):
+        raise ValueError("openadr.vtn_url: it must start with https://, since events cut power")
+    return settings

@@ -1,0 +1,56 @@
+"""The figures that the grid may subscribe to. An optOut carries no amount, so the offer is one."""
+
+import asyncio
+import math
+from datetime import datetime
+from typing import NamedTuple
+
+from wattlease.api.client import ApiError, AsyncClient
+from wattlease.model.views import OFFER_DEADLINES_S
+from wattlease.runtime import clock
+
+FRESH_S = 0.5
+
+
+class Point(NamedTuple):
+    name: str
+    report_type: str
+    reading_type: str
+
+
+def _offer_name(deadline_s: float) -> str:
+    return f"offer_{deadline_s:g}s"
+
+
+POINTS = (
+    Point("power", "demand", "Summed"),
+    Point("baseline", "baseline", "Mean"),
+    *(Point(_offer_name(within_s), "x-firmDrop", "Projected") for within_s in OFFER_DEADLINES_S),
+)
+
+
+class Telemetry:
+    def __init__(self, client: AsyncClient) -> None:
+        self._client = client
+        self._read_at = -math.inf
+        self._readings: dict[str, tuple[datetime, float]] = {}
+
+    async def read(self, name: str) -> list[tuple[datetime, float]]:
+        """Watts now, or nothing: a stale figure must not pass for a fresh one.
+
+        All points have a value or none has, since openleadr sends a report only when it has
+        exactly the number of values that it expects.
+        """
+        if clock.now() > self._read_at + FRESH_S:
+            self._readings = await self._fetch()
+            self._read_at = clock.now()
+        return [self._readings[name]] if self._readings else []
+
+    async def _fetch(self) -> dict[str, tuple[datetime, float]]:
+        try:
+            status, offer = await asyncio.gather(self._client.status(), self._client.offer())
+        except ApiError:
+            return {}
+        values_mw = {"power": status.power_mw, "baseline": status.baseline_mw}
+        values_mw |= {_offer_name(firm.deadline_s): firm.firm_mw for firm in offer.firm}
+        return {name: (status.at, math.floor(mw * 1e6)) for name, mw in values_mw.items()}

@@ -1,0 +1,55 @@
+"""`wattlease openadr`."""
+
+from importlib.util import find_spec
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from wattlease.cli.connection import ConfigOption, read_profile
+from wattlease.cli.terminal import Exit, fail
+
+
+def command(
+    site_file: Annotated[Path, typer.Argument(help="The site file, with an openadr table.")],
+    config: ConfigOption = None,
+) -> None:
+    """Take events from an OpenADR 2.0b server, until stopped. Needs a grid token."""
+    if find_spec("openleadr") is None:
+        fail("this needs openleadr: pip install 'wattlease[openadr]'", Exit.FAILED)
+
+    import asyncio
+    import logging
+
+    from msgspec.structs import replace
+
+    from wattlease.adapters.openadr import adapter, session, settings
+    from wattlease.api.client import AsyncClient
+    from wattlease.runtime import sitefile
+    from wattlease.runtime.logs import Log
+    from wattlease.runtime.service import run_service, start_task
+
+    try:
+        site = sitefile.load(site_file, {"openadr": settings.read})
+        table = settings.read(site)
+        files = ("cert_file", "key_file", "ca_file")
+        table = replace(
+            table, **{key: str(site_file.parent / getattr(table, key)) for key in files}
+        )
+        session.check_files(table)
+        client = AsyncClient(read_profile(config), timeout_s=adapter.CALL_S)
+    except (OSError, ValueError) as error:
+        fail(str(error))
+    log = Log("openadr")
+    log.capture_logging()
+    # It sets itself to log every sample of every report.
+    logging.getLogger("openleadr").setLevel(logging.WARNING)
+
+    async def main(stop: asyncio.Event) -> None:
+        async with client:
+            task = start_task(adapter.Adapter(site, table, client, log).run())
+            await stop.wait()
+            task.cancel()
+            await asyncio.wait([task])
+
+    run_service(log, main)
