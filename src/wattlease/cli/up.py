@@ -61,8 +61,6 @@ def page_address(cluster: "LocalCluster", controller: int = 0) -> str:
 
 def _introduce(cluster: "LocalCluster") -> None:
     secrets = cluster.folders.credentials
-    profile = secrets.folder / "client.toml"
-    cluster.profile().write(profile)
     where = facts(
         ("web page", page_address(cluster)),
         ("its token", secrets.token_file("operator")),
@@ -71,7 +69,7 @@ def _introduce(cluster: "LocalCluster") -> None:
     console().print("The cluster is up.", where, sep="\n")
     print(
         "\nIn another terminal:\n\n"
-        f"    export WATTLEASE_CONFIG={profile}\n"
+        f"    export WATTLEASE_CONFIG={secrets.profile_file('operator')}\n"
         "    wattlease status --watch\n"
         "    wattlease offer\n\n"
         "Ctrl-C stops the cluster and deletes its state.",

@@ -65,9 +65,7 @@ class LocalCluster:
         return clock.now() - self.zero
 
     def profile(self, token: str = "operator") -> Profile:
-        secrets = self.folders.credentials
-        addresses = tuple(controller.api for controller in self.site.controllers)
-        return Profile(addresses, str(secrets.ca_file), token_file=str(secrets.token_file(token)))
+        return Profile.read(self.folders.credentials.profile_file(token))
 
     def check(self) -> None:
         """Raise if any process has ended by itself."""

@@ -5,7 +5,7 @@ import os
 from random import Random
 
 from wattlease.model.site import Site
-from wattlease.runtime.credentials import roles
+from wattlease.runtime.keys import roles
 
 LONGEST_DELAY_S = 0.05
 PANEL_POLL_S = 0.02

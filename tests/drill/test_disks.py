@@ -1,0 +1,47 @@
+from pathlib import Path
+
+import pytest
+
+from wattlease.drill.genesis import Genesis
+from wattlease.drill.local.blueprint import Folders, on_loopback
+from wattlease.drill.local.disks import Disks
+from wattlease.drill.sandbox import small_scenario
+
+GENESIS = Genesis(small_scenario())
+NEWEST = {job.number: (1, len(job.servers)) for job in GENESIS.running}
+
+
+@pytest.fixture
+def disks(tmp_path: Path) -> Disks:
+    disks = Disks(on_loopback(GENESIS.site), Folders(str(tmp_path), str(tmp_path)))
+    disks.create(GENESIS)
+    return disks
+
+
+def test_the_audit_sees_disks_erased_and_rolled_back(disks):
+    assert disks.audit(NEWEST) == (0, 0)
+    disks.keep("store-0")
+    disks.erase("store-0")
+    lost, single = disks.audit(NEWEST)
+    assert lost == 0 < single
+    disks.erase("store-1")
+    assert disks.audit(NEWEST)[0] > 0
+    disks.roll_back("store-0")
+    assert disks.audit(NEWEST)[0] == 0
+
+
+def test_a_damaged_copy_does_not_count(disks, tmp_path):
+    first, second = tmp_path.glob("disks/*/shards/*/1-1-0.*")
+    first.write_bytes(b"rot")
+    assert disks.audit(NEWEST) == (0, 1)
+    second.write_bytes(b"rot")
+    assert disks.audit(NEWEST) == (1, 0)
+
+
+def test_only_a_whole_newer_checkpoint_stands_in_for_a_deleted_one(disks, tmp_path):
+    for copy in list(tmp_path.glob("disks/*/shards/*/1-1-*")):
+        copy.rename(copy.with_name(copy.name.replace("1-1-", "1-2-", 1)))
+    assert disks.audit(NEWEST) == (0, 0)
+    for copy in list(tmp_path.glob("disks/*/shards/*/1-2-0.*")):
+        copy.unlink()
+    assert disks.audit(NEWEST) == (1, 0)
