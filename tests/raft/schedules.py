@@ -20,7 +20,7 @@ class PlainRaft(Node):
 
 
 class NoCrashVectors(Node):
-    """Three answers of four will do, and a restart is known only to those who hear of it directly."""
+    """Three answers of four will do, and only those who hear of a restart directly know it."""
 
     def boots_told(self, sender: str, boots: dict[str, int]) -> dict[str, int]:
         return {name: boot for name, boot in boots.items() if name in (sender, self.name)}
@@ -174,7 +174,11 @@ class Schedule:
         return self.bad is None
 
     def freeze(self) -> None:
-        self.cluster.freeze(self.anyone(), self.rng.uniform(0.1, 2.0))
+        """It wakes to a read, before it has looked at its socket."""
+        name = self.rng.choice([self.anyone(), *(node.name for node in self.leaders())])
+        seconds = self.rng.uniform(0.1, 2.0)
+        self.cluster.freeze(name, seconds)
+        self.cluster.at(self.cluster.now + seconds, self.read)
 
     def slow_disk(self) -> None:
         self.cluster.machines[self.anyone()].disk_s = self.rng.choice([0.001, 0.05, 0.8])

@@ -182,6 +182,7 @@ class Node(Rules):
         local, log = self._local, self._local.log
         local.now = now
         reads = self._leader.flush() if self._leader else []
+        writes = local.take_writes()
         if self._leader and (self._leader.removed or local.disk_behind):
             self._step_down()
         if self._follower:
@@ -191,7 +192,7 @@ class Node(Rules):
             restore, self._drained_index = log.snapshot.data, log.snapshot.index
         committed = log.between(self._drained_index, log.commit_index)
         self._drained_index = log.commit_index
-        return Effects(local.take_writes(), local.take_sends(), restore, committed, reads)
+        return Effects(writes, local.take_sends(), restore, committed, reads)
 
     def _leading(self, now: float) -> Leader:
         self._local.now = now
@@ -262,7 +263,9 @@ class Node(Rules):
     def _join_epoch(self, epoch: int) -> None:
         """An operator has replaced this history, so rejoin as if the disk were empty."""
         local = self._local
-        local.promise(Standing(epoch, local.term, self.name, local.standing.boots))
+        # The old crash vector goes too: it could outrank the founder's boot and depose it.
+        boots = {self.name: local.boot_of(self.name)}
+        local.promise(Standing(epoch, local.term, self.name, boots))
         local.log.reset(Snapshot())
         self._drained_index = 0
         self._transfer.cancel()

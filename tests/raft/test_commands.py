@@ -1,0 +1,104 @@
+from contextlib import closing
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+from typer.testing import CliRunner, Result
+
+from tests.raft.cluster import member
+from wattlease.cli.main import app
+from wattlease.ledger import entries, state
+from wattlease.raft import Entry, Standing, Write
+from wattlease.runtime import backups, sitefile
+from wattlease.runtime.logdisk import FILE_NAME, LogDisk, read
+
+SITE = Path(__file__).parents[2] / "examples" / "site.toml"
+
+
+def run(*arguments: object) -> Result:
+    return CliRunner().invoke(app, [str(argument) for argument in arguments])
+
+
+class Controller:
+    """A new cluster's first controller, whose log ends in an entry not known to be committed."""
+
+    def __init__(self, out: Path) -> None:
+        assert run("init", SITE, "--out", out).exit_code == 0
+        self.name = sitefile.load(SITE).controllers[0].name
+        self.folder = out / "logs" / self.name
+        self.options = ["--site", SITE, "--keys", out / "nodes" / self.name]
+        change = entries.ServiceChanged("gpu1", "drained")
+        record = entries.Record(1, datetime.now(UTC), "operator", change)
+        with closing(LogDisk(self.folder)) as disk:
+            disk.write(
+                [Write(1, Standing(term=5), 1, None, 2, [Entry(2, 5, state.encode(record))])]
+            )
+
+
+@pytest.fixture
+def controller(tmp_path: Path) -> Controller:
+    return Controller(tmp_path / "secrets")
+
+
+def test_an_override_only_warns_until_it_is_confirmed(controller: Controller) -> None:
+    command = ["override", *controller.options, "--state", controller.folder]
+    before = read(controller.folder / FILE_NAME)
+    warned = run(*command)
+    assert warned.exit_code == 3
+    assert "term 5, index 2" in warned.output
+    assert "accepted events are no longer kept" in warned.output
+    with closing(LogDisk(controller.folder)):
+        assert "stop it first" in run(*command, "--accept-loss").output
+    assert read(controller.folder / FILE_NAME) == before
+
+    assert run(*command, "--accept-loss").exit_code == 0
+    after = read(controller.folder / FILE_NAME)
+    assert [voter.name for voter in after.members] == [controller.name]
+    assert state.decode(after.snapshot.data).service == {"gpu1": "drained"}
+    assert read(controller.folder / "replaced-1.sqlite") == before
+
+
+def test_a_live_backup_restores_on_a_new_machine(controller: Controller, tmp_path: Path) -> None:
+    file, new = tmp_path / "backup", tmp_path / "new"
+    with closing(LogDisk(controller.folder)) as disk:
+        disk.load()
+        assert run("backup", file, "--state", controller.folder).exit_code == 0
+    assert file.stat().st_mode & 0o077 == 0
+    assert "already exists" in run("backup", file, "--state", controller.folder).output
+    command = ["restore", file, *controller.options, "--state", new]
+    assert (run(*command).exit_code, new.exists()) == (3, False)
+    assert run(*command, "--accept-loss").exit_code == 0
+    restored = read(new / FILE_NAME)
+    ledger = state.decode(restored.snapshot.data)
+    assert ledger.service == {"gpu1": "drained"}
+    assert min(ledger.last_token, ledger.last_job) >= 1_000_000
+    assert 1005 <= restored.standing.term < 2**32
+
+
+def test_bad_backups_are_refused(controller: Controller, tmp_path: Path) -> None:
+    file, new = tmp_path / "backup", tmp_path / "new"
+    assert "there is no log" in run("backup", file, "--state", new).output
+    run("backup", file, "--state", Controller(tmp_path / "other").folder)
+    command = ["restore", file, *controller.options, "--state", new, "--accept-loss"]
+    assert "is of cluster" in run(*command).output
+    whole = file.read_bytes()
+    for damaged in (b"", whole[:-9], whole.replace(b"drained", b"draiNed")):
+        file.write_bytes(damaged)
+        refused = run(*command)
+        assert (refused.exit_code, "not a usable backup" in refused.output) == (2, True)
+    assert not new.exists()
+
+
+def test_restoring_one_backup_twice_reuses_no_term_or_token(controller: Controller) -> None:
+    taken_at = datetime(2027, 1, 1, tzinfo=UTC)
+    backup = backups.take(controller.folder, taken_at)
+    first, second = (
+        backups.refound(backup, member("a"), taken_at + timedelta(hours=hours)) for hours in (1, 2)
+    )
+    assert second.standing.epoch > first.standing.epoch
+    assert second.standing.term - first.standing.term == 3600
+    tokens = [state.decode(stored.snapshot.data).last_token for stored in (first, second)]
+    assert tokens[1] - tokens[0] == 3600
+    for wrong in (datetime(1970, 1, 2, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)):
+        with pytest.raises(ValueError, match="clock"):
+            backups.refound(backup, member("a"), wrong)

@@ -1,0 +1,180 @@
+"""Restarts on good, old and empty disks. Three stories are also told with a weaker rule."""
+
+from collections.abc import Callable
+
+import pytest
+
+from tests.raft.cluster import Cluster, Violation, member
+from tests.raft.schedules import FewestAnswers, NoCrashVectors, PlainRaft, WaitForAll
+from wattlease.raft import DivergedError, Node, Stored, refound
+
+
+def cast(cluster: Cluster) -> list[str]:
+    """The leader, then the other members."""
+    cluster.run(2)
+    leader = cluster.elect()
+    return [leader.name, *(voter.name for voter in leader.members if voter.name != leader.name)]
+
+
+def old_disk_while_the_other_holder_is_down(kind: type[Node]) -> Cluster:
+    cluster = Cluster("abc", kind=kind)
+    leader, holder, behind = cast(cluster)
+    old_disk = cluster.machines[holder].disk.copy()
+    cluster.isolate(behind)
+    cluster.propose(leader, b"acknowledged")
+    cluster.run(0.1)
+    cluster.crash(leader)
+    cluster.start(holder, old_disk)
+    cluster.cut.clear()
+    cluster.run(3)
+    cluster.start(leader)
+    return cluster
+
+
+def acknowledgement_from_the_last_boot(kind: type[Node]) -> Cluster:
+    cluster = Cluster("abcde", kind=kind)
+    leader, wiped, late, *rest = cast(cluster)
+    # The entry reaches one follower at once, one late, and the others never.
+    cluster.cut = {(leader, name) for name in rest}
+    cluster.delays = lambda sender, to, _: [0.2 if (sender, to) == (leader, late) else 0.001]
+    cluster.propose(leader, b"acknowledged")
+    cluster.run(0.01)
+    # The first follower loses it, and recovers from three that do not have it.
+    cluster.cut |= {(leader, wiped), (wiped, leader)}
+    cluster.start(wiped, Stored())
+    # The late acknowledgement arrives. With the void one, it would make a quorum.
+    cluster.run(0.25)
+    cluster.isolate(leader, late)
+    cluster.run(3)
+    cluster.cut.clear()
+    return cluster
+
+
+def old_disk_from_before_a_member_was_added(kind: type[Node]) -> Cluster:
+    cluster = Cluster("abcd", spares="e", kind=kind)
+    leader, holder, *behind = cast(cluster)
+    old_disk = cluster.machines[holder].disk.copy()
+    cluster.isolate(*behind)
+    cluster.call(leader, lambda node: node.add_member(member("e"), cluster.now))
+    cluster.run(0.2)
+    cluster.propose(leader, b"acknowledged")
+    cluster.run(0.1)
+    cluster.cut.clear()
+    cluster.isolate(leader, "e")
+    cluster.start(holder, old_disk)
+    cluster.run(3)
+    cluster.cut.clear()
+    return cluster
+
+
+STORIES = [
+    (old_disk_while_the_other_holder_is_down, PlainRaft),
+    (acknowledgement_from_the_last_boot, NoCrashVectors),
+    (old_disk_from_before_a_member_was_added, FewestAnswers),
+]
+
+
+@pytest.mark.parametrize(("story", "weaker"), STORIES)
+def test_the_rule_keeps_what_a_weaker_one_loses(
+    story: Callable[[type[Node]], Cluster], weaker: type[Node]
+) -> None:
+    cluster = story(Node)
+    cluster.run(3)
+    assert {machine.applied for machine in cluster.machines.values()} == {len(cluster.states)}
+    assert cluster.leader
+    with pytest.raises((Violation, DivergedError)):
+        story(weaker).run(3)
+
+
+@pytest.mark.parametrize("wiped", [False, True])
+def test_five_come_back_from_a_power_loss_with_one_dead(wiped: bool) -> None:
+    cluster = Cluster("abcde")
+    leader, holder, other_holder, *behind = cast(cluster)
+    cluster.isolate(*behind)
+    cluster.propose(leader, b"acknowledged")
+    cluster.run(0.1)
+    cluster.crash(*"abcde")
+    cluster.cut.clear()
+    cluster.start(holder, Stored() if wiped else None)
+    for name in (other_holder, *behind):
+        cluster.start(name)
+    cluster.elect()
+    cluster.run(1)
+    for name in (holder, *behind):
+        assert b"acknowledged" in [entry.data for entry in cluster.machines[name].disk.entries]
+
+
+@pytest.mark.parametrize(("kind", "role"), [(Node, "follower"), (WaitForAll, "recovering")])
+def test_a_restart_does_not_wait_for_a_dead_member(kind: type[Node], role: str) -> None:
+    cluster = Cluster("abcde", kind=kind)
+    _, dead, restarted, *_ = cast(cluster)
+    cluster.crash(dead)
+    cluster.start(restarted)
+    cluster.run(0.4)
+    assert cluster[restarted].role == role
+
+
+def test_with_three_a_restart_waits_for_both_others() -> None:
+    cluster = Cluster("abc")
+    _, dead, restarted = cast(cluster)
+    cluster.crash(dead)
+    cluster.start(restarted)
+    cluster.run(5)
+    assert (cluster[restarted].role, cluster[restarted].waiting_for) == ("recovering", [dead])
+
+
+def test_two_empty_disks_of_three_stop_the_cluster() -> None:
+    cluster = Cluster("abc")
+    leader, holder, _ = cast(cluster)
+    cluster.start(leader, Stored())
+    cluster.start(holder, Stored())
+    cluster.run(5)
+    assert cluster.leader is None
+
+
+def test_a_restart_catches_up_while_the_log_keeps_growing() -> None:
+    cluster = Cluster("abc")
+    leader, restarted, _ = cast(cluster)
+    cluster.start(restarted, Stored())
+    for _ in range(500):
+        cluster.propose(leader, b"x")
+        cluster.run(0.001)
+    assert cluster[restarted].role == "follower"
+
+
+def test_a_member_that_stood_and_lost_answers_the_new_leader() -> None:
+    cluster = Cluster("abcde")
+    old, loser, *rest = cast(cluster)
+    cluster.crash(old)
+    # Only the loser's polls get through, and then nothing of its own.
+    cluster.delays = lambda sender, _, message: (
+        [0.001] * (type(message).__name__ == ("Poll" if sender == loser else "Support"))
+    )
+    assert cluster.run(2, until=lambda: cluster[loser].term > cluster[rest[0]].term)
+    cluster.delays = lambda *_: [0.001]
+    cluster.isolate(loser)
+    leader = cluster.elect()
+    assert leader.term == cluster[loser].term
+    cluster.cut.clear()
+    cluster.run(1)
+    assert cluster.machines[loser].applied == leader.commit_index
+
+
+@pytest.mark.parametrize("founders", ["a", "ab"])
+def test_an_override_replaces_the_old_history_everywhere(founders: str) -> None:
+    cluster = Cluster("abcde")
+    cluster.propose(cast(cluster)[0], b"x")
+    cluster.run(1)
+    cluster.crash(*"abcde")
+    state = (len(cluster.states) + 1).to_bytes(8) + b"a new history"
+    cluster.states[len(cluster.states) + 1] = state
+    for name in founders:
+        cluster.start(name, refound(cluster.machines[name].disk, member(name), state, 50_000))
+    leader = cluster.elect()
+    for name in sorted(set("abcde") - set(founders)):
+        cluster.start(name)
+    for name in sorted(set("abcde") - {leader.name}):
+        cluster.call(leader.name, lambda node, new=name: node.add_member(member(new), cluster.now))
+        cluster.run(1)
+    assert leader.term > 50_000
+    assert {(node.leader, len(node.members)) for node in cluster.running} == {(leader.name, 5)}
