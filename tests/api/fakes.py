@@ -189,6 +189,10 @@ class FakeCluster:
     def close(self):
         async def stop():
             await asyncio.gather(*(runner.cleanup() for runner in self._runners))
+            hanging = asyncio.all_tasks() - {asyncio.current_task()}
+            for task in hanging:
+                task.cancel()
+            await asyncio.gather(*hanging, return_exceptions=True)
 
         self._run(stop())
         self._loop.call_soon_threadsafe(self._loop.stop)

@@ -20,6 +20,10 @@ def command(
 
     import asyncio
     import logging
+    import warnings
+
+    # These come from openleadr's dependencies, and would break up the lines of the log.
+    warnings.filterwarnings("ignore", "DSA is deprecated")
 
     from msgspec.structs import replace
 

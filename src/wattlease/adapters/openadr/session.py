@@ -17,13 +17,15 @@ from wattlease.adapters.openadr.settings import Settings
 from wattlease.adapters.openadr.telemetry import POINTS, Telemetry
 
 MAX_WAITING_REPORTS = 100
+REPLY_S = 4.0
+"""openleadr itself would wait 10 s, which is a whole deadline."""
 
 _reply: ContextVar[str] = ContextVar("reply")
 """The XML that this task last got back, once its schema and signature have been checked."""
 
 
 class NoReplyError(Exception):
-    """openleadr has logged why."""
+    """The registration may still be good."""
 
 
 class SessionOverError(Exception):
@@ -146,7 +148,11 @@ class Session:
 async def _exchange(call: Awaitable[Any]) -> tuple[Element, Any]:
     """The reply, and what the call made of it. openleadr's calls do not say when they fail."""
     _reply.set("")
-    parsed = await call
+    try:
+        async with asyncio.timeout(REPLY_S):
+            parsed = await call
+    except TimeoutError:
+        raise NoReplyError(f"the server did not reply in {REPLY_S:g} s") from None
     if not _reply.get():
         raise NoReplyError("the server gave no valid reply")
     (message,) = find_all(fromstring(_reply.get()), "oadrSignedObject/*")
