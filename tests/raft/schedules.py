@@ -1,5 +1,6 @@
 """Random schedules of faults. For a sweep: python -m tests.raft.schedules KIND COUNT [FIRST]."""
 
+import os
 import sys
 from collections import Counter
 from contextlib import suppress
@@ -238,7 +239,7 @@ def outcome(kind: type[Node], seed: int) -> str | None:
 
 def main(kind: str, count: str, first: str = "0") -> None:
     seeds = range(int(first), int(first) + int(count))
-    with Pool(4) as pool:
+    with Pool(len(os.sched_getaffinity(0))) as pool:
         results = pool.starmap(outcome, [(KINDS[kind], seed) for seed in seeds], chunksize=50)
     broken = {seed: result for seed, result in zip(seeds, results, strict=True) if result}
     print(f"{kind}: {len(broken)} of {count} broke; first seeds {list(broken)[:10]}")

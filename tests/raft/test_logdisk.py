@@ -25,7 +25,8 @@ def appended(start: int, count: int, size: int = 10) -> Write:
 def filled(folder: Path) -> Stored:
     create(folder, FIRST)
     with closing(LogDisk(folder)) as disk:
-        disk.write([appended(2, 100, size=100)])
+        for start in range(2, 102, 25):
+            disk.write([appended(start, 25, size=100)])
         return disk.load()
 
 
@@ -44,7 +45,7 @@ def test_the_disk_agrees_with_the_one_in_memory(tmp_path: Path, seed: int) -> No
     create(tmp_path, model)
     for _ in range(15):
         writes = []
-        for _ in range(rng.randint(1, 3)):
+        for _ in range(rng.randint(1, 6)):
             base, last = model.snapshot.index, model.position[1]
             write = appended(rng.randint(base + 1, last + 1), rng.randint(0, 5))
             if rng.random() < 0.3:
@@ -56,7 +57,8 @@ def test_the_disk_agrees_with_the_one_in_memory(tmp_path: Path, seed: int) -> No
             model.apply(write)
             writes.append(write)
         with closing(LogDisk(tmp_path)) as disk:
-            disk.write(writes)
+            for start in range(0, len(writes), 2):
+                disk.write(writes[start : start + 2])
         assert reload(tmp_path) == model
 
 
@@ -75,13 +77,13 @@ def test_a_flipped_bit_is_never_loaded(tmp_path: Path) -> None:
     assert set_aside > 20
 
 
-@pytest.mark.parametrize("damage", ["garbage", "cut short", "last row gone"])
+@pytest.mark.parametrize("damage", ["garbage", "cut short", "row gone"])
 def test_a_damaged_log_is_kept_aside_and_the_disk_works_again(tmp_path: Path, damage: str) -> None:
     filled(tmp_path)
     path = tmp_path / FILE_NAME
-    if damage == "last row gone":
+    if damage == "row gone":
         with closing(sqlite3.connect(path)) as connection, connection:
-            connection.execute("DELETE FROM entries WHERE number = 101")
+            connection.execute("DELETE FROM batches WHERE number = 3")
     else:
         path.write_bytes(b"garbage" * 999 if damage == "garbage" else path.read_bytes()[:9000])
     with closing(LogDisk(tmp_path)) as disk:

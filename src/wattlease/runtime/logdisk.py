@@ -1,4 +1,9 @@
-"""A controller's log on disk, in SQLite."""
+"""A controller's log on disk, in SQLite.
+
+A batch of writes is one row, added by one statement. Every call into SQLite gives up the
+interpreter's lock, and waits 5 ms to get it back from a busy event loop, so a row an entry is slow
+just when it matters.
+"""
 
 import fcntl
 import logging
@@ -12,18 +17,21 @@ from typing import TypeVar
 from zlib import crc32
 
 import msgspec
-from msgspec import Struct, msgpack
+from msgspec import msgpack
 
-from wattlease.raft import Entry, Snapshot, Standing, Stored, Write
+from wattlease.raft import Stored, Write
 
 FORMAT = 1
 FILE_NAME = "log.sqlite"
+_MOST_ROWS = 100_000
 _WAL_LIMIT_BYTES = 8 << 20
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 _SCHEMA = f"""
     BEGIN;
-    CREATE TABLE records (name TEXT PRIMARY KEY, body BLOB, checksum INTEGER);
-    CREATE TABLE entries (number INTEGER PRIMARY KEY, body BLOB, checksum INTEGER);
+    CREATE TABLE batches (number INTEGER PRIMARY KEY, whole INTEGER, body BLOB, checksum INTEGER);
+    CREATE TRIGGER compact AFTER INSERT ON batches WHEN NEW.whole BEGIN
+        DELETE FROM batches WHERE number < NEW.number;
+    END;
     PRAGMA user_version = {FORMAT};
     COMMIT;
 """
@@ -40,13 +48,10 @@ class DamagedError(LogDiskError):
     pass
 
 
-class _Summary(Struct, array_like=True):
-    """Rewritten by every transaction. It names both ends of the log, so a missing row shows."""
-
-    standing: Standing
-    commit_index: int
-    snapshot_index: int
-    last_index: int
+class _Batch(msgspec.Struct, array_like=True):
+    place: int
+    """How many batches come before it. The first holds the whole log up to then."""
+    writes: list[Write]
 
 
 class LogDisk:
@@ -58,8 +63,8 @@ class LogDisk:
         self._folder = _lock(self.path.parent)
         self._mutex = threading.Lock()
         self._connection: sqlite3.Connection | None = None
-        self._snapshot_index = 0
-        self._epoch = 0
+        self._stored = Stored()
+        self._rows = 0
         self.set_aside: Path | None = None
         """Where the previous file went, if it was damaged or replaced."""
 
@@ -77,7 +82,7 @@ class LogDisk:
 
     def write(self, writes: Sequence[Write]) -> None:
         """Returns once all of them are durable. After an error the controller must stop."""
-        if self._connection is None:
+        if self._connection is None and self._folder >= 0:
             self.load()
         with self._mutex:
             self._commit(writes)
@@ -89,10 +94,7 @@ class LogDisk:
             if self.path.exists():
                 self._move_aside("replaced")
             self._open(Stored())
-            whole = Write(
-                0, stored.standing, stored.commit_index, stored.snapshot, 0, stored.entries
-            )
-            self._commit([whole])
+            self._commit([_whole(stored)])
 
     def close(self) -> None:
         with self._mutex:
@@ -106,7 +108,7 @@ class LogDisk:
         # Closing any descriptor of an open database would drop this process's locks on it.
         if not self.path.exists():
             self.path.touch(mode=0o600)
-        connection = sqlite3.connect(self.path, check_same_thread=False)
+        connection = sqlite3.connect(self.path, isolation_level=None, check_same_thread=False)
         if _format_of(connection) == 0:
             connection.execute("PRAGMA auto_vacuum = FULL")
             connection.executescript(_SCHEMA)
@@ -114,25 +116,26 @@ class LogDisk:
         connection.execute("PRAGMA synchronous = FULL")
         connection.execute(f"PRAGMA journal_size_limit = {_WAL_LIMIT_BYTES}")
         os.fsync(self._folder)
-        self._connection = connection
-        self._snapshot_index, self._epoch = stored.snapshot.index, stored.standing.epoch
+        # Counting no rows makes the next batch a whole one.
+        self._connection, self._stored, self._rows = connection, stored.copy(), 0
 
     def _commit(self, writes: Sequence[Write]) -> None:
-        connection, snapshot_index = self._connection, self._snapshot_index
+        connection, stored = self._connection, self._stored
         if connection is None:
             raise LogDiskError(f"{self.path} is closed")
-        epoch = writes[-1].standing.epoch if writes else self._epoch
-        if epoch != self._epoch and snapshot_index:
+        if not stored.empty and any(w.standing.epoch != stored.standing.epoch for w in writes):
             # An override elsewhere is about to erase this log, which may hold what that one lost.
             self.set_aside = self._spare_name("replaced")
             self.set_aside.touch(mode=0o600)
             connection.execute("VACUUM INTO ?", (str(self.set_aside),))
-        with connection:
-            for write in writes:
-                if write.snapshot is not None:
-                    snapshot_index = write.snapshot.index
-                _apply(connection, write, snapshot_index)
-        self._snapshot_index, self._epoch = snapshot_index, epoch
+        for write in writes:
+            stored.apply(write)
+        if self._rows >= _MOST_ROWS or any(write.snapshot is not None for write in writes):
+            self._rows = 0
+        batch = _Batch(self._rows, list(writes) if self._rows else [_whole(stored)])
+        row = self._rows == 0, *seal(batch)
+        connection.execute("INSERT INTO batches VALUES (NULL, ?, ?, ?)", row)
+        self._rows += 1
 
     def _disconnect(self) -> None:
         if self._connection is not None:
@@ -191,35 +194,22 @@ def _read(connection: sqlite3.Connection, path: Path) -> Stored:
         return Stored()
     if version != FORMAT or connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
         raise ValueError("it fails SQLite's integrity check")
-    records = {row[0]: row[1:] for row in connection.execute("SELECT * FROM records")}
-    rows = connection.execute("SELECT * FROM entries ORDER BY number").fetchall()
-    if not records and not rows:
-        return Stored()
-    summary = unseal(records.get("summary", (None, None)), _Summary)
-    snapshot = unseal(records["snapshot"], Snapshot) if "snapshot" in records else Snapshot()
-    entries = [unseal(row[1:], Entry) for row in rows]
-    expected = list(range(summary.snapshot_index + 1, summary.last_index + 1))
-    if snapshot.index != summary.snapshot_index or not (
-        expected == [entry.index for entry in entries] == [row[0] for row in rows]
-    ):
-        raise ValueError("entries are missing")
-    return Stored(summary.standing, summary.commit_index, snapshot, entries)
+    stored = Stored()
+    rows = connection.execute("SELECT body, checksum FROM batches ORDER BY number").fetchall()
+    for place, row in enumerate(rows):
+        batch = unseal(row, _Batch)
+        if batch.place != place:
+            raise ValueError("a batch is missing")
+        for write in batch.writes:
+            stored.apply(write)
+    return stored
 
 
-def _apply(connection: sqlite3.Connection, write: Write, snapshot_index: int) -> None:
-    put = "INSERT OR REPLACE INTO records VALUES (?, ?, ?)"
-    connection.execute("DELETE FROM entries WHERE number >= ?", (write.start,))
-    if write.snapshot is not None:
-        connection.execute("DELETE FROM entries WHERE number <= ?", (snapshot_index,))
-        connection.execute(put, ("snapshot", *seal(write.snapshot)))
-    rows = [(entry.index, *seal(entry)) for entry in write.entries]
-    connection.executemany("INSERT INTO entries VALUES (?, ?, ?)", rows)
-    last_index = max(write.start - 1, snapshot_index) + len(rows)
-    summary = _Summary(write.standing, write.commit_index, snapshot_index, last_index)
-    connection.execute(put, ("summary", *seal(summary)))
+def _whole(stored: Stored) -> Write:
+    return Write(0, stored.standing, stored.commit_index, stored.snapshot, 0, stored.entries)
 
 
-def seal(record: Struct) -> tuple[bytes, int]:
+def seal(record: msgspec.Struct) -> tuple[bytes, int]:
     body = msgpack.encode(record)
     return body, crc32(body)
 

@@ -1,0 +1,112 @@
+"""The log's figures: python -m bench.log [FOLDER]
+
+Failovers run on the tests' virtual network. Throughput runs five members in one process, with real
+disks in FOLDER and every message encoded and decoded, but no sockets.
+"""
+
+import sys
+import time
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+from statistics import median, quantiles
+from tempfile import TemporaryDirectory
+
+from msgspec import msgpack
+
+from tests.raft.cluster import ELECTION_S, HEARTBEAT_S, Cluster, member
+from wattlease.raft import Effects, Message, Node, Write, genesis
+from wattlease.runtime.logdisk import LogDisk, create
+
+NAMES = "abcde"
+decode = msgpack.Decoder(Message).decode
+
+
+def failover(seed: int, delay_s: float, kind: type[Node]) -> tuple[float, int]:
+    cluster = Cluster(NAMES, seed, kind=kind)
+    cluster.delays = lambda *_: [delay_s * cluster.rng.uniform(0.5, 1.5)]
+    cluster.run(2 + cluster.rng.random())
+    old = cluster.elect()
+    cluster.crash(old.name)
+    crashed_at = cluster.now
+    new = cluster.elect(within_s=10)
+    return cluster.now - crashed_at, new.term - old.term
+
+
+def report_failovers(delay_s: float, count: int = 1000, kind: type[Node] = Node) -> None:
+    results = [failover(seed, delay_s, kind) for seed in range(count)]
+    times = [seconds for seconds, _ in results]
+    print(
+        f"failover, {delay_s * 1000:g} ms one way: median {median(times):.2f} s, "
+        f"p99 {quantiles(times, n=100)[-1]:.2f} s, worst {max(times):.2f} s; "
+        f"{sum(terms > 1 for _, terms in results)} of {count} took a second term"
+    )
+
+
+class Host:
+    def __init__(self, name: str, folder: Path) -> None:
+        create(folder / name, genesis([member(each) for each in NAMES], b""))
+        self.disk, self.thread = LogDisk(folder / name), ThreadPoolExecutor(1)
+        now = time.monotonic()
+        self.node = Node(name, self.disk.load(), (), HEARTBEAT_S, ELECTION_S, Random(), now)
+        self.inbox: deque[tuple[str, bytes]] = deque()
+        self.waiting: list[Write] = []
+        self.writing: tuple[Future[None], int] | None = None
+
+    def step(self) -> Effects:
+        now = time.monotonic()
+        while self.inbox:
+            sender, frame = self.inbox.popleft()
+            self.node.receive(sender, decode(frame), now)
+        if self.writing and self.writing[0].done():
+            self.writing[0].result()
+            self.node.written(self.writing[1], now)
+            self.writing = None
+        if now >= self.node.wake_at:
+            self.node.tick(now)
+        effects = self.node.drain(now)
+        self.waiting += effects.writes
+        if self.waiting and not self.writing:
+            self.writing = self.thread.submit(self.disk.write, self.waiting), self.waiting[-1].id
+            self.waiting = []
+        return effects
+
+
+def report_throughput(folder: Path, rate: int, seconds: int = 5) -> None:
+    hosts = {name: Host(name, folder) for name in NAMES}
+    proposed_at: dict[int, float] = {}
+    waits: list[float] = []
+    began = None
+    while len(waits) < rate * seconds:
+        for name, host in hosts.items():
+            now = time.monotonic()
+            if host.node.established:
+                began = began or now
+                while len(proposed_at) < min(now - began, seconds) * rate:
+                    proposed_at[host.node.propose(bytes(500), now)] = now
+            effects = host.step()
+            for to, message in effects.sends:
+                hosts[to].inbox.append((name, msgpack.encode(message)))
+            if host.node.established:
+                waits += [now - proposed_at[e.index] for e in effects.committed if e.data]
+        time.sleep(0.0002)
+    print(
+        f"{rate} entries of 500 bytes a second for {seconds} s: commit median "
+        f"{median(waits) * 1000:.1f} ms, p99 {quantiles(waits, n=100)[-1] * 1000:.1f} ms"
+    )
+    for host in hosts.values():
+        host.thread.shutdown()
+        host.disk.close()
+
+
+def main(parent: str = ".") -> None:
+    for rate in (1000, 10_000):
+        with TemporaryDirectory(dir=parent) as folder:
+            report_throughput(Path(folder), rate)
+    for delay_s in (0.001, 0.01):
+        report_failovers(delay_s)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
