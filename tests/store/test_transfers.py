@@ -302,6 +302,16 @@ def test_junk_and_oversized_requests_do_not_stop_a_store(cluster, junk):
     assert cluster.upload().shard.stores == ("a", "b")
 
 
+def test_idle_strangers_give_way_to_agents_and_agents_are_turned_away_at_the_limit(cluster):
+    cluster.servers["a"].max_connections = 1
+    with socket.create_connection(cluster.listeners["a"].getsockname()):
+        channel = cluster.dial()
+        channel.greet("a", wire.Put(KEY, 1, 1))
+        channel.expect(wire.Ready)
+    assert cluster.upload().shard.stores == ("b", "c")
+    channel.close()
+
+
 def test_a_cut_store_is_passed_over(cluster):
     class Cut:
         def send(self, node, peer):

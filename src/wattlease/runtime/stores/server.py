@@ -30,7 +30,6 @@ from wattlease.runtime.stores.wire import (
 )
 from wattlease.store.core import Copy, Store
 
-MAX_CONNECTIONS = 4096
 PULSE_S = 1.0
 
 
@@ -41,6 +40,8 @@ def _refuse(reason: str | None) -> None:
 
 class ShardServer:
     """`send` is called on any thread, and must not block."""
+
+    max_connections = 4096
 
     def __init__(
         self,
@@ -60,6 +61,7 @@ class ShardServer:
         self._lock = threading.Lock()
         self._store = Store(disk, secrets.randbits(62), send, self._begin_fetch)
         self._channels: set[Channel] = set()
+        self._unproven: dict[Channel, None] = {}
         self._waiting: set[Channel] = set()
         self._pulse_lock = threading.Lock()
         self._closed = threading.Event()
@@ -68,7 +70,8 @@ class ShardServer:
         if listener is None:
             host, port = addresses.split(self._addresses[self._keys.name])
             family = socket.AF_INET6 if ":" in host else socket.AF_INET
-            listener = socket.create_server((host, port), family=family, backlog=MAX_CONNECTIONS)
+            backlog = self.max_connections
+            listener = socket.create_server((host, port), family=family, backlog=backlog)
         self._listener = listener
         threading.Thread(target=self._accept, daemon=True).start()
         threading.Thread(target=self._pulse, daemon=True).start()
@@ -102,19 +105,29 @@ class ShardServer:
                 if not self._closed.wait(0.1):
                     self._log.rarely("accept_failed", error=str(error))
                 continue
-            if len(self._channels) >= MAX_CONNECTIONS:
-                self._log.rarely("too_many_connections", limit=MAX_CONNECTIONS)
+            if len(self._channels) >= self.max_connections and not self._evict_stranger():
                 connection.close()
                 continue
             channel = Channel(connection, self._keys, self._gate)
             self._channels.add(channel)
+            self._unproven[channel] = None
             try:
                 threading.Thread(target=self._serve, args=(channel,), daemon=True).start()
             except RuntimeError as error:
                 self._log.rarely("accept_failed", error=str(error))
                 self._drop(channel)
 
+    def _evict_stranger(self) -> bool:
+        """Connections that never show a key must not keep agents out."""
+        self._log.rarely("too_many_connections", limit=self.max_connections)
+        oldest = next(iter(self._unproven.copy()), None)
+        if oldest is not None:
+            self._unproven.pop(oldest, None)
+            oldest.abort()
+        return oldest is not None
+
     def _drop(self, channel: Channel) -> None:
+        self._unproven.pop(channel, None)
         self._channels.discard(channel)
         channel.close()
 
@@ -138,6 +151,7 @@ class ShardServer:
     def _serve(self, channel: Channel) -> None:
         try:
             hello, request = channel.welcome()
+            self._unproven.pop(channel, None)
             try:
                 if isinstance(request, Put) and hello.role == "agent":
                     self._put(channel, request)

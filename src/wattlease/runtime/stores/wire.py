@@ -181,7 +181,8 @@ class Channel:
         if self._gate is not None:
             while (delay_s := self._gate.send(self._keys.name, self.peer)) is None:
                 self._retransmit(deadline)
-            time.sleep(delay_s)
+            if delay_s:
+                time.sleep(delay_s)
         self._socket.settimeout(self._patience_s)
         self._socket.sendall(data)
 
