@@ -6,7 +6,9 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import psutil
 import pytest
@@ -56,6 +58,14 @@ faults = [
 """
 
 
+@pytest.fixture
+def folder() -> Iterator[Path]:
+    """Unlike pytest's own, one that a job can pass through as another user."""
+    with TemporaryDirectory() as name:
+        os.chmod(name, 0o711)
+        yield Path(name)
+
+
 def scenario(folder: Path, duration_s: float, rest: str = "") -> str:
     (folder / "tiny.toml").write_text(SITE.format(duration_s=duration_s) + rest)
     return str(folder / "tiny.toml")
@@ -85,55 +95,55 @@ def history(folder: Path, kind: str) -> list[dict]:
     return [line for line in lines if line["type"] == kind]
 
 
-def test_an_invalid_scenario_exits_2_and_writes_nothing(tmp_path):
-    exit_code, printed = drill(tmp_path, scenario(tmp_path, 5, "colour = 1"))
+def test_an_invalid_scenario_exits_2_and_writes_nothing(folder):
+    exit_code, printed = drill(folder, scenario(folder, 5, "colour = 1"))
     assert exit_code == 2
     assert "colour" in printed
-    assert not (tmp_path / "out").exists()
+    assert not (folder / "out").exists()
 
 
-def test_an_offer_is_taken_and_kept_through_the_leaders_death(tmp_path):
-    exit_code, printed = drill(tmp_path, scenario(tmp_path, 17, ONE_EVENT % "refuse"))
+def test_an_offer_is_taken_and_kept_through_the_leaders_death(folder):
+    exit_code, printed = drill(folder, scenario(folder, 17, ONE_EVENT % "refuse"))
     assert exit_code == 0, printed
-    refused, accepted = history(tmp_path, "event_answer")
+    refused, accepted = history(folder, "event_answer")
     assert (accepted["id"], accepted["result"]) == ("big-offer", "accepted")
-    assert history(tmp_path, "event_sent")[1]["drop_mw"] == refused["feasible_mw"]
-    assert history(tmp_path, "fault")[0]["t_s"] >= accepted["t_s"]
-    assert len({read["controller"] for read in history(tmp_path, "status_read")}) == 3
-    assert [stop["why"] for stop in history(tmp_path, "instance_stop")] == ["done"]
-    figures = json.loads((tmp_path / "out/figures.json").read_text())
+    assert history(folder, "event_sent")[1]["drop_mw"] == refused["feasible_mw"]
+    assert history(folder, "fault")[0]["t_s"] >= accepted["t_s"]
+    assert len({read["controller"] for read in history(folder, "status_read")}) == 3
+    assert [stop["why"] for stop in history(folder, "instance_stop")] == ["done"]
+    figures = json.loads((folder / "out/figures.json").read_text())
     assert figures["figures"]["events"][1]["delivery"] >= 1
     assert figures["elections"] >= 1
 
 
 @pytest.mark.full
-def test_an_unexpected_answer_exits_1(tmp_path):
-    exit_code, printed = drill(tmp_path, scenario(tmp_path, 17, ONE_EVENT % "accept"))
+def test_an_unexpected_answer_exits_1(folder):
+    exit_code, printed = drill(folder, scenario(folder, 17, ONE_EVENT % "accept"))
     assert exit_code == 1
     assert "accept was expected" in printed
 
 
 @pytest.mark.full
 @pytest.mark.parametrize("agents_per_process", [1, 10])
-def test_every_kind_of_fault(tmp_path, agents_per_process):
-    path = scenario(tmp_path, 45, EVERY_FAULT)
-    exit_code, printed = drill(tmp_path, path, f"--agents-per-process={agents_per_process}")
+def test_every_kind_of_fault(folder, agents_per_process):
+    path = scenario(folder, 45, EVERY_FAULT)
+    exit_code, printed = drill(folder, path, f"--agents-per-process={agents_per_process}")
     assert exit_code == 0, printed
-    assert len(history(tmp_path, "fault")) == 22
-    assert max(audit["leaseless"] for audit in history(tmp_path, "lease_audit")) >= 3
-    assert "crashed" in {stop["why"] for stop in history(tmp_path, "instance_stop")}
+    assert len(history(folder, "fault")) == 22
+    assert max(audit["leaseless"] for audit in history(folder, "lease_audit")) >= 3
+    assert "crashed" in {stop["why"] for stop in history(folder, "instance_stop")}
 
 
 @pytest.mark.full
 @pytest.mark.parametrize("name", ["small", "halvard"])
-def test_a_shipped_scenario_passes(tmp_path, name):
-    exit_code, printed = drill(tmp_path, str(SCENARIOS / f"{name}.toml"))
+def test_a_shipped_scenario_passes(folder, name):
+    exit_code, printed = drill(folder, str(SCENARIOS / f"{name}.toml"))
     assert exit_code == 0, printed
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
-def test_nothing_outlives_a_drill_that_is_stopped(tmp_path, number):
-    with start(tmp_path, "drill", scenario(tmp_path, 60), "--out", "out") as process:
+def test_nothing_outlives_a_drill_that_is_stopped(folder, number):
+    with start(folder, "drill", scenario(folder, 60), "--out", "out") as process:
         # A plant, a launcher, eight daemons, and an agent and a guard for each server.
         while len(family := psutil.Process(process.pid).children(recursive=True)) < 2 + 8 + 48:
             assert process.poll() is None, process.stdout.read()
@@ -144,7 +154,7 @@ def test_nothing_outlives_a_drill_that_is_stopped(tmp_path, number):
     while any(map(is_alive, family)) and time.monotonic() < deadline:
         time.sleep(0.1)
     assert not any(map(is_alive, family))
-    assert not any((tmp_path / "temporary").iterdir())
+    assert not any((folder / "temporary").iterdir())
 
 
 def is_alive(process: psutil.Process) -> bool:
@@ -154,21 +164,21 @@ def is_alive(process: psutil.Process) -> bool:
         return False
 
 
-def test_up_serves_the_command_line_and_stops_its_real_jobs(tmp_path):
-    with start(tmp_path, "up", scenario(tmp_path, 1), "--real-jobs") as process:
+def test_up_serves_the_command_line_and_stops_its_real_jobs(folder):
+    with start(folder, "up", scenario(folder, 1), "--real-jobs") as process:
         try:
             export = next(line for line in process.stdout if "export" in line)
             config = ["--config", export.strip().partition("=")[2]]
             submit = ["job", "submit", *config, "--workload", "training", "--", "sleep", "600"]
             subprocess.run([WATTLEASE, *submit], check=True)
-            while not (sleepers := jobs_under(tmp_path)):
+            while not (sleepers := jobs_under(folder)):
                 time.sleep(0.1)
         finally:
             process.send_signal(signal.SIGINT)
             process.communicate()
     assert process.returncode == 0
     assert not any(map(is_alive, sleepers))
-    assert not any((tmp_path / "temporary").iterdir())
+    assert not any((folder / "temporary").iterdir())
 
 
 def jobs_under(folder: Path) -> list[psutil.Process]:

@@ -30,11 +30,16 @@ def test_the_audit_sees_disks_erased_and_rolled_back(disks):
     assert disks.audit(NEWEST)[0] == 0
 
 
+def damage(copy: Path) -> None:
+    copy.unlink()  # It may be a link that other copies share.
+    copy.write_bytes(b"rot")
+
+
 def test_a_damaged_copy_does_not_count(disks, tmp_path):
     first, second = tmp_path.glob("disks/*/shards/*/1-1-0.*")
-    first.write_bytes(b"rot")
+    damage(first)
     assert disks.audit(NEWEST) == (0, 1)
-    second.write_bytes(b"rot")
+    damage(second)
     assert disks.audit(NEWEST) == (1, 0)
 
 

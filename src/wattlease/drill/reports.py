@@ -1,0 +1,106 @@
+"""A report for each of a drill's events: power from the plant's meter, jobs' costs from the log."""
+
+from collections.abc import Mapping
+from datetime import datetime, timedelta
+from pathlib import Path
+
+from wattlease.api.client import AsyncClient
+from wattlease.api.errors import ApiError
+from wattlease.api.profile import Profile
+from wattlease.api.report import Report
+from wattlease.api.report_arithmetic import recovery_s
+from wattlease.drill.checks import targets
+from wattlease.drill.checks.baseline import BASELINE_S
+from wattlease.drill.checks.windows import Exchange, exchanges
+from wattlease.drill.record import Meter, Record
+from wattlease.model.api import MAX_PAGE, EventRequest
+from wattlease.model.views import EventState, EventView, Sample, Trace, Verdict
+
+FOLDER = "reports"
+SOURCE = "the simulated plant's own meter"
+FETCH_S = 2.0
+
+
+async def fetch_traces(profile: Profile) -> dict[str, Trace]:
+    """The cluster's own account of each event, for as many as it can still give."""
+    traces = {}
+    async with AsyncClient(profile, timeout_s=FETCH_S) as client:
+        try:
+            for event in (await client.events(limit=MAX_PAGE)).items:
+                traces[event.id] = await client.trace(event.id)
+        except ApiError as error:
+            # A drill may end with its controllers dead.
+            if error.code != "unavailable":
+                raise
+    return traces
+
+
+def write_reports(record: Record, zero: datetime, traces: Mapping[str, Trace], out: Path) -> None:
+    """`zero` is the calendar time of the record's time 0."""
+    for stale in (out / FOLDER).glob("*-*.*"):
+        stale.unlink()
+    for event in exchanges(record):
+        own = traces.get(event.sent.id)
+        view = _view(record.meter, event, zero)
+        samples = _samples(record.meter, event, zero)
+        complete = own is not None and own.complete
+        trace = Trace(view, samples, own.costs if own else [], complete, site_meter=True)
+        Report(trace, SOURCE).write(out / FOLDER)
+
+
+def _samples(meter: Meter, event: Exchange, zero: datetime) -> list[Sample]:
+    end_s = event.end_s if event.accepted else event.sent.t_s
+    back_s = recovery_s(meter.t_s, meter.work_share, end_s)
+    until_s = float("inf") if back_s is None else end_s + back_s + BASELINE_S
+    span = meter.between(event.sent.t_s - BASELINE_S, until_s)
+    columns = span.t_s.tolist(), span.power_w(event.sent.hall).tolist(), span.work_share.tolist()
+    return [
+        Sample(zero + timedelta(seconds=t_s), power_w / 1e6, 0.0, share)
+        for t_s, power_w, share in zip(*columns, strict=True)
+    ]
+
+
+def _view(meter: Meter, event: Exchange, zero: datetime) -> EventView:
+    sent, answer = event.sent, event.answer
+    hall = None if sent.hall is None else str(sent.hall)
+    start, due, end = (
+        zero + timedelta(seconds=t_s) for t_s in (sent.start_s, event.due_s, event.end_s)
+    )
+    state = _state(event, float(meter.t_s[-1]))
+    return EventView(
+        id=sent.id,
+        request=EventRequest(
+            sent.id, sent.deadline_s, sent.hold_s, sent.drop_mw, sent.limit_mw, start, hall
+        ),
+        result=answer.result,
+        state=state,
+        baseline_mw=answer.baseline_mw,
+        target_mw=answer.target_mw,
+        feasible_mw=answer.feasible_mw,
+        reason=answer.reason,
+        start=start,
+        due=due,
+        end=end,
+        submitted_by="the drill",
+        cancelled_by="the drill" if state == "cancelled" else None,
+        verdict=_verdict(meter, event, state),
+    )
+
+
+def _state(event: Exchange, last_s: float) -> EventState:
+    if not event.accepted:
+        return "refused"
+    if event.end_s <= last_s:
+        return "cancelled" if event.end_s == event.cancelled_s else "ended"
+    if event.due_s <= last_s:
+        return "holding"
+    return "shedding" if event.sent.start_s <= last_s else "booked"
+
+
+def _verdict(meter: Meter, event: Exchange, state: EventState) -> Verdict:
+    if not event.accepted or not len(targets.window(meter, event)):
+        return "none"
+    taken_s = targets.time_to_target_s(meter, event)
+    if taken_s is None or taken_s > event.sent.deadline_s:
+        return "missed"
+    return "pending" if state == "holding" else "kept"
