@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from wattlease.cli import paging
+from wattlease.cli import paging, report
 from wattlease.cli.connection import ConfigOption, connect
 from wattlease.cli.event_text import HEADINGS, event_row, render_event, render_preview
 from wattlease.cli.options import HallOption, IdOption, fresh_id, instant, positive
@@ -131,3 +131,6 @@ def cancel(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = No
     """End an event now. Power comes back within the ramp limit."""
     with connect(config, undecided="It is safe to run this again.") as client:
         show(client.cancel_event(id), output, render_event)
+
+
+app.command("report")(report.command)

@@ -39,7 +39,7 @@ def write_reports(record: Record, zero: datetime, traces: Mapping[str, Trace], o
     """`zero` is the calendar time of the record's time 0."""
     for stale in (out / FOLDER).glob("*-*.*"):
         stale.unlink()
-    for event in exchanges(record):
+    for event in exchanges(record.history):
         own = traces.get(event.sent.id)
         view = _view(record.meter, event, zero)
         samples = _samples(record.meter, event, zero)

@@ -1,0 +1,89 @@
+"""Serves the web page, and events' reports. The page's files are public and hold no data."""
+
+import asyncio
+from functools import partial
+from importlib.resources import files
+from pathlib import PurePath
+
+import msgspec
+from aiohttp import web
+
+from wattlease.api.errors import ApiError
+from wattlease.api.gateway import GATEWAY, Controller
+from wattlease.api.report import PARTS, Report, file_name
+from wattlease.model.api import GetTrace
+from wattlease.model.site import TARGET_SLACK
+from wattlease.model.views import Trace
+
+MAX_REPORTS_AT_ONCE = 2
+
+_MEDIA_TYPES = {
+    ".html": "text/html",
+    ".js": "text/javascript",
+    ".css": "text/css",
+    ".svg": "image/svg+xml",
+    ".csv": "text/csv",
+    ".LICENSE": "text/plain",
+}
+_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+        "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+        "require-trusted-types-for 'script'"
+    ),
+    "Referrer-Policy": "no-referrer",
+}
+
+
+def add_routes(app: web.Application, controller: Controller) -> None:
+    for folder in ("", "vendor/"):
+        for file in (files(__package__) / "web" / folder).iterdir():
+            if PurePath(file.name).suffix in _MEDIA_TYPES:
+                path = "/" if file.name == "index.html" else f"/page/{folder}{file.name}"
+                app.router.add_get(path, partial(_static, file.name, file.read_bytes()))
+    app.router.add_get("/page/context", partial(_context, controller))
+    places = asyncio.Semaphore(MAX_REPORTS_AT_ONCE)
+    app.router.add_get("/v1/events/{id:[^/]+}/report/{part}", partial(_report, places))
+
+
+async def _static(name: str, body: bytes, _: web.Request) -> web.Response:
+    return _response(name, body, _HEADERS)
+
+
+async def _context(controller: Controller, http: web.Request) -> web.Response:
+    """Needs no quorum, so the page can name the other controllers when it matters most."""
+    caller = http.app[GATEWAY].caller(http)
+    return web.json_response(
+        {
+            "name": caller.name,
+            "role": caller.role,
+            "site": controller.site.name,
+            "controller": controller.name,
+            "addresses": {node.name: node.api for node in controller.site.controllers},
+            "slack": TARGET_SLACK,
+        }
+    )
+
+
+async def _report(places: asyncio.Semaphore, http: web.Request) -> web.Response:
+    gateway, event_id, part = http.app[GATEWAY], http.match_info["id"], http.match_info["part"]
+    gateway.caller(http)
+    if part not in PARTS:
+        raise ApiError("not_found", f"a report's parts are {', '.join(PARTS)}")
+    if places.locked():
+        raise ApiError("rate_limited", f"{MAX_REPORTS_AT_ONCE} reports are already being made")
+    async with places:
+        trace = await gateway.ask(http, GetTrace(event_id))
+        # On a thread, since this loop also sends the log's heartbeats.
+        body = await asyncio.to_thread(_render, trace, part)
+    disposition = f'attachment; filename="{file_name(event_id, part)}"'
+    return _response(part, body, {"Content-Disposition": disposition})
+
+
+def _render(trace: bytes, part: str) -> bytes:
+    return PARTS[part](Report(msgspec.json.decode(trace, type=Trace))).encode()
+
+
+def _response(name: str, body: bytes, headers: dict[str, str]) -> web.Response:
+    media_type = _MEDIA_TYPES[PurePath(name).suffix]
+    return web.Response(body=body, content_type=media_type, charset="utf-8", headers=headers)

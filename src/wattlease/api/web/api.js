@@ -1,0 +1,110 @@
+// Talks to the controller that served the page.
+
+const READ_TIMEOUT_MS = 4000;
+const SLOW_TIMEOUT_MS = 30000;
+const RETRY_MS = 500;
+const GRACE_MS = 2500;
+const TOKEN = "wattlease-token";
+
+// The token lasts as long as the tab. One in the address's fragment is taken out of it.
+export const session = {
+  get token() {
+    const given = new URLSearchParams(location.hash.slice(1)).get("token");
+    if (given) {
+      sessionStorage.setItem(TOKEN, given);
+      history.replaceState(null, "", location.pathname);
+    }
+    return sessionStorage.getItem(TOKEN);
+  },
+  begin: (token) => sessionStorage.setItem(TOKEN, token),
+  end() {
+    sessionStorage.removeItem(TOKEN);
+    location.reload();
+  },
+};
+
+export class ApiError extends Error {
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+
+  // Whether a change may have been made all the same.
+  get undecided() {
+    return ["unreachable", "unavailable", "internal"].includes(this.code);
+  }
+}
+
+async function call(path, options, timeoutMs, read) {
+  try {
+    const response = await fetch(path, {
+      ...options,
+      headers: { Authorization: `Bearer ${session.token}`, ...options.headers },
+      signal: AbortSignal.timeout(timeoutMs),
+    });
+    if (response.ok) return await read(response);
+    const { code, message } = await response.json();
+    throw new ApiError(code, message);
+  } catch (error) {
+    if (error instanceof ApiError) throw error;
+    throw new ApiError("unreachable", "this controller does not answer");
+  }
+}
+
+export const get = (path) => call(path, {}, READ_TIMEOUT_MS, (response) => response.json());
+
+export function post(path, body) {
+  const headers = { "Content-Type": "application/json" };
+  const options = { method: "POST", headers, body: body && JSON.stringify(body) };
+  return call(path, options, SLOW_TIMEOUT_MS, (response) => response.json());
+}
+
+export const download = (path) =>
+  call(path, {}, SLOW_TIMEOUT_MS, async (response) => {
+    const [, name] = response.headers.get("Content-Disposition").match(/filename="(.*)"/);
+    const href = URL.createObjectURL(await response.blob());
+    Object.assign(document.createElement("a"), { href, download: name }).click();
+    setTimeout(() => URL.revokeObjectURL(href), SLOW_TIMEOUT_MS);
+  });
+
+// Two clocks, since one stops while the computer sleeps and the other can be set back.
+const stamp = () => [performance.now(), Date.now()];
+const sinceMs = ([steady, wall]) => Math.max(performance.now() - steady, Date.now() - wall);
+
+// One view, fetched again and again. Its age counts from when it was asked for.
+export class Feed {
+  value = null;
+  error = null;
+  #askedAt = stamp();
+  #round = 0;
+
+  constructor(everyMs, fetchValue, onValue) {
+    Object.assign(this, { everyMs, fetchValue, onValue });
+  }
+
+  get ageS() {
+    return sinceMs(this.#askedAt) / 1000;
+  }
+
+  get stale() {
+    return sinceMs(this.#askedAt) > this.everyMs + GRACE_MS;
+  }
+
+  // Fetches now. An answer to an earlier fetch is then dropped.
+  async refresh() {
+    const [round, askedAt] = [++this.#round, stamp()];
+    const [value, error] = await this.fetchValue(this.value).then(
+      (answer) => [answer, null],
+      (failure) => [null, failure],
+    );
+    if (round !== this.#round) return;
+    const waitMs = error ? RETRY_MS : Math.max(this.everyMs - sinceMs(askedAt), RETRY_MS);
+    setTimeout(() => round === this.#round && this.refresh(), waitMs);
+    this.error = error;
+    if (error?.code === "unauthorized") session.end();
+    if (error) return;
+    // Shown first: if that fails, the panel goes stale rather than looking fresh.
+    this.onValue(value);
+    [this.value, this.#askedAt] = [value, askedAt];
+  }
+}

@@ -1,0 +1,141 @@
+// Power against the baseline, targets and windows. The live page and the report share it.
+import { clockTime, power, seconds } from "./units.js";
+
+const HEIGHT = 290;
+const colour = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`).trim();
+
+export class PowerChart {
+  constructor(element, { slack, utc = false }) {
+    this.slack = slack;
+    this.view = { events: [], baseline: null };
+    const zone = utc ? "UTC" : undefined;
+    const axis = {
+      stroke: () => colour("quiet"),
+      grid: { stroke: () => colour("line"), width: 1 },
+      ticks: { show: false },
+    };
+    const options = {
+      width: element.clientWidth,
+      height: HEIGHT,
+      padding: [12, 28, 0, 0],
+      cursor: { y: false, drag: { x: utc } },
+      scales: { y: { range: (_, low, high) => this.#range(low, high) } },
+      axes: [
+        { ...axis, size: 30, space: 90, values: (_, at) => at.map((t) => clockTime(t, zone)) },
+        { ...axis, size: 78, values: (_, at) => at.map((mw) => power(mw)) },
+      ],
+      series: [
+        { label: "Time", value: (_, t) => (t == null ? "–" : clockTime(t, zone)) },
+        this.#series("Power", { stroke: () => colour("power"), width: 2.5 }),
+        this.#series("Measured part (the hatched rest is estimated)", {
+          stroke: () => colour("quiet"),
+          width: 1,
+          auto: false,
+        }),
+      ],
+      bands: [{ series: [1, 2], fill: (chart) => hatching(chart.ctx) }],
+      hooks: { drawClear: [() => this.#drawWindows()], draw: [() => this.#drawLevels()] },
+    };
+    this.chart = new uPlot(options, [[], [], []], element);
+    new ResizeObserver(() =>
+      this.chart.setSize({ width: element.clientWidth, height: HEIGHT }),
+    ).observe(element);
+  }
+
+  // A line is never drawn across more than `gapS` without a sample.
+  show({ times, power: total, estimated, gapS, events, baseline, from, to }) {
+    const data = [[], [], []];
+    const add = (...row) => row.forEach((value, column) => data[column].push(value));
+    times.forEach((at, index) => {
+      if (at - times[index - 1] > gapS) add(at - gapS / 2, null, null);
+      add(at, total[index], total[index] - estimated[index]);
+    });
+    this.view = { events, baseline };
+    this.chart.batch(() => {
+      this.chart.setData(data, from === undefined);
+      if (from !== undefined) this.chart.setScale("x", { min: from, max: to });
+    });
+  }
+
+  #series(label, style) {
+    return { label, value: (_, mw) => power(mw), points: { show: false }, ...style };
+  }
+
+  #range(low, high) {
+    const targets = this.view.events.map((event) => event.target_mw);
+    const limits = targets.map((mw) => mw * (1 + this.slack));
+    const levels = [low, high, this.view.baseline, ...targets, ...limits].filter((mw) => mw != null);
+    if (!levels.length) return [0, 1];
+    const [least, most] = [Math.min(...levels), Math.max(...levels)];
+    // A floor on the span keeps a steady site's noise from looking like an event.
+    const margin = Math.max(0.14 * (most - least), 0.03 * most, 1e-4);
+    return [Math.max(0, least - margin), most + margin];
+  }
+
+  #x(iso) {
+    const { left, width } = this.chart.bbox;
+    return Math.min(Math.max(this.chart.valToPos(seconds(iso), "x", true), left), left + width);
+  }
+
+  #drawWindows() {
+    const { ctx, bbox } = this.chart;
+    ctx.save();
+    ctx.fillStyle = colour("good");
+    for (const event of this.view.events) {
+      const [start, due, end] = [event.start, event.due, event.end].map((at) => this.#x(at));
+      ctx.globalAlpha = 0.05;
+      ctx.fillRect(start, bbox.top, Math.max(0, Math.min(due, end) - start), bbox.height);
+      ctx.globalAlpha = 0.14;
+      ctx.fillRect(due, bbox.top, Math.max(0, end - due), bbox.height);
+    }
+    ctx.restore();
+  }
+
+  #drawLevels() {
+    const { left, width } = this.chart.bbox;
+    const { events, baseline } = this.view;
+    if (baseline != null) {
+      this.#level(baseline, left, left + width, "quiet", [6, 4], `baseline ${power(baseline)}`, -1);
+    }
+    for (const event of events) {
+      const [due, end] = [this.#x(event.due), this.#x(event.end)];
+      if (end <= due) continue;
+      const limit = event.target_mw * (1 + this.slack);
+      this.#level(limit, due, end, "bad", [3, 3], `limit ${power(limit)}`, -1);
+      this.#level(event.target_mw, due, end, "good", [], `target ${power(event.target_mw)}`, 1);
+    }
+  }
+
+  // `side` is -1 for a label above the line, and 1 for one below it.
+  #level(mw, from, to, tone, dash, label, side) {
+    const { ctx } = this.chart;
+    const [y, ratio] = [this.chart.valToPos(mw, "y", true), uPlot.pxRatio];
+    ctx.save();
+    ctx.strokeStyle = ctx.fillStyle = colour(tone);
+    ctx.lineWidth = 1.5 * ratio;
+    ctx.setLineDash(dash.map((length) => length * ratio));
+    ctx.beginPath();
+    ctx.moveTo(from, y);
+    ctx.lineTo(to, y);
+    ctx.stroke();
+    ctx.font = `600 ${12 * ratio}px system-ui, sans-serif`;
+    ctx.textAlign = "right";
+    ctx.textBaseline = "middle";
+    if (ctx.measureText(label).width < to - from + 30 * ratio) {
+      ctx.fillText(label, to - 4 * ratio, y + side * 10 * ratio);
+    }
+    ctx.restore();
+  }
+}
+
+function hatching(ctx) {
+  const size = Math.round(6 * uPlot.pxRatio);
+  const tile = Object.assign(document.createElement("canvas"), { width: size, height: size });
+  const pen = tile.getContext("2d");
+  pen.strokeStyle = colour("quiet");
+  pen.globalAlpha = 0.6;
+  pen.moveTo(0, size);
+  pen.lineTo(size, 0);
+  pen.stroke();
+  return ctx.createPattern(tile, "repeat");
+}

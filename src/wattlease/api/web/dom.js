@@ -1,0 +1,48 @@
+// Builds the page's elements. Strings only ever become text nodes, never markup.
+
+export const byId = (id) => document.getElementById(id);
+
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  if (className) made.className = className;
+  made.append(...children.filter((child) => child != null));
+  return made;
+}
+
+// Isolated, so that a name's own direction marks cannot reorder the words around it.
+export const named = (text) => element("bdi", "", text);
+
+export const chip = (tone, text) => element("span", `chip ${tone}`, text);
+
+export const cell = (...children) => element("td", "", ...children);
+
+export const numberCell = (text) => element("td", "number", text);
+
+export const row = (...cells) => element("tr", "", ...cells);
+
+export function emptyRow(text) {
+  return row(Object.assign(element("td", "quiet", text), { colSpan: 9 }));
+}
+
+export function linkButton(text, onclick) {
+  return Object.assign(element("button", "link", text), { type: "button", onclick });
+}
+
+export function setText(id, text) {
+  if (byId(id).textContent !== text) byId(id).textContent = text;
+}
+
+export function setOutcome(id, tone, ...lines) {
+  byId(id).className = `outcome ${tone}`;
+  byId(id).replaceChildren(...lines.map((line) => element("p", "", line)));
+}
+
+const shown = new WeakMap();
+
+// Rebuilds only when `data` has changed, so that a click or a selection is not lost.
+export function fill(parent, data, build) {
+  const key = JSON.stringify(data);
+  if (shown.get(parent) === key) return;
+  shown.set(parent, key);
+  parent.replaceChildren(...build(data));
+}

@@ -1,0 +1,97 @@
+// Halls and their racks. Racks are drawn on a canvas, since a site can have thousands.
+import { byId, element, fill, named, setText } from "./dom.js";
+import { count, power } from "./units.js";
+
+// From the bottom of a rack's block to its top.
+const STATES = ["leased", "capped", "paused", "off", "silent", "stuck"];
+const MEANINGS = {
+  leased: "holds a lease and is not held back",
+  capped: "held under what its job wants",
+  paused: "its job is frozen in memory",
+  off: "shut down",
+  silent: "not heard from; it caps itself when its lease ends",
+  stuck: "its cap does not take",
+};
+const AREA_HEIGHT = 84;
+const [SMALLEST_BLOCK, LARGEST_BLOCK] = [5, 30];
+
+const halls = new Map();
+
+function stateCounts(servers, states) {
+  return states.map((state) => {
+    const label = element("span", `state ${state}`, `${count(servers[state])} ${state}`);
+    return Object.assign(label, { title: MEANINGS[state] });
+  });
+}
+
+const present = (servers) => STATES.filter((state) => servers[state] > 0);
+
+class Hall {
+  racks = [];
+
+  constructor(name) {
+    this.level = element("span", "quiet");
+    this.states = element("div", "states");
+    this.canvas = element("canvas");
+    this.canvas.onpointermove = (event) => this.#point(event);
+    const title = element("h3", "", "Hall ", named(name), " ", this.level);
+    byId("halls").append(element("div", "", title, this.states, this.canvas));
+    new ResizeObserver(() => requestAnimationFrame(() => this.draw())).observe(this.canvas);
+  }
+
+  show({ power_mw, target_mw, servers }) {
+    const target = target_mw == null ? "" : `, target ${power(target_mw)}`;
+    this.level.textContent = power(power_mw) + target;
+    fill(this.states, servers, () => stateCounts(servers, present(servers)));
+  }
+
+  draw() {
+    const width = this.canvas.clientWidth;
+    if (!width) return;
+    const fitting = Math.floor(Math.sqrt((width * AREA_HEIGHT) / (this.racks.length || 1)));
+    const size = (this.size = Math.min(Math.max(fitting, SMALLEST_BLOCK), LARGEST_BLOCK));
+    this.columns = Math.floor(width / size);
+    this.canvas.width = width * devicePixelRatio;
+    this.canvas.height = Math.ceil(this.racks.length / this.columns) * size * devicePixelRatio;
+    const pen = this.canvas.getContext("2d");
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    const style = getComputedStyle(this.canvas);
+    const colours = Object.fromEntries(STATES.map((s) => [s, style.getPropertyValue(`--${s}`)]));
+    const side = size - (size > 9 ? 2 : 1);
+    this.racks.forEach(({ servers }, index) => {
+      const [x, top] = [(index % this.columns) * size, Math.floor(index / this.columns) * size];
+      let left = STATES.reduce((sum, state) => sum + servers[state], 0);
+      const total = left;
+      // Each state paints over those below it, and at least two pixels: one stuck server shows.
+      for (const state of present(servers)) {
+        pen.fillStyle = colours[state];
+        pen.fillRect(x, top, side, Math.max(2, Math.round((side * left) / total)));
+        left -= servers[state];
+      }
+    });
+  }
+
+  #point({ offsetX, offsetY }) {
+    const [column, line] = [offsetX, offsetY].map((at) => Math.floor(at / this.size));
+    const rack = column < this.columns && this.racks[line * this.columns + column];
+    if (!rack) return;
+    const states = present(rack.servers).map((state) => `${rack.servers[state]} ${state}`);
+    setText("rack", `Rack ${rack.name}: ${power(rack.power_kw / 1000)}; ${states.join(", ")}`);
+  }
+}
+
+function hallNamed(name) {
+  if (!halls.has(name)) halls.set(name, new Hall(name));
+  return halls.get(name);
+}
+
+export function showHalls(status) {
+  fill(byId("site-states"), status.servers, (servers) => stateCounts(servers, STATES));
+  for (const hall of status.halls) hallNamed(hall.name).show(hall);
+}
+
+export function showRacks(racks) {
+  for (const hall of halls.values()) hall.racks = [];
+  for (const rack of racks) hallNamed(rack.hall).racks.push(rack);
+  for (const hall of halls.values()) hall.draw();
+}

@@ -1,0 +1,39 @@
+// Quantities and times as the page writes them.
+
+export const seconds = (iso) => Date.parse(iso) / 1000;
+
+// `round` is Math.floor for an offer, so that asking for the amount shown is not too much.
+export function power(mw, round = Math.round) {
+  if (mw == null) return "–";
+  const [value, unit] = Math.abs(mw) >= 1 ? [mw, "MW"] : [mw * 1000, "kW"];
+  const places = Math.abs(value) >= 100 ? 1 : 2;
+  return `${(round(value * 10 ** places) / 10 ** places).toFixed(places)}\u00a0${unit}`;
+}
+
+export function duration(total) {
+  if (total < 60) return `${Number(Math.max(0, total).toFixed(2))}\u00a0s`;
+  const whole = Math.round(total);
+  const parts = [
+    [Math.floor(whole / 3600), "h"],
+    [Math.floor(whole / 60) % 60, "min"],
+    [whole < 3600 ? whole % 60 : 0, "s"],
+  ];
+  return parts.filter(([n]) => n).map(([n, unit]) => `${n}\u00a0${unit}`).join(" ");
+}
+
+export const percent = (share, places = 1) => `${(100 * share).toFixed(places)}%`;
+
+export const count = (n) => n.toLocaleString("en");
+
+export const counted = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+export function clockTime(epochS, timeZone) {
+  return new Date(epochS * 1000).toLocaleTimeString("en-GB", { timeZone });
+}
+
+export function moment(iso) {
+  const at = new Date(iso);
+  const today = at.toDateString() === new Date().toDateString();
+  const day = today ? "" : `${at.toLocaleDateString("en-GB", { dateStyle: "medium" })} `;
+  return day + clockTime(at / 1000);
+}

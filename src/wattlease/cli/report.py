@@ -1,0 +1,57 @@
+"""`wattlease event report`: the proof of what an event delivered."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from wattlease.cli import wording
+from wattlease.cli.connection import ConfigOption, connect
+from wattlease.cli.terminal import Exit, Format, FormatOption, facts, fail, show, warn
+
+if TYPE_CHECKING:
+    from rich.table import Table
+
+    from wattlease.api.report import Report
+
+
+def command(
+    id: Annotated[str, typer.Argument(help="The event's id.")],
+    out: Annotated[Path, typer.Option(help="The folder to write the files in.")] = Path(),
+    output: FormatOption = Format.TEXT,
+    config: ConfigOption = None,
+) -> None:
+    """Write an event's report as an HTML page and CSV tables, and print its figures."""
+    from wattlease.api.report import Report
+
+    with connect(config) as client:
+        report = Report(client.trace(id))
+    try:
+        paths = report.write(out)
+    except OSError as error:
+        fail(f"cannot write {error.filename}: {error.strerror}", Exit.FAILED)
+    show(report.figures, output, lambda _: _render(report))
+    warn("\n".join(f"wrote {path}" for path in paths))
+
+
+def _render(report: "Report") -> "Table":
+    event, figures = report.trace.event, report.figures
+    return facts(
+        ("event", event.id),
+        ("verdict", event.verdict if event.result == "accepted" else "refused"),
+        ("baseline", wording.power(figures.baseline_mw)),
+        ("target", wording.power(figures.target_mw)),
+        ("time to target", _filled("{:.1f} s", figures.time_to_target_s)),
+        ("delivery", _filled("{:.1%}", figures.delivery)),
+        ("energy", _filled("{:.4g} MWh", figures.delivered_mwh)),
+        ("worst excess", wording.power(figures.worst_excess_mw)),
+        ("ramp", _filled("{}/s", wording.power(figures.ramp_mw_per_s))),
+        ("work lost", _filled("{:.2%}", figures.work_lost)),
+        ("estimated", _filled("{:.1%} of the energy in the window", figures.estimated_share)),
+        ("not sampled", _filled("{:.0f} s of the window", figures.unsampled_s or None)),
+        ("source", report.source),
+    )
+
+
+def _filled(pattern: str, value: object) -> str | None:
+    return None if value is None else pattern.format(value)

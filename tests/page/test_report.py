@@ -1,0 +1,145 @@
+import csv
+import io
+import json
+import ssl
+
+import httpx
+import pytest
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from tests.page.traces import MARKUP, NAMES, trace
+from wattlease.api.report import PARTS, PLOTTED_SPANS, Report, file_name
+from wattlease.cli.main import app
+from wattlease.model.api import Problem
+
+MEAN_MW = 31.7 + 0.8 / 101
+
+
+def rows(text):
+    return list(csv.DictReader(io.StringIO(text.removeprefix("\ufeff"))))
+
+
+def test_the_figures_of_a_known_trace():
+    figures = Report(trace()).figures
+    assert figures.time_to_target_s == 3
+    assert figures.delivery == pytest.approx((38 - MEAN_MW) / 6)
+    assert figures.delivered_mwh == pytest.approx((38 - MEAN_MW) * 100 / 3600)
+    assert figures.worst_excess_mw == pytest.approx(0.5)
+    assert figures.ramp_mw_per_s == pytest.approx(0.8)
+    assert figures.work_lost == pytest.approx(0.04)
+    assert figures.recovery_s == 8
+    assert figures.estimated_share == pytest.approx(1.6 * 50 / 101 / MEAN_MW)
+    assert (figures.window_s, figures.unsampled_s) == (100, 0)
+
+
+def test_the_ramp_is_found_in_samples_more_than_a_second_apart():
+    figures = Report(trace([1.02 * step for step in range(130)])).figures
+    assert figures.ramp_mw_per_s == pytest.approx(0.8)
+
+
+def test_no_energy_is_claimed_for_time_that_was_not_sampled():
+    figures = Report(trace([*range(-10, 31), *range(60, 91)])).figures
+    assert figures.unsampled_s == 30 + 20
+    assert figures.delivered_mwh == pytest.approx(6.3 * 50 / 3600)
+
+
+def test_an_open_window_counts_only_so_far():
+    figures = Report(trace(range(-10, 41), state="holding", verdict="pending")).figures
+    assert (figures.window_s, figures.unsampled_s, figures.recovery_s) == (30, 0, None)
+
+
+def test_a_target_that_is_never_reached_has_no_time():
+    report = Report(trace(target_mw=30.0, verdict="missed"))
+    assert report.figures.time_to_target_s is None
+    assert "Promise missed" in report.page()
+
+
+@pytest.mark.parametrize(
+    "odd",
+    [
+        trace([]),
+        trace([5]),
+        trace([50]),
+        trace(result="refused", state="refused", verdict="none", target_mw=None, feasible_mw=2.0),
+        trace(target_mw=40.0),
+        trace(state="cancelled", verdict="none", end=trace().event.start),
+    ],
+    ids=["empty", "early", "single", "refused", "no drop", "cancelled before due"],
+)
+def test_every_part_is_made_for_an_unusual_event(odd):
+    report = Report(odd)
+    assert all(render(report) for render in PARTS.values())
+    assert "nan" not in report.figures_csv()
+
+
+def test_samples_are_split_into_measured_and_estimated():
+    (sample,) = (row for row in rows(Report(trace()).samples_csv()) if row["t_s"] == "20")
+    assert sample == {
+        "at": "2030-07-01T12:00:20.000+00:00",
+        "t_s": "20",
+        "in_window": "1",
+        "power_mw": "31.7",
+        "measured_mw": "30.1",
+        "estimated_mw": "1.6",
+        "work_share": "0.96",
+    }
+
+
+def test_names_stay_text_in_the_tables_and_the_page():
+    report = Report(trace(id=MARKUP))
+    written = [row["job"] for row in rows(report.jobs_csv())][::-1]
+    assert written == [MARKUP, *(f"'{name}" for name in NAMES[1:6]), 'a,"b"', "x;'=1+1", "größe"]
+    assert rows(Report(trace(id="=1+1")).figures_csv())[0]["id"] == "'=1+1"
+    assert "<script>alert" not in report.page()
+
+
+def test_a_long_plot_is_thinned_without_losing_its_excess():
+    page = Report(trace(range(-10, 50_000))).page()
+    plot = json.loads(page.split('id="plot">')[1].split("</script>")[0])
+    assert len(plot["power"]) <= 2 * PLOTTED_SPANS
+    assert 32.5 in plot["power"]
+
+
+def test_no_id_leaves_the_folder_or_takes_another_ids_files():
+    names = {file_name(id, "jobs.csv") for id in ("../x", "..\\x", "_x", "-rf", 'a"b', "é" * 200)}
+    assert len(names) == 6
+    assert not any(set(name) & set('/\\"') or name[0] in "-." or len(name) > 99 for name in names)
+
+
+def test_the_command_writes_the_files_and_prints_the_figures(cluster, tmp_path):
+    cluster.answer(lambda _: trace())
+    cluster.profile().write(tmp_path / "client.toml")
+    options = ["--config", str(tmp_path / "client.toml"), "--out", str(tmp_path / "proof")]
+    result = CliRunner().invoke(app, ["event", "report", "evening", *options])
+    assert (result.exit_code, "104.9%" in result.stdout) == (0, True)
+    assert {path.name for path in (tmp_path / "proof").iterdir()} == {f"evening-{p}" for p in PARTS}
+
+
+def test_a_report_needs_a_token_and_the_page_does_not(cluster):
+    cluster.answer(lambda asked: trace(id="a/b") if asked.id == "a/b" else Problem("not_found", ""))
+    with httpx.Client(
+        base_url=f"https://{cluster.addresses[0]}",
+        verify=ssl.create_default_context(cafile=cluster.ca_file),
+        trust_env=False,
+    ) as http:
+        assert "default-src 'none'" in http.get("/").headers["Content-Security-Policy"]
+        paths = ["/page/context", "/v1/events/a%2Fb/report/jobs.csv"]
+        assert [http.get(path).status_code for path in paths] == [401, 401]
+        http.headers["Authorization"] = f"Bearer {cluster.secrets['read']}"
+        assert len(rows(http.get(paths[1]).text)) == len(NAMES)
+        missing = ["/v1/events/b/report/jobs.csv", "/v1/events/a%2Fb/report/x", "/page/page.py"]
+        assert [http.get(path).status_code for path in missing] == [404] * 3
+
+
+@pytest.mark.full
+def test_the_page_draws_its_plot_with_no_other_file(page, tmp_path):
+    path, *_ = Report(replace(trace(id=MARKUP), complete=False)).write(tmp_path)
+    asked = []
+    page.on("request", lambda request: asked.append(request.url))
+    page.goto(path.as_uri())
+    page.wait_for_selector("#chart canvas")
+    assert page.inner_text("h1") == f"Event report: {MARKUP}"
+    assert page.locator("#jobs bdi").all_text_contents() == list(NAMES[::-1])
+    assert "not complete" in page.inner_text("main")
+    assert asked == [path.as_uri()]
