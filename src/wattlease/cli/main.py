@@ -21,6 +21,7 @@ from wattlease.cli import (
     override,
     restore,
     run,
+    slurm,
     status,
     up,
 )
@@ -38,6 +39,7 @@ app.command("status")(status.command)
 app.command("offer")(offer.command)
 app.command("audit")(audit.command)
 app.command("openadr")(openadr.command)
+app.command("slurm")(slurm.command)
 app.add_typer(event.app, name="event")
 app.add_typer(job.app, name="job")
 app.add_typer(node.app, name="node")

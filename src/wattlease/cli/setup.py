@@ -30,6 +30,8 @@ def explaining_errors() -> Iterator[None]:
 
 def load_site(path: Path) -> "Site":
     """Read the site file, and have each of its sections checked by the code that uses it."""
+    from wattlease.adapters.slurm.rules import slurm_settings
+    from wattlease.adapters.openadr import settings as openadr_settings
     from wattlease.devices import factory
     from wattlease.runtime import sitefile
     from wattlease.runtime.jobs.settings import job_settings
@@ -38,6 +40,8 @@ def load_site(path: Path) -> "Site":
     checks: dict[str, sitefile.SectionCheck] = {
         "devices": factory.check,
         "jobs": lambda site: job_settings(site.sections),
+        "slurm": slurm_settings,
+        "openadr": openadr_settings.read,
         "store": lambda site: sitefile.section(site, "store", StoreSettings),
     }
     with explaining_errors():

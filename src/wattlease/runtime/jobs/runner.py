@@ -186,6 +186,8 @@ class ProcessRunner:
 
     def stop(self, why: StopReason) -> None:
         if instance := self._instance():
+            if instance.record.external is not None:
+                self.resume()  # It is not ours to kill, and must not be left frozen.
             with suppress(FileNotFoundError):
                 instance.folder.stopping.touch()
             if why in ("moved", "parked"):  # It goes on elsewhere, so nothing here is a result.

@@ -37,8 +37,11 @@ class SlurmJob(SignalledGroup):
                 found += below
         return found
 
+    def freeze(self) -> bool:
+        self._stopped = []  # An srun on another server can start a new step here at any time.
+        return super().freeze()
+
     def end(self) -> bool:
-        self.thaw()
         return True
 
     def _is_step_daemon(self, process: Process) -> bool:

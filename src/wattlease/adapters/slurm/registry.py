@@ -1,0 +1,140 @@
+"""Keeps the cluster's list of external jobs equal to what Slurm runs."""
+
+import secrets
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
+
+from wattlease.adapters.slurm.ports import Cluster, Log, QueueEntry
+from wattlease.adapters.slurm.rules import Rules
+from wattlease.api.errors import ApiError
+from wattlease.model.api import MAX_PAGE
+from wattlease.model.jobs import MAX_GANG, JobSpec
+from wattlease.model.site import Site
+from wattlease.model.views import JobView
+from wattlease.runtime.jobs.slurm import PREFIX
+
+REREAD_S = 15.0
+CHANGES_PER_PASS = 200
+"""So that a long backlog does not delay the next look at whether starts must be held."""
+
+
+class Part(NamedTuple):
+    """A Slurm job's servers of one type in one hall: one job to the cluster."""
+
+    servers: tuple[str, ...]
+    spec: JobSpec
+
+
+def slurm_id(spec: JobSpec) -> str:
+    return (spec.external or "").removeprefix(PREFIX)
+
+
+def slurm_jobs(cluster: Cluster, state: str | None = None, affected: bool = False) -> list[JobView]:
+    views: list[JobView] = []
+    while True:
+        page = cluster.jobs(state=state, affected=affected, offset=len(views), limit=MAX_PAGE)
+        views += page.items
+        if not page.items or len(views) >= page.total:
+            return [view for view in views if (view.spec.external or "").startswith(PREFIX)]
+
+
+def parts_of(jobs: list[QueueEntry], site: Site, rules: Rules) -> Iterator[Part]:
+    """A server has one job, so a shared one goes to the job that came first.
+
+    Freezing that job would not idle the server, as the plan expects. So it is only capped.
+    """
+    tenants = Counter(node for job in jobs for node in job.nodes)
+    taken: set[str] = set()
+    for job in sorted(jobs, key=lambda job: (job.started_at, int(job.id))):
+        groups = defaultdict(list)
+        for node in job.nodes:
+            if node in site.index_of and node not in taken:
+                server = site.servers[site.index_of[node]]
+                groups[server.hall, server.type].append(node)
+        taken.update(job.nodes)
+        freezable = job.state == "RUNNING" and all(tenants[node] == 1 for node in job.nodes)
+        for (_, server_type), nodes in groups.items():
+            for first in range(0, len(nodes), MAX_GANG):
+                servers = tuple(sorted(nodes[first : first + MAX_GANG]))
+                if spec := rules.spec(job, server_type, len(servers)):
+                    pause = spec.pause if freezable else "never"
+                    yield Part(servers, msgspec.structs.replace(spec, pause=pause))
+
+
+class Registry:
+    def __init__(self, site: Site, rules: Rules, cluster: Cluster, log: Log) -> None:
+        self._site = site
+        self._rules = rules
+        self._cluster = cluster
+        self._log = log
+        self._registered: dict[str, Part] = {}
+        self._refused: set[tuple[str, ...]] = set()
+        self._reread_at = 0.0
+
+    def update(self, jobs: list[QueueEntry], holding: bool, now: float) -> None:
+        try:
+            if not 0 < self._reread_at - now <= REREAD_S:
+                self._reread(now)
+            wanted = {part.servers: part for part in parts_of(jobs, self._site, self._rules)}
+            by_id = {job.id: job for job in jobs}
+            self._let_go(wanted, by_id, holding)
+            self._register(wanted, by_id)
+        except ApiError:
+            self._reread_at = 0.0  # A change may have been made although it got no answer.
+            raise
+
+    def _reread(self, now: float) -> None:
+        views = [
+            view for state in ("queued", "running") for view in slurm_jobs(self._cluster, state)
+        ]
+        self._registered = {view.id: Part(tuple(sorted(view.servers)), view.spec) for view in views}
+        self._refused.clear()
+        self._reread_at = now + REREAD_S
+
+    def _let_go(
+        self, wanted: dict[tuple[str, ...], Part], jobs: dict[str, QueueEntry], holding: bool
+    ) -> None:
+        stale = []
+        for id, part in self._registered.items():
+            job = jobs.get(slurm_id(part.spec))
+            still_there = job is not None and set(part.servers) <= set(job.nodes)
+            # Letting go thaws a job, so during an event a mere change of its rule has to wait.
+            if wanted.get(part.servers) != part and not (holding and still_there):
+                stale.append(id)
+        for id in stale[:CHANGES_PER_PASS]:
+            self._cluster.cancel_job(id)
+            self._log("let_go", job=id)
+            del self._registered[id]
+
+    def _register(self, wanted: dict[tuple[str, ...], Part], jobs: dict[str, QueueEntry]) -> None:
+        busy = {server for part in self._registered.values() for server in part.servers}
+        missing = [
+            part
+            for part in wanted.values()
+            if busy.isdisjoint(part.servers) and part.servers not in self._refused
+        ]
+        # A random order, so that jobs that meet a conflict each time do not starve the others.
+        secrets.SystemRandom().shuffle(missing)
+        for part in missing[:CHANGES_PER_PASS]:
+            self._submit(part, jobs[slurm_id(part.spec)])
+
+    def _submit(self, part: Part, job: QueueEntry) -> None:
+        # An id is spent for ever, and one Slurm job may be registered many times.
+        id = f"slurm-{job.id}-{secrets.token_hex(4)}"
+        try:
+            self._cluster.submit_job(id, part.spec, part.servers)
+        except ApiError as error:
+            if error.code not in ("conflict", "invalid", "not_found"):
+                raise
+            # A conflict is usually the server's last job, which is let go of within a second.
+            if error.code != "conflict":
+                self._refused.add(part.servers)
+            self._log("not_registered", slurm_job=job.id, why=error.message)
+            return
+        self._registered[id] = part
+        self._log("registered", job=id, servers=len(part.servers), pause=part.spec.pause)
+        if complaint := self._rules.complaint(job):
+            self._log("comment_ignored", slurm_job=job.id, why=complaint)

@@ -1,0 +1,105 @@
+"""The site file's `[slurm]` table: a job's weight, workload and pause mode."""
+
+import re
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from wattlease.adapters.slurm.ports import QueueEntry
+from wattlease.model.jobs import JobSpec, Name
+from wattlease.model.site import Site
+from wattlease.runtime.jobs.slurm import PREFIX
+from wattlease.runtime.sitefile import section
+
+Weight = Annotated[float, Meta(gt=0, le=1e9)]
+
+_COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
+
+
+class Rule(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    weight: Weight | None = None
+    workload: Name | None = None
+    pause: Literal["freeze", "never"] | None = None
+
+    def under(self, other: "Rule") -> "Rule":
+        """With whatever the other rule sets."""
+        return msgspec.structs.replace(self, **msgspec.to_builtins(other))
+
+
+class SlurmSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    default: Rule = Rule()
+    partitions: dict[str, Rule] = field(default_factory=dict)
+    qos: dict[str, Rule] = field(default_factory=dict)
+    comments: bool = True
+    max_comment_weight: Weight | None = None
+    """Users write comments. Unless this is set, one can only lower its job's weight."""
+    poll_s: Annotated[float, Meta(ge=0.1, le=30)] = 1.0
+
+
+def slurm_settings(site: Site) -> SlurmSettings:
+    settings = section(site, "slurm", SlurmSettings) or SlurmSettings()
+    rules = {"slurm.default": settings.default}
+    rules |= {f"slurm.partitions.{name}": rule for name, rule in settings.partitions.items()}
+    rules |= {f"slurm.qos.{name}": rule for name, rule in settings.qos.items()}
+    for key, rule in rules.items():
+        if rule.workload is not None and rule.workload not in site.workload_named:
+            raise ValueError(f"{key}.workload: the site has no workload {rule.workload!r}")
+    return settings
+
+
+def read_comment(comment: str) -> Rule:
+    """From a word such as `wattlease:pause=freeze,weight=2`. Raises `ValueError`."""
+    found = _COMMENT.search(comment)
+    pairs = [pair.partition("=") for pair in found[1].split(",")] if found else []
+    return msgspec.convert({name: value for name, _, value in pairs}, Rule, strict=False)
+
+
+class Rules:
+    def __init__(self, site: Site, settings: SlurmSettings) -> None:
+        self._site = site
+        self._settings = settings
+        by_draw = sorted(site.workloads, key=lambda workload: workload.busy_w)
+        self._hungriest = {workload.server_type: workload.name for workload in by_draw}
+
+    def spec(self, job: QueueEntry, server_type: str, servers: int) -> JobSpec | None:
+        """None if the site declares no workload for this type of server."""
+        rule = self._rule(job)
+        named = self._site.workload_named.get(rule.workload or "")
+        fits = named is not None and named.server_type == server_type
+        workload = rule.workload if fits else self._hungriest.get(server_type)
+        if workload is None:
+            return None
+        return JobSpec(
+            workload,
+            servers=servers,
+            weight=rule.weight or 1.0,
+            pause=rule.pause or "never",
+            external=PREFIX + job.id,
+        )
+
+    def complaint(self, job: QueueEntry) -> str | None:
+        """Why the job's comment is ignored."""
+        try:
+            self._comment(job)
+        except ValueError as error:
+            return str(error)
+        return None
+
+    def _rule(self, job: QueueEntry) -> Rule:
+        settings = self._settings
+        rule = settings.default
+        for partition in job.partitions[:1]:
+            rule = rule.under(settings.partitions.get(partition, Rule()))
+        rule = rule.under(settings.qos.get(job.qos, Rule()))
+        if self.complaint(job):
+            return rule
+        most = max(rule.weight or 1.0, settings.max_comment_weight or 0.0)
+        rule = rule.under(self._comment(job))
+        return rule.under(Rule(weight=min(rule.weight or 1.0, most)))
+
+    def _comment(self, job: QueueEntry) -> Rule:
+        rule = read_comment(job.comment) if self._settings.comments else Rule()
+        if rule.workload is not None and rule.workload not in self._site.workload_named:
+            raise ValueError(f"the site has no workload {rule.workload!r}")
+        return rule

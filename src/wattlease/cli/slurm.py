@@ -1,0 +1,42 @@
+"""`wattlease slurm`."""
+
+from wattlease.cli import places
+from wattlease.cli.connection import ConfigOption, connect
+from wattlease.cli.setup import SiteOption, explaining_errors, load_site
+from wattlease.cli.terminal import Exit, fail
+
+
+def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) -> None:
+    """Register Slurm's jobs and hold its starts during events, until SIGTERM.
+
+    Run one for a site, as a Slurm administrator, with an operator token.
+    """
+    import signal
+    import threading
+    import time
+
+    from wattlease.adapters.slurm.adapter import Adapter
+    from wattlease.adapters.slurm.commands import SlurmCommands
+    from wattlease.adapters.slurm.ports import SlurmError
+    from wattlease.adapters.slurm.rules import slurm_settings
+    from wattlease.runtime.logs import Log
+
+    with explaining_errors():
+        site = load_site(site_file)
+        settings = slurm_settings(site)
+    slurm, log, stop = SlurmCommands(), Log("slurm"), threading.Event()
+    try:
+        nodes = {node.name for node in slurm.nodes()}
+    except SlurmError as error:
+        fail(str(error), Exit.UNAVAILABLE)
+    if nodes.isdisjoint(site.index_of):
+        fail(f"no Slurm node has the name of a server in {site_file}")
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: stop.set())
+    log("started", nodes=len(nodes), nodes_outside_the_site=len(nodes - site.index_of.keys()))
+    with connect(config) as client:
+        adapter = Adapter(site, settings, slurm, client, log)
+        while not stop.is_set():
+            adapter.step(time.time())
+            stop.wait(settings.poll_s)
+    log("stopped")
