@@ -61,6 +61,7 @@ def test_a_server_keeps_only_its_own_part():
         ('idle_w = "300W"', "idle_w = -300", "negative"),
         ('"500ms"', '"500kW"', "unknown unit 'kW'"),
         ('cap_fail_rate = "3%"', "cap_fail_rate = 3", "a share below 1"),
+        ("slowdown = 0.55", 'slowdown = "21%"', "a plain number"),
         ('"1MW/s"', '"0MW/s"', "above 0"),
         ("[ratings]", "[rating]", "did you mean 'ratings'"),
         ('name = "halvard"', "format = 2", "format"),
@@ -152,7 +153,8 @@ def test_an_inventorys_error_names_its_line_and_cause(tmp_path, content, error):
 
 
 def test_ranges_expand():
-    assert expand("g[08-10,2], r[1-2]n[9-10] x") == ["g08", "g09", "g10", "g2", "r1n9", "r1n10", "r2n9", "r2n10", "x"]
+    assert expand("g[08-10,2], x") == ["g08", "g09", "g10", "g2", "x"]
+    assert expand("r[1-2]n[9-10]") == ["r1n9", "r1n10", "r2n9", "r2n10"]
 
 
 @pytest.mark.parametrize("text", ["", "a[1", "a]", "a[]", "a[x]", "a[1-05]", "a[1-9999][1-9999]"])

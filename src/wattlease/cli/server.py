@@ -1,19 +1,18 @@
 """`wattlease-agent` and `wattlease-guard`. They run on every server, so they import little."""
 
 import argparse
-import gc
+import os
 import sys
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import msgspec
 
 from wattlease.cli import places
 from wattlease.devices.factory import open_power
-from wattlease.devices.power import ServerPower
+from wattlease.model.ports import DeviceError, Power
 from wattlease.model.site import Site
-from wattlease.runtime import sitefile
 from wattlease.runtime.jobs.runner import ProcessRunner
 from wattlease.runtime.jobs.settings import job_settings
 from wattlease.runtime.keys import Keyring, load_node_keys
@@ -40,7 +39,7 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         keys.reload()
         agents.rekey()
 
-    with closing(_power(site)) as power, closing(StoreShipper(site, keys)) as shipper:
+    with _power(site, log) as power, closing(StoreShipper(site, keys)) as shipper:
         agents.add(keys, Ports(power, runner, shipper, FileWatchdog(watchdog)))
         log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
         log.tally(agents.drops, loop.call_later)
@@ -55,7 +54,7 @@ def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
     site = _own_part(site_file, name)
     log, loop, runner = Log(name), Loop(), _runner(site, state)
     log.capture_logging()
-    with closing(_power(site)) as power:
+    with _power(site, log) as power:
         Guards(loop, site).add(name, power, runner, FileWatchdog(watchdog))
         log("started", role="guard")
         loop.run()
@@ -87,11 +86,34 @@ def _main(run: Callable[[Path, Path, Path, Path], None], description: str) -> No
 
 
 def _own_part(site_file: Path, name: str) -> Site:
-    # Any object that is left from reading a large inventory keeps a whole megabyte of the heap
-    # from going back to the system. So all are let go, and the little needed is built anew.
-    packed = msgspec.msgpack.encode(sitefile.load_for_server(site_file, name))
-    gc.collect()
-    return msgspec.msgpack.decode(packed, type=Site)
+    """Read in a child, since a heap that has held a large inventory does not shrink again."""
+    reader, writer = os.pipe()
+    child = os.fork()
+    if child == 0:
+        try:
+            with open(writer, "wb") as pipe:
+                pipe.write(msgspec.msgpack.encode(_read_own_part(site_file, name)))
+        finally:
+            os._exit(0)
+    os.close(writer)
+    with open(reader, "rb") as pipe:
+        answer = pipe.read()
+    os.waitpid(child, 0)
+    if not answer:
+        raise ValueError(f"{site_file} could not be read: try `wattlease check` on it")
+    site: Site | str = msgspec.msgpack.decode(answer, type=Site | str)
+    if isinstance(site, str):
+        raise ValueError(site)
+    return site
+
+
+def _read_own_part(site_file: Path, name: str) -> Site | str:
+    from wattlease.runtime import sitefile
+
+    try:
+        return sitefile.load_for_server(site_file, name)
+    except sitefile.SiteFileError as error:
+        return str(error)
 
 
 def _require_relay_keys(site: Site, keys: Keyring) -> None:
@@ -103,9 +125,17 @@ def _require_relay_keys(site: Site, keys: Keyring) -> None:
             )
 
 
-def _power(site: Site) -> ServerPower:
+@contextmanager
+def _power(site: Site, log: Log) -> Iterator[Power]:
     (server,) = site.servers
-    return open_power(site.sections, site.type_named[server.type], server.name)
+    power = open_power(site.sections, site.type_named[server.type], server.name)
+    try:
+        yield power
+    finally:
+        try:
+            power.close()
+        except DeviceError as error:
+            log("last_cap_failed", why=str(error))
 
 
 def _runner(site: Site, state: Path) -> ProcessRunner:

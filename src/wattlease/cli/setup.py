@@ -30,8 +30,8 @@ def explaining_errors() -> Iterator[None]:
 
 def load_site(path: Path) -> "Site":
     """Read the site file, and have each of its sections checked by the code that uses it."""
-    from wattlease.adapters.slurm.rules import slurm_settings
     from wattlease.adapters.openadr import settings as openadr_settings
+    from wattlease.adapters.slurm.rules import slurm_settings
     from wattlease.devices import factory
     from wattlease.runtime import sitefile
     from wattlease.runtime.jobs.settings import job_settings

@@ -134,19 +134,20 @@ class Endpoint(Generic[Inbound]):
         else:
             self._transmit(datagram, address)
 
-    def drain(self, handle: Callable[[str, Inbound, SocketAddress], None], most: int) -> None:
-        """Read up to `most` datagrams, so that a flood cannot starve the timers."""
+    def drain(self, handle: Callable[[str, Inbound, SocketAddress], None], most: int) -> int:
+        """Read up to `most` datagrams, lest a flood starve the timers, and say how many."""
         receive, open_, gate = self.socket.recvfrom, self.codec.open, self._gate
-        for _ in range(most):
+        for count in range(most):
             try:
                 datagram, source = receive(MAX_DATAGRAM_BYTES)
             except BlockingIOError:
-                return
+                return count
             opened = open_(datagram)
             if isinstance(opened, str):
                 self.drops[opened] += 1
             elif gate is None or gate.receive(self._name, opened[0]):
                 handle(opened[0], opened[1], source)
+        return most
 
     def _transmit(self, datagram: bytes, address: SocketAddress) -> None:
         try:

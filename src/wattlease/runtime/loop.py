@@ -5,6 +5,7 @@ import itertools
 import os
 import select
 import signal
+import time
 from collections.abc import Callable
 
 from wattlease.runtime import clock
@@ -31,12 +32,18 @@ def reload_safely(log: Log, reload: Callback | None) -> None:
 
 
 class Loop:
-    def __init__(self) -> None:
+    """With `grain_s`, work gathers for that long between turns.
+
+    That is for a process with many agents or guards, where waking costs more than the work.
+    """
+
+    def __init__(self, grain_s: float = 0.0) -> None:
+        self._grain_s = grain_s
         self._epoll = select.epoll()
         self._readers: dict[int, Callback] = {}
         self._timers: list[tuple[float, int, Callback]] = []
         self._order = itertools.count()
-        self._stopping = False
+        self._stopping = self._behind = False
 
     def watch(self, fd: int, callback: Callback) -> None:
         self._epoll.register(fd, select.EPOLLIN)
@@ -65,7 +72,10 @@ class Loop:
         self.watch(reader, lambda: self._on_signals(os.read(reader, 64), on_hangup))
         try:
             while not self._stopping:
+                next_turn_at = clock.now() + self._grain_s
                 self.turn()
+                if (rest_s := next_turn_at - clock.now()) > 0 and not self._behind:
+                    time.sleep(rest_s)
         finally:
             self._stopping = False
             self.unwatch(reader)
@@ -87,6 +97,7 @@ class Loop:
             if not timers or timers[0][0] > now:
                 break
             heapq.heappop(timers)[2]()
+        self._behind = bool(timers) and timers[0][0] <= now
 
     def _on_signals(self, numbers: bytes, on_hangup: Callback | None) -> None:
         if signal.SIGTERM in numbers or signal.SIGINT in numbers:

@@ -20,6 +20,10 @@ from wattlease.runtime.service import Ticker, run_service
 SOCKET_BUFFER_BYTES = 8 << 20
 READ_BATCH = 256
 """More than a batch of pushes can bring back, so that answers never pile up."""
+GATHER_S = 0.01
+"""Waking costs several times what a report does, so a trickle is read a few reports at a time."""
+BURST = 32
+"""With this many in one read, the next is made without waiting."""
 
 
 class RelayDaemon:
@@ -38,15 +42,26 @@ class RelayDaemon:
         self._core = Relay(
             site, index, self._to_agent, self._to_controller, SystemRandom(), clock.now()
         )
-        self._ticker = Ticker(self._core)
+        self._ticker = Ticker(self)
+        self._next_read: asyncio.Handle | None = None
+
+    @property
+    def wake_at(self) -> float:
+        return self._core.wake_at
+
+    def tick(self, _: float) -> None:
+        self.endpoint.drain(self._on_report, READ_BATCH)
+        self._core.tick(clock.now())
 
     async def start(self) -> None:
         await self.links.listen(self._address)
-        self._loop.add_reader(self.endpoint.socket.fileno(), self._read)
+        self._read()
 
     def close(self) -> None:
         self._ticker.close()
         self.links.close()
+        if self._next_read is not None:
+            self._next_read.cancel()
         self._loop.remove_reader(self.endpoint.socket.fileno())
         self.endpoint.socket.close()
 
@@ -58,9 +73,17 @@ class RelayDaemon:
         bound.bind(address)
         return bound
 
+    def _on_readable(self) -> None:
+        self._loop.remove_reader(self.endpoint.socket.fileno())
+        self._read()
+
     def _read(self) -> None:
-        self.endpoint.drain(self._on_report, READ_BATCH)
+        count = self.endpoint.drain(self._on_report, READ_BATCH)
         self._ticker.rearm()
+        if count:
+            self._next_read = self._loop.call_later(GATHER_S if count < BURST else 0, self._read)
+        else:
+            self._loop.add_reader(self.endpoint.socket.fileno(), self._on_readable)
 
     def _on_report(self, name: str, report: Report, source: SocketAddress) -> None:
         # The answer goes to this datagram's source, but a replay must not redirect later pushes.

@@ -21,6 +21,7 @@ _PARSERS: dict[str, Callable[[str], float]] = {
     "_mb_per_s": lambda text: quantities.gigabytes_per_s(text) * 1e3,
     "_w": quantities.watts,
     "_s": quantities.seconds,
+    **dict.fromkeys(("_rate", "_share", "_noise", "_bias", "swing", "drift"), quantities.share),
 }
 
 
@@ -90,8 +91,10 @@ def _read_value(key: str, value: object, kind: Any) -> Any:
 
 def _read_number(key: str, value: object) -> float:
     if isinstance(value, str):
-        endings = (parse for ending, parse in _PARSERS.items() if key.endswith(ending))
-        return next(endings, quantities.share)(value)
+        for ending, parse in _PARSERS.items():
+            if key.endswith(ending):
+                return parse(value)
+        raise ValueError("give a plain number, with no unit and no quotes")
     number = msgspec.convert(value, float)
     if not 0 <= number < math.inf:
         raise ValueError(f"{value} is negative or not finite")
