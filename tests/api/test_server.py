@@ -1,5 +1,6 @@
 import json
 import re
+import socket
 from typing import get_args
 
 import pytest
@@ -164,3 +165,12 @@ def test_the_description_has_every_route_and_no_loose_reference(http):
     wanted = set(re.findall(r'"#/components/schemas/([^"]+)"', response.text))
     assert wanted == described["components"]["schemas"].keys()
     assert r"\\Z" not in response.text
+
+
+def test_bytes_that_are_not_http_are_refused_and_not_logged(cluster, caplog):
+    host, port = cluster.addresses[0].split(":")
+    tls = cluster.profile().tls()
+    with tls.wrap_socket(socket.create_connection((host, int(port))), server_hostname=host) as raw:
+        raw.sendall(b"GET /liveness HTTP/1.1\r\nA: \x00\r\n\r\n")
+        assert b" 400 " in raw.recv(100)
+    assert [record for record in caplog.records if record.name == "wattlease.api.server"] == []

@@ -10,9 +10,10 @@ from functools import cache, partial
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from wattlease.api import openapi
+from wattlease.api import openapi, page
 from wattlease.api.errors import HTTP_STATUS, ApiError, Error
 from wattlease.api.gateway import CALLER, GATEWAY, Controller, Gateway, Health
 from wattlease.api.limits import (
@@ -33,12 +34,22 @@ _TRUSTED = web.AppKey("trusted", set[web.RequestHandler])
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 
 
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    # Anyone can send bytes that are not HTTP, and must not be able to fill the log that way.
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
+_log.addFilter(_is_our_fault)
+
+
 async def serve(
     controller: Controller, address: str, tls: ssl.SSLContext, limits: Mapping[Lane, Limit] = LIMITS
 ) -> web.AppRunner:
     """Listen on HOST:PORT until the runner's `cleanup` is called."""
     app = build_app(controller, limits)
-    runner = web.AppRunner(app, access_log=None, auto_decompress=False, shutdown_timeout=1.0)
+    runner = web.AppRunner(
+        app, access_log=None, auto_decompress=False, logger=_log, shutdown_timeout=1.0
+    )
     app.cleanup_ctx.append(partial(_closing_strangers, runner))
     await runner.setup()
     try:
@@ -64,6 +75,7 @@ def build_app(controller: Controller, limits: Mapping[Lane, Limit]) -> web.Appli
     app.router.add_get("/readiness", partial(_readiness, controller.health))
     app.router.add_get("/metrics", metrics.scrape)
     app.router.add_get("/openapi.json", _description)
+    page.add_routes(app, controller)
     return app
 
 
