@@ -2,6 +2,7 @@
 import { clockTime, power, seconds } from "./units.js";
 
 const HEIGHT = 290;
+const [LABEL_WIDTH, LABEL_HEIGHT] = [126, 15];
 const colour = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`).trim();
 
 export class PowerChart {
@@ -17,7 +18,7 @@ export class PowerChart {
     const options = {
       width: element.clientWidth,
       height: HEIGHT,
-      padding: [12, 28, 0, 0],
+      padding: [12, LABEL_WIDTH, 0, 0],
       cursor: { y: false, drag: { x: utc } },
       scales: { y: { range: (_, low, high) => this.#range(low, high) } },
       axes: [
@@ -94,22 +95,26 @@ export class PowerChart {
   #drawLevels() {
     const { left, width } = this.chart.bbox;
     const { events, baseline } = this.view;
-    if (baseline != null) {
-      this.#level(baseline, left, left + width, "quiet", [6, 4], `baseline ${power(baseline)}`, -1);
-    }
-    for (const event of events) {
-      const [due, end] = [this.#x(event.due), this.#x(event.end)];
-      if (end <= due) continue;
-      const limit = event.target_mw * (1 + this.slack);
-      this.#level(limit, due, end, "bad", [3, 3], `limit ${power(limit)}`, -1);
-      this.#level(event.target_mw, due, end, "good", [], `target ${power(event.target_mw)}`, 1);
+    const levels = events.flatMap(({ due, end, target_mw: mw }) => {
+      const [from, to] = [this.#x(due), this.#x(end)];
+      return [
+        { name: "target", mw, from, to, tone: "good", dash: [] },
+        { name: "limit", mw: mw * (1 + this.slack), from, to, tone: "bad", dash: [3, 3] },
+      ];
+    });
+    levels.push({ name: "baseline", mw: baseline, from: left, to: left + width, tone: "quiet", dash: [6, 4] });
+    const shown = levels.filter(({ mw, from, to }) => mw != null && from < to);
+    let labelY = Infinity;
+    for (const level of shown.sort((a, b) => a.mw - b.mw)) {
+      const y = this.chart.valToPos(level.mw, "y", true);
+      labelY = Math.min(y, labelY - LABEL_HEIGHT * uPlot.pxRatio);
+      this.#drawLevel(level, y, labelY);
     }
   }
 
-  // `side` is -1 for a label above the line, and 1 for one below it.
-  #level(mw, from, to, tone, dash, label, side) {
-    const { ctx } = this.chart;
-    const [y, ratio] = [this.chart.valToPos(mw, "y", true), uPlot.pxRatio];
+  // The label stands in the margin, where the power line cannot cross it.
+  #drawLevel({ name, mw, from, to, tone, dash }, y, labelY) {
+    const [{ ctx, bbox }, ratio] = [this.chart, uPlot.pxRatio];
     ctx.save();
     ctx.strokeStyle = ctx.fillStyle = colour(tone);
     ctx.lineWidth = 1.5 * ratio;
@@ -118,12 +123,10 @@ export class PowerChart {
     ctx.moveTo(from, y);
     ctx.lineTo(to, y);
     ctx.stroke();
-    ctx.font = `600 ${12 * ratio}px system-ui, sans-serif`;
-    ctx.textAlign = "right";
+    ctx.font = `${12 * ratio}px system-ui, sans-serif`;
+    ctx.textAlign = "left";
     ctx.textBaseline = "middle";
-    if (ctx.measureText(label).width < to - from + 30 * ratio) {
-      ctx.fillText(label, to - 4 * ratio, y + side * 10 * ratio);
-    }
+    ctx.fillText(`${name} ${power(mw)}`, bbox.left + bbox.width + 6 * ratio, labelY);
     ctx.restore();
   }
 }

@@ -4,7 +4,6 @@ import { count, duration, percent, power } from "./units.js";
 
 const ACTION_TONES = { capped: "busy", paused: "warn", stranded: "bad" };
 const ROLE_TONES = { leader: "good", follower: "idle", silent: "bad" };
-const MOST_CHIPS = 12;
 
 export function showOffer({ firm }) {
   const rows = firm.map((it) => [duration(it.deadline_s), power(it.firm_mw, Math.floor), it.limited_by]);
@@ -39,25 +38,22 @@ export function showNoJobs(reason) {
   byId("jobs").replaceChildren(emptyRow(reason));
 }
 
-function group(title, note, chips) {
-  return [element("h3", "", `${title} `, element("span", "quiet", note)), element("div", "chips", ...chips)];
-}
+const group = (title, note, chips) =>
+  element("div", "chips", element("b", "", title), element("span", "quiet", note), ...chips);
 
-// Among many, only those that are down are named.
 function peers(title, all) {
   const down = all.filter((peer) => !peer.up);
-  const listed = all.length > MOST_CHIPS ? down : all;
-  const chips = listed.map(({ name, up }) => (up ? chip("idle", name) : chip("bad", `${name} down`)));
+  const chips = down.map(({ name }) => chip("bad", `${name} down`));
   return group(title, `${all.length - down.length} of ${all.length} up`, chips);
 }
 
 export function showCluster({ controllers, relays, stores, term, jobs }) {
-  const roles = controllers.map(({ name, role }) => [ROLE_TONES[role], `${name} ${role}`]);
+  const roles = controllers.map(({ name, role }) => [ROLE_TONES[role], role === "follower" ? name : `${name} ${role}`]);
   const states = Object.entries(jobs).filter(([, n]) => n > 0);
   fill(byId("cluster"), [roles, relays, stores, term, states], () => [
-    ...group("Controllers", `term ${term}`, roles.map((role) => chip(...role))),
-    ...peers("Stores", stores),
-    ...peers("Relays", relays),
-    ...group("Jobs", states.map(([state, n]) => `${count(n)} ${state}`).join(", ") || "none", []),
+    group("Controllers", `term ${term}`, roles.map((role) => chip(...role))),
+    peers("Stores", stores),
+    peers("Relays", relays),
+    group("Jobs", states.map(([state, n]) => `${count(n)} ${state}`).join(", ") || "none", []),
   ]);
 }
