@@ -94,7 +94,10 @@ class Tenant:
         self.rank = self._runner.scan()
 
     def start(self, start: Start) -> None:
-        if self.token or start.token <= self._spent_token:
+        if self.token:
+            return
+        if start.token <= self._spent_token:
+            self.replies.append(Stopped(start.token, 0))
             return
         self._start = start
         self._newest_save, self._saved = 0, None

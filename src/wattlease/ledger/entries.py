@@ -45,8 +45,6 @@ class JobPlaced(_Entry):
     token: int
     servers: tuple[str, ...]
     sessions: tuple[int, ...]
-    least_token: int
-    """Above every token that a server or store has shown, in case the log was restored."""
 
 
 class JobLeaving(_Entry):

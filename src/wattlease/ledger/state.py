@@ -170,7 +170,7 @@ class Ledger:
         state = self.state
         if any(name in self.job_on or name in state.asleep for name in placed.servers):
             return False
-        state.last_token = max(state.last_token + 1, placed.least_token)
+        state.last_token += 1
         job.token, job.servers, job.sessions = state.last_token, placed.servers, placed.sessions
         job.checkpoint_at, job.hall = at, None
         self.job_on.update(dict.fromkeys(job.servers, job))

@@ -79,6 +79,7 @@ class Saved(_Tagged):
 class Stopped(_Tagged):
     token: int
     challenge: int
+    """0 answers a `Start` for an instance that has been here and gone."""
 
 
 class Log(_Tagged):

@@ -1,0 +1,37 @@
+"""The cluster's calendar, which one controller's stepped clock cannot move."""
+
+from collections import deque
+from collections.abc import Collection
+from datetime import UTC, datetime
+
+from wattlease.model.timing import LeaseTime
+
+CHIME_S = 0.5
+TOLERANCE_S = 0.1
+
+
+class Clock:
+    def __init__(self, calendar: datetime, now: LeaseTime) -> None:
+        self._offset_s = calendar.timestamp() - now
+        self._peers: dict[str, deque[float]] = {}
+
+    def hear(self, peer: str, calendar_s: float, now: LeaseTime) -> None:
+        self._peers.setdefault(peer, deque(maxlen=4)).append(calendar_s - now)
+
+    def adjust(self, calendar: datetime, members: Collection[str], now: LeaseTime) -> None:
+        """Follow this machine's calendar while it agrees with the members' median."""
+        own_s = calendar.timestamp() - now
+        # A chime can only be late, so the largest recent offset is the best.
+        votes = sorted([own_s, *(max(s) for name, s in self._peers.items() if name in members)])
+        middle = votes[(len(votes) - 1) // 2], votes[len(votes) // 2]
+        median_s = min(middle, key=lambda offset_s: abs(offset_s - self._offset_s))
+        self._offset_s = own_s if abs(own_s - median_s) < TOLERANCE_S else median_s
+
+    def seconds(self, at: LeaseTime) -> float:
+        return at + self._offset_s
+
+    def calendar(self, at: LeaseTime) -> datetime:
+        return datetime.fromtimestamp(self.seconds(at), UTC)
+
+    def lease_time(self, at: datetime) -> LeaseTime:
+        return at.timestamp() - self._offset_s

@@ -1,0 +1,196 @@
+"""Takes each client's request, once a quorum has confirmed that this leader still leads."""
+
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from wattlease.control.leader import Leader
+from wattlease.control.office import Reply
+from wattlease.control.status import Reports
+from wattlease.control.views import STATES, event_view
+from wattlease.ledger import entries
+from wattlease.ledger.records import Event
+from wattlease.model import api, views
+from wattlease.model.api import Problem, ProblemError
+from wattlease.model.timing import LeaseTime
+from wattlease.raft import BusyError, Member, Node
+
+STATUS_FRESH_S = 0.1
+encode = msgspec.json.Encoder().encode
+
+
+class Desk:
+    def __init__(self, leader: Leader, node: Node, name: str) -> None:
+        self._leader = leader
+        self._office = leader.office
+        self._node = node
+        self._name = name
+        self._reports = Reports(leader)
+        self._status = -1, 0.0, b""
+
+    def handle(self, request: api.Request, actor: str, reply: Reply, now: LeaseTime) -> None:
+        try:
+            self._handle(request, actor, reply, now)
+        except ProblemError as error:
+            reply(error.problem)
+
+    def _handle(self, request: api.Request, actor: str, reply: Reply, now: LeaseTime) -> None:
+        leader, office, jobs = self._leader, self._office, self._leader.jobs
+        match request:
+            case api.GetStatus():
+                reply(self._status_json(now))
+            case api.SubmitEvent(event=event):
+                if not leader.events.answer_again(event, reply, now):
+                    picture = leader.look(now)
+                    if leader.settled:
+                        leader.sample(picture)
+                    leader.events.submit(event, actor, reply, picture)
+                    leader.govern(picture)
+            case api.GetLog():
+                leader.recent(now)
+                jobs.read_log(request, reply)
+            case _:
+                change, view = self._change(request, now)
+
+                def answer() -> None:
+                    try:
+                        reply(encode(view()))
+                    except ProblemError as error:
+                        reply(error.problem)
+
+                if change is None:
+                    answer()
+                elif not office.append(change, actor, answer):
+                    reply(Problem("unavailable", "the log is busy"))
+
+    def _change(
+        self, request: api.Request, now: LeaseTime
+    ) -> tuple[entries.Change | None, Callable[[], object]]:
+        """What a request adds to the log, and how to make its answer after that."""
+        office, jobs = self._office, self._leader.jobs
+        self._leader.recent(now)
+        match request:
+            case api.CancelEvent():
+                event = self._event(request.id)
+                live = not event.closed and event.cancelled_at is None
+                cancelled = entries.EventCancelled(request.id) if live else None
+                return cancelled, lambda: event_view(event, office, now)
+            case api.SubmitJob():
+                return jobs.submission(request), lambda: jobs.submitted(request)
+            case api.CancelJob():
+                job = jobs.find(request.id)
+                return entries.JobCancelled(job.number), lambda: jobs.view(job)
+            case api.CheckpointJob():
+                jobs.checkpoint(job := jobs.find(request.id))
+                return entries.Noted("checkpoint asked", job.id), lambda: jobs.view(job)
+            case api.MoveJob():
+                return jobs.move(request), lambda: jobs.view(jobs.find(request.id))
+            case api.DrainNode() | api.DeclareDead():
+                server = self._server(request.name)
+                change = self._service(request, server, now)
+                return change, lambda: self._reports.servers(now).node(server)
+            case api.AddMember() | api.RemoveMember():
+                return self._membership(request, now), lambda: self._controllers(now)
+        return None, lambda: self._read(request, now)
+
+    def _read(self, request: api.Request, now: LeaseTime) -> object:
+        office, leader, reports = self._office, self._leader, self._reports
+        match request:
+            case api.PreviewEvent():
+                return reports.preview(request.event, now)
+            case api.GetEvent():
+                return event_view(self._event(request.id), office, now)
+            case api.ListEvents():
+                every = reversed(office.ledger.state.events.items())
+                events = [event for name, event in every if name.startswith(request.prefix)]
+                chosen = events[request.offset : request.offset + request.limit]
+                return views.Page([event_view(event, office, now) for event in chosen], len(events))
+            case api.GetTrace():
+                return reports.trace(self._event(request.id), now)
+            case api.GetOffer():
+                return reports.offer(request.hall, now)
+            case api.GetPower():
+                return reports.power(request)
+            case api.GetRacks():
+                return reports.servers(now).racks(request.hall)
+            case api.GetJob():
+                return leader.jobs.view(leader.jobs.find(request.id))
+            case api.ListJobs():
+                return leader.jobs.page(request)
+            case api.ReserveStart():
+                return leader.jobs.reserve(request, leader.recent(now), leader.may_raise(now))
+            case api.ListNodes():
+                return self._nodes(request, now)
+            case api.ListAudit():
+                lines = office.ledger.state.audit[::-1]
+                return views.Page(
+                    lines[request.offset : request.offset + request.limit], len(lines)
+                )
+        raise ProblemError("invalid", f"{type(request).__name__} is not a read")
+
+    def _status_json(self, now: LeaseTime) -> bytes:
+        """Readings may be a moment old, but any change to an event makes a new answer."""
+        applied, made_at, _ = self._status
+        if applied != self._leader.news or now - made_at > STATUS_FRESH_S:
+            status = self._reports.status(self._controllers(now), now)
+            self._status = self._leader.news, now, encode(status)
+        return self._status[2]
+
+    def _event(self, name: str) -> Event:
+        if (event := self._office.ledger.state.events.get(name)) is None:
+            raise ProblemError("not_found", f"there is no event {name!r}")
+        return event
+
+    def _server(self, name: str) -> int:
+        if (server := self._office.inventory.site.index_of.get(name)) is None:
+            raise ProblemError("not_found", f"there is no server {name!r}")
+        return server
+
+    def _service(
+        self, request: api.DrainNode | api.DeclareDead, server: int, now: LeaseTime
+    ) -> entries.Change:
+        if isinstance(request, api.DrainNode):
+            return entries.ServiceChanged(request.name, "drained" if request.drain else None)
+        if self._leader.recent(now).responsive[server]:
+            raise ProblemError("conflict", f"{request.name} is still reporting: drain it instead")
+        return entries.ServiceChanged(request.name, "dead")
+
+    def _nodes(self, request: api.ListNodes, now: LeaseTime) -> views.Page[views.NodeView]:
+        inventory, servers = self._office.inventory, self._reports.servers(now)
+        wanted = inventory.within(inventory.scope(request.hall))
+        if request.state is not None:
+            if request.state not in STATES:
+                raise ProblemError("invalid", f"state must be one of {', '.join(STATES)}")
+            wanted = wanted & (servers.states == STATES.index(request.state))
+        found = np.flatnonzero(wanted)
+        chosen = found[request.offset : request.offset + request.limit].tolist()
+        return views.Page([servers.node(server) for server in chosen], len(found))
+
+    def _membership(
+        self, request: api.AddMember | api.RemoveMember, now: LeaseTime
+    ) -> entries.Change:
+        """Start the change. The client asks again until it is done, and then it is noted."""
+        node, adding = self._node, isinstance(request, api.AddMember)
+        if adding == any(member.name == request.name for member in node.members):
+            return entries.Noted("member added" if adding else "member removed", request.name)
+        try:
+            if isinstance(request, api.RemoveMember):
+                node.remove_member(request.name, now)
+            elif node.joining is None or node.joining.name != request.name:
+                node.add_member(Member(request.name, request.address), now)
+        except ValueError as error:
+            raise ProblemError("invalid", str(error)) from None
+        except BusyError as error:
+            raise ProblemError("unavailable", str(error)) from None
+        raise ProblemError("unavailable", f"the change for {request.name} is under way")
+
+    def _controllers(self, now: LeaseTime) -> list[views.ControllerView]:
+        node, patience_s = self._node, 2 * self._office.inventory.site.timing.election_s
+        listed = [views.ControllerView(x.name, x.address, "follower") for x in node.members]
+        for view in listed:
+            if view.name == self._name:
+                view.role = "leader"
+            elif now - node.heard_at(view.name) > patience_s:
+                view.role = "silent"
+        return listed

@@ -1,0 +1,169 @@
+"""One cycle of power control: plan, lower what must fall, raise what the limits and ramp allow."""
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Ints, fitting
+from wattlease.control.fleet import Fleet
+from wattlease.control.inventory import WHOLE_SITE, Inventory
+from wattlease.control.limits import Levels, Limit, levels
+from wattlease.control.picture import Picture
+from wattlease.control.planner import BACKSTOP, Market, Plan
+from wattlease.control.raising import Raises, wanted_raises
+from wattlease.control.ramp import Ramp
+from wattlease.control.shedding import ROUNDS, Shed
+from wattlease.model.timing import LeaseTime
+
+
+class Governor:
+    def __init__(self, inventory: Inventory, fleet: Fleet, ramp: Ramp, now: LeaseTime) -> None:
+        self._inventory = inventory
+        self._fleet = fleet
+        self._ramp = ramp
+        self._cycled_at = now
+        self._spare_w: dict[int, float] = {}
+        self.waiting_w: Floats = np.zeros(inventory.halls)
+        """By hall: the rises that are wanted and not yet ordered or not yet acknowledged."""
+        self.waiting = True
+        self.raised_at = now
+        self.over_limit = False
+        self.doing = "taking over"
+
+    def cycle(self, picture: Picture, limits: list[Limit], may_raise: bool) -> None:
+        now, gangs = picture.now, picture.gangs
+        wanted = [levels(limit, picture) for limit in limits]
+        shed = Shed(picture)
+        if wanted:
+            market = Market(picture, min(each.at for each in wanted))
+            plan = market.solve(*self.aims_w(wanted))
+            for each in wanted:
+                if not shed.caps_can_land(each):
+                    shed.bridge(market, each)
+        else:
+            peak_w, nobody = self._inventory.peak_w[gangs.heads], np.zeros(gangs.count, bool)
+            plan = Plan(peak_w, nobody, np.ones(gangs.count), np.zeros(self._inventory.halls))
+        under_aim = [
+            each.limit for each in wanted if shed.settled_w(each) < each.aim_w - 2 * each.band_w
+        ]
+        halls = range(self._inventory.halls)
+        fine = np.array([hall for hall in halls if any(x.covers(hall) for x in under_aim)], int)
+        raises = wanted_raises(picture, self._fleet, plan, fine)
+        for each in wanted:
+            self._lower(shed, market, plan, each, wanted, raises)
+        lowered = self._order_lowerings(picture, shed, plan)
+        raises = raises[~np.isin(raises.servers, lowered)] if len(lowered) else raises
+        self.waiting_w = self._inventory.by_hall(picture.top_w * (self._fleet.rise_cap_w > 0))
+        np.add.at(self.waiting_w, self._inventory.hall[raises.servers], raises.level_w)
+        self.waiting = bool(len(raises.servers))
+        raises = self._within_limits(raises, picture, shed, wanted)
+        full_swings_w = gangs.size * (picture.draws.high_w - picture.draws.low_w)[gangs.heads] / 2
+        self._ramp.leave_room(full_swings_w, picture.job_period_s)
+        if may_raise and len(raises.servers):
+            self._raise(raises, now)
+        self._cycled_at = now
+
+    def aims_w(self, wanted: list[Levels]) -> tuple[Floats, float]:
+        """The lowest aim for each hall, and for the site."""
+        aims_w = np.full(self._inventory.halls + 1, NEVER)
+        for each in wanted:
+            aims_w[each.limit.scope] = min(aims_w[each.limit.scope], each.aim_w)
+        return aims_w[:WHOLE_SITE], float(aims_w[WHOLE_SITE])
+
+    def claim(self, servers: Ints, each_w: Floats, now: LeaseTime) -> int:
+        """Room for a rise that takes no lease, such as a boot. Returns how many servers get it."""
+        count = len(servers)
+        inside = {scope: self._inventory.within(scope)[servers] for scope in self._spare_w}
+        for scope, spare_w in self._spare_w.items():
+            count = min(count, fitting(each_w * inside[scope], spare_w))
+        count = self._ramp.take(each_w[:count], np.zeros(count), now) if count else 0
+        for scope in self._spare_w:
+            self._spare_w[scope] -= float((each_w * inside[scope])[:count].sum())
+        return count
+
+    def claim_anywhere(self, rise_w: float, now: LeaseTime) -> bool:
+        """The same for a start that another scheduler will place."""
+        if any(spare_w < rise_w for spare_w in self._spare_w.values()):
+            return False
+        if not self._ramp.take(np.array([rise_w]), np.zeros(1), now):
+            return False
+        self._spare_w = {scope: spare_w - rise_w for scope, spare_w in self._spare_w.items()}
+        return True
+
+    def _lower(
+        self,
+        shed: Shed,
+        market: Market,
+        plan: Plan,
+        these: Levels,
+        wanted: list[Levels],
+        raises: Raises,
+    ) -> None:
+        # Room is made for only a second's worth of raises, or a handover would overshoot.
+        inside = self._inventory.within(these.limit.scope)[raises.servers]
+        next_w = min(float(raises.level_w[inside].sum()), self._ramp.budget_w)
+        next_w = max(next_w, float(raises.level_w[inside][:1].sum()))
+        needed_w = shed.settled_w(these) + next_w - these.aim_w
+        if needed_w > these.band_w:
+            shed.toward(plan, these, needed_w)
+        if not shed.caps_can_land(these):
+            return
+        hall_aims_w, site_aim_w = self.aims_w(wanted)
+        aims_w = np.append(hall_aims_w, site_aim_w)
+        for attempt in range(ROUNDS - 2):
+            if (excess_w := shed.excess_w(these)) <= 0:
+                return
+            needed_w = excess_w * 1.2 * 1.5**attempt + these.band_w
+            aims_w[these.limit.scope] = shed.settled_w(these) - needed_w
+            shed.toward(market.solve(aims_w[:WHOLE_SITE], aims_w[WHOLE_SITE]), these, needed_w)
+        shed.bridge(market, these)
+
+    def _order_lowerings(self, picture: Picture, shed: Shed, plan: Plan) -> Ints:
+        fleet, now, gangs = self._fleet, picture.now, picture.gangs
+        pauses = picture.run & ~shed.run
+        lowered = np.flatnonzero(pauses | (shed.cap_w < picture.cap_w))
+        fleet.order(lowered, shed.cap_w[lowered], shed.run[lowered], now)
+        if len(lowered):
+            paused = int(pauses.sum())
+            self.doing = f"to keep a limit: capped {len(lowered) - paused} servers, paused {paused}"
+        # These change no draw now: backstops, and the lowest cap wherever nothing runs.
+        idle = ~picture.has_job | ~shed.run
+        backstop_w = np.maximum(gangs.spread(plan.cap_w), picture.draws.high_w * BACKSTOP)
+        bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
+        loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
+        # An order to pause must not outlast its job, or it would freeze an adopted one.
+        vacated = ~picture.has_job & ~fleet.run
+        quiet = np.flatnonzero(loose | vacated)
+        cap_w = np.minimum(bound_w[quiet], shed.cap_w[quiet])
+        fleet.order(quiet, cap_w, fleet.run[quiet] | vacated[quiet], now, urgent=False)
+        return np.union1d(lowered, quiet)
+
+    def _within_limits(
+        self, raises: Raises, picture: Picture, shed: Shed, wanted: list[Levels]
+    ) -> Raises:
+        self._spare_w, self.over_limit = {}, False
+        for each in wanted:
+            limit, scope = each.limit, each.limit.scope
+            bound_w = picture.bound_w(each.at, scope)
+            if picture.now >= limit.due:
+                held_w = self._inventory.total(picture.held(picture.now, scope)[0], scope)
+                under_w = each.aim_w - held_w - picture.offset_w(scope)
+                elapsed_s = picture.now - max(self._cycled_at, limit.due)
+                limit.credit_j += (under_w - each.owed_w) * elapsed_s
+                self.over_limit |= bound_w > each.ceiling_w
+            spare_w = each.ceiling_w - each.band_w - bound_w
+            self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
+            room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
+            inside = self._inventory.within(scope)[raises.servers]
+            fits = np.cumsum(raises.level_w * inside) <= room_w
+            raises = raises[fits | ~inside]
+        return raises
+
+    def _raise(self, raises: Raises, now: LeaseTime) -> None:
+        raises = raises[: self._ramp.take(raises.quick_w, raises.slow_w, now)]
+        if not len(raises.servers):
+            return
+        self._fleet.order_raise(raises.servers, raises.cap_w, now)
+        for scope in self._spare_w:
+            inside = self._inventory.within(scope)[raises.servers]
+            self._spare_w[scope] -= float(raises.level_w[inside].sum())
+        self.raised_at = now
+        self.doing = f"raising {len(raises.servers)} servers within the ramp limit"

@@ -1,0 +1,74 @@
+"""Recent power, and the baseline: each scope's mean over its last ten free seconds."""
+
+from collections import deque
+from itertools import islice
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Mask
+from wattlease.control.wire import Pulse, Second
+
+BASELINE_S = 10.0
+KEPT_SECONDS = 900
+REPEATED_SECONDS = 5
+
+
+class History:
+    """Scopes are indexed as the halls and then the site, so that -1 is the site."""
+
+    def __init__(self, halls: int) -> None:
+        self.seconds: deque[Second] = deque(maxlen=KEPT_SECONDS)
+        self.held: Mask = np.zeros(halls, bool)
+        self._free: list[list[tuple[float, float]]] = [[] for _ in range(halls + 1)]
+        self._last: tuple[float, Floats] | None = None
+        self._part: list[tuple[float, Floats, Floats, float]] = []
+        self._term = 0
+
+    def baseline_w(self, scope: int) -> float | None:
+        free = self._free[scope]
+        if not free:
+            return None
+        spans_s, power_w = np.array(free[::-1]).T
+        ends_s = np.minimum(np.cumsum(spans_s), BASELINE_S)
+        weights = np.diff(ends_s, prepend=0.0)
+        weights[-1] += BASELINE_S - ends_s[-1]  # What came before is taken to be like the oldest.
+        return float(weights @ power_w / BASELINE_S)
+
+    def add(self, calendar_s: float, power_w: Floats, estimated_w: Floats, work: float) -> bool:
+        """Take a reading of every scope. True if it completes a second."""
+        last_s, last_w = self._last or (calendar_s - 0.1, power_w)
+        self._last = calendar_s, power_w
+        span_s = float(np.clip(calendar_s - last_s, 1e-3, BASELINE_S))
+        mean_w = power_w if span_s == BASELINE_S else (last_w + power_w) / 2
+        for scope in np.flatnonzero(~np.append(self.held, self.held.any())):
+            free = self._free[scope]
+            free.append((span_s, float(mean_w[scope])))
+            while sum(span for span, _ in free[1:]) >= BASELINE_S:
+                del free[0]
+        whole = bool(self._part) and int(calendar_s) != int(self._part[0][0])
+        if whole:
+            at_s, mean_w, part_w, share = (
+                np.mean(x, axis=0) for x in zip(*self._part, strict=True)
+            )
+            self.seconds.append(Second(float(at_s), mean_w.tolist(), part_w.tolist(), float(share)))
+            self._part = []
+        self._part.append((calendar_s, power_w, estimated_w, work))
+        return whole
+
+    def recent(self, count: int) -> list[Second]:
+        return list(islice(reversed(self.seconds), max(count, 0)))[::-1]
+
+    def pulse(self, term: int) -> Pulse:
+        self._term = term
+        free = [list(each) for each in self._free]
+        return Pulse(term, self.recent(REPEATED_SECONDS), free, self.held.tolist())
+
+    def follow(self, pulse: Pulse) -> None:
+        if pulse.term < self._term or len(pulse.held) != len(self.held):
+            return
+        self._term, self._part = pulse.term, []
+        self._free, self.held = [list(each) for each in pulse.free], np.array(pulse.held)
+        for second in pulse.seconds:
+            if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
+                self.seconds.append(second)
+                self._last = second.calendar_s + 0.5, np.array(second.power_w)

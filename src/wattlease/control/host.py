@@ -1,0 +1,36 @@
+"""What a replica needs of the machine that it runs on."""
+
+from datetime import datetime
+from typing import Any, Protocol
+
+from msgspec import Struct
+
+from wattlease.raft import Write
+
+
+class Host(Protocol):
+    def send(self, to: str, message: Any) -> None: ...
+
+    def write(self, write: Write) -> None:
+        """Make it durable, in order, and then call `Replica.written`."""
+
+    def read_switch(self, server: str) -> None:
+        """Answer every call, once, with `Replica.switch_read`."""
+
+    def turn_on(self, server: str) -> None: ...
+
+    def calendar(self) -> datetime: ...
+
+    def log(self, event: str, **fields: object) -> None: ...
+
+
+class Health(Struct, frozen=True):
+    """One controller's own view, which needs no quorum."""
+
+    role: str
+    leader: str | None
+    term: int
+    ready: bool
+    commit_index: int
+    waiting_for: tuple[str, ...] = ()
+    """While recovering: the members that have not answered."""

@@ -1,0 +1,249 @@
+"""Answering requests about jobs."""
+
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from wattlease.control.arrays import Floats
+from wattlease.control.instances import Instances
+from wattlease.control.office import Office, Reply
+from wattlease.control.picture import Picture
+from wattlease.control.room import Room
+from wattlease.control.saves import Saves
+from wattlease.ledger import entries
+from wattlease.ledger.records import Job
+from wattlease.model import api, views
+from wattlease.model.api import ProblemError
+from wattlease.model.jobs import MAX_SPEC_BYTES
+from wattlease.model.leases import Phase
+from wattlease.model.tasks import Log, ReadLog
+
+MAX_LOG_READS = 100
+
+
+class JobDesk:
+    def __init__(
+        self,
+        office: Office,
+        instances: Instances,
+        saves: Saves,
+        seen: Callable[[], tuple[Picture, Floats]],
+    ) -> None:
+        self._office = office
+        self._instances = instances
+        self._saves = saves
+        self._seen = seen
+        self._log_reads: dict[int, Callable[[str], None]] = {}
+
+    def find(self, name: str) -> Job:
+        if (job := self._office.ledger.job_named.get(name)) is None:
+            raise ProblemError("not_found", f"there is no job {name!r}")
+        return job
+
+    def submission(self, request: api.SubmitJob) -> entries.Change | None:
+        """The change that a submission calls for; None if it has been made."""
+        ledger = self._office.ledger
+        if request.id in ledger.job_named:
+            return None
+        self._check(request)
+        counts = ledger.job_counts
+        finished = counts["done"] + counts["failed"] + counts["cancelled"]
+        if len(ledger.job_named) - finished >= api.MAX_LIVE_JOBS:
+            raise ProblemError("over_limit", f"{api.MAX_LIVE_JOBS} jobs are already unfinished")
+        return entries.JobSubmitted(request.id, request.spec, request.servers)
+
+    def submitted(self, request: api.SubmitJob) -> views.JobView:
+        job = self.find(request.id)
+        if job.spec != request.spec:
+            raise ProblemError("conflict", f"job {request.id!r} exists with a different body")
+        return self.view(job)
+
+    def checkpoint(self, job: Job) -> None:
+        self._check_saves(job)
+        self._saves.request(job)
+
+    def move(self, request: api.MoveJob) -> entries.Change | None:
+        office, job = self._office, self.find(request.id)
+        inventory = office.inventory
+        scope = inventory.scope(request.hall)
+        if job.state in ("leaving", "stopping") and job.why == "moved":
+            return None
+        self._check_saves(job)
+        if job.spec.pause == "never" or job.spec.external:
+            raise ProblemError("conflict", f"job {job.id!r} may not be paused, so it may not move")
+        room = Room(office, self._seen()[0])
+        room.keep_for_moves()
+        home = int(inventory.hall[office.roster.servers_of[job.number][0]])
+        others = sorted(range(inventory.halls), key=lambda hall: (hall == home, room.limited(hall)))
+        hall = room.promise(job, others if request.hall is None else [scope])
+        if hall is None:
+            raise ProblemError(
+                "conflict", f"no {job.spec.servers} free servers there can take job {job.id!r} now"
+            )
+        return entries.JobLeaving(job.number, job.token, "moved", inventory.site.halls[hall])
+
+    def reserve(
+        self, request: api.ReserveStart, picture: Picture, may_raise: bool
+    ) -> views.Reservation:
+        office = self._office
+        site = office.inventory.site
+        kind = site.type_named[self._server_type(request.workload)]
+        if not Room(office, picture).bears(request.workload, request.servers, None):
+            return views.Reservation(False, "a commitment could not bear it")
+        rise_w = request.servers * (kind.min_cap_w - kind.idle_w)
+        if not may_raise or not office.governor.claim_anywhere(rise_w, picture.now):
+            return views.Reservation(False, "there is no room under the limit or the ramp just now")
+        return views.Reservation(True, "start it now")
+
+    def read_log(self, request: api.GetLog, reply: Reply) -> None:
+        office, job = self._office, self.find(request.id)
+        if not 0 <= request.rank < len(job.servers):
+            raise ProblemError("not_found", f"job {job.id!r} has not run a rank {request.rank}")
+        name = job.servers[request.rank]
+        server = office.inventory.site.index_of.get(name)
+        if server is None or not self._seen()[0].responsive[server]:
+            raise ProblemError("conflict", f"the log is on {name}, which is silent or off")
+        challenge = office.rng.getrandbits(62)
+        view = partial(views.JobLog, job.id, request.rank, name)
+        self._log_reads[challenge] = lambda text: reply(msgspec.json.encode(view(text)))
+        if len(self._log_reads) > MAX_LOG_READS:
+            del self._log_reads[next(iter(self._log_reads))]
+        office.grants.give(server, ReadLog(job.number, challenge))
+
+    def log_read(self, log: Log) -> None:
+        if answer := self._log_reads.pop(log.challenge, None):
+            answer(log.text)
+
+    def page(self, request: api.ListJobs) -> views.Page[views.JobView]:
+        roster = self._office.roster
+        jobs = list(self._office.ledger.state.jobs.values())
+        if request.affected:
+            picture, speeds = self._seen()
+            heads = picture.gangs.heads
+            cost = roster.weight[heads] * picture.gangs.size * (1 - speeds)
+            rows = np.flatnonzero(speeds < 0.999)
+            numbers = roster.number[heads[rows[np.argsort(-cost[rows])]]].tolist()
+            away = [job for job in roster.waiting.values() if job.state == "parked"]
+            jobs = [*filter(None, map(self._office.ledger.state.jobs.get, numbers)), *away]
+        if request.state == "stranded":
+            jobs = [job for job in roster.departing.values() if self.stranded_on(job)]
+        elif request.state is not None:
+            jobs = [job for job in jobs if job.state == request.state]
+        chosen = jobs[request.offset : request.offset + request.limit]
+        return views.Page([self.view(job) for job in chosen], len(jobs))
+
+    def stranded_on(self, job: Job) -> list[str]:
+        silent, names = self._seen()[0].silent, self._office.inventory.names
+        return sorted(names[server] for server in self._instances.unproved(job) if silent[server])
+
+    def view(self, job: Job) -> views.JobView:
+        office, saved = self._office, job.checkpoint
+        view = views.JobView(
+            id=job.id,
+            spec=job.spec,
+            state=job.state,
+            token=job.token,
+            servers=list(job.servers) if job.placed else [],
+            hall=None,
+            action="none",
+            why=job.note,
+            cap_w=None,
+            draw_kw=0.0,
+            speed=0.0,
+            checkpoint=None,
+            restarts=job.restarts,
+            submitted_by=job.submitted_by,
+        )
+        if saved is not None:
+            size, copies = sum(shard.size for shard in saved.shards), office.keeper.copies(job)
+            view.checkpoint = views.CheckpointView(saved.number, saved.progress_s, size, copies)
+        if job.placed:
+            self._describe(job, view)
+        elif job.state == "parked":
+            view.why = "parked at a checkpoint for an event; it returns when that is over"
+        elif job.state == "queued":
+            view.why = "waiting for free servers in one hall, and for room under commitments"
+        return view
+
+    def _describe(self, job: Job, view: views.JobView) -> None:
+        office = self._office
+        picture, speeds = self._seen()
+        servers = office.roster.servers_of[job.number]
+        head = servers[0]
+        hall = int(office.inventory.hall[head])
+        view.hall = office.inventory.site.halls[hall]
+        view.cap_w = float(picture.cap_w[servers].min())
+        view.draw_kw = float(picture.estimate_w[servers].sum()) / 1e3
+        view.speed = float(np.append(speeds, 0.0)[picture.gangs.row[head]])
+        near = [x for x in office.limits.values() if x.covers(hall) and x.start <= picture.now + 60]
+        cause = "waiting its turn to ramp back"
+        if near:
+            cause = f"to keep event {min(near, key=lambda limit: limit.target_w).id}"
+        if silent := np.flatnonzero(picture.silent[servers]).tolist():
+            cause = f"{job.servers[silent[0]]} is silent, and caps itself"
+        if stranded := self.stranded_on(job):
+            view.action = "stranded"
+            view.why = (
+                f"no proof that it has stopped on {', '.join(stranded[:5])}: restore contact, "
+                "power the server off, or run `wattlease node declare-dead` once it is surely dead"
+            )
+        elif job.number in self._saves.attempts or job.state == "leaving":
+            view.action = "saving"
+            view.why = f"to be {job.why}" if job.state == "leaving" else "a checkpoint"
+        elif job.state == "stopping":
+            view.why = job.note or f"to be {job.why}"
+        elif not (picture.current & (picture.phase > Phase.READY))[servers].all():
+            view.action, view.why = "starting", cause if near or silent else "being launched"
+        elif view.speed < 0.999 and (picture.phase[servers] < Phase.DONE).all():
+            view.action, view.why = "capped" if view.speed > 0 else "paused", cause
+
+    def _check_saves(self, job: Job) -> None:
+        if job.state != "running":
+            raise ProblemError("conflict", f"job {job.id!r} is {job.state}, not running")
+        if job.spec.checkpoint == "none":
+            raise ProblemError(
+                "conflict", f"job {job.id!r} was submitted with no way to checkpoint"
+            )
+
+    def _server_type(self, workload: str) -> str:
+        workloads = self._office.inventory.site.workload_named
+        if workload not in workloads:
+            known = ", ".join(workloads)
+            raise ProblemError("invalid", f"there is no workload {workload!r}; there are {known}")
+        return workloads[workload].server_type
+
+    def _check(self, request: api.SubmitJob) -> None:
+        inventory, spec = self._office.inventory, request.spec
+        kind = self._server_type(spec.workload)
+        of_type = inventory.type == inventory.type_index[kind]
+        most = int(inventory.by_hall(of_type).max())
+        unknown = [name for name in request.servers if name not in inventory.site.index_of]
+        problems = {
+            f"the job's description is over {MAX_SPEC_BYTES} bytes": (
+                len(msgspec.msgpack.encode(spec)) > MAX_SPEC_BYTES
+            ),
+            f"no hall has {spec.servers} servers of type {kind}; the most is {most}": (
+                spec.servers > most and not spec.external
+            ),
+            'on_exit goes with checkpoint = "exit", and needs one of signal and stop_file': (
+                (spec.checkpoint == "exit") != (spec.on_exit is not None)
+                or (
+                    spec.on_exit
+                    and (spec.on_exit.signal is None) == (spec.on_exit.stop_file is None)
+                )
+            ),
+            'pause = "step" needs pause_s, the longest time between safe points': (
+                spec.pause == "step" and spec.pause_s == 0
+            ),
+            "an external job, and no other, names each of its servers once": (
+                len(set(request.servers)) != (spec.servers if spec.external else 0)
+                or len(set(request.servers)) != len(request.servers)
+            ),
+            "an external job cannot checkpoint": spec.external and spec.checkpoint != "none",
+            f"there is no server {unknown[:1]}": unknown,
+        }
+        for message, found in problems.items():
+            if found:
+                raise ProblemError("invalid", message)

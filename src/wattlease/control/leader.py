@@ -1,0 +1,251 @@
+"""The leader's round: look at the fleet, govern power, then see to jobs and the record."""
+
+from collections.abc import Callable
+from random import Random
+
+from wattlease.control.arrays import LONG_AGO, Floats
+from wattlease.control.clock import Clock
+from wattlease.control.copies import Keeper
+from wattlease.control.evacuation import Evacuation
+from wattlease.control.events import Events
+from wattlease.control.fleet import Fleet
+from wattlease.control.governor import Governor
+from wattlease.control.grants import Grants
+from wattlease.control.history import History
+from wattlease.control.host import Host
+from wattlease.control.instances import Instances
+from wattlease.control.job_desk import JobDesk
+from wattlease.control.observer import Observer
+from wattlease.control.office import Append, Office
+from wattlease.control.picture import Picture
+from wattlease.control.placement import Placement
+from wattlease.control.ramp import Ramp
+from wattlease.control.roster import Roster
+from wattlease.control.saves import Saves
+from wattlease.control.sleep import Sleep
+from wattlease.control.watch import Watch
+from wattlease.ledger import entries
+from wattlease.ledger.records import Job
+from wattlease.model.copies import Relocation
+from wattlease.model.leases import Digest
+from wattlease.model.site import SILENT_SHARE
+from wattlease.model.tasks import Log, Saved, Stopped
+from wattlease.model.timing import LeaseTime
+from wattlease.raft import Node
+
+ROUND_S = 0.2
+CHASE_S = 0.05
+LOOK_S = 0.01
+"""While an acceptance waits for acknowledgements."""
+S_PER_SERVER = 2.5e-6
+"""Rounds are spaced by at least this, so that a large site does not saturate the leader."""
+EVACUATE_S = 0.5
+ROLL_CALL_S = 1.0
+LULL_S = 0.2
+SITE_METER_GAIN = 0.1
+
+
+class Leader:
+    """Made only once the node has committed an entry of its own term, so it knows every promise."""
+
+    def __init__(
+        self,
+        node: Node,
+        roster: Roster,
+        history: History,
+        clock: Clock,
+        host: Host,
+        rng: Random,
+        append: Append,
+        tell_followers: Callable[[], None],
+        now: LeaseTime,
+    ) -> None:
+        self._node = node
+        self._tell_followers = tell_followers
+        inventory, ledger = roster.inventory, roster.ledger
+        self._timing = inventory.site.timing
+        self.term = node.term
+        fleet = Fleet(inventory, node.term, now)
+        grants = Grants(inventory, fleet, host.send, lambda: node.quorum_sent_at, now)
+        governor = Governor(inventory, fleet, self.make_ramp(roster, now), now)
+        keeper = Keeper(
+            inventory.site, ledger.state, node.term, host.send, self._relocate, rng, now
+        )
+        self.office = office = Office(
+            inventory,
+            ledger,
+            roster,
+            history,
+            clock,
+            host,
+            rng,
+            append,
+            fleet,
+            grants,
+            governor,
+            keeper,
+        )
+        self._observer = Observer(inventory, roster, fleet, grants)
+        self.events = Events(office)
+        self.watch = Watch(office, now)
+        self._instances = Instances(office)
+        self._saves = Saves(office)
+        self._placement = Placement(office, now)
+        self.evacuation = Evacuation(office)
+        self.sleep = Sleep(office, self._instances.switched_off)
+        self.jobs = JobDesk(office, self._instances, self._saves, self.seen)
+        self._round_s = max(ROUND_S, S_PER_SERVER * inventory.count)
+        self._round_at = self._chase_at = self._look_at = now
+        self._evacuated_at = LONG_AGO
+        self._answered = 0, now
+        self._picture: Picture | None = None
+        self._speeds: tuple[Picture, Floats] | None = None
+        self.news = 0
+        """Counts the answers and cancellations that have been applied."""
+        self.ready = False
+        """Enough servers have answered this term for requests to be judged."""
+        self.settled = False
+        """Those that have not answered by now are silent."""
+        self.events.refresh(now)
+
+    def make_ramp(self, roster: Roster, now: LeaseTime) -> Ramp:
+        return Ramp(roster.inventory.site, now)
+
+    @property
+    def wake_at(self) -> LeaseTime:
+        wake_at = min(self._round_at, self._chase_at)
+        return min(wake_at, self._look_at) if self._hurried else wake_at
+
+    @property
+    def _hurried(self) -> bool:
+        return not self.ready or self.events.awaiting_servers
+
+    def may_raise(self, now: LeaseTime) -> bool:
+        """Only while no successor can have been elected."""
+        return self.settled and now - self._node.quorum_sent_at < self._timing.election_s
+
+    def tick(self, now: LeaseTime) -> None:
+        office = self.office
+        if now >= self._round_at:
+            self._round_at = now + self._round_s
+            office.keeper.tick(now, yielding=any(x.hold for x in self._saves.attempts.values()))
+            if self.settled:
+                self._round(now)
+            elif self.ready and office.fleet.since + ROLL_CALL_S <= now:
+                self.settled, self._round_at = True, now
+            elif self.events.awaiting_servers:
+                self.govern(self.look(now))
+        elif self._hurried and now >= self._look_at:
+            self._look_at = now + LOOK_S + self._round_s * office.inventory.count / 1e6
+            if self.ready:
+                self.events.settle(self.look(now))
+            else:
+                self._call_roll(now)
+        if now >= self._chase_at:
+            self._chase_at = now + CHASE_S
+            office.grants.flush(now)
+            office.grants.chase(now)
+
+    def look(self, now: LeaseTime) -> Picture:
+        self._picture = self._observer.look(now)
+        return self._picture
+
+    def recent(self, now: LeaseTime) -> Picture:
+        """A picture that is good enough to show."""
+        picture = self._picture
+        if picture is None or picture.gangs is not self.office.roster.gangs:
+            return self.look(now)
+        return picture if now - picture.now < 2 * self._round_s else self.look(now)
+
+    def seen(self) -> tuple[Picture, Floats]:
+        """The latest picture, and each job's speed in it."""
+        if self._picture is None:
+            raise RuntimeError("the leader has not yet looked at the fleet")
+        if self._speeds is None or self._speeds[0] is not self._picture:
+            self._speeds = self._picture, self._observer.speeds(self._picture)
+        return self._speeds
+
+    def govern(self, picture: Picture) -> None:
+        office, now = self.office, picture.now
+        begun = self.events.begun(now)
+        doing = office.governor.doing
+        office.governor.cycle(picture, begun, self.may_raise(now))
+        office.grants.flush(now)
+        acting = [office.limits[name] for name in self.evacuation.acting & office.limits.keys()]
+        if self.watch.hold(begun + acting, picture):
+            self._tell_followers()
+        if office.governor.doing.split()[0] != doing.split()[0]:
+            office.host.log("governing", doing=office.governor.doing)
+
+    def on_digest(self, relay: str, digest: Digest, now: LeaseTime) -> None:
+        office = self.office
+        if digest.site != office.inventory.site.digest:
+            office.host.log("relay ignored: its site file lists other servers", relay=relay)
+            return
+        if not office.grants.receive(relay, digest, now):
+            return
+        for server, reply in digest.replies:
+            match reply:
+                case Saved():
+                    self._saves.saved(server, reply, now)
+                case Stopped():
+                    self._instances.stopped(server, reply, now)
+                case Log():
+                    self.jobs.log_read(reply)
+
+    def applied(self, change: entries.Change, jobs: list[Job], now: LeaseTime) -> None:
+        for job in jobs:
+            self.office.keeper.changed(job, now)
+            if job.state == "stopping":
+                self._instances.stop(job, now)
+            else:
+                self._instances.forget(job)
+        if isinstance(change, entries.EventAnswered | entries.EventCancelled):
+            self.news += 1
+            self.events.refresh(now)
+
+    def site_meter(self, power_w: float, now: LeaseTime) -> None:
+        """Trim to the site meter, except while power is moving and the two lag differently."""
+        picture = self._picture
+        if picture is None or not self.settled:
+            return
+        beyond_w = power_w - float(picture.estimate_w.sum(dtype=float))
+        if self.watch.site_metered_at == LONG_AGO:
+            self._observer.overhead_w = beyond_w
+        elif picture.verified.mean() > 0.8:
+            self._observer.overhead_w += SITE_METER_GAIN * (beyond_w - self._observer.overhead_w)
+        self.watch.site_metered_at = now
+
+    def _call_roll(self, now: LeaseTime) -> None:
+        fleet = self.office.fleet
+        awake = ~self.office.roster.asleep
+        answered = int((fleet.readings["term"] == self.term).sum())
+        if answered > self._answered[0]:
+            self._answered = answered, now
+        share = answered / max(int(awake.sum()), 1)
+        lull = now - self._answered[1] > LULL_S and share > 0.5
+        self.ready = share >= 1 - SILENT_SHARE or lull or now > fleet.since + 2 * ROLL_CALL_S
+
+    def _round(self, now: LeaseTime) -> None:
+        self.events.refresh(now)
+        picture = self.look(now)
+        self.events.settle(picture)
+        self.govern(picture)
+        self._instances.tick(picture)
+        self._saves.tick(picture, limited=bool(self.events.begun(now)))
+        self._placement.tick(picture)
+        if now - self._evacuated_at >= EVACUATE_S:
+            self._evacuated_at = now
+            self.evacuation.tick(picture, self._saves.resting(now))
+        self.sleep.tick(picture, self.evacuation.sleepy, self.may_raise(now))
+        self.sample(picture)
+        self.office.grants.flush(now)
+
+    def sample(self, picture: Picture) -> None:
+        if self.watch.sample(picture):
+            self._observer.learn(picture)
+            self.watch.trace(*self.seen())
+            self._tell_followers()
+
+    def _relocate(self, relocations: list[Relocation]) -> None:
+        self.office.append(entries.CopiesMoved(relocations), "", lambda: None)

@@ -1,0 +1,67 @@
+"""What every part of the leader works with. A new one is made for each term."""
+
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass, field
+from random import Random
+
+from wattlease.control.admission import Admission
+from wattlease.control.clock import Clock
+from wattlease.control.copies import Keeper
+from wattlease.control.fleet import Fleet
+from wattlease.control.governor import Governor
+from wattlease.control.grants import Grants
+from wattlease.control.history import History
+from wattlease.control.host import Host
+from wattlease.control.inventory import Inventory
+from wattlease.control.limits import Limit
+from wattlease.control.picture import Picture
+from wattlease.control.roster import Roster
+from wattlease.ledger.entries import Change
+from wattlease.ledger.state import Ledger
+from wattlease.model.api import Outcome
+
+Reply = Callable[[Outcome], None]
+Append = Callable[[Change, str, Callable[[], None]], bool]
+"""Adds a change by an actor to the log, and calls back once it is applied. False if it is busy."""
+
+
+@dataclass
+class Office:
+    inventory: Inventory
+    ledger: Ledger
+    roster: Roster
+    history: History
+    clock: Clock
+    host: Host
+    rng: Random
+    append: Append
+    fleet: Fleet
+    grants: Grants
+    governor: Governor
+    keeper: Keeper
+    limits: dict[str, Limit] = field(default_factory=dict)
+    """Every commitment whose window has not ended, and every acceptance in the making."""
+    deciding: set[Hashable] = field(default_factory=set)
+
+    def decide(self, subject: Hashable, change: Change) -> None:
+        """Log a decision, unless one about the same subject is still on its way."""
+        if subject in self.deciding:
+            return
+        if self.append(change, "", lambda: self.deciding.discard(subject)):
+            self.deciding.add(subject)
+
+    def admission(self, picture: Picture) -> Admission:
+        stores_up = sum(self.keeper.up(picture.now).values())
+        return Admission(picture, list(self.limits.values()), stores_up)
+
+    def baseline_w(self, picture: Picture, scope: int) -> float:
+        """With no free second on record, an open event's own, or else the jobs' full draw."""
+        if (baseline_w := self.history.baseline_w(scope)) is not None:
+            return baseline_w
+        for limit in self.limits.values():
+            if limit.scope == scope and limit.start <= picture.now:
+                return limit.baseline_w
+        now_w = picture.estimate_w
+        if self.history.held.any():
+            now_w = picture.draws.level_w(self.inventory.peak_w, picture.has_job)
+        return self.inventory.total(now_w, scope) + picture.overhead_w * (scope < 0)

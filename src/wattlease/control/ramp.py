@@ -1,0 +1,86 @@
+"""One budget for every rise in power.
+
+A resume rises at once and a raised cap over seconds, so a plain token bucket would let the tail of
+one batch land on the head of the next. This keeps a forecast of when each rise will land instead.
+"""
+
+from bisect import bisect_left
+
+import numpy as np
+
+from wattlease.control.arrays import Floats
+from wattlease.model.site import Site
+from wattlease.model.timing import LeaseTime
+
+SLOT_S = 0.05
+SECOND = round(1 / SLOT_S)
+USABLE = 0.95
+"""The rest covers what estimates miss, such as a stuck server that resumes."""
+LEAST = 0.2
+"""Jobs come back at this share of the limit even if their own swings could fill it."""
+
+
+class Ramp:
+    def __init__(self, site: Site, now: LeaseTime) -> None:
+        self._limit_w = site.ramp_mw_per_s * 1e6
+        self._late = round(site.timing.raise_s / SLOT_S)
+        self._past = SECOND + self._late
+        quick = max(1, int(site.ratings.pause_settle_s / SLOT_S))
+        slow = max(1, int(site.ratings.cap_settle_s / SLOT_S))
+        self._length = self._past + max(quick, slow) + 1
+        self._quick, self._slow = self._shape(quick), self._shape(slow)
+        self._shares = [
+            np.concatenate([np.convolve(shape, np.ones(slots)) for slots in (SECOND, self._past)])
+            for shape in (self._quick, self._slow)
+        ]
+        self._slot = int(now / SLOT_S)
+        self.budget_w = self._late_budget_w = LEAST * self._limit_w
+        self._forecast_w = self._inherited()
+
+    def _shape(self, slots: int) -> Floats:
+        shape = np.zeros(self._length)
+        shape[self._past : self._past + slots] = 1 / slots
+        return shape
+
+    def _inherited(self) -> Floats:
+        """The last leader may have been spending the whole budget until this one took over."""
+        lands = np.maximum(self._slow, self._quick) > 0
+        lands[: self._past] = True
+        return lands * (USABLE * self._limit_w / SECOND)
+
+    def leave_room(self, swings_w: Floats, period_s: Floats) -> None:
+        """Keep clear what the jobs' own swings can add in a second."""
+        steps_w = 2 * swings_w
+        sigma_w = float(np.sqrt((steps_w * steps_w * np.minimum(2 / period_s, 1)).sum()))
+        most_w = float(steps_w.sum())
+        usable_w, least_w = USABLE * self._limit_w, LEAST * self._limit_w
+        self.budget_w = max(usable_w - min(4 * sigma_w, most_w), least_w)
+        # Raises that all land as late as they may, during a wild swing, take two rare things.
+        self._late_budget_w = max(self._limit_w - min(2 * sigma_w, most_w), self.budget_w)
+
+    def take(self, quick_w: Floats, slow_w: Floats, now: LeaseTime) -> int:
+        """Spend the budget on as many of these rises as fit, from the front."""
+        self._advance(now)
+        room_w = np.concatenate(
+            [
+                budget_w - np.convolve(self._forecast_w, np.ones(slots))
+                for slots, budget_w in ((SECOND, self.budget_w), (self._past, self._late_budget_w))
+            ]
+        ).clip(0)
+        quick, slow = self._shares
+        quick_sums_w, slow_sums_w = np.cumsum(quick_w), np.cumsum(slow_w)
+
+        def too_much(last: int) -> bool:
+            return bool((quick_sums_w[last] * quick + slow_sums_w[last] * slow > room_w).any())
+
+        count = bisect_left(range(len(quick_w)), True, key=too_much)
+        if count == 0 and len(quick_w) and not self._forecast_w.any():
+            count = 1  # One server's rise is over the whole budget, and cannot be split.
+        self._forecast_w += quick_w[:count].sum() * self._quick + slow_w[:count].sum() * self._slow
+        return count
+
+    def _advance(self, now: LeaseTime) -> None:
+        passed = min(int(now / SLOT_S) - self._slot, self._length)
+        if passed > 0:
+            self._slot = int(now / SLOT_S)
+            self._forecast_w = np.append(self._forecast_w[passed:], np.zeros(passed))

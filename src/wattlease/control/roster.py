@@ -1,0 +1,136 @@
+"""The ledger's jobs and servers as arrays. Every replica keeps it, so a new leader starts warm."""
+
+from collections.abc import Iterable
+from functools import cached_property
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
+from wattlease.control.inventory import Inventory
+from wattlease.ledger.records import Job
+from wattlease.ledger.state import Ledger
+
+
+class Gangs:
+    """The placed jobs, numbered from 0. One more row, the last, stands for no job."""
+
+    def __init__(self, head: Ints) -> None:
+        self.heads = np.flatnonzero(head == np.arange(len(head)))
+        self.count = len(self.heads)
+        rows = np.full(len(head) + 1, self.count)
+        rows[self.heads] = np.arange(self.count)
+        self.row = rows[head]
+        self.size = self.sum(np.ones(len(head), bool))
+
+    def sum(self, values: Floats | Mask) -> Floats:
+        return sum_by(self.row, values, self.count + 1)[:-1]
+
+    def tally(self, servers: Mask) -> Ints:
+        """How many of each job's servers these are. Quick when they are few."""
+        return np.bincount(self.row[servers], minlength=self.count + 1)[:-1]
+
+    def spread(self, values: Floats, empty: float = 0.0) -> Floats:
+        return np.append(values, empty).astype(np.float32)[self.row]
+
+    def servers(self, jobs: Mask) -> Mask:
+        return np.append(jobs, False)[self.row]
+
+
+class Roster:
+    """Each array has one element a server, which describes the job on it."""
+
+    def __init__(self, inventory: Inventory, ledger: Ledger) -> None:
+        self.inventory = inventory
+        self.ledger = ledger
+        count = inventory.count
+        self.head = np.full(count, -1)
+        self.number = np.zeros(count, int)
+        self.token = np.zeros(count, np.uint32)
+        self.workload = np.zeros(count, int)
+        self.weight = np.zeros(count)
+        self.pausable = np.zeros(count, bool)
+        self.movable = np.zeros(count, bool)
+        self.pause_s = np.zeros(count, np.float32)
+        self.checkpoint_gb = np.zeros(count)
+        self.checkpoint_every_s = np.zeros(count)
+        self.checkpoint_due = np.full(count, NEVER)
+        self.leaving = np.zeros(count, bool)
+        self.stopping = np.zeros(count, bool)
+        self.asleep = np.zeros(count, bool)
+        self.confirmed_off = np.zeros(count, bool)
+        self.waking = np.zeros(count, bool)
+        self.withdrawn = np.zeros(count, bool)
+        self.dead = np.zeros(count, bool)
+        self.waiting: dict[int, Job] = {}
+        self.departing: dict[int, Job] = {}
+        self.servers_of: dict[int, list[int]] = {}
+        for job in ledger.state.jobs.values():
+            self.job_changed(job)
+        self.servers_changed([*ledger.state.asleep, *ledger.state.service])
+
+    @cached_property
+    def gangs(self) -> Gangs:
+        return Gangs(self.head)
+
+    def job_on(self, server: int) -> Job | None:
+        return self.ledger.state.jobs.get(int(self.number[server]))
+
+    def job_changed(self, job: Job) -> None:
+        for jobs, states in (
+            (self.waiting, ("queued", "parked")),
+            (self.departing, ("leaving", "stopping")),
+        ):
+            if job.state in states:
+                jobs[job.number] = job
+            else:
+                jobs.pop(job.number, None)
+        if not job.placed:
+            self._vacate(job)
+            return
+        servers = self.servers_of.get(job.number) or self._occupy(job)
+        self.leaving[servers] = job.state == "leaving"
+        self.stopping[servers] = job.state == "stopping"
+        if job.spec.checkpoint != "none" and job.checkpoint_at is not None:
+            due = job.checkpoint_at.timestamp() + job.spec.checkpoint_every_s
+            self.checkpoint_due[servers[0]] = due
+
+    def servers_changed(self, names: Iterable[str]) -> None:
+        state, index_of = self.ledger.state, self.inventory.site.index_of
+        for name in names:
+            if (server := index_of.get(name)) is not None:
+                self.asleep[server] = name in state.asleep
+                self.confirmed_off[server] = state.asleep.get(name) == "off"
+                self.waking[server] = state.asleep.get(name) == "waking"
+                self.withdrawn[server] = name in state.service
+                self.dead[server] = state.service.get(name) == "dead"
+
+    def _occupy(self, job: Job) -> list[int]:
+        inventory, spec = self.inventory, job.spec
+        try:
+            servers = [inventory.site.index_of[name] for name in job.servers]
+            workload = inventory.workload_index[spec.workload]
+        except KeyError as missing:
+            raise ValueError(
+                f"job {job.id!r} uses {missing}, which the site file no longer lists: "
+                "put it back until the job has ended"
+            ) from None
+        self.servers_of[job.number] = servers
+        at = servers[0] if len(servers) == 1 else np.array(servers)
+        self.head[at], self.number[at], self.token[at] = servers[0], job.number, job.token
+        self.workload[at], self.weight[at] = workload, spec.weight
+        self.pausable[at] = spec.pause != "never"
+        self.movable[at] = spec.pause != "never" and spec.checkpoint != "none" and not spec.external
+        self.pause_s[at] = spec.pause_s if spec.pause == "step" else 0.0
+        self.checkpoint_gb[at] = spec.checkpoint_gb
+        self.checkpoint_every_s[at] = spec.checkpoint_every_s
+        self.__dict__.pop("gangs", None)
+        return servers
+
+    def _vacate(self, job: Job) -> None:
+        if (servers := self.servers_of.pop(job.number, None)) is None:
+            return
+        self.head[servers], self.checkpoint_due[servers] = -1, NEVER
+        self.number[servers] = self.token[servers] = self.weight[servers] = 0
+        for flags in (self.pausable, self.movable, self.leaving, self.stopping):
+            flags[servers] = False
+        self.__dict__.pop("gangs", None)
