@@ -81,7 +81,7 @@ class Admission:
         return None
 
     def parking_s(self, due: LeaseTime, name: str = "") -> float:
-        """The time for checkpoints before `due`. Paused jobs write none, so others' windows end it."""
+        """The time for checkpoints before `due`. Paused jobs write none, so it follows others."""
         free_from = max(self._picture.now, due - PARK_HORIZON_S)
         for other in self._commitments:
             if other.id != name and other.due - self._lead_s < due - self._lead_s:

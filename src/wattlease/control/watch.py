@@ -43,7 +43,7 @@ class Costs:
     def _fold(self) -> None:
         some = self._running_s > 0
         pairs = zip(self._numbers[some].tolist(), self._running_s[some].tolist(), strict=True)
-        self._lost_s.update(dict(pairs))  # type: ignore[arg-type]
+        self._lost_s.update(dict(pairs))
         self._running_s[:] = 0
 
 

@@ -14,15 +14,15 @@ class _Entry(Struct, frozen=True, tag=True):
     pass
 
 
-class EventAnswered(_Entry):
+class EventAnswered(_Entry, frozen=True):
     event: Event
 
 
-class EventCancelled(_Entry):
+class EventCancelled(_Entry, frozen=True):
     id: str
 
 
-class EventWatched(_Entry):
+class EventWatched(_Entry, frozen=True):
     id: str
     points: list[Point]
     lost_s: dict[int, float]
@@ -32,13 +32,13 @@ class EventWatched(_Entry):
     closed: bool
 
 
-class JobSubmitted(_Entry):
+class JobSubmitted(_Entry, frozen=True):
     id: str
     spec: JobSpec
     servers: tuple[str, ...] = ()
 
 
-class JobPlaced(_Entry):
+class JobPlaced(_Entry, frozen=True):
     """A waiting job gets servers, and with them the next token."""
 
     job: int
@@ -47,7 +47,7 @@ class JobPlaced(_Entry):
     sessions: tuple[int, ...]
 
 
-class JobLeaving(_Entry):
+class JobLeaving(_Entry, frozen=True):
     """The job is to hold at a checkpoint, and then stop."""
 
     job: int
@@ -56,12 +56,12 @@ class JobLeaving(_Entry):
     hall: str | None = None
 
 
-class JobStaying(_Entry):
+class JobStaying(_Entry, frozen=True):
     job: int
     token: int
 
 
-class JobCheckpointed(_Entry):
+class JobCheckpointed(_Entry, frozen=True):
     """With `held`, a leaving job goes on to stop."""
 
     job: int
@@ -69,7 +69,7 @@ class JobCheckpointed(_Entry):
     held: bool
 
 
-class JobStopping(_Entry):
+class JobStopping(_Entry, frozen=True):
     """Stop without a checkpoint: the instance has ended, broken or been cancelled."""
 
     job: int
@@ -80,32 +80,32 @@ class JobStopping(_Entry):
     failed: bool = False
 
 
-class JobStopped(_Entry):
+class JobStopped(_Entry, frozen=True):
     """Every rank has been proved gone."""
 
     job: int
     token: int
 
 
-class JobCancelled(_Entry):
+class JobCancelled(_Entry, frozen=True):
     job: int
 
 
-class CopiesMoved(_Entry):
+class CopiesMoved(_Entry, frozen=True):
     relocations: list[Relocation]
 
 
-class SleepChanged(_Entry):
+class SleepChanged(_Entry, frozen=True):
     servers: list[str]
     sleep: Sleep | None
 
 
-class ServiceChanged(_Entry):
+class ServiceChanged(_Entry, frozen=True):
     server: str
     service: Service | None
 
 
-class Noted(_Entry):
+class Noted(_Entry, frozen=True):
     """Only for the audit record."""
 
     action: str

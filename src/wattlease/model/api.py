@@ -37,31 +37,31 @@ class _Request(Struct, frozen=True, tag=True):
     pass
 
 
-class SubmitEvent(_Request):
+class SubmitEvent(_Request, frozen=True):
     """Answered by `EventView`, whether accepted or refused."""
 
     event: EventRequest
 
 
-class PreviewEvent(_Request):
+class PreviewEvent(_Request, frozen=True):
     """Answered by `Preview`."""
 
     event: EventRequest
 
 
-class CancelEvent(_Request):
+class CancelEvent(_Request, frozen=True):
     """Answered by `EventView`."""
 
     id: str
 
 
-class GetEvent(_Request):
+class GetEvent(_Request, frozen=True):
     """Answered by `EventView`."""
 
     id: str
 
 
-class ListEvents(_Request):
+class ListEvents(_Request, frozen=True):
     """Answered by `Page[EventView]`, newest first."""
 
     offset: int = 0
@@ -69,36 +69,36 @@ class ListEvents(_Request):
     prefix: str = ""
 
 
-class GetTrace(_Request):
+class GetTrace(_Request, frozen=True):
     """Answered by `Trace`."""
 
     id: str
 
 
-class GetOffer(_Request):
+class GetOffer(_Request, frozen=True):
     """Answered by `Offer`."""
 
     hall: str | None = None
 
 
-class GetStatus(_Request):
+class GetStatus(_Request, frozen=True):
     """Answered by `Status`."""
 
 
-class GetPower(_Request):
+class GetPower(_Request, frozen=True):
     """Answered by `list[Sample]`: one a second, for up to the last 15 minutes."""
 
     seconds: int = 300
     hall: str | None = None
 
 
-class GetRacks(_Request):
+class GetRacks(_Request, frozen=True):
     """Answered by `list[RackView]`."""
 
     hall: str | None = None
 
 
-class SubmitJob(_Request):
+class SubmitJob(_Request, frozen=True):
     """Answered by `JobView`. `servers` is given for an external job, and only then."""
 
     id: Name
@@ -106,13 +106,13 @@ class SubmitJob(_Request):
     servers: tuple[str, ...] = ()
 
 
-class GetJob(_Request):
+class GetJob(_Request, frozen=True):
     """Answered by `JobView`."""
 
     id: str
 
 
-class ListJobs(_Request):
+class ListJobs(_Request, frozen=True):
     """Answered by `Page[JobView]`. `affected` keeps those held back, the costliest first."""
 
     offset: int = 0
@@ -121,40 +121,40 @@ class ListJobs(_Request):
     affected: bool = False
 
 
-class GetLog(_Request):
+class GetLog(_Request, frozen=True):
     """Answered by `JobLog`."""
 
     id: str
     rank: int = 0
 
 
-class CancelJob(_Request):
+class CancelJob(_Request, frozen=True):
     """Answered by `JobView`."""
 
     id: str
 
 
-class CheckpointJob(_Request):
+class CheckpointJob(_Request, frozen=True):
     """Answered by `JobView` once the checkpoint is queued."""
 
     id: str
 
 
-class MoveJob(_Request):
+class MoveJob(_Request, frozen=True):
     """Answered by `JobView` once the move is in the log."""
 
     id: str
     hall: str | None = None
 
 
-class ReserveStart(_Request):
+class ReserveStart(_Request, frozen=True):
     """May another scheduler start a job of this size now? Answered by `Reservation`."""
 
     workload: Name
     servers: Annotated[int, Meta(ge=1, le=100_000)]
 
 
-class ListNodes(_Request):
+class ListNodes(_Request, frozen=True):
     """Answered by `Page[NodeView]`."""
 
     offset: int = 0
@@ -163,33 +163,33 @@ class ListNodes(_Request):
     state: str | None = None
 
 
-class DrainNode(_Request):
+class DrainNode(_Request, frozen=True):
     """Answered by `NodeView`. `drain=False` puts a drained or dead server back in service."""
 
     name: str
     drain: bool = True
 
 
-class DeclareDead(_Request):
+class DeclareDead(_Request, frozen=True):
     """Answered by `NodeView`."""
 
     name: str
 
 
-class AddMember(_Request):
+class AddMember(_Request, frozen=True):
     """Answered by `list[ControllerView]`."""
 
     name: Name
     address: Name
 
 
-class RemoveMember(_Request):
+class RemoveMember(_Request, frozen=True):
     """Answered by `list[ControllerView]`."""
 
     name: str
 
 
-class ListAudit(_Request):
+class ListAudit(_Request, frozen=True):
     """Answered by `Page[AuditLine]`, newest first."""
 
     offset: int = 0

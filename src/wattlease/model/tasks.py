@@ -13,7 +13,7 @@ class _Tagged(Struct, frozen=True, array_like=True, tag=True):
     pass
 
 
-class Start(_Tagged):
+class Start(_Tagged, frozen=True):
     """Fetch the checkpoint, if any, and launch the rank once a lease says run."""
 
     session: int
@@ -29,7 +29,7 @@ class Start(_Tagged):
     progress_s: float = 0.0
 
 
-class Save(_Tagged):
+class Save(_Tagged, frozen=True):
     """Checkpoint to the first two of `stores` that work. With `hold`, then do no more work."""
 
     token: int
@@ -38,7 +38,7 @@ class Save(_Tagged):
     stores: tuple[str, ...]
 
 
-class Release(_Tagged):
+class Release(_Tagged, frozen=True):
     """Every attempt up to `number` is over. `acknowledged` is the newest one in the log."""
 
     token: int
@@ -46,7 +46,7 @@ class Release(_Tagged):
     acknowledged: int
 
 
-class Stop(_Tagged):
+class Stop(_Tagged, frozen=True):
     """End this instance and any older one, never start them, and prove it."""
 
     token: int
@@ -55,18 +55,18 @@ class Stop(_Tagged):
     acknowledged: int
 
 
-class ShutDown(_Tagged):
+class ShutDown(_Tagged, frozen=True):
     """Power off, if empty and still at this state version."""
 
     version: int
 
 
-class ReadLog(_Tagged):
+class ReadLog(_Tagged, frozen=True):
     job: int
     challenge: int
 
 
-class Saved(_Tagged):
+class Saved(_Tagged, frozen=True):
     token: int
     number: int
     shard: Shard | None
@@ -76,13 +76,13 @@ class Saved(_Tagged):
     progress_s: float
 
 
-class Stopped(_Tagged):
+class Stopped(_Tagged, frozen=True):
     token: int
     challenge: int
     """0 answers a `Start` for an instance that has been here and gone."""
 
 
-class Log(_Tagged):
+class Log(_Tagged, frozen=True):
     challenge: int
     text: str
 

@@ -7,6 +7,7 @@ import struct
 from collections import deque
 from collections.abc import Callable
 from random import Random
+from typing import Any
 
 import numpy as np
 
@@ -64,7 +65,7 @@ class Relay:
         self._table_term = self._table_number = 0
         self._table_stamp = self._grant_end = -NEVER
         self._table = np.zeros(len(self._servers), ORDER)
-        self._orders: list[tuple[int, float, int, float, bool, bool]] = []
+        self._orders: list[Any] = []
         self._pushed_at = np.full(len(self._servers), -NEVER)
         self._pushed = np.zeros(len(self._servers), np.uint32)
         self._pushes: deque[int] = deque()
