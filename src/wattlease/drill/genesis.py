@@ -14,7 +14,7 @@ from wattlease.ledger.records import Job, State
 from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
 from wattlease.model.timing import Ratings
-from wattlease.plant.files import shard_bytes, shard_content
+from wattlease.plant.files import first_content, shard_bytes
 from wattlease.plant.hardware import FIRST_CHECKPOINT, WORK_VARIABLE, Hardware, Running
 
 Put = Callable[[ShardKey, int, bytes, tuple[str, ...]], Shard]
@@ -157,13 +157,12 @@ class Genesis:
         return State(jobs=jobs, last_job=len(jobs), last_token=len(jobs))
 
     def _checkpoint(self, job: Running, put: Put) -> Manifest:
-        size = shard_bytes(job.spec, self.scenario.site.byte_scale)
+        content = first_content(shard_bytes(job.spec, self.scenario.site.byte_scale))
         names = [store.name for store in self.site.stores]
         shards = []
         for rank, server in enumerate(job.servers):
             # Neighbours in this list are in different halls.
             stores = names[server % len(names)], names[(server + 1) % len(names)]
-            content = shard_content(job.number, rank, 0.0, size)
             shards.append(
                 put(ShardKey(job.number, FIRST_CHECKPOINT, rank), job.token, content, stores)
             )

@@ -20,12 +20,17 @@ def shard_content(job: int, rank: int, progress_s: float, size: int) -> bytes:
     return _HEAD.pack(_FORMAT, job, rank, progress_s).ljust(size, b"\0")
 
 
+def first_content(size: int) -> bytes:
+    """Any rank's checkpoint at progress 0. Being alike, a large site's can share their blocks."""
+    return shard_content(0, 0, 0.0, size)
+
+
 def progress_in(content: bytes, job: int, rank: int) -> float | None:
-    """None unless this is a checkpoint of that very rank."""
+    """None unless this is a checkpoint of that very rank, or a first one."""
     if len(content) < _HEAD.size:
         return None
     *owner, progress_s = _HEAD.unpack_from(content)
-    return progress_s if owner == [_FORMAT, job, rank] else None
+    return progress_s if owner in ([_FORMAT, job, rank], [_FORMAT, 0, 0]) else None
 
 
 class Files(Protocol):
