@@ -21,6 +21,7 @@ from wattlease.cli import (
     override,
     restore,
     run,
+    simulate,
     slurm,
     status,
     up,
@@ -51,6 +52,7 @@ app.command("up")(up.command)
 app.command("drill")(drill.command)
 app.command("doctor")(doctor.command)
 app.command("calibrate")(calibrate.command)
+app.command("simulate")(simulate.command)
 app.command("check")(check.command)
 app.command("init")(init.command)
 app.add_typer(keys.app, name="keys")

@@ -1,0 +1,89 @@
+"""A whole site in one process: every daemon's core, over the plant."""
+
+from wattlease import raft
+from wattlease.drill.genesis import Genesis
+from wattlease.drill.record import Line, parse_line
+from wattlease.ledger.state import encode
+from wattlease.plant.board import Board
+from wattlease.plant.plant import Plant
+from wattlease.plant.record import Sample
+from wattlease.sim.controllers import ControllerProcess
+from wattlease.sim.network import Network
+from wattlease.sim.oracles import LogOracle
+from wattlease.sim.parts import Parts
+from wattlease.sim.relays import RelayProcess
+from wattlease.sim.servers import Server
+from wattlease.sim.storage import Storage
+from wattlease.sim.world import World
+
+STEP_S = 0.048
+"""A little over 20 Hz, and out of step with every timer."""
+ORACLE_STEPS = 2
+
+
+class Cluster:
+    def __init__(self, world: World, genesis: Genesis, parts: Parts, forgiving: bool) -> None:
+        """With `forgiving`, an acknowledgement also counts the copies that a fault destroyed."""
+        self.world, self.genesis, self.parts = world, genesis, parts
+        self.site = site = genesis.site
+        hardware = genesis.hardware()
+        self.network = Network(world)
+        self.log_oracle = LogOracle(site)
+        self.storage = storage = Storage(
+            world, self.network, site, parts.store, hardware.byte_scale
+        )
+        holders = storage.holders_but_for_faults if forgiving else storage.holders
+        self.board = Board.create(hardware.shape(), world.now)
+        self.plant = Plant(self.board, hardware, genesis.running, holders, world.now)
+
+        members = [raft.Member(each.name, each.address) for each in site.controllers]
+        disk = raft.genesis(members, encode(genesis.seed(storage.seed, world.calendar())))
+        self.controllers = [ControllerProcess(self, each.name, disk.copy()) for each in members]
+        self.relays = [RelayProcess(self, index) for index in range(len(site.relays))]
+        self.stores = list(storage.stores.values())
+        self.servers = [Server(self, index) for index in range(len(site.servers))]
+        self.agents = [server.agent for server in self.servers]
+        daemons = [*self.controllers, *self.relays, *self.stores]
+        self.network.processes = {each.name: each for each in (*daemons, *self.agents)}
+        self.samples: list[Sample] = []
+        self.history: list[Line] = []
+        rng = world.rng("start")
+        for daemon in daemons:
+            world.after(rng.random(), daemon.revive)
+        for server in self.servers:
+            server.boot()
+        self._step()
+
+    def begin(self) -> None:
+        """Make this time 0."""
+        self.world.zero = self.world.now
+        for sample in self.samples:
+            sample.t_s -= self.world.now
+        self.plant.begin(self.world.now)
+
+    def leader(self) -> ControllerProcess | None:
+        claims = [
+            each for each in self.controllers if each.responsive and each.health.role == "leader"
+        ]
+        return max(claims, key=lambda each: each.health.term, default=None)
+
+    def record(self, line: Line) -> None:
+        self.history.append(line)
+        self.world.note("history", repr(line))
+
+    def follow_plant(self) -> None:
+        for fields in self.plant.take_lines():
+            self.record(parse_line(fields))
+        for index, up in self.plant.take_changes():
+            server = self.servers[index]
+            self.world.note(server.name, "booted" if up else "went off")
+            (server.boot if up else server.go_down)()
+
+    def _step(self) -> None:
+        self.world.after(STEP_S, self._step)
+        self.samples.append(self.plant.step(self.world.now))
+        self.follow_plant()
+        if len(self.samples) % ORACLE_STEPS == 0:
+            for server in self.servers:
+                if server.up:
+                    server.oracle.check(server.agent.responsive)

@@ -1,0 +1,168 @@
+"""Plans drawn from a seed: small sites, so that a run takes seconds."""
+
+from collections.abc import Iterator
+from random import Random
+from typing import get_args
+
+from msgspec.structs import replace
+
+from wattlease.drill.checks.baseline import BASELINE_S
+from wattlease.drill.scenario import Event, Fault, FaultKind, Scenario, Target, check
+from wattlease.model.site import SILENT_SHARE
+from wattlease.sim.mishaps import ZOMBIE_S
+from wattlease.sim.plan import Mishap, MishapKind, Order, Plan
+from wattlease.sim.sites import busy_mw, draw_site
+
+MONTH_S = 30 * 86_400
+MONTH_EVENTS = 40
+_RECOVERY_S = 90
+"""Left after each of a month's events, so that only quiet time is skipped."""
+_RESTART_S = 3.0
+
+
+def draw_plan(seed: int) -> Plan:
+    """Two in five stay inside the fault budget, and so must meet every target."""
+    rng = Random(f"{seed} plan")
+    wild, span_s = rng.random() < 0.6, rng.uniform(20, 50)
+    scenario = draw_site(seed, rng, rng.randint(6, 24) if wild else rng.randint(20, 44), span_s)
+    events = tuple(
+        _event(
+            rng, scenario, f"e{number}", rng.uniform(BASELINE_S, span_s), hold_s=rng.uniform(4, 25)
+        )
+        for number in range(rng.choice((1, 1, 2, 3)))
+    )
+    span_s = max(span_s, *(event.at_s + event.notice_s + event.deadline_s + 5 for event in events))
+    scenario = replace(scenario, events=events)
+    orders = tuple(_orders(rng, 0, span_s, rng.choice((0, 1, 3, 6))))
+    if wild:
+        faults = tuple(_wild_fault(rng, scenario, span_s) for _ in range(rng.randint(0, 5)))
+        mishaps = tuple(_mishaps(rng, events, orders, span_s))
+    else:
+        faults, mishaps = tuple(_budgeted_faults(rng, scenario, rng.choice(events))), ()
+    return _finish(
+        Plan(replace(scenario, faults=faults), "wild" if wild else "budget", mishaps, orders)
+    )
+
+
+def draw_month(seed: int) -> Plan:
+    """Forty events on one site, each under the budgeted faults, with the quiet between skipped."""
+    rng = Random(f"{seed} month")
+    scenario = draw_site(seed, rng, 40, span_s=6000)
+    events, faults, orders, ends_s = [], list[Fault](), list[Order](), [0.0]
+    for number in range(MONTH_EVENTS):
+        event = _event(rng, scenario, f"e{number}", ends_s[-1] + 40, hold_s=rng.uniform(30, 180))
+        events.append(event)
+        faults += _budgeted_faults(rng, scenario, event)
+        orders += _orders(rng, event.at_s - 10, event.at_s + 30, rng.choice((0, 1)), cancels=False)
+        ends_s.append(_end_s(event) + _RECOVERY_S)
+    skips = tuple((end_s, (MONTH_S - ends_s[-1]) / MONTH_EVENTS) for end_s in ends_s[1:])
+    scenario = replace(scenario, events=tuple(events), faults=tuple(faults))
+    return _finish(Plan(scenario, "budget", orders=tuple(orders), skips=skips))
+
+
+def _end_s(event: Event) -> float:
+    return event.at_s + event.notice_s + event.deadline_s + event.hold_s
+
+
+def _finish(plan: Plan) -> Plan:
+    """Make it last until everything planned is over."""
+    scenario = plan.scenario
+    at_s = {event.id: event.at_s for event in scenario.events}
+    duration_s = 1 + max(
+        *(_end_s(event) for event in scenario.events),
+        *(job.arrive_s or 0 for job in scenario.jobs),
+        *((f.at_s or at_s.get(f.on_accept or "", 0)) + (f.for_s or 0) for f in scenario.faults),
+        *(each.at_s + each.for_s + 2 * ZOMBIE_S * (each.kind == "zombie") for each in plan.mishaps),
+        *(order.at_s for order in plan.orders),
+        *(skip[0] for skip in plan.skips),
+    )
+    scenario = replace(scenario, duration_s=duration_s)
+    check(scenario)
+    return replace(plan, scenario=scenario)
+
+
+def _event(rng: Random, scenario: Scenario, name: str, at_s: float, hold_s: float) -> Event:
+    halls = scenario.site.halls
+    hall = rng.randrange(halls) if halls > 1 and rng.random() < 0.3 else None
+    scope_mw = busy_mw(scenario) / (1 if hall is None else halls)
+    drop_mw = scope_mw * rng.choice((0.05, 0.15, 0.3, 0.5, 0.95, 0.95))
+    as_limit = rng.random() < 0.25
+    event = Event(
+        name,
+        at_s,
+        deadline_s=rng.choice((1, 2, 5, 10, 10, 20, 45)),
+        hold_s=hold_s,
+        drop_mw=None if as_limit else drop_mw,
+        limit_mw=scope_mw - drop_mw if as_limit else None,
+        notice_s=rng.choice((0, 0, 0, rng.uniform(0, 15))),
+        hall=hall,
+        take_offer=True,
+    )
+    return (
+        replace(event, cancel_s=rng.uniform(at_s, _end_s(event))) if rng.random() < 0.2 else event
+    )
+
+
+def _orders(
+    rng: Random, from_s: float, to_s: float, count: int, cancels: bool = True
+) -> Iterator[Order]:
+    for _ in range(count):
+        at_s = rng.uniform(from_s, to_s)
+        orders = [Order("move", at_s)] * 4 + [Order("checkpoint", at_s), Order("drain", at_s)]
+        yield rng.choice(orders + [Order("cancel", at_s)] * cancels)
+
+
+def _timed(rng: Random, event: Event, fault: Fault) -> Fault:
+    """At the moments when a fault hurts an event most."""
+    due_s = event.at_s + event.notice_s + event.deadline_s
+    at_s = rng.choice(
+        (
+            None,
+            event.at_s - rng.uniform(0, 0.3),
+            due_s - rng.uniform(0, 2),
+            rng.uniform(event.at_s - 5, _end_s(event)),
+            _end_s(event) + rng.uniform(0, 3),
+        )
+    )
+    return replace(fault, at_s=at_s, on_accept=event.id if at_s is None else None)
+
+
+def _budgeted_faults(rng: Random, scenario: Scenario, event: Event) -> Iterator[Fault]:
+    """The leader, a relay, a store and 5% of the servers: any of them, once."""
+    silent = int(scenario.servers * SILENT_SHARE)
+    kinds: dict[Target, tuple[FaultKind, ...]] = {
+        "leader": ("kill", "kill", "pause", "cut", "wipe", "rollback"),
+        "relay": ("kill", "pause", "cut"),
+        "store": ("kill", "pause", "cut", "wipe", "rollback"),
+        "agent": ("cut", "cut", "kill", "pause"),
+    }
+    for target, possible in kinds.items():
+        fault = Fault(rng.choice(possible), target, at_s=0, for_s=rng.uniform(_RESTART_S, 25))
+        if target == "agent":
+            fault = replace(fault, count=silent, pick=rng.choice(("hottest", "random", "racks")))
+        if rng.random() < 0.7:
+            yield _timed(rng, event, fault)
+
+
+def _wild_fault(rng: Random, scenario: Scenario, span_s: float) -> Fault:
+    target: Target = rng.choice(
+        ("leader", "leader", "follower", "controller", "relay", "store", "agent", "agent")
+    )
+    kinds: list[FaultKind] = ["kill", "pause", "cut"]
+    kinds += ["crash"] if target == "agent" else [] if target == "relay" else ["wipe", "rollback"]
+    share = None if target == "leader" else rng.choice((None, None, 0.5, 1.0))
+    for_s = rng.choice((rng.uniform(0, 1), rng.uniform(1, 6), rng.uniform(5, 20)))
+    fault = Fault(rng.choice(kinds), target, rng.uniform(0, span_s), share=share, for_s=for_s)
+    return _timed(rng, rng.choice(scenario.events), fault) if rng.random() < 0.5 else fault
+
+
+def _mishaps(
+    rng: Random, events: tuple[Event, ...], orders: tuple[Order, ...], span_s: float
+) -> Iterator[Mishap]:
+    """Each run has only a few kinds, so that those few meet each other often."""
+    kinds: list[MishapKind] = rng.sample(get_args(MishapKind), rng.randint(1, 5))
+    moments_s = [*(event.at_s for event in events), *(order.at_s for order in orders)]
+    for _ in range(rng.randint(1, 9)):
+        near_s = max(0.0, rng.choice(moments_s) - rng.uniform(0, 1))
+        at_s = rng.choice((near_s, rng.uniform(0, span_s)))
+        yield Mishap(rng.choice(kinds), at_s, rng.choice((rng.uniform(0.2, 3), rng.uniform(3, 15))))

@@ -1,0 +1,62 @@
+"""What must be true again some time after the last fault."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from wattlease.model.views import JobView
+from wattlease.sim.clients import Clients
+from wattlease.sim.cluster import Cluster
+
+
+def copies(cluster: Cluster) -> list[int]:
+    """For each unfinished job's newest acknowledged checkpoint: its least-copied shard's copies."""
+    newest = cluster.plant.unfinished()
+    return [len(cluster.storage.holders(job, *newest[job])) for job in newest]
+
+
+def ailments(cluster: Cluster, clients: Clients, jobs: list[JobView]) -> Iterator[str]:
+    """Nothing, once there is a leader, every server is leased and every job runs on two copies."""
+    status = clients.status
+    if cluster.leader() is None or status is None:
+        yield "there is no leader"
+        return
+    yield from (
+        f"{each.name} has not caught up"
+        for each in cluster.controllers
+        if each.health.role == "recovering"
+    )
+    if not status.steady or status.target_mw is not None:
+        yield f"the site is not steady: {status.doing}"
+    for server in cluster.servers:
+        if not server.up:
+            yield f"{server.name} is off"
+        elif not server.oracle.leased:
+            yield f"{server.name} has no lease"
+    yield from _job_ailments(cluster, jobs)
+    if short := sum(count < 2 for count in copies(cluster)):
+        yield f"{short} checkpoints have fewer than two copies"
+
+
+def _job_ailments(cluster: Cluster, jobs: list[JobView]) -> Iterator[str]:
+    site = cluster.site
+    ranks = {server.name: server.agent.hardware.scan() for server in cluster.servers}
+    free = Counter((each.type, each.hall) for each in site.servers if ranks[each.name] is None)
+    for job in jobs:
+        if job.state in ("queued", "parked"):
+            kind = site.workload_named[job.spec.workload].server_type
+            if max(free[kind, hall] for hall in site.halls) >= job.spec.servers:
+                yield f"{job.id} is {job.state} though it would fit: {job.why}"
+        elif job.state not in ("running", "done", "cancelled"):
+            yield f"{job.id} is {job.state}: {job.why}"
+        elif job.state == "running":
+            own = [ranks.pop(name, None) for name in job.servers]
+            if not all(
+                rank
+                and rank.token == job.token
+                and not (rank.paused or rank.held or rank.exit_code is not None)
+                for rank in own
+            ):
+                yield f"{job.id} is said to run, and does not: {job.why}"
+            elif job.action == "capped":
+                yield f"{job.id} is still capped: {job.why}"
+    yield from (f"{name} runs a rank of no running job" for name, rank in ranks.items() if rank)
