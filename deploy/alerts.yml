@@ -65,7 +65,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} jobs in {{ $labels.site }} cannot be proved stopped"
-          action: "`wattlease job list --affected` says what each is waiting for."
+          action: "`wattlease job list --state stranded` says what each is waiting for."
 
       - alert: WattleaseNoLeader
         expr: max by (site) (wattlease_quorum) == 0 or absent(wattlease_quorum)

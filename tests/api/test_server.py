@@ -75,6 +75,7 @@ def test_a_bad_event_names_its_cause_and_goes_no_further(cluster, http, body, ca
         ("/v1/events?limit=1&limit=2", "twice"),
         ("/v1/status?verbose=1", "verbose"),
         ("/v1/power?seconds=nan", "seconds"),
+        ("/v1/jobs?state=runing", "runing"),
         ("/v1/jobs?affected=maybe", "affected"),
         ("/v1/jobs/a%00b", "control characters"),
     ],

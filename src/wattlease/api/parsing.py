@@ -3,7 +3,7 @@
 import json
 from collections.abc import Iterable, Mapping
 from functools import cache
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct, structs
@@ -12,6 +12,7 @@ from wattlease.api.errors import ApiError
 from wattlease.api.routes import Route
 from wattlease.model import api
 from wattlease.model.jobs import MAX_GANG, Name
+from wattlease.model.views import JobState, ServerState
 
 MAX_MESSAGE = 300
 YEARS = range(2000, 3000)
@@ -23,13 +24,16 @@ _BOUNDED: dict[str, Any] = {
     "id": Name,
     "name": Name,
     "hall": Name | None,
-    "state": Name | None,
     "prefix": Annotated[str, Meta(max_length=200)],
     "offset": Annotated[int, Meta(ge=0, le=10**9)],
     "rank": Annotated[int, Meta(ge=0, lt=MAX_GANG)],
     "seconds": Annotated[int, Meta(ge=1, le=900)],
 }
 """Bounds for fields that the cluster's own messages leave open."""
+_STATES: dict[type, Any] = {
+    api.ListJobs: JobState | Literal["stranded"] | None,
+    api.ListNodes: ServerState | None,
+}
 
 
 @cache
@@ -48,9 +52,9 @@ def rest_type(route: Route) -> type[Struct]:
 
 
 def _part(route: Route, suffix: str, names: Iterable[str]) -> type[Struct]:
-    wanted = set(names)
+    wanted, bounded = set(names), _BOUNDED | {"state": _STATES.get(route.request)}
     fields = [
-        (field.name, _BOUNDED.get(field.name, field.type), msgspec.field(default=field.default))
+        (field.name, bounded.get(field.name, field.type), msgspec.field(default=field.default))
         for field in structs.fields(route.request)
         if field.name in wanted
     ]

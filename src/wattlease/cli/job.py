@@ -20,7 +20,9 @@ Id = Annotated[str, typer.Argument(help="The job's id.")]
 
 @app.command("list")
 def list_all(
-    state: Annotated[str | None, typer.Option(help="Such as queued, running or failed.")] = None,
+    state: Annotated[
+        str | None, typer.Option(help="Such as queued, running, failed or stranded.")
+    ] = None,
     affected: Annotated[
         bool, typer.Option("--affected", help="Only those held back, the costliest first.")
     ] = False,

@@ -112,7 +112,7 @@ def _alarms(status: "Status") -> Iterator[str]:
     if status.at_risk:
         yield "A commitment is at risk."
     if status.stranded_jobs:
-        yield f"Stranded jobs: {status.stranded_jobs}. See `wattlease job list --affected`."
+        yield f"Stranded jobs: {status.stranded_jobs}. See `wattlease job list --state stranded`."
     if status.lost_copies:
         yield f"Checkpoints with no copy in reach: {status.lost_copies}."
     if status.single_copies:
