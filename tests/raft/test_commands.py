@@ -9,10 +9,26 @@ from tests.raft.cluster import member
 from wattlease.cli.main import app
 from wattlease.ledger import entries, state
 from wattlease.raft import Entry, Standing, Write
-from wattlease.runtime import backups, sitefile
+from wattlease.runtime import backups
 from wattlease.runtime.logdisk import FILE_NAME, LogDisk, read
 
-SITE = Path(__file__).parents[2] / "examples" / "site.toml"
+SITE = """
+name = "tiny"
+servers = [{ names = "gpu[1-4]", type = "gpu", hall = "north" }]
+controllers = [
+    { name = "c1", address = "127.0.0.1:7401", api = "127.0.0.1:7441" },
+    { name = "c2", address = "127.0.0.1:7402", api = "127.0.0.1:7442" },
+    { name = "c3", address = "127.0.0.1:7403", api = "127.0.0.1:7443" },
+]
+relays = [{ name = "r1", address = "127.0.0.1:7411" }, { name = "r2", address = "127.0.0.1:7412" }]
+stores = [
+    { name = "s1", address = "127.0.0.1:7421" },
+    { name = "s2", address = "127.0.0.1:7422" },
+    { name = "s3", address = "127.0.0.1:7423" },
+]
+server_types = [{ name = "gpu", idle_w = "1kW", min_cap_w = "4kW", peak_w = "7kW" }]
+workloads = [{ name = "training", server_type = "gpu", busy_w = "6kW", slowdown = 0.5 }]
+"""
 
 
 def run(*arguments: object) -> Result:
@@ -23,10 +39,12 @@ class Controller:
     """A new cluster's first controller, whose log ends in an entry not known to be committed."""
 
     def __init__(self, out: Path) -> None:
-        assert run("init", SITE, "--out", out).exit_code == 0
-        self.name = sitefile.load(SITE).controllers[0].name
+        site = out.with_suffix(".toml")
+        site.write_text(SITE)
+        assert run("init", site, "--out", out).exit_code == 0
+        self.name = "c1"
         self.folder = out / "logs" / self.name
-        self.options = ["--site", SITE, "--keys", out / "nodes" / self.name]
+        self.options = ["--site", site, "--keys", out / "nodes" / self.name]
         change = entries.ServiceChanged("gpu1", "drained")
         record = entries.Record(1, datetime.now(UTC), "operator", change)
         with closing(LogDisk(self.folder)) as disk:

@@ -9,7 +9,7 @@ import pytest
 
 from tests.raft.cluster import member
 from wattlease.raft import Entry, Snapshot, Standing, Stored, Write, genesis
-from wattlease.runtime.logdisk import FILE_NAME, LogDisk, LogDiskError, create, read
+from wattlease.runtime.logdisk import FILE_NAME, DamagedError, LogDisk, LogDiskError, create, read
 
 MEMBERS = (member("a"),)
 FIRST = genesis(MEMBERS, b"first")
@@ -64,17 +64,16 @@ def test_the_disk_agrees_with_the_one_in_memory(tmp_path: Path, seed: int) -> No
 
 def test_a_flipped_bit_is_never_loaded(tmp_path: Path) -> None:
     good, rng = filled(tmp_path / "good"), Random(0)
-    image, set_aside = (tmp_path / "good" / FILE_NAME).read_bytes(), 0
+    image, caught = (tmp_path / "good" / FILE_NAME).read_bytes(), 0
     for trial in range(150):
         damaged = bytearray(image)
         damaged[rng.randrange(100, len(image))] ^= 1 << rng.randrange(8)
-        folder = tmp_path / str(trial)
-        folder.mkdir()
-        (folder / FILE_NAME).write_bytes(damaged)
-        kept = reload(folder)
-        set_aside += kept != good
-        assert kept == (Stored() if (folder / "damaged-1.sqlite").exists() else good)
-    assert set_aside > 20
+        (path := tmp_path / f"{trial}.sqlite").write_bytes(damaged)
+        try:
+            assert read(path) == good
+        except DamagedError:
+            caught += 1
+    assert caught > 20
 
 
 @pytest.mark.parametrize("damage", ["garbage", "cut short", "row gone"])

@@ -3,10 +3,11 @@
 from collections.abc import Callable
 
 import pytest
+from msgspec.structs import replace
 
 from tests.raft.cluster import Cluster, Violation, member
 from tests.raft.schedules import FewestAnswers, NoCrashVectors, PlainRaft, WaitForAll
-from wattlease.raft import DivergedError, Node, Stored, refound
+from wattlease.raft import DivergedError, Entry, Node, Standing, Stored, refound
 
 
 def cast(cluster: Cluster) -> list[str]:
@@ -140,6 +141,30 @@ def test_a_restart_catches_up_while_the_log_keeps_growing() -> None:
         cluster.propose(leader, b"x")
         cluster.run(0.001)
     assert cluster[restarted].role == "follower"
+
+
+@pytest.mark.parametrize("compacted", [False, True])
+def test_a_log_on_a_branch_that_lost_is_not_copied(compacted: bool) -> None:
+    cluster = Cluster("abc")
+    cluster.crash("c")
+    first = cluster.machines["c"].disk
+    # Term 4 committed the entries of term 2, and "a" had been sent those but not yet its own.
+    won = [Entry(2, 2, b"kept"), Entry(3, 2, b"kept")]
+    cluster.start("a", replace(first, standing=Standing(term=4), commit_index=3, entries=won))
+    cluster.start("b", replace(first, standing=Standing(term=4), entries=[Entry(2, 3, b"lost")]))
+    if compacted:
+        cluster.compact("a")
+        cluster.run(0.01)
+        cluster.start("a")
+    cluster.run(1)
+    cluster.start("c", replace(first, standing=Standing(term=4), entries=[*won, Entry(4, 4)]))
+    cluster.isolate("c")
+    cluster.run(1)
+    assert cluster["a"].waiting_for == ["c"]
+    cluster.cut.clear()
+    cluster.run(2)
+    assert cluster.committed == [b"kept"] * 2
+    assert {machine.applied for machine in cluster.machines.values()} == {5}
 
 
 def test_a_member_that_stood_and_lost_answers_the_new_leader() -> None:

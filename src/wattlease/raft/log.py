@@ -93,6 +93,14 @@ class Log:
         self.commit(min(run.commit_index, agreed))
         return agreed
 
+    def contradicts(self, run: Slice) -> bool:
+        """Whether the slice differs from an entry that is known to be committed."""
+        terms = [(run.after_index, run.after_term), *((e.index, e.term) for e in run.entries)]
+        return any(
+            self.base_index <= index <= self.commit_index and self.term_at(index) != term
+            for index, term in terms
+        )
+
     def retry_after(self, refused: Slice) -> int:
         """Where the sender of a slice that did not fit should go back to."""
         return self.last_index if refused.after_index > self.last_index else self.commit_index

@@ -309,7 +309,7 @@ class Node(Rules):
                 self._election.follow(sender)
             case messages.Answer() if self._local.addressed(message.head):
                 recovery.on_answer(sender, message)
-            case messages.Copy():
+            case messages.Copy() if self._local.addressed(message.head):
                 recovery.on_copy(sender, message)
             case messages.Chunk() if self._transfer.on_chunk(sender, message):
                 recovery.on_snapshot()

@@ -2,6 +2,8 @@
 
 from math import inf
 
+from msgspec.structs import replace
+
 from wattlease.raft.local import Local
 from wattlease.raft.messages import Answer, Copy, Fetch, Recover
 from wattlease.raft.records import Position
@@ -59,6 +61,11 @@ class Recovery:
         log = self._local.log
         # Only a more up-to-date log may overwrite entries: it holds all that could be committed.
         if sender != self._source() or copy.position <= log.position:
+            return
+        if copy.position[1] <= log.commit_index or log.contradicts(copy.slice):
+            # It ends in a higher term, but on a branch that lost. All it can vouch for is here.
+            self._answers[sender] = replace(self._answers[sender], position=(0, 0))
+            self.resume()
             return
         agreed = log.accept(copy.slice)
         if agreed is None and copy.slice.oldest:
