@@ -1,10 +1,12 @@
-"""PyTorch DDP on gloo, one process a server, paused between steps and checkpointed by wattlease.
+"""PyTorch DDP on gloo, paused between steps and checkpointed by wattlease.
 
-It runs unchanged under torchrun, where the calls on `job` do nothing.
+Start it directly for one process a server, or through torchrun for several. Outside wattlease
+the calls on `job` do nothing.
 """
 
 import argparse
 import hashlib
+import os
 import time
 from datetime import timedelta
 from pathlib import Path
@@ -53,7 +55,8 @@ def main() -> None:
 
     def save(folder: Path) -> None:
         state = {"model": model.state_dict(), "optimizer": optimizer.state_dict(), "step": step}
-        torch.save(state, folder / "state.pt")
+        if os.environ.get("LOCAL_RANK", "0") == "0":
+            torch.save(state, folder / "state.pt")
 
     job.wait_for_gang()
     dist.init_process_group("gloo", timeout=timedelta(seconds=options.timeout_s))

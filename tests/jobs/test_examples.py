@@ -1,8 +1,10 @@
 """LAMMPS and PyTorch against the runner alone, where orders can be timed unevenly."""
 
+import shlex
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from tests.jobs import examples
 from tests.jobs.harness import eventually, exit_code, pause, scan, snapshot, stands_still
@@ -48,6 +50,23 @@ def test_ddp_outlasts_its_timeout_when_paused_resumed_and_held_unevenly(yard):
     assert [exit_code(runner, 300) for runner in moved] == [0, 0]
     assert "resumed at step" in moved[0].log(1)
     assert examples.weights(moved[0].log(1)) == examples.undisturbed_ddp(yard, 400)
+
+
+def test_ddp_with_two_processes_a_server_under_torchrun_is_paused_and_moved(yard):
+    spec = examples.ddp(yard, steps=300)
+    python, *program = spec.command
+    torchrun = f"{python} -m torch.distributed.run --nproc-per-node=2 --nnodes=$WATTLEASE_SIZE"
+    torchrun += " --node-rank=$WATTLEASE_RANK --master-addr=$MASTER_ADDR --master-port=$MASTER_PORT"
+    spec = replace(spec, command=("sh", "-c", f"exec {torchrun} {shlex.join(program)}"))
+    gang = yard.launch_gang(spec)
+    eventually(lambda: scan(gang[0]).progress_s > 0.5, 120)
+    pause(gang[1])
+    time.sleep(1.5 * examples.COLLECTIVE_TIMEOUT_S)
+    gang[1].resume()
+    moved = yard.move(gang, spec, 1)
+    assert [exit_code(runner, 300) for runner in moved] == [0, 0]
+    assert moved[1].log(1).count("resumed at step") == 2
+    assert examples.weights(moved[0].log(1)) == examples.weights(moved[1].log(1))
 
 
 def test_ddp_dies_if_a_rank_is_frozen_instead(yard):

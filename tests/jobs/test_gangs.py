@@ -2,12 +2,14 @@
 
 import json
 import os
+import shlex
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.jobs.harness import (
     advances,
@@ -46,7 +48,7 @@ def test_outside_wattlease_the_calls_do_nothing():
     job.close()
     assert (job.managed, job.rank, job.size, job.restore_folder) == (False, 0, 1, None)
     assert (calls, job.acknowledged) == ([], 0)
-    with pytest.raises(ValueError, match="finite"):
+    with pytest.raises(ValueError, match="progress must be"):
         job.progress(float("nan"))
 
 
@@ -108,7 +110,7 @@ def test_a_paused_gang_writes_nothing_until_it_is_resumed(gang):
 def test_a_full_disk_fails_the_checkpoint_and_not_the_job(yard, gang):
     (yard.work("b") / "disk-full").touch()
     gang[1].save(1, hold=False)
-    eventually(lambda: "checkpoint 1 failed" in gang[1].log(1))
+    eventually(lambda: "checkpoint-1 failed" in gang[1].log(1))
     assert advances(gang[1]) and gang[1].snapshot(1) is None
     (yard.work("b") / "disk-full").unlink()
     gang[1].save(2, hold=False)
@@ -126,6 +128,20 @@ def test_a_moved_gang_ends_with_the_result_of_an_undisturbed_run(yard):
     assert "resumed at" in moved[1].log(1)
 
 
+def test_several_processes_on_a_server_stop_at_one_step(yard):
+    spec = yard.stepper(servers=2, pause="step")
+    script = f"export LOCAL_WORLD_SIZE=2; LOCAL_RANK=1 {shlex.join(spec.command)} > second &"
+    script += f" LOCAL_RANK=0 {shlex.join(spec.command)}"
+    gang = yard.launch_gang(replace(spec, command=("sh", "-c", script)))
+    assert advances(gang[0])
+    gang[1].save(1, hold=True)
+    step = saved_step(gang[1], 1)
+    assert stands_still(gang[0]) and steps(gang[0]) == step
+    assert (yard.work("b") / "second").read_text().splitlines()[-1].startswith(f"step {step} ")
+    gang[1].release()
+    assert advances(gang[0])
+
+
 def test_a_checkpoint_with_a_link_in_it_is_refused(yard):
     [runner] = yard.launch_gang(yard.stepper())
     private = yard.folder / "private"
@@ -138,7 +154,7 @@ def test_a_checkpoint_with_a_link_in_it_is_refused(yard):
     assert private.stat().st_mode & 0o777 == 0o750
 
 
-@pytest.mark.parametrize("planted", ["link", "pipe", "folder", "nonsense"])
+@pytest.mark.parametrize("planted", ["link", "pipe", "folder", "huge", "deep"])
 def test_a_status_that_is_not_a_plain_valid_file_says_nothing(yard, planted):
     [runner] = yard.launch_gang(yard.stepper(pause="freeze"))
     assert advances(runner)
@@ -149,7 +165,8 @@ def test_a_status_that_is_not_a_plain_valid_file_says_nothing(yard, planted):
         "link": lambda: status.symlink_to(yard.folder / "elsewhere"),
         "pipe": lambda: os.mkfifo(status),
         "folder": status.mkdir,
-        "nonsense": lambda: status.write_bytes(b'{"progress_s": "\xff"}'),
+        "huge": lambda: status.write_text('{"progress_s": 1e300}'),
+        "deep": lambda: status.write_text('{"other": ' + "[" * 4000),
     }[planted]()
     assert scan(runner).progress_s < 0
 

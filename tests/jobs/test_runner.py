@@ -216,6 +216,31 @@ def test_under_root_the_job_is_unprivileged_and_cannot_touch_the_agents_files(ya
 
 
 @as_root
+@pytest.mark.full
+def test_a_job_that_fills_the_disk_can_still_be_paused_and_stopped(yard):
+    disk = yard.folder / "a"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m,nr_inodes=64", "x", disk], check=True)
+    try:
+        fill = "cat /dev/zero > big; i=0; while touch $i; do i=$((i+1)); done"
+        ticker = f"({TICKER}) > {yard.results}/ticks"
+        [runner] = yard.launch_gang(shell(f"{fill}; {ticker}", pause="freeze"))
+        eventually((yard.results / "ticks").exists)
+        runner.save(1, hold=True)
+        runner.release()
+        pause(runner)
+        assert scan(runner).paused
+        stop(runner, "done")
+        for number in range(64):
+            subprocess.run(["touch", disk / str(number)], capture_output=True)
+        runner.launch(yard.start(shell("true"), token=2))
+        assert (scan(runner).token, scan(runner).exit_code) == (2, 127)
+    finally:
+        stop(yard.runners.pop())
+        subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+@as_root
 @pytest.mark.parametrize(("user", "cause"), [("root", "never run"), ("no-such", "no user")])
 def test_root_and_unknown_users_are_refused(user, cause):
     with pytest.raises(ValueError, match=cause):

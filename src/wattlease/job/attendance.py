@@ -37,6 +37,10 @@ class Attendance:
         self.mailbox = Mailbox(Path(environment[FOLDER_VARIABLE]))
         self.status = Status()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
+        local_rank = int(environment.get("LOCAL_RANK", 0))
+        local_size = int(environment.get("LOCAL_WORLD_SIZE", 1))
+        self._speaks = local_rank == 0
+        """Of a server's processes, one keeps the status and the checkpoint's folder."""
         self._attempted = 0
         self._unmoved = False
         self._published = self.status
@@ -44,8 +48,8 @@ class Attendance:
             environment["WATTLEASE_HOSTS"].split(",")[0],
             int(environment["WATTLEASE_MEETING_PORT"]),
             int(environment["WATTLEASE_TOKEN"]),
-            int(environment["WATTLEASE_RANK"]),
-            int(environment["WATTLEASE_SIZE"]),
+            int(environment["WATTLEASE_RANK"]) * local_size + local_rank,
+            int(environment["WATTLEASE_SIZE"]) * local_size,
         )
 
     def wish(self) -> Wish:
@@ -62,6 +66,9 @@ class Attendance:
     def agree(self, extra: int = 0) -> Wish:
         """The gang's wish. It waits for every rank, for any length of time."""
         return Wish(*self._meeting.maximum(self.wish()._replace(extra=extra)))
+
+    def on_any_rank(self, true_here: bool) -> bool:
+        return bool(self.agree(extra=true_here).extra)
 
     def gather(self) -> None:
         while self.agree().pause:
@@ -85,7 +92,7 @@ class Attendance:
     def report(self, waiting: bool) -> None:
         held = self._attempted if waiting and self._unmoved else 0
         self.status = replace(self.status, waiting=waiting, held=held)
-        if self.status != self._published:
+        if self._speaks and self.status != self._published:
             with suppress(OSError):  # A full disk must not kill the job. The next call tries again.
                 self.mailbox.write_status(self.status)
                 self._published = self.status
@@ -96,17 +103,22 @@ class Attendance:
     def _attempt(
         self, number: int, save: Callable[[Path], object] | None, progress_s: float
     ) -> None:
-        shutil.rmtree(self.mailbox.checkpoint(self._attempted), ignore_errors=True)
-        self._attempted, self._unmoved = number, True
-        if save is None:
-            return
         folder = self.mailbox.checkpoint(number)
-        try:
-            folder.mkdir()
-            save(folder)
-        except OSError as error:
-            shutil.rmtree(folder, ignore_errors=True)
-            print(f"wattlease: checkpoint {number} failed: {error}", file=sys.stderr, flush=True)
-        else:
+        if self._speaks:
+            shutil.rmtree(self.mailbox.checkpoint(self._attempted), ignore_errors=True)
+        self._attempted, self._unmoved = number, True
+        if not self.on_any_rank(save is None or not _written(folder, save)):
             self.status = replace(self.status, saved=number, saved_progress_s=progress_s)
-        self.report(waiting=False)
+            self.report(waiting=False)
+        elif self._speaks:
+            shutil.rmtree(folder, ignore_errors=True)
+
+
+def _written(folder: Path, save: Callable[[Path], object]) -> bool:
+    try:
+        folder.mkdir(exist_ok=True)
+        save(folder)
+    except OSError as error:
+        print(f"wattlease: {folder.name} failed: {error}", file=sys.stderr, flush=True)
+        return False
+    return True

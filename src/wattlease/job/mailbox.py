@@ -9,6 +9,7 @@ FORMAT = 1
 """Of the orders, the status and a gang's messages. Programs may carry another release's copy."""
 
 FOLDER_VARIABLE = "WATTLEASE_FOLDER"
+MAX_PROGRESS_S = 1e12
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,10 @@ class Status:
     """The checkpoint whose files are complete in the outbox."""
     saved_progress_s: float = 0.0
 
+    def __post_init__(self) -> None:
+        if max(abs(self.progress_s), abs(self.saved_progress_s)) > MAX_PROGRESS_S:
+            raise ValueError("progress is out of range")
+
 
 class Mailbox:
     """A rank's folder. The job can write only inside `work`, `restore` and `outbox`."""
@@ -45,10 +50,17 @@ class Mailbox:
         self.status = self.outbox / "status.json"
 
     def read_orders(self) -> Orders:
-        return Orders(**json.loads(self.orders.read_bytes()))
+        try:
+            return Orders(**json.loads(self.orders.read_bytes()))
+        except FileNotFoundError:
+            return Orders()
 
     def write_orders(self, orders: Orders) -> None:
-        replace_file(self.orders, json.dumps(asdict(orders)).encode())
+        try:
+            replace_file(self.orders, json.dumps(asdict(orders)).encode())
+        except OSError:
+            # On a full disk, no orders at all are better than a hold that cannot be lifted.
+            self.orders.unlink(missing_ok=True)
 
     def write_status(self, status: Status) -> None:
         replace_file(self.status, json.dumps(asdict(status)).encode())

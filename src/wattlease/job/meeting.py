@@ -4,6 +4,7 @@ A program's own collectives give up after a while, and a pause has no bound. So 
 over plain TCP instead: each sends its numbers to rank 0, which answers with the greatest of each.
 """
 
+import resource
 import selectors
 import socket
 import struct
@@ -32,6 +33,8 @@ class Chair:
         self._answer = b""
         self._partial: dict[socket.socket, bytes] = {}
         self._guests: dict[int, socket.socket] = {}
+        soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, soft + size + MAX_STRANGERS), hard))
         family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         self._listener = socket.create_server(address, family=family, backlog=size + MAX_STRANGERS)
         self._selector = selectors.DefaultSelector()
@@ -87,7 +90,7 @@ class Chair:
 
     def _send_answer(self, connection: socket.socket) -> None:
         with suppress(OSError):  # The guest connects again and repeats its question.
-            connection.sendall(self._answer)
+            connection.sendall(self._answer, socket.MSG_NOSIGNAL)
 
     def _drop(self, connection: socket.socket) -> None:
         self._selector.unregister(connection)
@@ -127,7 +130,7 @@ class Guest:
             self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10)
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
-        self._connection.sendall(question)
+        self._connection.sendall(question, socket.MSG_NOSIGNAL)
         answer = b""
         while len(answer) < _MESSAGE.size:
             chunk = self._connection.recv(_MESSAGE.size - len(answer))

@@ -8,7 +8,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from wattlease.job.attendance import Attendance, Wish
-from wattlease.job.mailbox import FOLDER_VARIABLE
+from wattlease.job.mailbox import FOLDER_VARIABLE, MAX_PROGRESS_S
 
 REPORT_EVERY_S = 0.05
 
@@ -16,7 +16,10 @@ Maximum = Callable[[list[int]], Sequence[int]]
 
 
 class Job:
-    """This process's place in its job. Make one, in one process on each server.
+    """This process's place in its job. Make one in each process that takes part in the steps.
+
+    A server may have several, numbered by LOCAL_RANK and LOCAL_WORLD_SIZE as torchrun sets them.
+    They share one checkpoint folder. `rank` and `size` count servers.
 
     `maximum` is the program's own all-reduce: given a few integers on each rank, it returns the
     greatest of each. Without it a gang agrees over TCP through rank 0, which is slower when large.
@@ -46,7 +49,7 @@ class Job:
     def safe_point(self, save: Callable[[Path], object] | None = None) -> None:
         """Pause or checkpoint here if any rank was asked to. Every rank calls it at each step.
 
-        `save` writes this rank's state, as plain files, into the empty folder that it is given.
+        `save` writes this rank's state, as plain files, into the new folder that it is given.
         It is called on all ranks or on none. An `OSError` from it fails only that checkpoint.
         """
         if self._attendance is None:
@@ -60,8 +63,8 @@ class Job:
 
     def progress(self, work_s: float) -> None:
         """Say how much work is done since the job first began, in seconds at full speed."""
-        if not 0 <= work_s < math.inf:
-            raise ValueError(f"progress must be a finite number of seconds, not {work_s}")
+        if not 0 <= work_s <= MAX_PROGRESS_S:
+            raise ValueError(f"progress must be 0 to {MAX_PROGRESS_S:g} seconds, not {work_s}")
         self._progress_s = float(work_s)
         if self._attendance is None:
             return

@@ -19,7 +19,7 @@ if job.restore_folder:
 def save(folder: Path) -> None:
     if Path("disk-full").exists():
         raise OSError(28, "No space left on device")
-    (folder / "deep").mkdir()
+    (folder / "deep").mkdir(exist_ok=True)
     (folder / "deep" / "state.json").write_text(json.dumps(state))
     if Path("link-to").exists():
         (folder / "deep" / "link").symlink_to(Path("link-to").read_text())

@@ -23,7 +23,7 @@ class ExitMode:
         self._rule = checked_rule(start.spec)
         self._signal = _signal_named(self._rule.signal) if self._rule.signal else None
         self._environment = environment
-        self._attendance = Attendance(environment)
+        self._attendance = Attendance(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"})
         self._first = self._rule.resume if start.shard is not None else start.spec.command
         self._ran_s = start.progress_s
 
@@ -35,7 +35,7 @@ class ExitMode:
             if not wish.extra:
                 return 0
             # Once one rank has finished, there is no whole gang to resume.
-            if not wish.save or self._on_any_rank(code is not None):
+            if not wish.save or self._attendance.on_any_rank(code is not None):
                 self._sleep()
                 continue
             before = self._files()
@@ -44,14 +44,11 @@ class ExitMode:
             obeyed = self._signal is not None and code == 128 + self._signal and wrote
             if code and not obeyed:
                 break
-            if not self._on_any_rank(wrote):
+            if not self._attendance.on_any_rank(wrote):
                 return 0  # It ended without writing its files, so its work is done.
             self._attendance.attend(self._attendance.agree(), self._copy_files, self._ran_s)
             program = self._start(self._rule.resume)
         return shell_code(code)
-
-    def _on_any_rank(self, true_here: bool) -> bool:
-        return bool(self._attendance.agree(extra=true_here).extra)
 
     def _start(self, command: tuple[str, ...]) -> subprocess.Popen[bytes]:
         if self._rule.stop_file:

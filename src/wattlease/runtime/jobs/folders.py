@@ -56,6 +56,9 @@ class RankFolder(Mailbox):
         self.launch = self.private / "launch.json"
         self.exit = self.private / "exit"
         self.stopping = self.private / "stopping"
+        # A marker is set by renaming its opposite, which works on a disk that the job has filled.
+        self.unpaused = folder / "unpaused"
+        self.wanted = self.private / "wanted"
         self.download = self.private / "download"
         self.sealing = self.private / "sealing"
         self.log = self.private / "log"
@@ -66,7 +69,7 @@ class RankFolder(Mailbox):
 
     def read_status(self) -> Status:
         """The job owns this file, so it may be a link, a pipe or nonsense."""
-        with suppress(OSError, msgspec.DecodeError):
+        with suppress(OSError, ValueError, RecursionError):
             handle = os.open(self.status, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
             try:
                 return msgspec.json.decode(os.read(handle, MAX_STATUS_BYTES), type=Status)
@@ -99,6 +102,11 @@ class RankFolder(Mailbox):
                 file.seek(max(0, file.seek(0, os.SEEK_END) - LOG_TAIL_BYTES))
                 tail += file.read(LOG_TAIL_BYTES)
         return tail[-LOG_TAIL_BYTES:].decode(errors="replace")
+
+
+def flip(marker: Path, to: Path) -> None:
+    with suppress(FileNotFoundError):  # It is flipped already.
+        marker.rename(to)
 
 
 def make_folder(path: Path, mode: int) -> None:

@@ -61,8 +61,6 @@ def _become_job(folder: RankFolder, launch: Launch, output: int) -> NoReturn:
         if launch.start.spec.checkpoint == "exit":
             code = ExitMode(launch.start, environment).run()
         else:
-            for ignored_by_python in (signal.SIGPIPE, signal.SIGXFSZ):
-                signal.signal(ignored_by_python, signal.SIG_DFL)
             os.execvpe(launch.start.spec.command[0], launch.start.spec.command, environment)
     except Exception as error:
         command = " ".join(launch.start.spec.command[:1])
@@ -80,14 +78,25 @@ def _confine(folder: RankFolder, launch: Launch) -> None:
         time.sleep(0.05)
     if folder.stopping.exists():
         raise InterruptedError("it was stopped before it began")
-    os.setpgid(0, 0)
+    _shed_inheritance()
     if os.geteuid() == 0:
         os.setgroups(launch.account.groups)
         os.setgid(launch.account.gid)
         os.setuid(launch.account.uid)
     _prctl(PR_SET_NO_NEW_PRIVS)
-    os.umask(0o022)
     os.chdir(folder.work)
+
+
+def _shed_inheritance() -> None:
+    """A job must not get the favours that keep the agent alive and prompt, nor its signals."""
+    os.setpgid(0, 0)
+    os.umask(0o022)
+    os.nice(max(0, -os.nice(0)))
+    oom_score = Path("/proc/self/oom_score_adj")
+    oom_score.write_text(str(max(0, int(oom_score.read_text()))))
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())
+    for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
+        signal.signal(number, signal.SIG_DFL)
 
 
 def _watch(folder: RankFolder, child: int, output: int) -> int:

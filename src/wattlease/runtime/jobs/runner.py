@@ -31,6 +31,7 @@ from wattlease.runtime.jobs.folders import (
     Launch,
     RankFolder,
     Record,
+    flip,
     make_folder,
     seal,
 )
@@ -77,6 +78,7 @@ class ProcessRunner:
         self._ranks = self._folder / "ranks"
         self._trash = self._folder / "trash"
         self._known: Instance | None = None
+        self._unstarted: Rank | None = None
         self._children: list[subprocess.Popen[bytes]] = []
         for path in (self._folder, self._ranks):
             make_folder(path, 0o711)
@@ -87,7 +89,7 @@ class ProcessRunner:
         self._children = [child for child in self._children if child.poll() is None]
         instance = self._instance()
         if instance is None:
-            return None
+            return self._unstarted
         record, folder = instance.record, instance.folder
         stopping = folder.stopping.exists()
         if stopping and self._end(instance):
@@ -98,7 +100,7 @@ class ProcessRunner:
             if exit_code is None and record.boot != self._boot:
                 return None
             exit_code = KEEPER_LOST if exit_code is None else exit_code
-        status = folder.read_status()
+        status, orders = folder.read_status(), folder.read_orders()
         paused = folder.paused.exists()
         working = paused and exit_code is None and not stopping and not instance.settle()
         return Rank(
@@ -108,7 +110,7 @@ class ProcessRunner:
             pausable=record.pause != "never",
             paused=paused,
             pausing=working and not (record.pause == "step" and status.waiting),
-            held=status.held if status.held and folder.read_orders().hold else 0,
+            held=orders.save if orders.hold and status.held == orders.save else 0,
             progress_s=status.progress_s,
             exit_code=None if stopping else exit_code,
         )
@@ -116,8 +118,10 @@ class ProcessRunner:
     def restore_folder(self, start: Start) -> str:
         for other in self._ranks.glob("*/private/download"):
             self._discard(other)
-        folder = self._prepare(start)
-        make_folder(folder.download, 0o700)
+        folder = self._folder_of(start)
+        with suppress(OSError):  # The download then fails, and says why.
+            self._prepare(folder)
+            make_folder(folder.download, 0o700)
         return str(folder.download)
 
     def launch(self, start: Start) -> None:
@@ -127,10 +131,10 @@ class ProcessRunner:
                 return
             raise RuntimeError(f"instance {running.token} must be stopped before {start.token}")
         self.stop("crashed")  # Whatever a reboot ended.
-        folder = self._prepare(start)
-        spec = start.spec
+        folder, spec = self._folder_of(start), start.spec
         record = Record(FORMAT, self._boot, start.token, start.job, start.rank, spec.pause)
         try:
+            self._prepare(folder)
             folder.write_orders(Orders(acknowledged=start.number))
             if spec.external is None:
                 self._spawn(start, folder, record)
@@ -139,20 +143,21 @@ class ProcessRunner:
                 self._write(msgspec.structs.replace(record, external=spec.external))
         except (OSError, ValueError) as error:
             folder.note(f"cannot start the job: {error}")
-            replace_file(folder.exit, str(CANNOT_START).encode())
-            self._write(record)
+            # Kept in memory, since the disk may be what failed.
+            self._unstarted = Rank(
+                start.token, start.job, start.rank, False, False, False, 0, -1.0, CANNOT_START
+            )
 
     def pause(self) -> None:
         if (instance := self._instance()) and instance.record.pause != "never":
-            with suppress(FileNotFoundError):
-                instance.folder.paused.touch()
+            flip(instance.folder.unpaused, instance.folder.paused)
             instance.settle()
 
     def resume(self) -> None:
         if (instance := self._instance()) and instance.folder.paused.exists():
             # Thaw before the marker goes: if we die in between, the next scan freezes it again.
             instance.group.thaw()
-            instance.folder.paused.unlink(missing_ok=True)
+            flip(instance.folder.paused, instance.folder.unpaused)
             instance.settle()
 
     def save(self, number: int, hold: bool) -> None:
@@ -185,11 +190,11 @@ class ProcessRunner:
                 instance.folder.write_orders(replace(orders, acknowledged=number))
 
     def stop(self, why: StopReason) -> None:
+        self._unstarted = None
         if instance := self._instance():
             if instance.record.external is not None:
                 self.resume()  # It is not ours to kill, and must not be left frozen.
-            with suppress(FileNotFoundError):
-                instance.folder.stopping.touch()
+            flip(instance.folder.wanted, instance.folder.stopping)
             if why in ("moved", "parked"):  # It goes on elsewhere, so nothing here is a result.
                 self._discard(instance.folder.work)
             self._end(instance)
@@ -213,7 +218,7 @@ class ProcessRunner:
         if record.format != FORMAT:
             raise ValueError(f"{self._active} is in format {record.format}, not {FORMAT}")
         if self._known is None or self._known.record != record:
-            folder = RankFolder(self._ranks / f"{record.token}-{record.job}")
+            folder = self._folder_of(record)
             self._known = Instance(record, folder, self._group(record, folder))
         return self._known
 
@@ -226,8 +231,10 @@ class ProcessRunner:
             return Cgroup(Path(record.cgroup))
         return Family(record.keeper, folder.folder)
 
-    def _prepare(self, start: Start) -> RankFolder:
-        folder = RankFolder(self._ranks / f"{start.token}-{start.job}")
+    def _folder_of(self, instance: Start | Record) -> RankFolder:
+        return RankFolder(self._ranks / f"{instance.token}-{instance.job}")
+
+    def _prepare(self, folder: RankFolder) -> None:
         if folder.stopping.exists():
             self._discard(folder.folder)
         for old in self._kept()[:-KEPT_RANKS]:
@@ -235,7 +242,8 @@ class ProcessRunner:
                 self._discard(old)
         make_folder(folder.folder, 0o711)
         make_folder(folder.private, 0o700)
-        return folder
+        folder.unpaused.touch()
+        folder.wanted.touch()
 
     def _spawn(self, start: Start, folder: RankFolder, record: Record) -> None:
         if not start.spec.command:
@@ -307,7 +315,7 @@ class ProcessRunner:
         """Deleting gigabytes takes longer than a lease can wait, so `rm` does it."""
         try:
             path.rename(self._trash / os.urandom(8).hex())
-        except FileNotFoundError:
+        except OSError:
             return
         command = ["/bin/rm", "-rf", "--one-file-system", "--", *map(str, self._trash.iterdir())]
         self._children.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
