@@ -8,7 +8,7 @@ from rich.live import Live
 from rich.text import Text
 
 from wattlease.cli.terminal import stack
-from wattlease.cli.up import page_address
+from wattlease.cli.up import BROWSER_WARNING, page_address
 from wattlease.drill.checks.windows import exchanges
 from wattlease.drill.local.cluster import LocalCluster
 from wattlease.drill.local.plant_orders import Reading
@@ -65,9 +65,9 @@ class DemoView:
 
     def _introduce(self, cluster: LocalCluster) -> None:
         self._introduced = True
-        pages = (page_address(cluster, n) for n in range(len(cluster.site.controllers)))
-        self._console.print("Each controller serves the web page:", *pages, sep="\n  ")
-        self._console.print(f"Its token is in {cluster.folders.credentials.token_file('read')}\n")
+        pages = (page_address(cluster, "read", n) for n in range(len(cluster.site.controllers)))
+        heading = f"Each controller serves the web page ({BROWSER_WARNING}):"
+        self._console.print(heading, *pages, sep="\n  ", end="\n\n", soft_wrap=True)
 
     def _show(self, windows: list[tuple[float, float, float]], leader: str | None) -> None:
         now = self._readings[-1]

@@ -6,12 +6,13 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from wattlease.cli.drill import INTERRUPTED, AgentsOption, read_scenario, run_locally
-from wattlease.cli.terminal import console, facts, warn
+from wattlease.cli.terminal import warn
 
 if TYPE_CHECKING:
     from wattlease.drill.local.cluster import LocalCluster, Options
     from wattlease.drill.scenario import Scenario
 
+BROWSER_WARNING = "a browser will warn of the cluster's own certificate"
 _LOOK_S = 0.5
 
 
@@ -55,19 +56,17 @@ async def _stay_open(scenario: "Scenario", logs: Path, options: "Options") -> No
                 warn(f"{ended.name} has exited with {ended.exit_code}")
 
 
-def page_address(cluster: "LocalCluster", controller: int = 0) -> str:
-    return f"https://{cluster.site.controllers[controller].api}/"
+def page_address(cluster: "LocalCluster", token: str, controller: int) -> str:
+    """The page signs in with the part after `#`, which a browser never sends."""
+    secret = cluster.folders.credentials.token(token)
+    return f"https://{cluster.site.controllers[controller].api}/#token={secret}"
 
 
 def _introduce(cluster: "LocalCluster") -> None:
     secrets = cluster.folders.credentials
-    where = facts(
-        ("web page", page_address(cluster)),
-        ("its token", secrets.token_file("operator")),
-        ("logs", cluster.folders.logs),
-    )
-    console().print("The cluster is up.", where, sep="\n")
     print(
+        f"The cluster is up, with its logs in {cluster.folders.logs}\n\n"
+        f"The web page ({BROWSER_WARNING}):\n\n    {page_address(cluster, 'operator', 0)}\n"
         "\nIn another terminal:\n\n"
         f"    export WATTLEASE_CONFIG={secrets.profile_file('operator')}\n"
         "    wattlease status --watch\n"

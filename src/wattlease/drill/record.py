@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import NDArray
 
+from wattlease.api.report_arithmetic import between
 from wattlease.model.jobs import StopReason
 
 METER_FILE = "meter.csv"
@@ -194,8 +195,7 @@ class Meter:
 
     def between(self, from_s: float, to_s: float) -> "Meter":
         """The samples from one time to another, both included."""
-        first = np.searchsorted(self.t_s, from_s, side="left")
-        return Meter(self.rows[first : np.searchsorted(self.t_s, to_s, side="right")])
+        return Meter(self.rows[between(self.t_s, from_s, to_s)])
 
     def __len__(self) -> int:
         return len(self.rows)

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from wattlease.drill import record
+from wattlease.drill import record, reports
 from wattlease.drill.checks import Verdict, judge
 from wattlease.drill.checks.baseline import BASELINE_S
 from wattlease.drill.checks.figures import Figures
@@ -68,13 +68,17 @@ class _Drill:
             script = Script(cluster.genesis, cluster, self._readers, witness)
             await script.play(cluster.profile("grid"), cluster.profile("operator"))
             looking.cancel()
+        traces = await reports.fetch_traces(cluster.profile("read"))
         lines = [*witness.lines, *cluster.exits]
         lost, single = await cluster.end_record()
         history = record.merge(record.read_history(self._plant_history), lines)
         history.append(record.CopiesAudit(witness.now_s(), lost, single))
         record.write_history(history, self._out)
         self._plant_history.unlink()
-        return self._judge(warm_up_s)
+        # From the files, so that what is judged is what anyone else can check.
+        written = record.read_record(self._out)
+        reports.write_reports(written, witness.calendar(0), traces, self._out)
+        return self._judge(written, warm_up_s)
 
     async def _warm_up(self) -> float:
         cluster, site, scenario = self._cluster, self._cluster.site, self._scenario
@@ -105,10 +109,9 @@ class _Drill:
                 await asyncio.to_thread(self._meter.sample, cluster.now_s(), pids, readers.leader)
             await asyncio.sleep(LOOK_S)
 
-    def _judge(self, warm_up_s: float) -> Result:
+    def _judge(self, written: record.Record, warm_up_s: float) -> Result:
         scenario = self._scenario
-        # From the files, so that what is judged is what anyone else can check.
-        judgement = judge(record.read_record(self._out), terms_of(scenario))
+        judgement = judge(written, terms_of(scenario))
         return Result(
             FORMAT,
             scenario.name,

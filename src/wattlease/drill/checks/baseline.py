@@ -5,12 +5,12 @@ from math import inf
 
 import numpy as np
 
+from wattlease.api.report_arithmetic import RECOVERED_SHARE
 from wattlease.drill.checks.findings import Finding, Terms
 from wattlease.drill.checks.windows import Exchange, exchanges
 from wattlease.drill.record import Meter, Record
 
 BASELINE_S = 10.0
-RECOVERED_SHARE = 0.99
 _PLATEAU_S = 3
 _PLATEAU_RISE = 0.0005
 

@@ -3,8 +3,9 @@
 import numpy as np
 from msgspec import Struct
 
+from wattlease.api.report_arithmetic import recovery_s
 from wattlease.drill.checks import targets
-from wattlease.drill.checks.baseline import RECOVERED_SHARE, true_baselines_mw
+from wattlease.drill.checks.baseline import true_baselines_mw
 from wattlease.drill.checks.ramp import steepest_rise
 from wattlease.drill.checks.windows import Exchange, exchanges
 from wattlease.drill.record import (
@@ -90,16 +91,10 @@ def _of_event(meter: Meter, event: Exchange, true_baseline_mw: float | None) -> 
         figures.peak_mw = targets.peak_mw(meter, event)
         figures.delivery = targets.delivery(meter, event)
         figures.work_lost = _work_lost(window)
-        figures.recovery_s = _recovery_s(meter, event.end_s)
+        figures.recovery_s = recovery_s(meter.t_s, meter.work_share, event.end_s)
     return figures
 
 
 def _work_lost(window: Meter) -> float:
     full = float(window.column("work_full").sum())
     return 1 - float(window.column("work_rate").sum()) / full if full else 0.0
-
-
-def _recovery_s(meter: Meter, end_s: float) -> float | None:
-    after = meter.between(end_s, np.inf)
-    back = np.flatnonzero(after.work_share >= RECOVERED_SHARE)
-    return float(after.t_s[back[0]]) - end_s if len(back) else None

@@ -2,8 +2,7 @@
 
 from collections.abc import Iterator
 
-import numpy as np
-
+from wattlease.api.report_arithmetic import rises
 from wattlease.drill.checks.findings import Finding, Terms
 from wattlease.drill.record import Fault, Record
 
@@ -12,13 +11,8 @@ POWER_BACK_S = 2.0
 
 def steepest_rise(record: Record) -> tuple[float, float]:
     """The rise in MW, and the time at which it topped out."""
-    t_s, power_w = record.meter.t_s, record.meter.power_w()
-    first = np.searchsorted(t_s, t_s - 1 - 1e-9)
-    index = np.arange(len(t_s))
-    lowest_w = power_w.copy()
-    for back in range(1, int((index - first).max()) + 1):
-        np.minimum(lowest_w, power_w[np.maximum(index - back, first)], out=lowest_w)
-    rise_w = power_w - lowest_w
+    t_s = record.meter.t_s
+    rise_w = rises(t_s, record.meter.power_w())
     for fault in record.lines(Fault):
         if fault.kind == "crash" and fault.phase == "end":
             rise_w[(t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)] = 0

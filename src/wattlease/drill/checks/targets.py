@@ -3,12 +3,10 @@
 from collections.abc import Iterator
 from math import isclose
 
-import numpy as np
-
+from wattlease.api import report_arithmetic as arithmetic
 from wattlease.drill.checks.findings import Finding, Terms
 from wattlease.drill.checks.windows import Exchange, exchanges
 from wattlease.drill.record import Meter, Record
-from wattlease.model.site import TARGET_SLACK
 
 
 def window(meter: Meter, event: Exchange) -> Meter:
@@ -18,11 +16,10 @@ def window(meter: Meter, event: Exchange) -> Meter:
 
 def time_to_target_s(meter: Meter, event: Exchange) -> float | None:
     """None if power was still over the limit as the window ended."""
-    samples = meter.between(event.sent.start_s, event.end_s)
-    limit_w = event.target_mw * 1e6 * (1 + TARGET_SLACK)
-    over = np.flatnonzero(samples.power_w(event.sent.hall) > limit_w)
-    first = int(over[-1]) + 1 if len(over) else 0
-    return float(samples.t_s[first]) - event.sent.start_s if first < len(samples) else None
+    power_w, target_w = meter.power_w(event.sent.hall), event.target_mw * 1e6
+    return arithmetic.time_to_target_s(
+        meter.t_s, power_w, target_w, event.sent.start_s, event.end_s
+    )
 
 
 def mean_mw(meter: Meter, event: Exchange) -> float:
@@ -34,9 +31,7 @@ def peak_mw(meter: Meter, event: Exchange) -> float:
 
 
 def delivery(meter: Meter, event: Exchange) -> float | None:
-    """None for a limit at or above the baseline, which asks for no drop."""
-    asked_mw = event.answer.baseline_mw - event.target_mw
-    return (event.answer.baseline_mw - mean_mw(meter, event)) / asked_mw if asked_mw > 0 else None
+    return arithmetic.delivery(event.answer.baseline_mw, event.target_mw, mean_mw(meter, event))
 
 
 def check(record: Record, terms: Terms) -> Iterator[Finding]:

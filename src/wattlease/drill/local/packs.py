@@ -20,6 +20,8 @@ from wattlease.runtime.jobs.settings import job_settings
 from wattlease.runtime.loop import Loop
 from wattlease.runtime.stores.shipper import StoreShipper, StoreTransfer
 
+PACK_GRAIN_S = 0.005
+
 
 class Pack(ABC):
     """Faults reach a process with one server as signals, and any other through the panel."""
@@ -30,7 +32,7 @@ class Pack(ABC):
         self._servers = blueprint.pack(unit.number)
         self._lives = panel.lives[unit.role]
         self._rng = Random(f"{blueprint.seed} {unit} {self._lives[self._servers[0]]}")
-        self._loop = Loop()
+        self._loop = Loop(PACK_GRAIN_S if blueprint.packed else 0.0)
         self._running: dict[int, int] = {}
         self._changes_seen = -1.0
 
