@@ -1,4 +1,4 @@
-"""What the relay and footprint benchmarks share: a site on loopback, and a leader with no policy."""
+"""What the runtime benchmarks share: a site on loopback, and a leader with no policy."""
 
 import asyncio
 import socket

@@ -138,7 +138,7 @@ async def test_silent_and_noisy_strangers_are_closed_and_harm_nobody():
 
 
 @on_loop
-async def test_a_link_moves_to_the_new_keys_once_the_old_are_dropped(tmp_path):
+async def test_a_link_stays_up_through_a_rotation_and_the_old_keys_stop_working(tmp_path):
     cluster = ClusterKey.new("trial")
 
     def write_keys():
@@ -149,12 +149,14 @@ async def test_a_link_moves_to_the_new_keys_once_the_old_are_dropped(tmp_path):
     rings = Keyring.load(tmp_path / "r0"), Keyring.load(tmp_path / "c0")
     stale = End(Keyring.load(tmp_path / "c0"), {"relay": Digest})
     async with linked(None, *rings) as (controller, relay, address):
-        cluster = cluster.rotated().rotated().rotated()
-        write_keys()
-        for ring in rings:
-            ring.reload()
-        await until(lambda: not controller.connected("r0"))
-        await until(lambda: controller.connected("r0"))
+        for _ in range(3):
+            cluster = cluster.rotated()
+            write_keys()
+            for ring in rings:
+                ring.reload()
+            for _ in range(30):
+                await asyncio.sleep(BEAT_S / 10)
+                assert controller.connected("r0")
         with closing(stale):
             stale.dial({Peer("relay", "r0"): address})
             await until(lambda: relay.drops["unknown_sender"])

@@ -129,7 +129,7 @@ async def test_switches_are_read_a_few_at_a_time_and_one_out_of_reach_is_not_off
     with closing(Switchboard(bmcs, answers.__setitem__, LOG)) as board:
         for at in range(100):
             board.read(f"n{at}")
-            board.turn_on("n1")
+        board.turn_on("n1")
         await until(lambda: len(answers) == 100)
     assert (answers["n0"], answers["n1"]) == (None, False)
     assert (bmcs.most_busy, bmcs.turned_on) == (MAX_AT_ONCE, ["n1"])

@@ -42,6 +42,7 @@ def load_site(path: Path) -> "Site":
         "jobs": lambda site: job_settings(site.sections),
         "slurm": slurm_settings,
         "openadr": openadr_settings.read,
+        "slurm": slurm_settings,
         "store": lambda site: sitefile.section(site, "store", StoreSettings),
     }
     with explaining_errors():

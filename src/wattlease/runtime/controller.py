@@ -13,6 +13,8 @@ from pathlib import Path
 from random import Random
 from typing import get_args
 
+import msgspec
+
 from wattlease.api.server import serve
 from wattlease.control.host import Health
 from wattlease.control.replica import Replica
@@ -73,6 +75,11 @@ class Controller:
     async def request(self, request: Request, actor: str) -> Outcome:
         if not self._open:
             return _STOPPING
+        try:
+            msgspec.msgpack.encode(request)
+        except (OverflowError, ValueError) as error:
+            # Such as an integer past 64 bits, which would fail only on the way to the leader.
+            return Problem("invalid", f"the request holds a value that cannot be sent: {error}")
         answer: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         self._asking.add(answer)
         try:

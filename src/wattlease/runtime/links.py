@@ -120,11 +120,12 @@ class Links:
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 await self._loop.create_connection(lambda: connection, host, port)
-            await connection.closed.wait()
+            await connection.wants_successor.wait()
         except OSError as error:
             self._log.rarely("dial_failed", host=host, port=port, why=str(error) or "timed out")
         finally:
-            connection.abort()
+            if not connection.wants_successor.is_set():
+                connection.abort()
 
     def _beat(self) -> None:
         self._timer = self._loop.call_later(BEAT_S, self._beat)
@@ -138,6 +139,8 @@ class Links:
                 if connection.idle and self._delay_s(connection.name) is not None:
                     connection.send(b"")
                 connection.idle = True
+                if connection.session.generation != self._keys.current:
+                    connection.wants_successor.set()
 
     def _admit(self, connection: "_Connection", peer: Peer) -> None:
         if peer.role not in self._decoders:
@@ -186,7 +189,8 @@ class _Connection(asyncio.Protocol):
         self.dialled = peer is not None
         self.name: str | None = None
         """The peer's, from when it has proved it until the connection ends."""
-        self.closed = asyncio.Event()
+        self.wants_successor = asyncio.Event()
+        """It has ended, or has older keys: then it serves on until the next one is up."""
         self.silent_beats = 0
         self.idle = True
         self._links = links
@@ -226,7 +230,7 @@ class _Connection(asyncio.Protocol):
         if transport is not None:
             transport.abort()
         self._links._forget(self)
-        self.closed.set()
+        self.wants_successor.set()
 
     def _read(self, data: bytes) -> None:
         links, session = self._links, self.session

@@ -22,7 +22,7 @@ class Log:
         self._node = node
         self._quiet_until: dict[str, float] = {}
 
-    def __call__(self, event: str, /, **fields: object) -> None:
+    def __call__(self, event: str, **fields: object) -> None:
         line = _encode({"time": datetime.now(UTC), "node": self._node, "event": event, **fields})
         # A full disk under the log must not stop a daemon from capping.
         with contextlib.suppress(OSError):

@@ -3,7 +3,7 @@
 import asyncio
 import queue
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from wattlease.raft import Write
@@ -11,7 +11,7 @@ from wattlease.runtime.logdisk import LogDiskError
 
 
 class Disk(Protocol):
-    def write(self, writes: Iterable[Write]) -> None: ...
+    def write(self, writes: Sequence[Write]) -> None: ...
 
 
 class LogWriter:

@@ -10,8 +10,6 @@ from wattlease.runtime.service import start_task
 MAX_AT_ONCE = 32
 TIMEOUT_S = 10.0
 
-_Work = Callable[[str], Coroutine[None, None, None]]
-
 
 class Switchboard:
     """Every read is answered, later, through `answer`: with None if the switch is out of reach."""
@@ -21,23 +19,22 @@ class Switchboard:
     ) -> None:
         self._switches, self._answer, self._log = switches, answer, log
         self._turns = asyncio.Semaphore(MAX_AT_ONCE)
-        self._tasks: dict[tuple[_Work, str], asyncio.Task[None]] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
 
     def read(self, server: str) -> None:
-        self._start(self._read, server)
+        self._start(self._read(server))
 
     def turn_on(self, server: str) -> None:
-        self._start(self._turn_on, server)
+        self._start(self._turn_on(server))
 
     def close(self) -> None:
-        for task in self._tasks.values():
+        for task in self._tasks:
             task.cancel()
 
-    def _start(self, work: _Work, server: str) -> None:
-        """The same work for the same server is not begun again while it is under way."""
-        earlier = self._tasks.get((work, server))
-        if earlier is None or earlier.done():
-            self._tasks[work, server] = start_task(work(server))
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        task = start_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
 
     async def _read(self, server: str) -> None:
         on = None
@@ -47,7 +44,7 @@ class Switchboard:
                     on = await self._switches.is_on(server)
             except (DeviceError, TimeoutError) as error:
                 self._log.rarely("switch_unreadable", server=server, why=repr(error))
-        asyncio.get_running_loop().call_soon(self._answer, server, on)
+        self._answer(server, on)
 
     async def _turn_on(self, server: str) -> None:
         if self._switches is None:
