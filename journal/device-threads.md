@@ -19,3 +19,7 @@ if it is old; `set_cap` waits 20 ms at most.
 - **The HTTP client.** Resident memory after importing the factory and making a client with the
   system's certificates: 25.0 MB with `http.client`, 34.2 MB with httpx; the factory alone takes
   20.4 MB. It is paid twice on each server, out of 60 MB, so Redfish uses `http.client`.
+- **Resting.** At first both threads sampled all the time. The footprint benchmark then showed an
+  idle guard at 0.10 to 0.15% of a core, of 0.3% for agent and guard together. Sampling now stops
+  after 40 samples that nobody asked for; the guard sets a cap one settle time before it needs a
+  reading, which starts it again.

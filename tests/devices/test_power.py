@@ -4,6 +4,7 @@ import subprocess
 import sys
 import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
@@ -12,6 +13,7 @@ from tests.devices.sites import CHIPS, CPU, GPU, redfish_table
 from wattlease.agent.capping import Capper
 from wattlease.devices import power as power_module
 from wattlease.devices.factory import open_power
+from wattlease.devices.power import ServerPower
 from wattlease.model.ports import DeviceError
 from wattlease.model.timing import Ratings
 
@@ -110,6 +112,20 @@ def test_a_raise_that_waited_too_long_is_dropped(bmc, tmp_path):
     bmc.answering.set()
     assert "too slow" in failure(power.close)
     assert bmc.sent("PATCH") == []
+
+
+@pytest.mark.parametrize("wake", [ServerPower.read_w, lambda power: power.set_cap(2000)])
+def test_sampling_rests_until_it_is_needed(wake):
+    samples = []
+    control = SimpleNamespace(
+        sample_s=0.002, draw_w=lambda: samples.append(0) or 2000, set_cap=lambda _: None
+    )
+    with closing(ServerPower(control, GPU, ())) as power:
+        assert eventually(lambda: len(samples) == power_module.REST_SAMPLES)
+        time.sleep(0.1)
+        assert len(samples) == power_module.REST_SAMPLES
+        failure(lambda: wake(power))
+        assert eventually(lambda: len(samples) > power_module.REST_SAMPLES)
 
 
 def test_a_reading_of_nothing_is_an_error(bmc, tmp_path):

@@ -19,6 +19,8 @@ CAP_WAIT_S = 0.02
 OPEN_WAIT_S = 2.0
 CLOSE_WAIT_S = 15.0
 STALE_SAMPLES = 5
+REST_SAMPLES = 40
+"""Sampling stops after this many with no call, as in a guard whose agent is well."""
 RAISE_EXPIRES_S = 2.0
 """A raise that has waited this long is dropped, since its lease may have lapsed."""
 PLAUSIBLE_FACTOR = 2.0
@@ -41,6 +43,7 @@ class ServerPower:
         self._reading: float | str | None = None
         """The draw, or why there is none."""
         self._read_at = float("-inf")
+        self._unasked_samples = 0
         self._closed = False
         self._thread = threading.Thread(target=self._serve, name="power", daemon=True)
         with self._changed:
@@ -52,6 +55,7 @@ class ServerPower:
             raise DeviceError(f"{cap_w} W is no cap")
         with self._changed:
             self._asked = cap_w, time.monotonic()
+            self._unasked_samples = 0
             self._changed.notify_all()
             self._changed.wait_for(lambda: self._asked is None, CAP_WAIT_S)
             if self._cap_failure is not None:
@@ -59,11 +63,14 @@ class ServerPower:
 
     def read_w(self) -> float:
         with self._changed:
+            if self._resting:
+                self._changed.notify_all()
+            self._unasked_samples = 0
             reading, read_at = self._reading, self._read_at
         if isinstance(reading, str):
             raise DeviceError(reading)
         if reading is None or time.monotonic() - read_at > STALE_SAMPLES * self._control.sample_s:
-            raise DeviceError("the meter has stopped answering")
+            raise DeviceError("the meter has no fresh reading")
         return reading
 
     def shut_down(self) -> None:
@@ -88,10 +95,15 @@ class ServerPower:
         if self._asked is not None or self._cap_failure is not None:
             raise DeviceError(self._cap_failure or "the hardware did not answer the last cap")
 
+    @property
+    def _resting(self) -> bool:
+        return self._unasked_samples >= REST_SAMPLES
+
     def _serve(self) -> None:
         sample_at = 0.0
         while True:
             with self._changed:
+                self._changed.wait_for(lambda: not self._resting or self._closed)
                 self._changed.wait_for(
                     lambda: self._asked is not None or self._closed, sample_at - time.monotonic()
                 )
@@ -128,6 +140,7 @@ class ServerPower:
             reading = _cause(error, self._reading)
         with self._changed:
             self._reading, self._read_at = reading, time.monotonic()
+            self._unasked_samples += 1
             self._changed.notify_all()
 
     def _plausible(self, draw_w: float) -> float:

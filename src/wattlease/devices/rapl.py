@@ -16,8 +16,8 @@ STEP_W = 1.0
 """The kernel rounds a limit down to the CPU's own unit, which is no more than this."""
 SHORTEST_S = 0.02
 """The counter moves about once a millisecond, so a shorter interval is mostly rounding."""
-LONGEST_S = 30.0
-"""Over a longer interval the counter could have wrapped twice."""
+LONGEST_S = 2.0
+"""The mean of a longer interval is old news, and at last hides a second wrap."""
 HIGHEST_W = 2000.0
 FLOOR_SHARE = 0.5
 """RAPL states no lowest limit, and takes ones that it cannot hold. This share of TDP is ours."""
