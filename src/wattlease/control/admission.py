@@ -116,7 +116,7 @@ class Admission:
         cut_left, cut_failed = cap_course(site.ratings, unleased_s)
         cut_w = safe_w + (full_w - safe_w) * np.float32(cut_left)
         spoiled_w: Floats = np.zeros(picture.gangs.count)
-        if parking_s > 0:
+        if parking_s > 0 and inventory.may_sleep:
             reached_w, spoiled_w = self._park(scope, parking_s, reached_w, cut_w)
         silence_w = self._silence_w(np.maximum(cut_w - reached_w, 0) * inside, spoiled_w)
 

@@ -116,7 +116,7 @@ class Evacuation:
         if picture.now > limit.due and not office.governor.over_limit:
             return False
         short_w = -admission.headroom_w(limit, parking=False)
-        if short_w <= 0:
+        if short_w <= 0 or not office.inventory.may_sleep:
             return False
         size_gb = float(office.roster.checkpoint_gb[picture.gangs.heads][able].sum())
         writing_s = size_gb / max(admission.gb_per_s, 1e-9)
@@ -154,6 +154,7 @@ class Evacuation:
         inventory, site, heads = office.inventory, office.inventory.site, gangs.heads
         left_s = limit.end - wanted.at
         sleepy = (left_s > WORTH_SLEEP_BOOTS * inventory.boot_s) & inventory.within(limit.scope)
+        sleepy &= inventory.may_sleep
         if limit.scope == WHOLE_SITE and not sleepy.any():
             return heads[:0], heads[:0], sleepy
         market = Market(picture, wanted.at)

@@ -20,6 +20,7 @@ class Governor:
         self._fleet = fleet
         self._ramp = ramp
         self._cycled_at = now
+        self._unseen: list[tuple[LeaseTime, float]] = []
         self._spare_w: dict[int, float] = {}
         self.waiting_w: Floats = np.zeros(inventory.halls)
         """By hall: the rises that are wanted and not yet ordered or not yet acknowledged."""
@@ -79,13 +80,15 @@ class Governor:
             self._spare_w[scope] -= float((each_w * inside[scope])[:count].sum())
         return count
 
-    def claim_anywhere(self, rise_w: float, now: LeaseTime) -> bool:
-        """The same for a start that another scheduler will place."""
-        if any(spare_w < rise_w for spare_w in self._spare_w.values()):
+    def claim_anywhere(self, rise_w: float, now: LeaseTime, within_s: float) -> bool:
+        """The same for a start that another scheduler will place, and we will see only later."""
+        self._unseen = [claim for claim in self._unseen if now < claim[0]]
+        needed_w = rise_w + sum(claimed_w for _, claimed_w in self._unseen)
+        if any(spare_w < needed_w for spare_w in self._spare_w.values()):
             return False
         if not self._ramp.take(np.array([rise_w]), np.zeros(1), now):
             return False
-        self._spare_w = {scope: spare_w - rise_w for scope, spare_w in self._spare_w.items()}
+        self._unseen.append((now + within_s, rise_w))
         return True
 
     def _lower(

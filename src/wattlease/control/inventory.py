@@ -36,6 +36,12 @@ class Inventory:
         self.checkpoint_w = self._by_type("checkpoint_w")
         self.served = [np.array(site.served_by(relay), int) for relay in range(len(site.relays))]
         self.first_relay = np.arange(self.count) * len(site.relays) // self.count
+        self.most_in_a_hall = {
+            name: int(self.by_hall(self.type == index).max())
+            for name, index in self.type_index.items()
+        }
+        self.may_sleep = "slurm" not in site.sections
+        """Another scheduler would go on giving work to servers that we had switched off."""
         self._everywhere = np.ones(self.count, bool)
 
     def _by_type(self, name: str) -> Floats:

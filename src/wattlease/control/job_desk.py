@@ -8,6 +8,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.instances import Instances
+from wattlease.control.job_checks import check_job, server_type
 from wattlease.control.office import Office, Reply
 from wattlease.control.picture import Picture
 from wattlease.control.room import Room
@@ -16,11 +17,11 @@ from wattlease.ledger import entries
 from wattlease.ledger.records import Job
 from wattlease.model import api, views
 from wattlease.model.api import ProblemError
-from wattlease.model.jobs import MAX_SPEC_BYTES
 from wattlease.model.leases import Phase
 from wattlease.model.tasks import Log, ReadLog
 
 MAX_LOG_READS = 100
+RESERVED_S = 5.0
 
 
 class JobDesk:
@@ -35,6 +36,7 @@ class JobDesk:
         self._instances = instances
         self._saves = saves
         self._seen = seen
+        self._granted: list[tuple[float, api.ReserveStart]] = []
         self._log_reads: dict[int, Callable[[str], None]] = {}
 
     def find(self, name: str) -> Job:
@@ -47,7 +49,9 @@ class JobDesk:
         ledger = self._office.ledger
         if request.id in ledger.job_named:
             return None
-        self._check(request)
+        check_job(request, self._office.inventory)
+        if taken := [name for name in request.servers if name in ledger.job_on]:
+            raise ProblemError("conflict", f"{taken[0]} runs job {ledger.job_on[taken[0]].id!r}")
         counts = ledger.job_counts
         finished = counts["done"] + counts["failed"] + counts["cancelled"]
         if len(ledger.job_named) - finished >= api.MAX_LIVE_JOBS:
@@ -89,12 +93,16 @@ class JobDesk:
     ) -> views.Reservation:
         office = self._office
         site = office.inventory.site
-        kind = site.type_named[self._server_type(request.workload)]
-        if not Room(office, picture).bears(request.workload, request.servers, None):
+        kind = server_type(request.workload, site)
+        # A start that was granted takes a moment to appear in the ledger.
+        self._granted = [each for each in self._granted if picture.now < each[0]]
+        room, unseen = Room(office, picture), [each for _, each in self._granted]
+        if not all(room.bears(each.workload, each.servers, None) for each in (*unseen, request)):
             return views.Reservation(False, "a commitment could not bear it")
         rise_w = request.servers * (kind.min_cap_w - kind.idle_w)
-        if not may_raise or not office.governor.claim_anywhere(rise_w, picture.now):
+        if not may_raise or not office.governor.claim_anywhere(rise_w, picture.now, RESERVED_S):
             return views.Reservation(False, "there is no room under the limit or the ramp just now")
+        self._granted.append((picture.now + RESERVED_S, request))
         return views.Reservation(True, "start it now")
 
     def read_log(self, request: api.GetLog, reply: Reply) -> None:
@@ -206,44 +214,3 @@ class JobDesk:
             raise ProblemError(
                 "conflict", f"job {job.id!r} was submitted with no way to checkpoint"
             )
-
-    def _server_type(self, workload: str) -> str:
-        workloads = self._office.inventory.site.workload_named
-        if workload not in workloads:
-            known = ", ".join(workloads)
-            raise ProblemError("invalid", f"there is no workload {workload!r}; there are {known}")
-        return workloads[workload].server_type
-
-    def _check(self, request: api.SubmitJob) -> None:
-        inventory, spec = self._office.inventory, request.spec
-        kind = self._server_type(spec.workload)
-        of_type = inventory.type == inventory.type_index[kind]
-        most = int(inventory.by_hall(of_type).max())
-        unknown = [name for name in request.servers if name not in inventory.site.index_of]
-        problems = {
-            f"the job's description is over {MAX_SPEC_BYTES} bytes": (
-                len(msgspec.msgpack.encode(spec)) > MAX_SPEC_BYTES
-            ),
-            f"no hall has {spec.servers} servers of type {kind}; the most is {most}": (
-                spec.servers > most and not spec.external
-            ),
-            'on_exit goes with checkpoint = "exit", and needs one of signal and stop_file': (
-                (spec.checkpoint == "exit") != (spec.on_exit is not None)
-                or (
-                    spec.on_exit
-                    and (spec.on_exit.signal is None) == (spec.on_exit.stop_file is None)
-                )
-            ),
-            'pause = "step" needs pause_s, the longest time between safe points': (
-                spec.pause == "step" and spec.pause_s == 0
-            ),
-            "an external job, and no other, names each of its servers once": (
-                len(set(request.servers)) != (spec.servers if spec.external else 0)
-                or len(set(request.servers)) != len(request.servers)
-            ),
-            "an external job cannot checkpoint": spec.external and spec.checkpoint != "none",
-            f"there is no server {unknown[:1]}": unknown,
-        }
-        for message, found in problems.items():
-            if found:
-                raise ProblemError("invalid", message)
