@@ -80,7 +80,11 @@ class Room:
         """The servers for a job that was promised this hall."""
         key, count = (hall, self._type(job.spec.workload)), job.spec.servers
         self._promised[key] -= count
-        servers, self._free[key] = self._free[key][:count], self._free[key][count:]
+        free = self._free[key]
+        if job.why == "moved":
+            names, left = self._office.inventory.names, set(job.servers)
+            free.sort(key=lambda server: names[server] in left)
+        servers, self._free[key] = free[:count], free[count:]
         return servers
 
     def _type(self, workload: str) -> int:

@@ -5,6 +5,7 @@ from itertools import islice
 
 import numpy as np
 
+from wattlease.control.admission import PARK_HORIZON_S
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.leader import Leader
 from wattlease.control.limits import lead_s, levels
@@ -74,7 +75,7 @@ class Reports:
             target_mw=self._target_mw(WHOLE_SITE, now),
             steady=leader.settled and not governor.waiting and now > calm_at,
             at_risk=governor.over_limit or self._at_risk(picture),
-            holding_starts=bool(office.limits) or bool(office.history.held.any()),
+            holding_starts=self._holding_starts(now),
             doing=governor.doing,
             work_share=leader.watch.work_share,
             servers=servers.counts(np.zeros(inventory.count, int), 1)[0],
@@ -164,6 +165,10 @@ class Reports:
         view.jobs_capped = int(((speed > 0) & (speed < 1)).sum())
         view.work_lost = float(market.value @ (1 - speed) / max(market.value.sum(), 1e-9))
         return view
+
+    def _holding_starts(self, now: LeaseTime) -> bool:
+        near = any(limit.due - now < PARK_HORIZON_S for limit in self._office.limits.values())
+        return near or bool(self._office.history.held.any())
 
     def _target_mw(self, scope: int, now: LeaseTime) -> float | None:
         limits = self._office.limits.values()
