@@ -9,6 +9,8 @@ from wattlease.drill.scenario import Fault, FaultKind
 from wattlease.drill.witness import Witness
 from wattlease.model.site import Site
 
+ELECTION_WAIT_S = 5.0
+
 
 class Faultable(Protocol):
     @property
@@ -51,12 +53,18 @@ class Injector:
             await self._cluster.end_fault(fault.kind, names)
 
     async def _victims(self, fault: Fault, rng: Random) -> list[str]:
-        cluster, leader = self._cluster, self._readers.leader
-        if fault.target == "leader":
-            # Between two leaders, the fault waits for the next one.
-            while (leader := self._readers.leader) is None or leader in cluster.under_fault():
-                await self._readers.hurry()
+        cluster = self._cluster
+        leader = await self._sound_leader() if fault.target == "leader" else self._readers.leader
         draws_w = await cluster.draws_w() if fault.pick == "hottest" else []
         return victims.choose(
             fault, cluster.site, rng, faulty=cluster.under_fault(), leader=leader, draws_w=draws_w
         )
+
+    async def _sound_leader(self) -> str | None:
+        """Between two leaders, this waits for the next. With no quorum there is none to hit."""
+        until_s = self._witness.now_s() + ELECTION_WAIT_S
+        while (leader := self._readers.leader) in self._cluster.under_fault():
+            if self._witness.now_s() > until_s:
+                return None
+            await self._readers.hurry()
+        return leader

@@ -19,7 +19,8 @@ from wattlease.runtime import clock
 READS_PER_S = 12
 """Enough for five to be answered with two of five controllers down."""
 READ_TIMEOUT_S = 3.0
-STEADY_LIMIT_S = 300.0
+START_S = 180.0
+"""Allowed for a site to become steady, on top of three times its ramp up from the safe caps."""
 _HURRY_S = 0.1
 
 
@@ -33,6 +34,7 @@ class Readers:
             )
             for controller in site.controllers
         }
+        self._steady_limit_s = START_S + 3 * _ramp_up_s(site)
         self._reads: set[asyncio.Task[None]] = set()
         self._answered = asyncio.Event()
         self.witness: Witness | None = None
@@ -76,9 +78,9 @@ class Readers:
                 unsteady_at = now
             elif now - unsteady_at >= for_s:
                 return
-            if now - began > STEADY_LIMIT_S:
+            if now - began > self._steady_limit_s:
                 why = self.last_error if status is None else f"{status.servers}; {status.doing}"
-                raise ClusterError(f"the site was not steady after {STEADY_LIMIT_S:g} s: {why}")
+                raise ClusterError(f"the site was not steady after {now - began:.0f} s: {why}")
 
     async def _keep_reading(self) -> None:
         due = clock.now()
@@ -105,6 +107,11 @@ class Readers:
         if self.status is None or status.term >= self.status.term:
             self.status, self.status_at = status, clock.now()
             self._answered.set()
+
+
+def _ramp_up_s(site: Site) -> float:
+    kinds = (site.type_named[server.type] for server in site.servers)
+    return sum(kind.peak_w - kind.leaseless_cap_w for kind in kinds) / 1e6 / site.ramp_mw_per_s
 
 
 def _steady(status: Status) -> bool:
