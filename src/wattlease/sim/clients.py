@@ -37,6 +37,8 @@ class Clients:
         """Requests that have no answer yet."""
         self.status: Status | None = None
         self.jobs: list[JobView] | None = None
+        self.cancelled: set[int] = set()
+        """Job numbers. The plant cannot know of a job that was cancelled while it was parked."""
         self.turned_down: dict[str, Problem] = {}
         """Events that got an error in place of an answer."""
 
@@ -161,6 +163,8 @@ class Clients:
             "cancel": api.CancelJob(job.id),
             "drain": api.DrainNode(server),
         }
+        if order.kind == "cancel":
+            self.cancelled.add(job.number)
         self._world.note("operator", repr(requests[order.kind]))
         self.ask(requests[order.kind], partial(self._given, order, server))
 

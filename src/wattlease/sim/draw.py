@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from wattlease.drill.checks.baseline import BASELINE_S
 from wattlease.drill.scenario import Event, Fault, FaultKind, Scenario, Target, check
 from wattlease.model.site import SILENT_SHARE
-from wattlease.sim.mishaps import ZOMBIE_S
 from wattlease.sim.plan import Mishap, MishapKind, Order, Plan
 from wattlease.sim.sites import busy_mw, draw_site
+from wattlease.sim.zombies import ZOMBIE_S
 
 MONTH_S = 30 * 86_400
 MONTH_EVENTS = 40
@@ -162,6 +162,7 @@ def _mishaps(
     """Each run has only a few kinds, so that those few meet each other often."""
     kinds: list[MishapKind] = rng.sample(get_args(MishapKind), rng.randint(1, 5))
     moments_s = [*(event.at_s for event in events), *(order.at_s for order in orders)]
+    moments_s += map(_end_s, events)
     for _ in range(rng.randint(1, 9)):
         near_s = max(0.0, rng.choice(moments_s) - rng.uniform(0, 1))
         at_s = rng.choice((near_s, rng.uniform(0, span_s)))

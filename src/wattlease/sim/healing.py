@@ -1,6 +1,6 @@
 """What must be true again some time after the last fault."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from wattlease.model.views import JobView
@@ -8,10 +8,18 @@ from wattlease.sim.clients import Clients
 from wattlease.sim.cluster import Cluster
 
 
-def copies(cluster: Cluster) -> list[int]:
+def copies(cluster: Cluster, clients: Clients) -> list[int]:
     """For each unfinished job's newest acknowledged checkpoint: its least-copied shard's copies."""
-    newest = cluster.plant.unfinished()
-    return [len(cluster.storage.holders(job, *newest[job])) for job in newest]
+    storage = cluster.storage
+    # The one that a job heard of is deleted once a newer one is in the log, heard of or not.
+    numbers: defaultdict[int, set[int]] = defaultdict(set)
+    for key in storage.digests:
+        numbers[key.job].add(key.number)
+    return [
+        max(len(storage.holders(job, n, ranks)) for n in {heard, *numbers[job]} if n >= heard)
+        for job, (heard, ranks) in cluster.plant.unfinished().items()
+        if job not in clients.cancelled
+    ]
 
 
 def ailments(cluster: Cluster, clients: Clients, jobs: list[JobView]) -> Iterator[str]:
@@ -33,7 +41,7 @@ def ailments(cluster: Cluster, clients: Clients, jobs: list[JobView]) -> Iterato
         elif not server.oracle.leased:
             yield f"{server.name} has no lease"
     yield from _job_ailments(cluster, jobs)
-    if short := sum(count < 2 for count in copies(cluster)):
+    if short := sum(count < 2 for count in copies(cluster, clients)):
         yield f"{short} checkpoints have fewer than two copies"
 
 

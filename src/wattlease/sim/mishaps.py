@@ -6,10 +6,8 @@ from itertools import product
 
 import msgspec
 
-from wattlease.drill.record import InstanceStop
-from wattlease.drill.scenario import FaultKind, Target
+from wattlease.drill.scenario import Target
 from wattlease.ledger import entries
-from wattlease.model import api
 from wattlease.sim.clients import Clients
 from wattlease.sim.cluster import Cluster
 from wattlease.sim.controllers import ControllerProcess
@@ -17,12 +15,11 @@ from wattlease.sim.disks import Disks
 from wattlease.sim.faults import Faults
 from wattlease.sim.network import Weather
 from wattlease.sim.plan import Mishap, MishapKind
-from wattlease.sim.servers import Server
 from wattlease.sim.storage import StoreProcess
 from wattlease.sim.world import Process
+from wattlease.sim.zombies import Zombies
 
-ZOMBIE_S = 24.0
-_LOOK_S = 0.05
+_RESTART_S = 0.05
 _decode = msgspec.msgpack.Decoder(entries.Record).decode
 
 
@@ -31,15 +28,18 @@ class Mishaps:
 
     def __init__(self, cluster: Cluster, faults: Faults, disks: Disks, clients: Clients) -> None:
         self._cluster, self._world, self._network = cluster, cluster.world, cluster.network
-        self._faults, self._disks, self._clients = faults, disks, clients
+        self._faults, self._disks = faults, disks
         self._rng = cluster.world.rng("mishaps")
-        self.disowned: list[InstanceStop] = []
-        """Instances that still ran when the operator declared one of their servers dead."""
+        self.zombies = Zombies(cluster, faults, clients)
 
     def begin(self, mishap: Mishap) -> None:
         kinds: dict[MishapKind, Callable[[float], None]] = {
             "weather": self._weather,
             "bad_link": self._bad_link,
+            "stall": self._stall,
+            "flap": self._flap,
+            "doze": self._doze,
+            "amnesia": self._amnesia,
             "partition": self._partition,
             "one_way": self._one_way,
             "links": self._links,
@@ -51,7 +51,7 @@ class Mishaps:
             "full_disk": self._full_disk,
             "old_disk": self._old_disk,
             "corrupt": self._corrupt,
-            "zombie": self._zombie,
+            "zombie": self.zombies.make,
         }
         self._world.note("mishap", mishap.kind, for_s=round(mishap.for_s, 3))
         kinds[mishap.kind](mishap.for_s)
@@ -80,12 +80,48 @@ class Mishaps:
             straggle_s=choice((0.5, 3, 12)),
             node=node,
         )
+        self._brew(weather, for_s)
+
+    def _brew(self, weather: Weather, for_s: float) -> None:
         self._world.note("mishap", repr(weather))
         self._network.weather.append(weather)
         self._world.after(for_s, self._network.weather.remove, weather)
 
     def _bad_link(self, for_s: float) -> None:
         self._weather(for_s, self._some_node()[1].name)
+
+    def _stall(self, for_s: float) -> None:
+        node = self._rng.choice((None, self._some_node()[1].name))
+        self._brew(Weather(node=node, held_until=self._world.now + for_s), for_s)
+
+    def _flap(self, for_s: float) -> None:
+        """Agents restart over and over, faster than the leader can learn of it."""
+        for agent in self._rng.sample(self._cluster.agents, 3) * 8:
+            strike = self._faults.strike, "kill", "agent", [agent.name], self._rng.random() * 0.05
+            self._world.after(self._rng.random() * for_s, *strike)
+
+    def _doze(self, for_s: float) -> None:
+        """The leader wakes to find requests waiting, and may not see its successor first."""
+        if leader := self._cluster.leader():
+            self._faults.strike("pause", "leader", [leader.name], for_s)
+
+    def _amnesia(self, for_s: float) -> None:
+        """A bare quorum commits. One of it loses that, and meets only those who never had it."""
+        leader, controllers = self._cluster.leader(), self._cluster.controllers
+        if leader is None:
+            return
+        followers = [each for each in controllers if each is not leader]
+        forgetful, *others = self._rng.sample(followers, len(followers))
+        names, behind = [each.name for each in others], len(controllers) // 2
+        image = self._disks.image(forgetful)
+
+        def turn() -> None:
+            self._faults.strike("cut", "controller", [leader.name, *names[behind:]], for_s / 2)
+            self._faults.strike("kill", "controller", [forgetful.name], _RESTART_S)
+            self._disks.replace(forgetful, image)
+
+        self._faults.strike("cut", "controller", names[:behind], for_s / 2)
+        self._world.after(for_s / 2, turn)
 
     def _block(self, pairs: Sequence[tuple[str, str]], for_s: float) -> None:
         def clear() -> None:
@@ -188,40 +224,3 @@ class Mishaps:
 
     def _corrupt(self, for_s: float) -> None:
         self._disks.corrupt(self._rng.choice(self._cluster.stores), self._rng.choice((0.1, 1)))
-
-    def _zombie(self, for_s: float, waited_s: float = 0.0) -> None:
-        """A server falls silent in the middle of a checkpoint, is declared dead, and wakes."""
-        writers = [
-            each
-            for each in self._cluster.servers
-            if each.agent.responsive and each.agent.shipper.uploads and self._endless(each)
-        ]
-        if not writers:
-            if waited_s < for_s:
-                self._world.after(_LOOK_S, self._zombie, for_s, waited_s + _LOOK_S)
-            return
-        server, silent_s = self._rng.choice(writers), ZOMBIE_S
-        kind: FaultKind = self._rng.choice(("pause", "pause", "cut"))
-        self._faults.strike(kind, "agent", [server.name], silent_s)
-        self._world.after(silent_s / 2, self._declare_dead, server, silent_s)
-
-    def _endless(self, server: Server) -> bool:
-        rank, running = server.agent.hardware.scan(), self._cluster.genesis.running
-        if rank is None or rank.job > len(running):
-            return False
-        return rank.pausable and not running[rank.job - 1].spec.env
-
-    def _declare_dead(self, server: Server, for_s: float) -> None:
-        rank = server.agent.hardware.scan()
-        if rank is None or not self._endless(server):
-            return
-        job = self._cluster.genesis.running[rank.job - 1].id
-        self.disowned.append(
-            InstanceStop(self._world.t_s, job, rank.token, rank.progress_s, "fenced")
-        )
-        self._world.note("operator", "declares dead", server=server.name)
-        back = api.DrainNode(server.name, drain=False)
-        self._clients.ask(
-            api.DeclareDead(server.name),
-            lambda _: self._world.after(for_s, self._clients.ask, back),
-        )

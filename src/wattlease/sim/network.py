@@ -23,6 +23,8 @@ class Weather(Struct, frozen=True):
     """The share that is held back for up to `straggle_s`."""
     straggle_s: float = 0.0
     node: str | None = None
+    held_until: float = 0.0
+    """Nothing arrives before this time, and then everything does."""
 
 
 class Network:
@@ -64,7 +66,7 @@ class Network:
             if chance() < weather.repeat:
                 delays_s *= 2
             delays_s = [
-                delay_s
+                max(delay_s, weather.held_until - self._world.now + delay_s)
                 + chance() * weather.delay_s
                 + (chance() * weather.straggle_s if chance() < weather.straggle else 0.0)
                 for delay_s in delays_s

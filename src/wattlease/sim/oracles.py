@@ -3,7 +3,7 @@
 from collections import defaultdict
 from math import inf
 
-from wattlease.model.leases import Lease, Report
+from wattlease.model.leases import LEASED, Lease, Report
 from wattlease.model.site import ServerType, Site
 from wattlease.raft import Entry, Stored
 from wattlease.sim.world import LATENESS_S, ViolationError, World
@@ -50,8 +50,8 @@ class LeaseOracle:
     """Holds one server's commands to the lease promise, to within a few milliseconds.
 
     A cap may be above the safe one only until the lease ends, counted from the request and from
-    the leader's last quorum. Power rises only on a raise that names a version which the agent has
-    reported since it last lowered anything.
+    the leader's last quorum. Power rises only on a raise that names the version which the agent last
+    reported, if it has lowered nothing since.
     """
 
     def __init__(
@@ -65,7 +65,7 @@ class LeaseOracle:
             log,
         )
         self._sent_at: dict[tuple[int, int], float] = {}
-        self._versions: set[int] = set()
+        self._version: int | None = None
         self._lease_end = -inf
         self._may_rise = False
         self.cap_w = kind.peak_w
@@ -82,7 +82,9 @@ class LeaseOracle:
         self._sent_at[report.session, report.counter] = self._world.now
         if len(self._sent_at) > _KEPT_REQUESTS:
             del self._sent_at[next(iter(self._sent_at))]
-        self._versions.add(report.version)
+        self._version = report.version
+        if report.flags & LEASED and self._world.now > self._lease_end + _SLACK_S:
+            raise ViolationError("lease", f"{self._name} reported a lease that had ended")
 
     def delivering(self, lease: Lease) -> None:
         sent_at = self._sent_at.get((lease.session, lease.counter), -inf)
@@ -90,7 +92,7 @@ class LeaseOracle:
             quorum_end = self._log.confirmed_at(lease.term) + self._timing.lease_s
             end = min(sent_at + lease.lease_s, quorum_end)
             self._lease_end = max(self._lease_end, end)
-            self._may_rise = lease.raise_from in self._versions
+            self._may_rise = lease.raise_from == self._version
 
     def delivered(self) -> None:
         self._may_rise = False
@@ -103,7 +105,7 @@ class LeaseOracle:
         self.cap_w = cap_w
 
     def lowered(self) -> None:
-        self._versions.clear()
+        self._version = None
 
     def rose(self, how: str) -> None:
         if self._world.now > self._lease_end + _SLACK_S:

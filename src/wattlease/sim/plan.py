@@ -10,6 +10,10 @@ from wattlease.drill.scenario import Scenario
 MishapKind = Literal[
     "weather",
     "bad_link",
+    "stall",
+    "flap",
+    "doze",
+    "amnesia",
     "partition",
     "one_way",
     "links",

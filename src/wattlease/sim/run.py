@@ -13,10 +13,10 @@ from wattlease.drill.checks.baseline import BASELINE_S
 from wattlease.drill.checks.figures import Figures
 from wattlease.drill.checks.findings import Finding, Rule
 from wattlease.drill.genesis import Genesis
-from wattlease.drill.record import Line, Meter, Record
+from wattlease.drill.record import Meter, Record
 from wattlease.drill.script import terms_of
 from wattlease.model.api import SubmitJob
-from wattlease.sim import healing
+from wattlease.sim import allowances, healing
 from wattlease.sim.clients import Clients
 from wattlease.sim.cluster import Cluster
 from wattlease.sim.disks import Disks
@@ -92,7 +92,7 @@ class Run:
         disks = Disks(cluster, careful=plan.standard != "drill")
         self._faults = Faults(cluster, disks)
         mishaps = Mishaps(cluster, self._faults, disks, clients)
-        self._disowned = mishaps.disowned
+        self._disowned = mishaps.zombies.disowned
         for event in self._scenario.events:
             at(event.at_s, clients.send_event, event)
         for job in cluster.genesis.arrivals:
@@ -127,15 +127,17 @@ class Run:
 
     def _conclude(self, stopped_by: Finding | None) -> Outcome:
         cluster, plan = self.cluster, self._plan
-        counts = healing.copies(cluster)
+        counts = healing.copies(cluster, self._clients)
         audit = lines.CopiesAudit(self.world.t_s, counts.count(0), counts.count(1))
         meter = Meter.from_rows([sample.values() for sample in cluster.samples])
         self.record = Record(meter, [*lines.merge(cluster.history), audit])
-        terms = terms_of(self._scenario)
+        terms, history = terms_of(self._scenario), self.record.history[:-1]
         if plan.standard != "drill":
-            kept = tuple(each for each in terms.events if each.id not in self._forgiven_events())
-            terms = replace(terms, reads_per_s=0.0, events=kept)
-        judgement = judge(Record(meter, [*self._judged_history(), audit]), terms)
+            terms = replace(terms, reads_per_s=0.0)
+            late = set(self._clients.turned_down if plan.standard == "wild" else ())
+            terms, history = allowances.without_late(terms, history, late)
+            history = allowances.with_unseen_ends(allowances.with_disowned(history, self._disowned))
+        judgement = judge(Record(meter, [*history, audit]), terms)
         findings = judgement.findings
         if stopped_by:
             findings = [stopped_by, *(each for each in findings if each.rule != "incomplete")]
@@ -151,20 +153,3 @@ class Run:
             self.world.now,
             fingerprint.hexdigest(),
         )
-
-    def _forgiven_events(self) -> set[str]:
-        """Past the budget a request can arrive after its deadline, which is an error."""
-        late = set(self._clients.turned_down) if self._plan.standard == "wild" else set()
-        return late | {name.removesuffix("-offer") for name in late}
-
-    def _judged_history(self) -> list[Line]:
-        """An instance counts as stopped when the operator says so, however long it runs on."""
-        disowned = {(stop.job, stop.instance): stop.t_s for stop in self._disowned}
-        late = self._clients.turned_down if self._plan.standard == "wild" else {}
-
-        def counts(line: Line) -> bool:
-            if isinstance(line, lines.InstanceStop | lines.CheckpointAck):
-                return line.t_s < disowned.get((line.job, line.instance), float("inf"))
-            return not (isinstance(line, lines.EventSent) and line.id in late)
-
-        return lines.merge(filter(counts, self.cluster.history), self._disowned)

@@ -1,7 +1,7 @@
 """Virtual time, and the machines and processes that live in it."""
 
 import heapq
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from math import inf
@@ -158,9 +158,10 @@ class Process:
     def thaw(self) -> None:
         self._frozen -= 1
         if self.responsive:
-            waiting, self._inbox = self._inbox, deque()
-            # A real loop may see its timers or its sockets first.
-            waiting.insert(self.rng.choice((0, len(waiting))), (self._tick_if_due, ()))
+            waiting, self._inbox = [*self._inbox, (self._tick_if_due, ())], deque()
+            # A real loop sees its timers and sockets in any order, and each socket in order.
+            turns: defaultdict[object, float] = defaultdict(self.rng.random)
+            waiting.sort(key=lambda it: turns[it[1][0] if it[0] == self.receive else it[0]])
             life = self.life
             for action, arguments in waiting:
                 self.call(life, action, *arguments)
