@@ -23,6 +23,10 @@ PARK_FINISH_S = 20.0
 USABLE_BANDWIDTH = 0.7
 
 
+def watts(power_w: float) -> str:
+    return f"{power_w / 1e6:.4g} MW" if power_w >= 1e6 else f"{power_w / 1e3:.4g} kW"
+
+
 @dataclass(frozen=True)
 class Floor:
     power_w: float
@@ -141,7 +145,7 @@ class Admission:
             "the rest of the site": overhead_w,
         }
         ranked = sorted(parts.items(), key=lambda part: -part[1])
-        limited_by = ", ".join(f"{name} {w / 1e6:.3g} MW" for name, w in ranked if w >= 1)
+        limited_by = ", ".join(f"{name} {watts(w)}" for name, w in ranked if w >= 1)
         return Floor(max(level_w, peak_w / (1 + TARGET_SLACK)), limited_by)
 
     def _park(

@@ -166,8 +166,11 @@ class Evacuation:
         move_gain = worth_s * self._busy_w(picture) / halt_s * (limit.scope != WHOLE_SITE)
         away_s = halt_s + inventory.boot_s[heads] + PARK_FINISH_S
         park_gain = worth_s * gangs.sum(self._sleep_w()) / away_s * (plan.paused & sleepy[heads])
+        # Storage bandwidth is what runs out, so the most saved for each gigabyte goes first.
+        per_gb = market.value / (office.roster.checkpoint_gb[heads] + 0.01)
         moves, parks = (
-            np.argsort(-x, kind="stable")[: (x > 1).sum()] for x in (move_gain, park_gain)
+            np.argsort(-(gain - 1) * cost_s * per_gb, kind="stable")[: (gain > 1).sum()]
+            for gain, cost_s in ((move_gain, halt_s), (park_gain, away_s))
         )
         return moves, parks, sleepy
 

@@ -5,6 +5,7 @@ from datetime import timedelta
 
 import msgspec
 
+from wattlease.control.admission import watts
 from wattlease.control.limits import Limit, lead_s, levels
 from wattlease.control.office import Office, Reply
 from wattlease.control.picture import Picture
@@ -149,8 +150,8 @@ class Events:
         admission = self._office.admission(picture)
         left_s = limit.due - picture.now
         feasible_w, limited_by = admission.offer(limit.scope, left_s, event.baseline_w, limit.id)
-        floor_mw = (event.baseline_w - feasible_w) / 1e6
-        reason = f"within {left_s:.1f} s power is firm down to {floor_mw:.4g} MW: {limited_by}"
+        floor = watts(event.baseline_w - feasible_w)
+        reason = f"within {left_s:.1f} s power is firm down to {floor}: {limited_by}"
         self._refuse(event, feasible_w, reason)
 
     def _refuse(self, event: Event, feasible_w: float, reason: str) -> None:

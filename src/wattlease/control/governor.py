@@ -10,7 +10,7 @@ from wattlease.control.picture import Picture
 from wattlease.control.planner import BACKSTOP, Market, Plan
 from wattlease.control.raising import Raises, wanted_raises
 from wattlease.control.ramp import Ramp
-from wattlease.control.shedding import ROUNDS, Shed
+from wattlease.control.shedding import Shed
 from wattlease.model.timing import LeaseTime
 
 
@@ -111,12 +111,14 @@ class Governor:
             return
         hall_aims_w, site_aim_w = self.aims_w(wanted)
         aims_w = np.append(hall_aims_w, site_aim_w)
-        for attempt in range(ROUNDS - 2):
+        # Cover comes from caps: a silent server caps itself, so more pauses would need more cover.
+        for attempt in range(2):
             if (excess_w := shed.excess_w(these)) <= 0:
                 return
-            needed_w = excess_w * 1.2 * 1.5**attempt + these.band_w
+            needed_w = excess_w * 1.1 * 1.5**attempt + these.band_w
             aims_w[these.limit.scope] = shed.settled_w(these) - needed_w
-            shed.toward(market.solve(aims_w[:WHOLE_SITE], aims_w[WHOLE_SITE]), these, needed_w)
+            deeper = market.solve_caps(aims_w[:WHOLE_SITE], aims_w[WHOLE_SITE], plan.paused)
+            shed.toward(deeper, these, needed_w)
         shed.bridge(market, these)
 
     def _order_lowerings(self, picture: Picture, shed: Shed, plan: Plan) -> Ints:

@@ -59,7 +59,7 @@ def levels(limit: Limit, picture: Picture) -> Levels:
     unaveraged = np.minimum(picture.job_period_s / (2 * hold_s), 1)
     lasting_w = picture.swing_margin_w(picture.job_swing_w * unaveraged, scope)
     under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
-    band_w = under_w / 3
+    band_w = max(under_w / 3, meter_w / 2)
     top_w = limit.target_w * (1 + TARGET_SLACK) - swing_w - meter_w
     aim_w = min(limit.target_w - under_w - meter_w - lasting_w, top_w - 2 * band_w)
     # A short window has no time to make up for starting above the target.

@@ -17,6 +17,8 @@ ERROR_SAMPLES = 10
 TRUSTED_SHORTFALL = 0.015
 """Jobs that draw less than usual can take it back at any time, so little of that is lent out."""
 RELEARN_S = 1.0
+TRIM = 0.02
+"""After a change smaller than this share, a server's last reading still stands."""
 
 
 class Observer:
@@ -31,6 +33,7 @@ class Observer:
         count = inventory.count
         self._cap_w = np.zeros(count, np.float32)
         self._running = np.zeros(count, bool)
+        self._trimmed = np.zeros(count, bool)
         self._was_w = np.zeros(count, np.float32)
         self._last_w = np.zeros(count, np.float32)
         self._changed_at = np.full(count, LONG_AGO)
@@ -91,6 +94,7 @@ class Observer:
         claimable = fleet.raise_from != 0
         silent = ~responsive & ~off & ~roster.asleep
         steady = verified & responsive & ~blind
+        metered = (verified | self._trimmed) & responsive & ~blind
         return Picture(
             now=now,
             inventory=inventory,
@@ -117,7 +121,8 @@ class Observer:
             lapse_at=self._grants.quiet_since(now) + timing.lease_s + timing.guard_s,
             error_w=self._errors(level_w, steady & (phase != Phase.SAVING), responsive, heard),
             overhead_w=self.overhead_w,
-            estimate_w=self._estimate(draws, level_w, steady, silent, heard, now),
+            estimate_w=self._estimate(draws, level_w, metered, silent, heard, now),
+            metered=metered,
         )
 
     def speeds(self, picture: Picture) -> Floats:
@@ -178,7 +183,10 @@ class Observer:
         self._changed_at[changed] = np.where(first & ~falling, LONG_AGO, heard[changed])
         self._changed_at[changed] += pausing[changed] * self._roster.pause_s[changed]
         self._cap_w[changed], self._running[changed] = cap_w[changed], running[changed]
-        self._error_w[changed] = self._error_samples[changed] = 0
+        self._trimmed[changed] = trimmed = (
+            np.abs(level_w[changed] - self._was_w[changed]) < TRIM * level_w[changed]
+        )
+        self._error_w[changed[~trimmed]] = self._error_samples[changed[~trimmed]] = 0
 
     def _errors(self, level_w: Floats, steady: Mask, responsive: Mask, heard: Floats) -> Floats:
         fresh = np.flatnonzero(steady & (heard > self._sampled_at + self._site.timing.renew_s / 2))
@@ -195,7 +203,7 @@ class Observer:
         self,
         draws: Draws,
         level_w: Floats,
-        steady: Mask,
+        metered: Mask,
         silent: Mask,
         heard: Floats,
         now: LeaseTime,
@@ -203,7 +211,7 @@ class Observer:
         """Readings are a second old, so a server that is changing is placed by the model."""
         ratings, timing = self._site.ratings, self._site.timing
         model_w = level_w.copy()
-        moving = np.flatnonzero(~steady & (self._changed_at > now - ratings.cap_settle_s))
+        moving = np.flatnonzero(~metered & (self._changed_at > now - ratings.cap_settle_s))
         idle_w = self._inventory.idle_w[moving]
         quick = np.minimum(self._was_w[moving], level_w[moving]) < idle_w + 1
         settle_s = np.where(quick, ratings.pause_settle_s, ratings.cap_settle_s) + 1e-3
@@ -217,4 +225,4 @@ class Observer:
             left, _ = cap_course(ratings, now - lapsed_at)
             model_w[quiet] -= np.maximum(model_w[quiet] - safe_w, 0) * (1 - left)
             self._last_w[quiet] = model_w[quiet]
-        return np.where(steady, self._fleet.readings["draw_w"], model_w)
+        return np.where(metered, self._fleet.readings["draw_w"], model_w)

@@ -85,6 +85,8 @@ class Picture:
     """What the site meter shows beyond the servers."""
     estimate_w: Floats
     """The best guess at each server's draw now."""
+    metered: Mask
+    """That guess is a reading."""
 
     @property
     def ratings(self) -> Ratings:

@@ -85,9 +85,21 @@ class Market:
     def solve(self, hall_aim_w: Floats, site_aim_w: float) -> Plan:
         price = self._clear(hall_aim_w, site_aim_w, None)
         paused = price[self._hall] > self.pause_price
+        if not paused.any():
+            return self._plan(price, hall_aim_w, site_aim_w, paused)
         # The last job paused gave more than was needed, which caps can hand back.
-        cap_price = self._clear(hall_aim_w, site_aim_w, paused) if paused.any() else price
-        share = self._share(cap_price[self._hall])
+        plan = self.solve_caps(hall_aim_w, site_aim_w, paused)
+        plan.hall_price = np.where(price > FREE, np.exp(price), 0.0)
+        return plan
+
+    def solve_caps(self, hall_aim_w: Floats, site_aim_w: float, paused: Mask) -> Plan:
+        """The best caps when exactly these jobs are paused."""
+        return self._plan(
+            self._clear(hall_aim_w, site_aim_w, paused), hall_aim_w, site_aim_w, paused
+        )
+
+    def _plan(self, price: Floats, hall_aim_w: Floats, site_aim_w: float, paused: Mask) -> Plan:
+        share = self._share(price[self._hall])
         level_w = self._idle_w + share * self._span_w
         cap_w = np.where(level_w > self._low_w, 2 * level_w - self._low_w, level_w)
         limited = np.isfinite(hall_aim_w)[self._hall] | np.isfinite(site_aim_w)

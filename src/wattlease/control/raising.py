@@ -49,7 +49,11 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
     low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], inventory.idle_w[at]
     most_w = np.where(picture.measured[at], high_w, inventory.peak_w[at])
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
-    step_w = np.where(from_w < most_w, np.minimum(goal_w, most_w * FIRST_STEP), goal_w)
+    settled = picture.changed_at[at] + picture.ratings.cap_check_s < picture.now
+    above = settled & (from_w >= most_w)
+    step_w = np.where(
+        above, goal_w, np.clip(most_w * FIRST_STEP, from_w, np.maximum(goal_w, from_w))
+    )
     cap_w = np.where(resumes, from_w, step_w)
     capless = draws.capless[at]
 
@@ -58,8 +62,7 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
         return (np.minimum(low_w, under_w) + np.minimum(high_w, under_w)) / 2
 
     rise_w = level_w(cap_w) - np.where(resumes, idle_w, level_w(from_w))
-    settling = picture.changed_at[at] + picture.ratings.cap_check_s > picture.now
-    unsure = capless | (settling & (picture.phase[at] != Phase.READY))
+    unsure = capless | (~settled & (picture.phase[at] != Phase.READY))
     quick_w = resumes * (np.where(unsure, most_w, np.minimum(most_w, cap_w)) - idle_w)
     slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0) * ~capless
 
@@ -74,6 +77,7 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
     free = plan.hall_price[inventory.hall[at]] == 0
     large = cap_w - from_w > WORTH_AN_ORDER * high_w
     worthwhile = resumes | large | free | np.isin(inventory.hall[at], fine_halls)
+    worthwhile &= resumes | (cap_w > from_w + 1)
     order = np.lexsort((row, -job_worth[row]))
     order = order[worthwhile[order]]
     return Raises(at[order], cap_w[order], rise_w[order], quick_w[order], slow_w[order])

@@ -55,7 +55,8 @@ def _verdict(event: Event) -> views.Verdict:
         return "none"
     if event.missed:
         return "missed"
-    if not event.closed:
+    seen_s = event.points[-1].offset_s if event.points else 0.0
+    if not event.closed and seen_s < (event.end - event.start).total_seconds():
         return "pending"
     return "unknown" if event.unwatched else "kept"
 

@@ -80,10 +80,9 @@ class Watch:
     def sample(self, picture: Picture) -> bool:
         """True if that completes a second."""
         office = self._office
-        unread = ~(picture.responsive & picture.verified) | picture.draws.blind
         power_w, estimated_w = (
             office.inventory.by_hall(each)
-            for each in (picture.estimate_w, picture.estimate_w * unread)
+            for each in (picture.estimate_w, picture.estimate_w * ~picture.metered)
         )
         return office.history.add(
             office.clock.seconds(picture.now),
