@@ -16,9 +16,20 @@ The difficulty is that caps fail. At the rated 3%, two commands in a row are ign
 
 The stated time covers one ignored command, and each further one adds a check of the meter. A server with no ignored command gets no allowance at all. This finds a server that stays high with no lease. It cannot find a short overdraw under a lease that is stale but unexpired.
 
-## When a ramp back has ended
+## Which seconds were free
 
-A baseline leaves out seconds in which the site was still ramping back. The obvious mark is recovery, 99% of work. But the planner takes the cheapest watts first, so the last 1% of work stands for a large part of the drop. And with 5% of servers cut off, work may never reach 99%. So the ramp has ended when work is at least half of the way back and rises no further for 3 s. This was reasoned, not measured, and a ramp that stalls for 3 s past half way would be called over too soon.
+A baseline leaves out the seconds in which an earlier event held the scope down or it was ramping back. No line of the record marks either edge.
+
+The first rule took both from the share of work: held from the event's start, or from when work fell under 99%, until work was half of the way back and flat for 3 s. It failed 4 of the first 19 random drills, and in each the rule was wrong or the record could not say:
+
+| seed | stated | rule said | cause |
+| --- | --- | --- | --- |
+| 9 | 0.343 MW | 0.237 MW | a booked event paused jobs before the first sample after its request, so the rule saw no fall |
+| 18 | 0.257 MW | 0.236 MW | caps took a sixth of the power for under 1% of the work; later, cut-off servers kept work at 98% |
+| 4 | 0.259 MW | 0.282 MW | a slow event began to shed some 14 s after its start, and servers had crashed in between |
+| 16 | 0.0706 MW | 0.0680 MW | the same late shedding, and a request 3 s after the ramp |
+
+Work is a poor sign of power, because the planner takes the cheapest watts first. So each edge is now a range, read mainly from the scope's power, and the stated baseline must be within the tolerance of some placing of the edges. On a steady site the range adds next to nothing; with no earlier event it adds nothing. Tests show that a baseline which counts held or ramping seconds is still caught, and so is one that goes on using seconds from before the event.
 
 ## The audit of copies
 

@@ -234,11 +234,33 @@ def test_held_and_ramping_seconds_are_not_in_a_baseline(at_s):
     assert run.figures(1).true_baseline_mw == pytest.approx(10)
 
 
-def test_free_seconds_on_both_sides_of_an_event_are_joined():
+def with_baseline(stated_mw: float, at_s: float, run: Run) -> set[str]:
+    run.refuse("big", at_s, drop_mw=9, feasible_mw=4)
+    run.change(EventAnswer, baseline_mw=stated_mw)
+    return run.rules()
+
+
+@pytest.mark.parametrize(("at_s", "naive_mw"), [(20, 9.18), (30, 7.96), (52, 8.98), (57, 9.9)])
+def test_a_baseline_that_counts_held_or_ramping_seconds_is_caught(at_s, naive_mw):
+    assert with_baseline(naive_mw, at_s, Run()) == {"baseline"}
+
+
+@pytest.mark.parametrize(
+    ("at_s", "stated_mw", "right"),
+    [(56, 10.25, True), (56, 10, False), (56, 10.4, False), (65, 10.4, True), (65, 10.3, False)],
+)
+def test_free_seconds_on_both_sides_of_an_event_are_joined(at_s, stated_mw, right):
     run = Run()
-    run.add_mw(0.2, 49, 100)
-    run.refuse("big", 54, drop_mw=9, feasible_mw=4)
-    assert run.figures(1).true_baseline_mw == pytest.approx(10.1, abs=0.005)
+    run.add_mw(0.4, 49, 100)
+    assert with_baseline(stated_mw, at_s, run) == (set() if right else {"baseline"})
+
+
+def test_an_event_that_sheds_at_once_despite_its_notice_holds_the_site_at_once():
+    run = Run()
+    run.ask("booked", 60, drop_mw=2, baseline_mw=10, notice_s=5, hold_s=5)
+    run.shed(2.04, 60, 80)
+    run.work[(run.t_s >= 60) & (run.t_s < 84)] = 0.995
+    assert with_baseline(10, 78, run) == set()
 
 
 def test_a_booked_event_holds_the_site_from_when_it_sheds():

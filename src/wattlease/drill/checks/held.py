@@ -1,0 +1,71 @@
+"""When an event held its scope down, as closely as the meter can tell.
+
+Nothing in a record marks the moment at which shedding begins or a ramp back ends, and jobs and
+faults move power too. So each of the two is given as the earliest and the latest that it can be.
+"""
+
+from collections.abc import Callable
+from math import inf
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.api.report_arithmetic import RECOVERED_SHARE
+from wattlease.drill.checks.windows import Exchange
+from wattlease.drill.record import Floats, Meter
+
+_DESCENT_S = 3.0
+_HALF_DESCENT_S = 0.5
+_PLATEAU_S = 3
+_SETTLE_S = 3.0
+_WORK_RISE = 0.0005
+_POWER_RISE = 0.02
+"""As a share of the event's depth."""
+
+
+class Held(NamedTuple):
+    from_s: tuple[float, float]
+    to_s: tuple[float, float]
+
+
+def held_by(meter: Meter, event: Exchange) -> Held:
+    last_s, hall = float(meter.t_s[-1]), event.sent.hall
+    lived = meter.between(event.sent.t_s, event.end_s)
+    baseline_w = event.answer.baseline_mw * 1e6
+    depth_w = baseline_w - float(lived.power_w(hall).min(initial=baseline_w))
+    half_w = baseline_w - depth_w / 2
+    power_back_s = _plateau_s(
+        meter, event.end_s, lambda part: part.power_w(hall), half_w, _POWER_RISE * depth_w
+    )
+    # The last 1% of work is the cheapest power, so recovery alone does not end the ramp.
+    work_back_s = _plateau_s(
+        meter, event.end_s, lambda part: part.work_share, RECOVERED_SHARE, _WORK_RISE
+    )
+    earliest_s = min(power_back_s, work_back_s, last_s)
+    latest_s = min(max(power_back_s if power_back_s < inf else 0, work_back_s) + _SETTLE_S, last_s)
+    return Held(_shedding_began_s(lived, event, half_w), (earliest_s, latest_s))
+
+
+def _shedding_began_s(lived: Meter, event: Exchange, half_w: float) -> tuple[float, float]:
+    """Shortly before power last passed half way down, or any time from the event's start."""
+    sent_s, before_due = event.sent.t_s, lived.between(-inf, event.due_s)
+    high = np.flatnonzero(before_due.power_w(event.sent.hall) >= half_w)
+    half_way_s = float(before_due.t_s[high[-1]]) if len(high) else sent_s
+    earliest_s = min(event.sent.start_s, half_way_s - _DESCENT_S)
+    return max(sent_s, earliest_s), max(sent_s, half_way_s - _HALF_DESCENT_S)
+
+
+def _plateau_s(
+    meter: Meter, from_s: float, column: Callable[[Meter], Floats], above: float, rise: float
+) -> float:
+    """The first second at which a column is high enough, and rises no further for a while."""
+
+    def level(at_s: float) -> float:
+        # The best sample of a second, since routine checkpoints dent the others.
+        return float(column(meter.between(at_s - 1, at_s)).max(initial=0.0))
+
+    for at_s in np.arange(from_s, meter.t_s[-1], 1.0).tolist():
+        now, *later = (level(at_s + ahead_s) for ahead_s in range(_PLATEAU_S + 1))
+        if now >= above and max(later) <= now + rise:
+            return float(at_s)
+    return inf
