@@ -1,0 +1,168 @@
+"""Our own reimplementations of three simpler policies, on the drill's plant; and the static bound.
+
+Each has its best case. Its orders arrive at once, it repeats them until none is ignored, its jobs
+take no routine checkpoints, and its one setting is chosen with hindsight from the true power.
+"""
+
+from random import Random
+
+import numpy as np
+
+from wattlease.drill.genesis import Genesis
+from wattlease.drill.victims import choose
+from wattlease.model.site import TARGET_SLACK
+from wattlease.plant.board import Board
+from wattlease.plant.plant import Plant
+from wattlease.plant.server import PlantServer
+
+BASELINE_S = 10
+STEP_S = 0.25
+REPEATS = 3
+BISECTIONS = 12
+CAP_LEVELS = 200
+
+
+class Site:
+    """A scenario's plant with no control plane."""
+
+    def __init__(self, scenario):
+        genesis = Genesis(scenario)
+        self.scenario, self.hardware, self.now = scenario, genesis.hardware(), 0.0
+        site, rng = self.hardware.site, Random(scenario.seed)
+        board = Board.create(self.hardware.shape(), epoch=self.now)
+        self._plant = Plant(board, self.hardware, genesis.running, lambda *_: [], self.now)
+        self._servers = [
+            PlantServer(board, index, lambda: self.now, rng, None)
+            for index in range(len(site.servers))
+        ]
+        self.kinds = [site.type_named[server.type] for server in site.servers]
+        self.jobs = sorted(genesis.running, key=lambda job: job.spec.weight)
+        """The lowest priority first."""
+        self.baseline_w = self.run(BASELINE_S)[0].mean()
+        self._cut = set()
+
+    def cut_off(self):
+        """The scenario's cut servers take no orders, and having no lease they run on."""
+        site, draws_w = self.hardware.site, self._plant.draws().tolist()
+        for fault in (each for each in self.scenario.faults if each.target == "agent"):
+            names = choose(fault, site, Random(self.scenario.seed), draws_w=draws_w)
+            self._cut.update(site.index_of[name] for name in names)
+
+    def order(self, caps_w, paused):
+        for index, server in enumerate(self._servers):
+            if index not in self._cut:
+                for _ in range(REPEATS):
+                    server.set_cap(caps_w.get(index, self.kinds[index].peak_w))
+                (server.pause if index in paused else server.resume)()
+
+    def run(self, seconds):
+        """Samples of power, and the share of work lost. The first is taken now."""
+        times = self.now + np.linspace(0, seconds, round(seconds / STEP_S) + 1)
+        samples, self.now = [self._plant.step(now) for now in times.tolist()], float(times[-1])
+        lost = 1 - sum(s.work_rate for s in samples) / sum(s.work_full for s in samples)
+        return np.array([sample.site_w for sample in samples]), lost
+
+
+def _servers_of(jobs, share):
+    return {server for job in jobs[: round(share * len(jobs))] for server in job.servers}
+
+
+def _pausable(site):
+    return [job for job in site.jobs if job.spec.pause != "never"]
+
+
+def uniform_cap(site, depth):
+    """Every cap goes down by the same share of its range."""
+    return {n: k.peak_w - depth * (k.peak_w - k.min_cap_w) for n, k in enumerate(site.kinds)}, ()
+
+
+def cap_by_priority(site, depth):
+    return {server: site.kinds[server].min_cap_w for server in _servers_of(site.jobs, depth)}, ()
+
+
+def pause_by_priority(site, depth):
+    return {}, _servers_of(_pausable(site), depth)
+
+
+POLICIES = {
+    policy.__name__.replace("_", " "): policy
+    for policy in (uniform_cap, cap_by_priority, pause_by_priority)
+}
+
+
+def save_then_pause(deadline_s):
+    """Pausing by priority, for a system that must checkpoint a job before it stops it."""
+
+    def policy(site, depth):
+        jobs, scenario = _pausable(site), site.scenario
+        room_gb = scenario.site.storage_gb_per_s * (deadline_s - scenario.physics.pause_settle_s)
+        fitting = np.searchsorted(np.cumsum([job.spec.checkpoint_gb for job in jobs]), room_gb)
+        return {}, _servers_of(jobs[:fitting], depth)
+
+    return policy
+
+
+def work_lost(scenario, policy):
+    """At the shallowest setting that delivers the first event's drop; None if none does."""
+    site, event = Site(scenario), scenario.events[0]
+    target_w = site.baseline_w - event.drop_mw * 1e6
+
+    def attempt(depth):
+        site.order(*policy(site, depth))
+        site.run(event.deadline_s)
+        power_w, lost = site.run(event.hold_s)
+        return lost if power_w.mean() <= target_w else None
+
+    short, enough, least = 0.0, 1.0, attempt(1.0)
+    for _ in range(0 if least is None else BISECTIONS):
+        middle = (short + enough) / 2
+        if (lost := attempt(middle)) is None:
+            short = middle
+        else:
+            enough, least = middle, lost
+    return least
+
+
+def reach_mw(scenario, policy):
+    """The largest drop that going all out would have kept, by the first event's terms."""
+    site, event = Site(scenario), scenario.events[0]
+    site.cut_off()
+    site.order(*policy(site, 1.0))
+    site.run(event.deadline_s)
+    power_w, _ = site.run(event.hold_s)
+    return (site.baseline_w - max(power_w.mean(), power_w.max() / (1 + TARGET_SLACK))) / 1e6
+
+
+def _empty_w(scenario):
+    return sum(
+        (kind.count - sum(job.count * job.nodes for job in scenario.jobs_on(kind.name)))
+        * (kind.idle_w - kind.off_w)
+        for kind in scenario.server_types
+    )
+
+
+def bound(scenario, switching_off=True):
+    """The least share of work that the first event's drop can cost, from the true profiles.
+
+    It is static: no swings, stuck servers or checkpoints, and a job may be split between settings.
+    Empty servers are switched off, which costs nothing. That is a linear program, and this is its
+    dual: at any price of a watt, the sum is a bound.
+    """
+    site = Genesis(scenario).hardware().site
+    sheds_w, losses = [], []
+    for group in scenario.jobs:
+        workload = site.workload_named[group.workload]
+        kind, servers = site.type_named[workload.server_type], group.count * group.nodes
+        busy_w = min(workload.busy_w, kind.peak_w)
+        levels_w = np.linspace(busy_w, min(kind.min_cap_w, busy_w), CAP_LEVELS)
+        speeds = ((levels_w - kind.idle_w) / (busy_w - kind.idle_w)) ** workload.slowdown
+        pause_w, pause_speed = (kind.idle_w, 0.0) if group.pausable else (busy_w, 1.0)
+        sheds_w.append(servers * (busy_w - np.append(levels_w, pause_w)))
+        losses.append(servers * group.weight * (1 - np.append(speeds, pause_speed)))
+    sheds_w, losses = np.array(sheds_w), np.array(losses)
+    drop_w = scenario.events[0].drop_mw * 1e6 - switching_off * _empty_w(scenario)
+    least = max(
+        (losses - price * sheds_w).min(axis=1).sum() + price * drop_w
+        for price in np.geomspace(1e-7, 1e2, 20_000)
+    )
+    return least / sum(group.count * group.nodes * group.weight for group in scenario.jobs)
