@@ -22,7 +22,7 @@ COMMANDS = [
     *("event show e", "event list", "event cancel e", "offer", "status", "audit"),
     *("job list", "job show j", "job logs j", "job cancel j", "job checkpoint j", "job move j"),
     *("node list", "node drain n", "node undrain n", "node declare-dead n --yes"),
-    *("member list", "member add c 10.0.0.9:7400", "member remove c"),
+    *("member list", "member add c 10.0.0.9:7400", "member remove c0"),
 ]
 MAIN = [sys.executable, "-c", "from wattlease.cli.main import main; main()"]
 
@@ -118,6 +118,10 @@ def test_each_problem_has_its_exit_code(cluster, run, code, status):
     cluster.answer(lambda _: api.Problem(code, "why\x1b[2J"))
     result = run("event show e")
     assert (result.exit_code, result.stderr) == (status, "error: why\\x1b[2J\n")
+
+
+def test_removing_a_member_that_is_not_one_is_not_success(run):
+    assert run("member remove nobody").exit_code == Exit.NOT_FOUND
 
 
 def test_a_role_that_is_too_low_exits_7(cluster, run, tmp_path):

@@ -1,6 +1,7 @@
 """openleadr's own server, playing the grid, with client certificates and signed messages."""
 
 import asyncio
+import logging
 from collections import defaultdict
 from datetime import UTC, datetime, timedelta
 
@@ -11,6 +12,8 @@ from tests.api.fakes import free_address
 
 VEN = "ven-1"
 PATIENCE_S = 60
+
+logging.getLogger("openleadr").setLevel(logging.WARNING)
 
 
 def now():
@@ -39,8 +42,8 @@ def event(id, *signals, ramp_s=10, target=None, **descriptor):
     return built
 
 
-async def until(condition):
-    async with asyncio.timeout(PATIENCE_S):
+async def until(condition, takes_s=0):
+    async with asyncio.timeout(takes_s + PATIENCE_S):
         while not (found := condition()):
             await asyncio.sleep(0.02)
     return found

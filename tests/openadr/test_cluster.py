@@ -60,7 +60,8 @@ def test_an_event_is_taken_kept_reported_changed_and_cancelled(box, tmp_path, ki
     async def story():
         async with grid:
             with adapter(box, grid, tmp_path):
-                free_w = await grid.next_reading("power")
+                # Until then the baseline still counts the seconds in which the site ramped up.
+                free_w = await grid.next_reading("power", now() + seconds(10))
                 assert await grid.next_reading("offer_10s") > DROP_KW * 1e3
                 assert (
                     await grid.send(event("huge", signal([free_w / 1e3 * 0.95], now()))) == "optOut"
@@ -98,6 +99,7 @@ def test_an_event_is_taken_kept_reported_changed_and_cancelled(box, tmp_path, ki
                 await fail_over()
                 assert await grid.cancel("e") == "optIn"
                 assert box.client.event(second.id).state == "cancelled"
-                await until(lambda: grid.readings["power"][-1][1] > free_w * 0.97)
+                boot_s = max(kind.boot_s for kind in box.cluster.site.server_types)
+                await until(lambda: grid.readings["power"][-1][1] > free_w * 0.97, boot_s)
 
     asyncio.run(story())

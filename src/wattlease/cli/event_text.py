@@ -3,7 +3,7 @@
 from typing import TYPE_CHECKING
 
 from wattlease.cli.terminal import facts, stack, styled
-from wattlease.cli.wording import at_most, counts, duration, moment, power
+from wattlease.cli.wording import at_most, counts, duration, moment, power, wall_clock
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
@@ -35,7 +35,7 @@ def event_row(event: "EventView") -> tuple[object, ...]:
         event.state,
         _asked(event.request),
         power(event.target_mw),
-        moment(event.due),
+        wall_clock(event.due),
         duration(event.request.hold_s),
         _verdict(event),
     )

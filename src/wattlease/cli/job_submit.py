@@ -31,7 +31,7 @@ def _saving(metavar: str, text: str, *names: str) -> Any:
 
 
 def command(
-    program: Annotated[list[str], typer.Argument(metavar="PROGRAM [ARGUMENT]...")],
+    program: Annotated[list[str], typer.Argument(help="The program and its arguments.")],
     workload: Annotated[str, typer.Option(help="Its power profile, from the site file.")],
     id: IdOption = None,
     servers: Annotated[int, typer.Option(help="The size of its gang.")] = 1,

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from wattlease.cli.connection import ConfigOption, connect
-from wattlease.cli.terminal import Format, FormatOption, fail, show, table
+from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, table
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
@@ -50,6 +50,9 @@ def add(
 def remove(name: Name, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
     """Remove one controller."""
     with connect(config, undecided=_CHECK, timeout_s=CHANGE_S) as client:
+        # The API takes a repeat as done, so a slip in the name would look like success.
+        if name not in (member.name for member in client.status().controllers):
+            fail(f"there is no member {name!r}", Exit.NOT_FOUND)
         show(client.remove_member(name), output, _render)
 
 

@@ -16,6 +16,7 @@ from wattlease.cli.terminal import (
     console,
     facts,
     print_json,
+    print_text,
     show,
     stack,
     styled,
@@ -74,7 +75,7 @@ def _append(readings: Iterator["Status | str"], output: Format) -> None:
         elif output is Format.JSON:
             print_json(reading, indent=None)
         else:
-            console().print(render(reading), "")
+            print_text(stack(render(reading), ""))
 
 
 def _redraw(readings: Iterator["Status | str"]) -> None:
@@ -97,7 +98,8 @@ def render(status: "Status") -> "RenderableType":
         (hall.name, power(hall.power_mw), power(hall.target_mw), _servers(hall.servers))
         for hall in status.halls
     ]
-    events = ("", table(HEADINGS, map(event_row, status.events))) if status.events else ()
+    live = [event for event in status.events if event.state in ("booked", "shedding", "holding")]
+    events = ("", table(HEADINGS, map(event_row, live))) if live else ()
     return stack(
         styled(f"{status.site} at {moment(status.at)}", "bold"),
         *(styled(alarm, "bold red") for alarm in _alarms(status)),

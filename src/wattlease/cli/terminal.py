@@ -73,7 +73,15 @@ def show(view: View, output: Format, render: "Callable[[View], RenderableType]")
     if output is Format.JSON:
         print_json(view, indent=2)
     else:
-        console().print(render(view))
+        print_text(render(view))
+
+
+def print_text(text: "RenderableType") -> None:
+    screen = console()
+    with screen.capture() as drawn:
+        screen.print(text)
+    # Rich pads every cell to its column's width.
+    print("\n".join(line.rstrip() for line in drawn.get().splitlines()), flush=True)
 
 
 def print_json(view: object, indent: int | None) -> None:

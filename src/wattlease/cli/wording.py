@@ -1,6 +1,6 @@
 """Quantities and times as the commands print them, in forms that they also read."""
 
-from datetime import datetime
+from datetime import date, datetime
 from decimal import ROUND_DOWN, ROUND_HALF_EVEN, Context, Decimal
 
 
@@ -36,6 +36,12 @@ def duration(seconds: float) -> str:
 
 def moment(at: datetime) -> str:
     return at.astimezone().isoformat(timespec="seconds")
+
+
+def wall_clock(at: datetime) -> str:
+    """Local time, short enough for a table."""
+    local = at.astimezone()
+    return f"{local:%H:%M:%S}" if local.date() == date.today() else f"{local:%Y-%m-%d %H:%M}"
 
 
 def counts(by_name: dict[str, int]) -> str:
