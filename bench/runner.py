@@ -1,11 +1,13 @@
 """What the process runner costs: `python bench/runner.py`, as root to include cgroups."""
 
 import os
+import socket
 import statistics
 import tempfile
 import time
 from collections.abc import Callable
 
+from wattlease.job import meeting
 from wattlease.model.jobs import JobSpec
 from wattlease.model.ports import Rank
 from wattlease.model.tasks import Start
@@ -58,7 +60,28 @@ def measure(folder: str, cgroups: bool) -> None:
         print(f"  {name:12} median {statistics.median(each):6.2f} ms, worst {max(each):6.2f} ms")
 
 
+def measure_meeting(size: int) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    guests = []
+    for rank in range(1, size):
+        guests.append(os.fork())
+        if guests[-1] == 0:
+            guest = meeting.join("127.0.0.1", port, 1, rank, size)
+            for _ in range(REPEATS):
+                guest.maximum([0] * meeting.WIDTH)
+            os._exit(0)
+    chair = meeting.join("127.0.0.1", port, 1, 0, size)
+    rounds = [timed_ms(lambda: chair.maximum([0] * meeting.WIDTH)) for _ in range(REPEATS)]
+    for pid in guests:
+        os.waitpid(pid, 0)
+    chair.close()
+    print(f"{size} ranks agree over TCP: median {statistics.median(rounds):.2f} ms")
+
+
 if __name__ == "__main__":
     for cgroups in (True, False):
         with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
             measure(folder, cgroups)
+    for size in (2, 64, 512):
+        measure_meeting(size)

@@ -85,7 +85,7 @@ def test_ddp_outlasts_its_timeout_in_an_event_and_is_moved_bit_for_bit(yard, box
 
 
 def test_a_gang_outlives_its_agents_and_is_checkpointed_by_the_next_ones(yard, box):
-    submit(box, yard.stepper(servers=2, pause="step"))
+    submit(box, yard.stepper(servers=2, pause="step", pause_s=0.1))
     eventually(lambda: "step" in output(box))
     before = until(box, "job", action="none")
     box.begin_fault("kill", *before.servers)
@@ -113,8 +113,8 @@ def test_an_instance_that_wakes_after_being_declared_dead_is_fenced_and_stopped(
     [server] = old.servers
     runner = ProcessRunner(box.disk(server) / "jobs", server)
 
-    box.begin_fault("cut", server)
-    until(box, "job", action="stranded")
+    box.begin_fault("pause", server)
+    eventually(lambda: "is silent" in box.client.job("job").why)
     assert box.client.job("job").token == old.token
     wattlease(box, "node", "declare-dead", server, "--yes")
     eventually(lambda: box.client.job("job").token > old.token, 60)
@@ -123,7 +123,7 @@ def test_an_instance_that_wakes_after_being_declared_dead_is_fenced_and_stopped(
     resumed = eventually(lambda: re.search(r"resumed at (\d+)", successor.log(1)))
     assert int(resumed[1]) == first.progress_s and runner.scan().exit_code is None
 
-    # The old instance's server reaches the stores again before it hears from the leader.
+    # Its agent is still frozen, so do what it would on waking with a checkpoint order in hand.
     site = box.cluster.site
     keys = box.cluster.folders.credentials.cluster_key().issue(site, "agent", server)
     key = ShardKey(runner.scan().job, first.number + 1000, 0)
@@ -133,7 +133,7 @@ def test_an_instance_that_wakes_after_being_declared_dead_is_fenced_and_stopped(
         upload = shipper.upload(key, old.token, folder, stores)
         assert upload.wait(30) and upload.fenced and upload.shard is None
 
-    box.end_fault("cut", server)
+    box.end_fault("pause", server)
     assert eventually(lambda: runner.scan() is None)
     assert box.client.job("job").checkpoint.number == first.number
     assert successor.scan().token > old.token

@@ -109,7 +109,7 @@ def test_a_paused_gang_writes_nothing_until_it_is_resumed(gang):
 
 def test_a_full_disk_fails_the_checkpoint_and_not_the_job(yard, gang):
     (yard.work("b") / "disk-full").touch()
-    gang[1].save(1, hold=False)
+    gang[1].save(1, hold=True)
     eventually(lambda: "checkpoint-1 failed" in gang[1].log(1))
     assert advances(gang[1]) and gang[1].snapshot(1) is None
     (yard.work("b") / "disk-full").unlink()
@@ -150,7 +150,7 @@ def test_a_checkpoint_with_a_link_in_it_is_refused(yard):
     runner.save(1, hold=True)
     eventually(lambda: scan(runner).held)
     assert runner.snapshot(1) is None
-    assert "'link' is not a plain file" in runner.log(1)
+    assert "'link' is not a plain file" in runner.log(1) and advances(runner)
     assert private.stat().st_mode & 0o777 == 0o750
 
 

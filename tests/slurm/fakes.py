@@ -110,6 +110,7 @@ class FakeCluster:
         self.reserved: list[tuple[str, int]] = []
         self.down = False
         self.lose_answers = False
+        self.shown_as = "running"
 
     def begin_event(self, for_s: float) -> None:
         self.window = (self._slurm.now, self._slurm.now + for_s)
@@ -134,14 +135,14 @@ class FakeCluster:
 
     def jobs(self, *, state=None, affected=False, offset=0, limit=100):
         self._reach()
-        views = [view for view in self.live if state in (None, view.state)]
+        views = [view for view in self.live if state in (None, self.shown_as)]
+        if self.shown_as == "queued":
+            views = [SimpleNamespace(**vars(view) | {"servers": []}) for view in views]
         views = [view for view in views if not affected or view.action != "none"]
         return Page(views[offset : offset + 2], len(views))
 
     def submit_job(self, id, spec, servers=()):
         self._reach()
-        if id in self.views or any(set(view.servers) & set(servers) for view in self.live):
-            raise ApiError("conflict", "a server has a job")
         self.views[id] = SimpleNamespace(id=id, spec=spec, servers=servers, state="running")
         if self.lose_answers:
             raise ApiError("unavailable", "the leader died")

@@ -11,6 +11,8 @@ from tests.slurm.daemons import RealSlurm
 from wattlease.adapters.slurm.commands import SlurmCommands
 from wattlease.model.jobs import JobSpec
 from wattlease.runtime import sitefile
+from wattlease.runtime.jobs import procfs
+from wattlease.runtime.sitefile.hosts import expand
 
 
 def counter(name: str, to: int) -> str:
@@ -26,19 +28,20 @@ def growing(slurm: RealSlurm, job: str, word: str = "", for_s: float = 1) -> boo
 
 def test_the_runner_freezes_one_nodes_part_of_one_job_and_lets_go_thawed(yard):
     slurm = RealSlurm(yard.results, ["a", "b"])
-    script = f"trap '' TSTP; {counter('on-$SLURMD_NODENAME', 100)}"
+    daemon = f"( ({counter('daemon-$SLURMD_NODENAME', 90)}) & )"
+    script = f"trap '' TSTP; {daemon}; {counter('step-$SLURMD_NODENAME', 100)}"
     share = ("sbatch", "--parsable", "--nodes=2", f"--wrap=srun sh -c {shlex.quote(script)}")
     job, neighbour = slurm.run(*share).strip(), slurm.run(*share).strip()
-    eventually(lambda: "on-b" in slurm.output(job) and "on-b" in slurm.output(neighbour))
+    eventually(lambda: "step-b" in slurm.output(job) and "step-b" in slurm.output(neighbour))
     runner = yard.runner("b")
     runner.launch(yard.start(JobSpec("w", pause="freeze", external=f"slurm:{job}")))
     pause(runner)
-    assert not growing(slurm, job, "on-b")
-    assert growing(slurm, job, "on-a") and growing(slurm, neighbour, "on-b")
+    assert not growing(slurm, job, "step-b") and not growing(slurm, job, "daemon-b")
+    assert growing(slurm, job, "step-a") and growing(slurm, neighbour, "step-b")
     assert scan(yard.runner("b")).paused and scan(runner).exit_code is None
     stop(runner)
     slurm.wait_for("COMPLETED", job)
-    assert slurm.output(job).count("on-b") == 100
+    assert slurm.output(job).count("step-b") == 100
 
 
 def test_a_hold_stops_later_jobs_too_and_ends_by_itself_without_killing_any(yard):
@@ -65,8 +68,9 @@ def test_a_hold_stops_later_jobs_too_and_ends_by_itself_without_killing_any(yard
 
 def test_an_event_pauses_jobs_and_holds_the_queue_and_all_finish(yard, tmp_path):
     lammps = examples.lammps(yard, "slurm.dump", steps=50_000)
-    over_tcp = "OMPI_MCA_btl=self,tcp OMPI_MCA_btl_tcp_if_include=lo"
-    mpi = f"{over_tcp} srun --mpi=pmix {shlex.join(lammps.command[3:])}"
+    mpi = "mpirun --allow-run-as-root --map-by node --bind-to none --mca btl self,tcp"
+    mpi += " --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo "
+    mpi += shlex.join(lammps.command[3:])
     rules = {"default": {"pause": "freeze", "weight": 1000}}
     with real_cluster(tmp_path, slurm=rules, jobs={"cgroups": False}) as box:
         site_file = tmp_path / "site.toml"
@@ -85,6 +89,10 @@ def test_an_event_pauses_jobs_and_holds_the_queue_and_all_finish(yard, tmp_path)
         eventually(SlurmCommands().holds)
         queued = [slurm.submit(counter("queued", 50)) for _ in range(3)]
         time.sleep(10)
+        ranks = [process for process in procfs.everything() if process.name == "lmp"]
+        assert [rank.state for rank in ranks] == ["T", "T"]
+        for node in expand(slurm.show(gang, "NodeList")):
+            assert any(procfs.has_variable(rank.pid, "SLURMD_NODENAME", node) for rank in ranks)
         legs = (yard.results / "melt.restart").stat().st_mtime_ns
 
         # Neither the hold nor the longer limit needs the adapter to stay alive.

@@ -36,6 +36,15 @@ def test_a_lost_answer_does_not_register_a_job_twice(world):
     assert len(world.cluster.views) == 1 and "not_registered" not in world.logged
 
 
+def test_a_job_that_the_cluster_has_not_placed_yet_is_not_registered_again(world):
+    world.cluster.shown_as = "queued"
+    world.slurm.add(1, "g1")
+    world.run(20)
+    world.restart()
+    world.run(20)
+    assert len(world.cluster.views) == len(world.cluster.live) == 1
+
+
 def test_nothing_is_let_go_because_slurm_is_silent(world):
     world.slurm.add(1, "g1")
     world.run()

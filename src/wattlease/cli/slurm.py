@@ -24,6 +24,8 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
     with explaining_errors():
         site = load_site(site_file)
         settings = slurm_settings(site)
+    if "slurm" not in site.sections:
+        fail(f"{site_file} has no [slurm] table, without which events switch idle servers off")
     slurm, log, stop = SlurmCommands(), Log("slurm"), threading.Event()
     try:
         nodes = {node.name for node in slurm.nodes()}

@@ -110,7 +110,9 @@ class Attendance:
         if not self.on_any_rank(save is None or not _written(folder, save)):
             self.status = replace(self.status, saved=number, saved_progress_s=progress_s)
             self.report(waiting=False)
-        elif self._speaks:
+            return
+        self._unmoved = False  # There is nothing to hold for.
+        if self._speaks:
             shutil.rmtree(folder, ignore_errors=True)
 
 

@@ -80,8 +80,9 @@ class Adapter:
         actions = ("paused", "capped") if outlook.holding else ("paused",)
         views = slurm_jobs(self._cluster, affected=True)
         held_back = {slurm_id(view.spec) for view in views if view.action in actions}
-        holding, since, until = outlook
-        self._limits.update(jobs, held_back, since=since, until=until, settle=not holding, now=now)
+        _, since, until = outlook
+        begun = since < now
+        self._limits.update(jobs, held_back, since=since, until=until, settle=not begun, now=now)
 
     def _lend_blindly(self, heard_at: float, now: float) -> None:
         jobs = self._slurm.placed()

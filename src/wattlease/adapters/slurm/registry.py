@@ -76,9 +76,9 @@ class Registry:
 
     def update(self, jobs: list[QueueEntry], holding: bool, now: float) -> None:
         try:
-            if not 0 < self._reread_at - now <= REREAD_S:
-                self._reread(now)
             wanted = {part.servers: part for part in parts_of(jobs, self._site, self._rules)}
+            if not 0 < self._reread_at - now <= REREAD_S:
+                self._reread(wanted, now)
             by_id = {job.id: job for job in jobs}
             self._let_go(wanted, by_id, holding)
             self._register(wanted, by_id)
@@ -86,11 +86,16 @@ class Registry:
             self._reread_at = 0.0  # A change may have been made although it got no answer.
             raise
 
-    def _reread(self, now: float) -> None:
-        views = [
-            view for state in ("queued", "running") for view in slurm_jobs(self._cluster, state)
-        ]
-        self._registered = {view.id: Part(tuple(sorted(view.servers)), view.spec) for view in views}
+    def _reread(self, wanted: dict[tuple[str, ...], Part], now: float) -> None:
+        queued, running = (slurm_jobs(self._cluster, state) for state in ("queued", "running"))
+        known = {view.id: Part(tuple(sorted(view.servers)), view.spec) for view in running}
+        # A job that waits for its servers' last job to go does not show which they are.
+        placed = {part.servers for part in known.values()}
+        unplaced = [part for part in wanted.values() if part.servers not in placed]
+        for view in queued:
+            guess = next((part for part in unplaced if part.spec == view.spec), Part((), view.spec))
+            known.setdefault(view.id, self._registered.get(view.id, guess))
+        self._registered = known
         self._refused.clear()
         self._reread_at = now + REREAD_S
 
@@ -116,8 +121,6 @@ class Registry:
             for part in wanted.values()
             if busy.isdisjoint(part.servers) and part.servers not in self._refused
         ]
-        # A random order, so that jobs that meet a conflict each time do not starve the others.
-        secrets.SystemRandom().shuffle(missing)
         for part in missing[:CHANGES_PER_PASS]:
             self._submit(part, jobs[slurm_id(part.spec)])
 
@@ -127,11 +130,9 @@ class Registry:
         try:
             self._cluster.submit_job(id, part.spec, part.servers)
         except ApiError as error:
-            if error.code not in ("conflict", "invalid", "not_found"):
+            if error.code not in ("conflict", "invalid"):
                 raise
-            # A conflict is usually the server's last job, which is let go of within a second.
-            if error.code != "conflict":
-                self._refused.add(part.servers)
+            self._refused.add(part.servers)
             self._log("not_registered", slurm_job=job.id, why=error.message)
             return
         self._registered[id] = part

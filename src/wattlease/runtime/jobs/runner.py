@@ -27,7 +27,6 @@ from wattlease.runtime.jobs.environment import gang_port
 from wattlease.runtime.jobs.folders import (
     CANNOT_START,
     FORMAT,
-    KEEPER_LOST,
     Launch,
     RankFolder,
     Record,
@@ -36,30 +35,11 @@ from wattlease.runtime.jobs.folders import (
     seal,
 )
 from wattlease.runtime.jobs.groups import Cgroup, Family, Group
+from wattlease.runtime.jobs.instance import Instance
 from wattlease.runtime.jobs.settings import JobSettings, job_account
 from wattlease.runtime.jobs.slurm import SlurmJob
 
 KEPT_RANKS = 16
-
-
-class Instance:
-    def __init__(self, record: Record, folder: RankFolder, group: Group) -> None:
-        self.record = record
-        self.folder = folder
-        self.group = group
-
-    def settle(self) -> bool:
-        """Bring the processes in line with the pause marker. True if they are frozen."""
-        if self.record.pause == "step":
-            return False
-        while True:
-            wanted = self.folder.paused.exists()
-            frozen = wanted and self.group.freeze()
-            if not wanted:
-                self.group.thaw()
-            # The other daemon may have changed its mind, and acted, in between.
-            if self.folder.paused.exists() == wanted:
-                return frozen
 
 
 class ProcessRunner:
@@ -90,30 +70,9 @@ class ProcessRunner:
         instance = self._instance()
         if instance is None:
             return self._unstarted
-        record, folder = instance.record, instance.folder
-        stopping = folder.stopping.exists()
-        if stopping and self._end(instance):
+        if instance.folder.stopping.exists() and self._end(instance):
             return None
-        exit_code = folder.read_exit_code()
-        if exit_code is None and not stopping and not instance.group.alive():
-            exit_code = folder.read_exit_code()
-            if exit_code is None and record.boot != self._boot:
-                return None
-            exit_code = KEEPER_LOST if exit_code is None else exit_code
-        status, orders = folder.read_status(), folder.read_orders()
-        paused = folder.paused.exists()
-        working = paused and exit_code is None and not stopping and not instance.settle()
-        return Rank(
-            token=record.token,
-            job=record.job,
-            rank=record.rank,
-            pausable=record.pause != "never",
-            paused=paused,
-            pausing=working and not (record.pause == "step" and status.waiting),
-            held=orders.save if orders.hold and status.held == orders.save else 0,
-            progress_s=status.progress_s,
-            exit_code=None if stopping else exit_code,
-        )
+        return instance.look(self._boot)
 
     def restore_folder(self, start: Start) -> str:
         for other in self._ranks.glob("*/private/download"):
@@ -287,6 +246,7 @@ class ProcessRunner:
         except (OSError, ValueError) as error:
             folder.note(f"checkpoint {number} is refused: {error}")
             self._discard(folder.sealing)
+            self.release()
             return False
         folder.sealing.rename(folder.sealed(number))
         return True

@@ -7,6 +7,7 @@ from wattlease.runtime.jobs.groups import SignalledGroup
 from wattlease.runtime.jobs.procfs import Process
 
 PREFIX = "slurm:"
+STEP_DAEMON = "slurmstepd"
 
 
 class SlurmJob(SignalledGroup):
@@ -20,7 +21,7 @@ class SlurmJob(SignalledGroup):
         super().__init__()
         if not re.fullmatch(rf"{PREFIX}\d+", external):
             raise ValueError(f"{external!r} is not of the form {PREFIX}JOBID")
-        self._step_title = f"slurmstepd: [{external.removeprefix(PREFIX)}."
+        self._id = external.removeprefix(PREFIX)
         self._node = node
 
     def alive(self) -> bool:
@@ -33,8 +34,10 @@ class SlurmJob(SignalledGroup):
         for step in filter(self._is_step_daemon, table):
             below = procfs.descendants([step.pid], table)
             # Several slurmd can share a host. The daemon's own environment does not name its node.
-            if any(procfs.has_variable(p.pid, "SLURMD_NODENAME", self._node) for p in below):
+            if any(map(self._is_on_our_node, below)):
                 found += below
+        for daemon in filter(self._has_left_its_step, table):
+            found += [daemon, *procfs.descendants([daemon.pid], table)]
         return found
 
     def freeze(self) -> bool:
@@ -45,6 +48,16 @@ class SlurmJob(SignalledGroup):
         return True
 
     def _is_step_daemon(self, process: Process) -> bool:
-        return process.name == "slurmstepd" and procfs.title(process.pid).startswith(
-            self._step_title
+        title = f"{STEP_DAEMON}: [{self._id}."
+        return process.name == STEP_DAEMON and procfs.title(process.pid).startswith(title)
+
+    def _is_on_our_node(self, process: Process) -> bool:
+        return procfs.has_variable(process.pid, "SLURMD_NODENAME", self._node)
+
+    def _has_left_its_step(self, process: Process) -> bool:
+        return (
+            process.parent == 1
+            and process.name != STEP_DAEMON
+            and procfs.has_variable(process.pid, "SLURM_JOB_ID", self._id)
+            and self._is_on_our_node(process)
         )
