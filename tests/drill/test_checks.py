@@ -195,6 +195,13 @@ def test_a_read_may_not_forget_what_an_earlier_read_showed():
     assert run.rules() == {"reads"}
 
 
+def test_a_finished_job_may_run_again_after_a_crash():
+    run = Run()
+    run.change(InstanceStop, why="done")
+    run.lines.append(Fault(21.1, "crash", "agent", ["gpu-1"], "begin"))
+    assert run.rules() == set()
+
+
 def test_a_small_site_has_a_wider_baseline_tolerance():
     run = Run()
     run.add_mw(0.06, 0, 15)

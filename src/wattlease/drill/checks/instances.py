@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from wattlease.drill.checks.findings import Finding, Terms
-from wattlease.drill.record import CheckpointAck, InstanceStart, InstanceStop, Record
+from wattlease.drill.record import CheckpointAck, Fault, InstanceStart, InstanceStop, Record
 
 
 def check(record: Record, terms: Terms) -> Iterator[Finding]:
@@ -25,6 +25,9 @@ def check(record: Record, terms: Terms) -> Iterator[Finding]:
             running[line.job].discard(line.instance)
             if line.why == "done":
                 done.add(line.job)
+        elif isinstance(line, Fault) and line.kind == "crash":
+            # A server can take the news that its job is done with it, and the job then runs again.
+            done.clear()
         elif isinstance(line, CheckpointAck) and line.instance < newest.get(line.job, 0):
             yield _finding(line, f"had a write acknowledged after {newest[line.job]} started")
 

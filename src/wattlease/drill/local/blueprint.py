@@ -79,6 +79,10 @@ class Blueprint(Struct, frozen=True, dict=True):
         first = number * self.agents_per_process
         return range(first, min(first + self.agents_per_process, len(self.site.servers)))
 
+    def agent_host(self, server: int) -> str | None:
+        """One address has too few ports for a large site's agents."""
+        return f"127.1.{server // 1000}.1"
+
     def name_of(self, unit: Unit) -> str:
         if unit.role not in ("agent", "guard"):
             return next(name for name, daemon in self.daemons.items() if daemon == unit)
@@ -94,11 +98,6 @@ class Blueprint(Struct, frozen=True, dict=True):
 def default_agents_per_process(servers: int) -> int:
     """Enough packs to spread an order over the cores, and few enough to start in seconds."""
     return 1 if servers <= UNPACKED_SERVERS else min(max(servers // 24, 100), 2500)
-
-
-def agent_host(server: int) -> str:
-    """One address has too few ports for a large site's agents."""
-    return f"127.1.{server // 1000}.1"
 
 
 def on_loopback(site: Site) -> Site:

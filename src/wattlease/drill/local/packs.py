@@ -5,7 +5,7 @@ from random import Random
 from typing import cast
 
 from wattlease.agent.core import Ports
-from wattlease.drill.local.blueprint import Blueprint, Unit, agent_host
+from wattlease.drill.local.blueprint import Blueprint, Unit
 from wattlease.drill.local.panel import PANEL_POLL_S, Panel
 from wattlease.drill.local.real_jobs import MirroredRunner, jobs_folder
 from wattlease.model.ports import Runner
@@ -113,7 +113,8 @@ class AgentPack(Pack):
         shipper = PlantShipper(
             self._shippers[server], hardware, lambda sent: cast(StoreTransfer, sent).fenced
         )
-        self._agents.add(keys, Ports(hardware, runner, shipper, hardware), agent_host(server))
+        ports = Ports(hardware, runner, shipper, hardware)
+        self._agents.add(keys, ports, self._blueprint.agent_host(server))
 
     def _end(self, server: int) -> None:
         self._agents.remove(self._name(server))

@@ -49,16 +49,20 @@ class _Recorder:
 class PlantHost:
     def __init__(self, parent: Parent, build: orders.Build) -> None:
         genesis = Genesis(build.scenario)
-        hardware, self.board_path = genesis.hardware(), shared_memory("board")[1]
-        disks = {store.name: build.folders.disk(store.name) for store in genesis.site.stores}
+        self.board_path = shared_memory("board")[1]
         self._zero = clock.now()
-        board = Board.create(hardware.shape(), self._zero, Path(self.board_path))
-        self._plant = Plant(board, hardware, genesis.running, partial(holders, disks), self._zero)
+        self._plant = self._make_plant(genesis, build)
         self._parent, self._watch = parent, LeaseWatch(genesis.site)
         self._conditions = orders.Conditions([], set(), set(), [])
         self._recent: deque[Sample] = deque(maxlen=round(_LONGEST_LEAD_S / STEP_S))
         self._recorder: _Recorder | None = None
         self._step_at = self._watch_at = self._zero
+
+    def _make_plant(self, genesis: Genesis, build: orders.Build) -> Plant:
+        hardware = genesis.hardware()
+        disks = {store.name: build.folders.disk(store.name) for store in genesis.site.stores}
+        board = Board.create(hardware.shape(), self._zero, Path(self.board_path))
+        return Plant(board, hardware, genesis.running, partial(holders, disks), self._zero)
 
     def serve(self) -> NoReturn:
         gc.freeze()
@@ -132,12 +136,12 @@ class PlantHost:
         self._watch.set_down(set(new.down), now - self._zero)
 
 
-def main() -> None:
+def main(kind: type[PlantHost] = PlantHost, build: type[orders.Build] = orders.Build) -> None:
     # Hardware does not wait for a core. Only root may ask for that, and a drill works without.
     with suppress(PermissionError):
         os.nice(-10)
     parent = Parent()
-    host = PlantHost(parent, parent.receive(orders.Build))
+    host = kind(parent, parent.receive(build))
     parent.reply(host.board_path)
     host.serve()
 
