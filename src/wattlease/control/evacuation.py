@@ -194,6 +194,9 @@ class Evacuation:
         for row, job in zip(rows.tolist(), self._jobs(picture, rows), strict=False):
             if excess_w <= 0:
                 break
+            # Caps shed a remainder for less than moving a much larger job would overshoot by.
+            if busy_w[row] > excess_w + 4 * wanted.band_w:
+                continue
             if self._move(job, room, halls) if logged else room.promise(job, halls) is not None:
                 excess_w -= busy_w[row]
                 moved.append(row)

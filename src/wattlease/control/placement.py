@@ -14,6 +14,11 @@ MOST_A_ROUND = 300
 RESTORE_BACKLOG_S = 3.0
 
 
+def _gb_per_value(job: Job) -> float:
+    """Restores wait for storage bandwidth, so the most value for each gigabyte goes first."""
+    return job.spec.checkpoint_gb / (job.spec.weight * job.spec.servers)
+
+
 class Placement:
     def __init__(self, office: Office, now: LeaseTime) -> None:
         self._office = office
@@ -29,7 +34,7 @@ class Placement:
         self._placing = []
         room = Room(office, picture)
         back = [job for job in waiting if job.token or job.spec.external]
-        back.sort(key=lambda job: (job.hall is None, -job.spec.servers, -job.spec.weight))
+        back.sort(key=lambda job: (job.hall is None, _gb_per_value(job)))
         new = islice((job for job in waiting if not (job.token or job.spec.external)), LOOK_AHEAD)
         roomless: set[tuple[str, int, int | None, bool]] = set()
         for job in (*back, *new):

@@ -85,7 +85,8 @@ class Sleep:
     def _read_switches(self, picture: Picture) -> None:
         office, now = self._office, picture.now
         office.fleet.dark &= ~picture.responsive
-        unsure = ~picture.responsive & ~office.roster.confirmed_off
+        overdue = office.fleet.readings["heard"] < now - 1.5 * office.inventory.site.timing.renew_s
+        unsure = (overdue | ~picture.responsive) & ~office.roster.confirmed_off
         servers = np.flatnonzero(unsure & (self._read_at < now - ASK_AGAIN_S))
         servers = servers[np.argsort(self._read_at[servers], kind="stable")]
         for server in servers[: max(MOST_READS - len(self._reading), 0)].tolist():
