@@ -108,3 +108,20 @@ def test_only_what_was_previewed_is_submitted_and_a_retry_keeps_its_id(page, clu
     wait_for(page, "#submit-outcome", "Accepted, with")
     first, second = submitted(cluster)
     assert first == second == api.EventRequest(first.id, 10, 1800, drop_mw=6)
+
+
+def test_jobs_are_listed_a_page_at_a_time(page, cluster):
+    jobs = [replace(JOB, id=f"job-{number}.") for number in range(70)]
+
+    def answer(asked):
+        if isinstance(asked, api.ListJobs):
+            return views.Page(jobs[asked.offset : asked.offset + asked.limit], len(jobs))
+        return canned(asked)
+
+    cluster.answer(answer)
+    visit(page, cluster)
+    page.click("#jobs-on")
+    assert "job-49." not in wait_for(page, "#jobs", "job-69.")
+    del jobs[5:]
+    wait_for(page, "#jobs", "job-0.")
+    assert not page.is_visible("#jobs-back")

@@ -1,4 +1,4 @@
-"""A report for each of a drill's events: power from the plant's meter, jobs' costs from the log."""
+"""Two reports for each of a drill's events: by the plant's meter, and the cluster's own."""
 
 from collections.abc import Mapping
 from datetime import datetime, timedelta
@@ -7,7 +7,7 @@ from pathlib import Path
 from wattlease.api.client import AsyncClient
 from wattlease.api.errors import ApiError
 from wattlease.api.profile import Profile
-from wattlease.api.report import Report
+from wattlease.api.report import PARTS, Report
 from wattlease.api.report_arithmetic import recovery_s
 from wattlease.drill.checks import targets
 from wattlease.drill.checks.baseline import BASELINE_S
@@ -17,6 +17,7 @@ from wattlease.model.api import MAX_PAGE, EventRequest
 from wattlease.model.views import EventState, EventView, Sample, Trace, Verdict
 
 FOLDER = "reports"
+OWN_FOLDER = "cluster"
 SOURCE = "the simulated plant's own meter"
 FETCH_S = 2.0
 
@@ -37,8 +38,11 @@ async def fetch_traces(profile: Profile) -> dict[str, Trace]:
 
 def write_reports(record: Record, zero: datetime, traces: Mapping[str, Trace], out: Path) -> None:
     """`zero` is the calendar time of the record's time 0."""
-    for stale in (out / FOLDER).glob("*-*.*"):
-        stale.unlink()
+    for stale in (out / FOLDER).rglob("*"):
+        if stale.name.endswith(tuple(PARTS)):
+            stale.unlink()
+    for trace in traces.values():
+        Report(trace).write(out / FOLDER / OWN_FOLDER)
     for event in exchanges(record.history):
         own = traces.get(event.sent.id)
         view = _view(record.meter, event, zero)

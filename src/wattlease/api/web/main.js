@@ -1,16 +1,16 @@
 // Signs in, keeps each panel fed, and marks whatever has gone stale.
 import { Feed, get, session } from "./api.js";
-import { byId, chip, element, fill, setText } from "./dom.js";
+import { byId, chip, element, emptyRow, fill, setText } from "./dom.js";
 import { showEvents } from "./events.js";
 import { showHalls, showRacks } from "./halls.js";
+import { jobsFeed } from "./jobs.js";
 import { PowerPanel, scopeQuery } from "./power.js";
 import { setUpSubmit } from "./submit.js";
-import { showCluster, showJobs, showNoJobs, showOffer } from "./tables.js";
+import { showCluster, showOffer } from "./tables.js";
 import { duration, seconds } from "./units.js";
 import { alerts, staleVerdict, verdict } from "./verdict.js";
 
 const TICK_MS = 500;
-const LISTED_JOBS = 50;
 
 class Page {
   constructor(context) {
@@ -27,10 +27,9 @@ class Page {
       "cluster-panel": [this.status],
     };
     if (context.role === "grid") {
-      showNoJobs("A grid token may not list jobs.");
+      byId("jobs").append(emptyRow("A grid token may not list jobs."));
     } else {
-      const path = `/v1/jobs?affected=true&limit=${LISTED_JOBS}`;
-      this.feedsOf["jobs-panel"] = [new Feed(3000, () => get(path), showJobs)];
+      this.feedsOf["jobs-panel"] = [jobsFeed()];
     }
     this.onChange = context.role === "read" ? null : () => this.status.refresh();
   }

@@ -1,41 +1,20 @@
-// The offer, the jobs that are held back, and the cluster's own machines.
-import { byId, cell, chip, element, emptyRow, fill, named, numberCell, row, setText } from "./dom.js";
+// The offer, and the cluster's own machines.
+import { byId, cell, chip, element, fill, numberCell, row } from "./dom.js";
 import { count, duration, percent, power } from "./units.js";
 
-const ACTION_TONES = { capped: "busy", paused: "warn", stranded: "bad" };
 const ROLE_TONES = { leader: "good", follower: "idle", silent: "bad" };
 
-export function showOffer({ firm }) {
-  const rows = firm.map((it) => [duration(it.deadline_s), power(it.firm_mw, Math.floor), it.limited_by]);
-  fill(byId("offer"), rows, () =>
-    rows.map(([within, amount, limit]) =>
-      row(element("th", "", within), numberCell(element("b", "", amount)), element("td", "quiet", limit)),
-    ),
+export function showOffer({ firm, baseline_mw }) {
+  fill(byId("offer"), firm, () =>
+    firm.map(({ deadline_s, firm_mw }) => {
+      const bar = element("div", "bar");
+      bar.style.width = percent(baseline_mw > 0 ? firm_mw / baseline_mw : 0);
+      const amount = element("b", "", power(firm_mw, Math.floor));
+      return row(element("th", "", duration(deadline_s)), numberCell(amount), cell(element("div", "track", bar)));
+    }),
   );
-}
-
-function jobRow({ id, spec, state, action, cap_w, speed, why }) {
-  const what = action === "none" ? state : action;
-  const label = action === "capped" && cap_w != null ? `capped at ${power(cap_w / 1e6)}` : what;
-  return row(
-    cell(named(id)),
-    // A job's spec leaves out what is at its default.
-    numberCell(count(spec.servers ?? 1)),
-    numberCell(String(spec.weight ?? 1)),
-    cell(chip(ACTION_TONES[action] ?? "idle", label)),
-    numberCell(speed < 0 ? "–" : percent(speed, 0)),
-    cell(why),
-  );
-}
-
-export function showJobs({ items, total }) {
-  const costliest = items.length < total ? `the costliest ${items.length} of ` : "";
-  setText("jobs-count", total ? costliest + count(total) : "");
-  fill(byId("jobs"), items, () => (items.length ? items.map(jobRow) : [emptyRow("No job is held back.")]));
-}
-
-export function showNoJobs(reason) {
-  byId("jobs").replaceChildren(emptyRow(reason));
+  const limits = firm.map((it) => `Within ${duration(it.deadline_s)}: ${it.limited_by}`);
+  fill(byId("offer-limits"), limits, () => limits.map((limit) => element("p", "", limit)));
 }
 
 const group = (title, note, chips) =>
