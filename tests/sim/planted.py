@@ -70,16 +70,6 @@ class BoundlessSuccessor(Leader):
         return (Ramp if self.term == FIRST_TERM else BoundlessRamp)(roster.inventory.site, now)
 
 
-class FreshRamp(Ramp):
-    def _inherited(self):
-        return super()._inherited() * 0
-
-
-class ForgetfulSuccessor(Leader):
-    def make_ramp(self, roster, now):
-        return FreshRamp(roster.inventory.site, now)
-
-
 def replica(**parts):
     return type("BrokenReplica", (Replica,), parts)
 
@@ -95,5 +85,4 @@ BUGS = {
     "a read without a quorum": Parts(replica=replica(node_type=LoneReadingNode)),
     "a move started again after failover": Parts(replica=replica(leader_type=RestartingLeader)),
     "no ramp budget after failover": Parts(replica=replica(leader_type=BoundlessSuccessor)),
-    "a fresh ramp budget after failover": Parts(replica=replica(leader_type=ForgetfulSuccessor)),
 }

@@ -47,5 +47,5 @@ def with_unseen_ends(history: list[Line]) -> list[Line]:
         elif isinstance(line, InstanceStart) and line.job in done:
             place, stop = done.pop(line.job)
             if crashed_s >= stop.t_s:
-                history[place] = replace(stop, why="crashed")
-    return history
+                history[place] = replace(stop, t_s=crashed_s, why="crashed")
+    return merge(history)

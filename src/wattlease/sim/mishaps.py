@@ -80,10 +80,10 @@ class Mishaps:
             straggle_s=choice((0.5, 3, 12)),
             node=node,
         )
+        self._world.note("mishap", repr(weather))
         self._brew(weather, for_s)
 
     def _brew(self, weather: Weather, for_s: float) -> None:
-        self._world.note("mishap", repr(weather))
         self._network.weather.append(weather)
         self._world.after(for_s, self._network.weather.remove, weather)
 
@@ -91,8 +91,10 @@ class Mishaps:
         self._weather(for_s, self._some_node()[1].name)
 
     def _stall(self, for_s: float) -> None:
-        node = self._rng.choice((None, self._some_node()[1].name))
-        self._brew(Weather(node=node, held_until=self._world.now + for_s), for_s)
+        share = self._rng.choice((0.1, 0.3, 1))
+        names = frozenset(name for name in self._network.processes if self._rng.random() < share)
+        self._world.note("mishap", "held back from", names=sorted(names))
+        self._brew(Weather(receivers=names, held_until=self._world.now + for_s), for_s)
 
     def _flap(self, for_s: float) -> None:
         """Agents restart over and over, faster than the leader can learn of it."""

@@ -23,6 +23,8 @@ class Weather(Struct, frozen=True):
     """The share that is held back for up to `straggle_s`."""
     straggle_s: float = 0.0
     node: str | None = None
+    receivers: frozenset[str] | None = None
+    """If given, only what is sent to these."""
     held_until: float = 0.0
     """Nothing arrives before this time, and then everything does."""
 
@@ -61,7 +63,8 @@ class Network:
         chance = self._rng.random
         delays_s = [self._rng.uniform(*LATENCY_S)]
         for weather in self.weather:
-            if weather.node not in (None, sender, receiver):
+            spared = weather.receivers is not None and receiver not in weather.receivers
+            if spared or weather.node not in (None, sender, receiver):
                 continue
             if chance() < weather.repeat:
                 delays_s *= 2

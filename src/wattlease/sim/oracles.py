@@ -50,8 +50,8 @@ class LeaseOracle:
     """Holds one server's commands to the lease promise, to within a few milliseconds.
 
     A cap may be above the safe one only until the lease ends, counted from the request and from
-    the leader's last quorum. Power rises only on a raise that names the version which the agent last
-    reported, if it has lowered nothing since.
+    the leader's last quorum. Power rises only on a raise that names the version which the agent
+    last reported, if it has lowered nothing since.
     """
 
     def __init__(
