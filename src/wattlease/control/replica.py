@@ -47,6 +47,7 @@ class Replica:
     node_type = raft.Node
     leader_type = Leader
     ledger_type = state.Ledger
+    compact_bytes = COMPACT_BYTES
 
     def __init__(
         self, site: Site, name: str, stored: raft.Stored, host: Host, rng: Random, now: LeaseTime
@@ -223,7 +224,8 @@ class Replica:
                 self._restore(effects.restore)
             for entry in effects.committed:
                 self._apply(entry, now)
-            if effects.committed and self._logged_bytes > max(COMPACT_BYTES, self._snapshot_bytes):
+            compact_bytes = max(self.compact_bytes, self._snapshot_bytes)
+            if effects.committed and self._logged_bytes > compact_bytes:
                 self._compact(effects.committed[-1].index)
             rerouted = self._follow_role(now)
             for number in effects.reads:
