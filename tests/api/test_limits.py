@@ -1,5 +1,6 @@
 import asyncio
 from contextlib import ExitStack, closing
+from http.client import HTTPSConnection
 from itertools import pairwise
 
 import pytest
@@ -72,3 +73,23 @@ def test_a_flood_of_reads_locks_out_neither_events_nor_other_tokens(tmp_path):
             grid.status()
         assert grid.submit_event(EventRequest("e", 10, 60, drop_mw=6)).result == "accepted"
         assert other.status().leader == "c0"
+
+
+@pytest.mark.full
+def test_an_idle_connection_is_closed_unless_it_has_shown_a_token(cluster):
+    def connect(secret):
+        connection = HTTPSConnection(
+            cluster.addresses[0], context=cluster.profile().tls(), timeout=90
+        )
+        assert ask(connection, secret) in (200, 401)
+        return connection
+
+    def ask(connection, secret):
+        connection.request("GET", "/v1/whoami", headers={"Authorization": f"Bearer {secret}"})
+        with connection.getresponse() as response:
+            response.read()
+            return response.status
+
+    with closing(connect(cluster.secrets["read"])) as known, closing(connect("no")) as stranger:
+        assert stranger.sock.recv(1) == b""
+        assert ask(known, cluster.secrets["read"]) == 200

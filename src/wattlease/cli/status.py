@@ -32,6 +32,8 @@ if TYPE_CHECKING:
     from wattlease.model.views import PeerView, ServerCounts, Status
 
 WATCH_S = 1.0
+STALE_S = 2.0
+"""Long enough for a controller without a leader to say so."""
 
 
 def command(
@@ -42,7 +44,7 @@ def command(
     config: ConfigOption = None,
 ) -> None:
     """Show power, commitments, servers, jobs and controllers."""
-    with connect(config, timeout_s=WATCH_S if watch else TIMEOUT_S) as client:
+    with connect(config, timeout_s=STALE_S if watch else TIMEOUT_S) as client:
         if not watch:
             show(client.status(), output, render)
             return

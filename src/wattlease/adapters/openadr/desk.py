@@ -6,7 +6,6 @@ from datetime import datetime
 
 from wattlease.adapters.openadr import promises
 from wattlease.adapters.openadr.dispatch import Dispatch, Terms
-from wattlease.adapters.openadr.promises import Decision
 from wattlease.api.client import ApiError, AsyncClient
 from wattlease.runtime.logs import Log
 
@@ -18,7 +17,7 @@ Answer = Callable[[str, Dispatch, bool], Awaitable[None]]
 class _Case:
     dispatch: Dispatch
     request_id: str
-    decision: Decision | None = None
+    opt_in: bool | None = None
     told: bool | None = None
 
 
@@ -47,7 +46,7 @@ class Desk:
     async def work(self, answer: Answer | None, calendar: Callable[[], datetime]) -> None:
         """Settle each event, new ones first. What stays open is taken up in the next round."""
         try:
-            for case in sorted(self._cases.values(), key=lambda case: case.decision is not None):
+            for case in sorted(self._cases.values(), key=lambda case: case.opt_in is not None):
                 await self._settle(case, answer, calendar())
             if self._listed is not None:
                 await promises.cancel_absent(self._client, self._listed)
@@ -58,8 +57,8 @@ class Desk:
     async def _settle(self, case: _Case, answer: Answer | None, now: datetime) -> None:
         dispatch = case.dispatch
         decision = await promises.settle(self._client, dispatch, now)
-        if decision != case.decision:
-            case.decision = decision
+        if decision.opt_in != case.opt_in:
+            case.opt_in = decision.opt_in
             self._log(
                 "opt_in" if decision.opt_in else "opt_out",
                 id=dispatch.id,
