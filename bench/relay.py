@@ -38,14 +38,16 @@ def host_agents(site, cluster, servers, grain_s):
     loop, idle = Loop(grain_s), IdleServer()
     agents = Agents(loop, site)
     for server in servers:
-        agents.add(cluster.issue(site, "agent", server.name), Ports(idle, idle, None, idle))
+        # On another address, or one might be given a relay's port before the relay has bound it.
+        keys = cluster.issue(site, "agent", server.name)
+        agents.add(keys, Ports(idle, idle, None, idle), "127.0.1.1")
     loop.run()
 
 
 async def measure(site, cluster, relays, hosts, given):
     leader = Leader(site, cluster.issue(site, "controller", "control"))
     await leader.lead(site.relays)
-    await leader.all_acknowledged.wait()
+    await asyncio.wait_for(leader.all_acknowledged.wait(), 60)
     await asyncio.sleep(2)
     before = [sum(cpu_s(each.pid) for each in group) for group in (relays, hosts)]
     await asyncio.sleep(given.seconds)
@@ -61,7 +63,7 @@ async def measure(site, cluster, relays, hosts, given):
     for _ in range(given.pushes):
         began = time.perf_counter()
         leader.push()
-        await leader.all_acknowledged.wait()
+        await asyncio.wait_for(leader.all_acknowledged.wait(), 60)
         times_ms.append((time.perf_counter() - began) * 1e3)
         await asyncio.sleep(0.4)
     middle, worst = statistics.median(times_ms), max(times_ms)

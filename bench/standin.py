@@ -54,10 +54,11 @@ class Leader:
 
     async def lead(self, relays):
         self.links.dial({Peer("relay", relay.name): relay.address for relay in relays})
-        while len(self.digests) < len(relays):
-            for relay in relays:
-                self.links.send(relay.name, Grant(term=1))
-            await asyncio.sleep(0.1)
+        async with asyncio.timeout(60):
+            while len(self.digests) < len(relays):
+                for relay in relays:
+                    self.links.send(relay.name, Grant(term=1))
+                await asyncio.sleep(0.1)
 
     def push(self):
         self.sequence += 1

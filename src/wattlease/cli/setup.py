@@ -40,7 +40,6 @@ def load_site(path: Path) -> "Site":
     checks: dict[str, sitefile.SectionCheck] = {
         "devices": factory.check,
         "jobs": lambda site: job_settings(site.sections),
-        "slurm": slurm_settings,
         "openadr": openadr_settings.read,
         "slurm": slurm_settings,
         "store": lambda site: sitefile.section(site, "store", StoreSettings),
