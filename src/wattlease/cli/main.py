@@ -23,6 +23,7 @@ from wattlease.cli import (
     run,
     simulate,
     slurm,
+    spread,
     status,
     up,
 )
@@ -50,6 +51,7 @@ app.add_typer(member.app, name="member")
 app.command("demo")(demo.command)
 app.command("up")(up.command)
 app.command("drill")(drill.command)
+app.add_typer(spread.app, name="spread")
 app.command("doctor")(doctor.command)
 app.command("calibrate")(calibrate.command)
 app.command("simulate")(simulate.command)

@@ -1,0 +1,63 @@
+"""What a machine learns through the public API, since nothing sends it orders."""
+
+import asyncio
+import time
+from contextlib import suppress
+from math import inf
+
+from wattlease.api.client import ApiError, AsyncClient
+from wattlease.api.link import Link, Message
+from wattlease.api.profile import Profile
+from wattlease.drill.checks.findings import offer_id
+from wattlease.drill.scenario import Event
+from wattlease.drill.spread.layout import Machine
+from wattlease.model.site import Site
+
+ASK_S = 0.5
+POLL_S = 0.02
+SKEW_READS = 10
+_READINESS = Message("GET", "/readiness")
+
+
+class Lookout:
+    def __init__(self, site: Site, machine: Machine, profile: Profile) -> None:
+        self._name_of: dict[str | None, str] = {node.api: node.name for node in site.controllers}
+        self._own = [site.controllers[number].api for number in machine.controllers]
+        self._link = Link(profile)
+        self._client = AsyncClient(profile, timeout_s=ASK_S)
+
+    async def aclose(self) -> None:
+        await asyncio.gather(self._link.close(), self._client.close())
+
+    async def leader(self) -> str | None:
+        """As this machine's own controllers see it, which takes no quorum."""
+        for address in self._own:
+            with suppress(TimeoutError):
+                answer = await asyncio.wait_for(self._link.send(address, _READINESS), ASK_S)
+                if answer.leader in self._name_of:
+                    return self._name_of[answer.leader]
+        return None
+
+    async def until_accepted(self, event: Event) -> None:
+        """Never returns if the event, and its offer, are refused."""
+        for event_id in (event.id, *([offer_id(event.id)] if event.take_offer else [])):
+            if await self._result(event_id) == "accepted":
+                return
+        await asyncio.Event().wait()
+
+    async def _result(self, event_id: str) -> str:
+        while True:
+            with suppress(ApiError):
+                return (await self._client.event(event_id)).result
+            await asyncio.sleep(POLL_S)
+
+    async def skew_s(self) -> tuple[float, float] | None:
+        """How far this calendar is ahead of the leader's, and the most that can be wrong by."""
+        best = inf, 0.0
+        for _ in range(SKEW_READS):
+            with suppress(ApiError):
+                sent = time.time()
+                at = (await self._client.status()).at.timestamp()
+                half_s = (time.time() - sent) / 2
+                best = min(best, (half_s, sent + half_s - at))
+        return None if best[0] == inf else (best[1], best[0])

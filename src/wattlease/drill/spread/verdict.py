@@ -1,0 +1,143 @@
+"""Merges what the machines and the clients saw into one record, and judges it as any drill's."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import TypeVar, get_args
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from wattlease.drill import record
+from wattlease.drill.checks import judge
+from wattlease.drill.checks.completeness import LONGEST_GAP_S
+from wattlease.drill.checks.findings import Finding
+from wattlease.drill.genesis import Genesis
+from wattlease.drill.run import FIGURES_FILE, FORMAT, Result
+from wattlease.drill.script import terms_of
+from wattlease.drill.spread import costs
+from wattlease.drill.spread.copies import Checkpoint, Holdings
+from wattlease.drill.spread.diary import CLIENTS, Closed, Listed, Skew, Spent, Summary, read_lives
+from wattlease.drill.spread.outside import Outside
+from wattlease.drill.spread.plants import PlantRecord, site_meter
+from wattlease.drill.spread.prepared import TAIL_S, Prepared
+from wattlease.plant.hardware import FIRST_CHECKPOINT
+
+MACHINES_FILE = "machines.json"
+
+Kind = TypeVar("Kind")
+
+
+class MachineFigures(Struct):
+    """Cores and memory are the whole machine's, the kernel's network work included."""
+
+    starts: int
+    cores: float | None
+    memory_mb: float | None
+    clock: Skew | None
+
+
+class _Merge:
+    def __init__(self, prepared: Prepared, folders: Sequence[Path], outside: Outside) -> None:
+        self._plan, self._site, self._outside = prepared.plan, prepared.site, outside
+        self._machines = prepared.plan.layout.machines
+        self._lives = read_lives(folders, prepared.credentials.cluster_key().cluster_id)
+        self._end_s = self._plan.scenario.duration_s + TAIL_S / 2
+        self._plants = [
+            PlantRecord(each, (life for life in self._lives if life.opened.writer == each.name))
+            for each in self._machines
+            if each.halls
+        ]
+
+    def entries(self, kind: type[Kind], writer: str | None = None) -> list[Kind]:
+        lives = (life for life in self._lives if writer in (None, life.opened.writer))
+        return [entry for life in lives for entry in life.entries if isinstance(entry, kind)]
+
+    def whole_record(self) -> record.Record:
+        seen = record.merge(self._witnessed(), *(plant.lines for plant in self._plants))
+        faults = [line for line in seen if isinstance(line, record.Fault)]
+        holdings = Holdings({each.name: self.entries(Listed, each.name) for each in self._machines})
+        first = self._first_checkpoints()
+        history = record.merge(
+            map(holdings.resolve, seen),
+            *(plant.lease_audits(self._site, faults) for plant in self._plants),
+            (holdings.audit(first, seen, t_s) for t_s in self._audit_times_s()),
+        )
+        kept = [line for line in history if line.t_s <= self._end_s]
+        return record.Record(site_meter(self._plants, self._end_s), kept)
+
+    def _witnessed(self) -> Iterator[record.Line]:
+        layout, site = self._plan.layout, self._site
+        yield from self._outside.lines(layout, site)
+        for kind in get_args(record.Line):
+            for line in self.entries(kind):
+                if kind is not record.ProcessExit or not self._outside.explains(line, layout, site):
+                    yield line
+
+    def _first_checkpoints(self) -> dict[str | int, Checkpoint]:
+        running = Genesis(self._plan.scenario).running
+        return {job.id: (job.number, FIRST_CHECKPOINT, job.spec.servers) for job in running}
+
+    def _audit_times_s(self) -> list[float]:
+        """Also when a store's machine comes back, before newer checkpoints can hide a loss."""
+        starts_s = [look.t_s for look in self.entries(Listed) if look.since_s is None]
+        return [*(t_s for t_s in starts_s if t_s > 0), self._end_s]
+
+    def gaps(self) -> Iterator[Finding]:
+        """What the sum of the records would hide."""
+        for writer in (CLIENTS, *(machine.name for machine in self._machines)):
+            if not self.entries(Closed, writer):
+                yield Finding("incomplete", f"the record of {writer} does not reach the end")
+        for plant in self._plants:
+            t_s = plant.meter.between(0, self._end_s).t_s
+            if (gap_s := np.diff([0.0, *t_s, self._end_s]).max()) > LONGEST_GAP_S:
+                name = plant.machine.name
+                yield Finding("incomplete", f"the meter on {name} has a gap of {gap_s:.2f} s")
+
+    def result(self, written: record.Record) -> Result:
+        scenario = self._plan.scenario
+        judgement = judge(written, terms_of(scenario))
+        findings = [*judgement.findings, *self.gaps()]
+        summary = next(iter(self.entries(Summary)), Summary(0.0, 0, 0, 0, 0))
+        return Result(
+            format=FORMAT,
+            scenario=scenario.name,
+            seed=scenario.seed,
+            servers=scenario.servers,
+            agents_per_process=self._plan.agents_per_process,
+            passed=not findings,
+            promises=judgement.promises,
+            findings=findings,
+            figures=judgement.figures,
+            usage=costs.total(self.entries(Spent)),
+            elections=summary.elections,
+            lapses=summary.lapses,
+            warm_up_s=-self._lives[0].opened.t_s,
+        )
+
+    def machine_figures(self, name: str) -> MachineFigures:
+        spent = self.entries(Spent, name)
+        span_s = sum(line.span_s for line in spent)
+        return MachineFigures(
+            sum(life.opened.writer == name for life in self._lives),
+            sum(line.cpu_s["machine"] for line in spent) / span_s if spent else None,
+            max((line.machine_mb for line in spent), default=None),
+            next(iter(self.entries(Skew, name)), None),
+        )
+
+
+def judge_records(
+    prepared: Prepared, folders: Sequence[Path], outside: Outside, out: Path
+) -> Result:
+    merge = _Merge(prepared, folders, outside)
+    whole = merge.whole_record()
+    out.mkdir(parents=True, exist_ok=True)
+    record.write_record(whole, out)
+    # From the files, so that what is judged is what anyone else can check.
+    result = merge.result(record.read_record(out))
+    machines = {
+        each.name: merge.machine_figures(each.name) for each in prepared.plan.layout.machines
+    }
+    for name, content in ((FIGURES_FILE, result), (MACHINES_FILE, machines)):
+        (out / name).write_bytes(msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+    return result

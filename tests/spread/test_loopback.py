@@ -1,0 +1,73 @@
+"""A drill on separate machines, each of which is an address on loopback."""
+
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+from random import SystemRandom
+
+import pytest
+
+WATTLEASE = str(Path(sys.executable).with_name("wattlease"))
+WARM_UP_S = 40
+SCENARIO = """
+name = "tiny"
+seed = 1
+duration_s = 25
+site = { halls = 2, controllers = 3, stores = 3, rack_size = 2, ramp_mw_per_s = 0.1 }
+server_types = [{ name = "gpu", count = 24, idle_w = 1150, min_cap_w = 4650, peak_w = 7400 }]
+workloads = [{ name = "training", server_type = "gpu", busy_w = 6550, slowdown = 0.5 }]
+jobs = [
+  { workload = "training", count = 4, nodes = 2, checkpoint_every_s = 10 },
+  { workload = "training", count = 12, checkpoint_every_s = 10 },
+  { workload = "training", count = 1, arrive_s = 1, work_s = 1 },
+]
+events = [{ id = "cut", at_s = 14, drop_mw = 0.03, deadline_s = 2, hold_s = 5, expect = "accept" }]
+faults = [
+  { at_s = 1, kind = "cut", target = "agent", pick = "hottest", for_s = 22 },
+  { on_accept = "cut", kind = "kill", target = "leader", for_s = 2 },
+]
+"""
+PARTS = {
+    "a": "controllers = [0]\nstores = [0]\nhalls = [0]",
+    "b": "controllers = [1]\nstores = [1]\nhalls = [1]\nrelays = [0]",
+    "c": "controllers = [2]\nstores = [2]\nrelays = [1]",
+}
+
+
+def spread(*words: object) -> list[str]:
+    return [WATTLEASE, "spread", *map(str, words)]
+
+
+@pytest.mark.full
+def test_machines_that_share_only_a_start_time_pass_a_drill(tmp_path: Path) -> None:
+    network = f"127.{SystemRandom().randrange(2, 128)}.{SystemRandom().randrange(256)}"
+    scenario, machines = tmp_path / "scenario.toml", tmp_path / "machines.toml"
+    prepared, records, merged = tmp_path / "prepared", tmp_path / "records", tmp_path / "merged"
+    scenario.write_text(SCENARIO)
+    machines.write_text(
+        "".join(
+            f'[[machines]]\nname = "{name}"\nhost = "{network}.{number}"\n{parts}\n'
+            for number, (name, parts) in enumerate(PARTS.items(), 1)
+        )
+    )
+    subprocess.run(spread("prepare", scenario, machines, "--out", prepared), check=True)
+
+    agreed = "--start", time.time() + WARM_UP_S, "--out", records
+    commands = [spread("clients", prepared, *agreed, "--move-every-s", 18)] + [
+        spread("machine", prepared, name, "--init", "--data", tmp_path / name, *agreed)
+        for name in PARTS
+    ]
+    running = [subprocess.Popen(command) for command in commands]
+    assert [process.wait() for process in running] == [0] * len(commands)
+
+    judged = subprocess.run(spread("judge", prepared, records, "--out", merged))
+    figures = json.loads((merged / "figures.json").read_text())
+    history = [json.loads(line) for line in (merged / "history.jsonl").read_text().splitlines()]
+    assert (judged.returncode, figures["findings"]) == (0, [])
+    assert set(figures["promises"].values()) == {"kept"}
+    begun = [line for line in history if line["type"] == "fault" and line["phase"] == "begin"]
+    assert [(line["kind"], len(line["names"])) for line in begun] == [("cut", 1), ("kill", 1)]
+    acks = [line for line in history if line["type"] == "checkpoint_ack"]
+    assert {store for ack in acks for store in ack["stores"]} == set(PARTS)
