@@ -40,7 +40,7 @@ class History:
         self._last = calendar_s, power_w
         span_s = float(np.clip(calendar_s - last_s, 1e-3, BASELINE_S))
         mean_w = power_w if span_s == BASELINE_S else (last_w + power_w) / 2
-        for scope in np.flatnonzero(~np.append(self.held, self.held.any())):
+        for scope in np.flatnonzero(self._is_free()):
             free = self._free[scope]
             free.append((span_s, float(mean_w[scope])))
             while sum(span for span, _ in free[1:]) >= BASELINE_S:
@@ -54,6 +54,17 @@ class History:
             self._part = []
         self._part.append((calendar_s, power_w, estimated_w, work))
         return whole
+
+    def correct(self, overcount_j: Floats) -> None:
+        """Take energy, by hall, back out of the newest free reading."""
+        by_scope_j = np.append(overcount_j, overcount_j.sum())
+        for scope in np.flatnonzero(self._is_free() & (by_scope_j > 0)):
+            if free := self._free[scope]:
+                span_s, power_w = free[-1]
+                free[-1] = span_s, power_w - float(by_scope_j[scope]) / span_s
+
+    def _is_free(self) -> Mask:
+        return ~np.append(self.held, self.held.any())
 
     def recent(self, count: int) -> list[Second]:
         return list(islice(reversed(self.seconds), max(count, 0)))[::-1]

@@ -242,6 +242,7 @@ class Leader:
         self.office.grants.flush(now)
 
     def sample(self, picture: Picture) -> None:
+        self.office.history.correct(self._observer.take_overcount_j())
         if self.watch.sample(picture):
             self._observer.learn(picture)
             self.watch.trace(*self.seen())

@@ -34,6 +34,7 @@ class Observer:
         self._cap_w = np.zeros(count, np.float32)
         self._running = np.zeros(count, bool)
         self._trimmed = np.zeros(count, bool)
+        self._overcount_j = np.zeros(inventory.halls)
         self._was_w = np.zeros(count, np.float32)
         self._last_w = np.zeros(count, np.float32)
         self._changed_at = np.full(count, LONG_AGO)
@@ -75,7 +76,7 @@ class Observer:
         )
         draws = Draws(rest_w, low_w, high_w, capless, blind)
         level_w = draws.level_w(seen_cap_w, running)
-        self._note_changes(seen_cap_w, running, pausing, level_w, heard)
+        self._note_changes(seen_cap_w, running, pausing, level_w, heard, now)
         settle_s = np.where(running, ratings.cap_check_s, ratings.pause_settle_s)
         verified = heard >= self._changed_at + settle_s + ratings.meter_lag_s * ~running
 
@@ -112,7 +113,7 @@ class Observer:
             current=current,
             running=running,
             cap_w=np.where(claimable, fleet.cap_w, np.minimum(fleet.cap_w, seen_cap_w)),
-            run=fleet.run & (running | claimable),
+            run=(fleet.run | ~roster.pausable) & (running | claimable),
             top_w=top_w,
             top_run=top_run,
             was_w=self._was_w,
@@ -124,6 +125,11 @@ class Observer:
             estimate_w=self._estimate(draws, level_w, metered, silent, heard, now),
             metered=metered,
         )
+
+    def take_overcount_j(self) -> Floats:
+        """By hall: energy in earlier pictures that later news shows was not drawn."""
+        overcount_j, self._overcount_j = self._overcount_j, np.zeros(self._inventory.halls)
+        return overcount_j
 
     def speeds(self, picture: Picture) -> Floats:
         """Each job's speed, by the model."""
@@ -168,7 +174,13 @@ class Observer:
         return learned[2:]
 
     def _note_changes(
-        self, cap_w: Floats, running: Mask, pausing: Mask, level_w: Floats, heard: Floats
+        self,
+        cap_w: Floats,
+        running: Mask,
+        pausing: Mask,
+        level_w: Floats,
+        heard: Floats,
+        now: LeaseTime,
     ) -> None:
         changed = np.flatnonzero(
             ((cap_w != self._cap_w) | (running != self._running)) & (heard > LONG_AGO)
@@ -182,6 +194,14 @@ class Observer:
         )
         self._changed_at[changed] = np.where(first & ~falling, LONG_AGO, heard[changed])
         self._changed_at[changed] += pausing[changed] * self._roster.pause_s[changed]
+        # An agent finds that its job has ended only when it next looks, half a renewal late.
+        ended = changed[
+            self._running[changed] & (self._fleet.readings["phase"][changed] >= Phase.DONE)
+        ]
+        late_s = now - heard[ended] + self._site.timing.renew_s / 2
+        np.add.at(
+            self._overcount_j, self._inventory.hall[ended], (self._was_w - level_w)[ended] * late_s
+        )
         self._cap_w[changed], self._running[changed] = cap_w[changed], running[changed]
         self._trimmed[changed] = trimmed = (
             np.abs(level_w[changed] - self._was_w[changed]) < TRIM * level_w[changed]

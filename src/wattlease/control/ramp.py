@@ -23,8 +23,8 @@ LEAST = 0.2
 class Ramp:
     def __init__(self, site: Site, now: LeaseTime) -> None:
         self._limit_w = site.ramp_mw_per_s * 1e6
-        self._late = round(site.timing.raise_s / SLOT_S)
-        self._past = SECOND + self._late
+        # A raise may be claimed late, and is booked up to a slot before it is given.
+        self._past = SECOND + round(site.timing.raise_s / SLOT_S) + 1
         quick = max(1, int(site.ratings.pause_settle_s / SLOT_S))
         slow = max(1, int(site.ratings.cap_settle_s / SLOT_S))
         self._length = self._past + max(quick, slow) + 1

@@ -1,0 +1,123 @@
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from wattlease.ledger import entries as e
+from wattlease.ledger.records import FORMAT, Event, Point, State
+from wattlease.ledger.state import KEPT_TRACES, Ledger, decode, encode
+from wattlease.model.api import EventRequest
+from wattlease.model.jobs import JobSpec, Manifest, Shard
+
+NOON = datetime(2027, 1, 1, 12, tzinfo=UTC)
+
+
+def apply(ledger, *changes, at=NOON):
+    for change in changes:
+        ledger.apply(encode(e.Record(FORMAT, at, "operator", change)))
+    return ledger
+
+
+def checkpoint(number, token, held=False, job=1):
+    manifest = Manifest(number, token, float(number), (Shard(1, b"d", ("a", "b")),))
+    return e.JobCheckpointed(job, manifest, held)
+
+
+def running():
+    submitted = e.JobSubmitted("job", JobSpec("training"))
+    return apply(Ledger(State()), submitted, e.JobPlaced(1, 0, ("s1",), (1,)))
+
+
+def accepted(name="e", target_w=100.0, start=NOON):
+    request = EventRequest(name, deadline_s=10, hold_s=20, drop_mw=1)
+    return e.EventAnswered(Event(request, start, 200.0, "grid", target_w))
+
+
+def test_a_move_stops_only_at_a_held_checkpoint_and_restarts_under_a_new_token():
+    ledger = apply(running(), e.JobLeaving(1, 1, "moved"), checkpoint(5, 1))
+    job = ledger.state.jobs[1]
+    assert job.state == "leaving"
+    apply(ledger, checkpoint(6, 1, held=True), e.JobPlaced(1, 1, ("s2",), (1,)))
+    assert (job.state, job.token) == ("stopping", 1)
+    apply(ledger, e.JobStopped(1, 1), e.JobPlaced(1, 1, ("s2",), (1,)), checkpoint(7, 1))
+    assert (job.state, job.token, job.checkpoint.number) == ("running", 2, 6)
+
+
+def test_a_job_that_keeps_failing_between_checkpoints_is_given_up():
+    ledger = running()
+    for token in (1, 2, 3):
+        assert ledger.state.jobs[1].state == "running"
+        apply(ledger, e.JobStopping(1, token, "crashed", "queued", failed=True))
+        apply(ledger, e.JobStopped(1, token), e.JobPlaced(1, token, ("s1",), (1,)))
+    assert ledger.state.jobs[1].state == "failed"
+
+
+jobs, tokens = st.integers(1, 2), st.integers(0, 4)
+servers = st.sampled_from([("s1",), ("s2",)])
+changes = st.one_of(
+    st.builds(e.JobPlaced, jobs, tokens, servers, st.just((1,))),
+    st.builds(e.JobLeaving, jobs, tokens, st.sampled_from(["moved", "parked"]), st.none()),
+    st.builds(e.JobStaying, jobs, tokens),
+    st.builds(checkpoint, st.integers(1, 9), tokens, st.booleans(), jobs),
+    st.builds(e.JobStopping, jobs, tokens, st.just("crashed"), st.just("queued")),
+    st.builds(e.JobStopped, jobs, tokens),
+    st.builds(e.SleepChanged, servers.map(list), st.sampled_from(["stopping", None])),
+)
+
+
+@settings(derandomize=True, max_examples=200, deadline=None)
+@given(st.lists(changes, min_size=30, max_size=80))
+def test_no_order_of_entries_shares_a_server_or_takes_a_checkpoint_back(history):
+    ledger = apply(running(), e.JobSubmitted("other", JobSpec("training")))
+    newest = {1: 0, 2: 0}
+    for change in history:
+        apply(ledger, change)
+        used = [name for job in ledger.state.jobs.values() if job.placed for name in job.servers]
+        assert len(used) == len(set(used) - set(ledger.state.asleep))
+        for number, job in ledger.state.jobs.items():
+            assert (job.checkpoint.number if job.checkpoint else 0) >= newest[number]
+            newest[number] = job.checkpoint.number if job.checkpoint else 0
+    restored = Ledger(decode(encode(ledger.state)))
+    assert (restored.state, restored.job_on) == (ledger.state, ledger.job_on)
+
+
+def test_the_first_answer_to_an_id_stands():
+    ledger = apply(Ledger(State()), accepted(), accepted(target_w=None))
+    assert ledger.state.events["e"].target_w == 100
+
+
+@pytest.mark.parametrize(
+    ("seconds", "power_w", "estimated_w", "missed", "unwatched"),
+    [
+        (range(32), 103, 0, False, False),
+        (range(32), 104, 0, True, False),
+        (range(32), 104, 50, False, True),
+        ([*range(15), *range(25, 32)], 100, 0, False, True),
+        (range(20), 100, 0, False, True),
+    ],
+)
+def test_a_verdict_rests_only_on_what_was_measured(
+    seconds, power_w, estimated_w, missed, unwatched
+):
+    points = [Point(second, power_w, estimated_w, 1.0) for second in seconds]
+    ledger = apply(Ledger(State()), accepted(), e.EventWatched("e", points, {}, 1.0, False, True))
+    event = ledger.state.events["e"]
+    assert (event.missed, event.unwatched) == (missed, unwatched)
+
+
+def test_a_year_of_events_keeps_every_answer_in_bounded_space():
+    ledger, points = Ledger(State()), [Point(second, 100.0, 0.0, 1.0) for second in range(1800)]
+    costs, sizes = dict.fromkeys(range(4000), 1.0), []
+    for number in range(480):
+        apply(ledger, accepted(str(number), start=NOON + timedelta(hours=18 * number)))
+        apply(ledger, e.EventWatched(str(number), points, costs, 1.0, False, True))
+        if number in (KEPT_TRACES, 479):
+            sizes.append(len(encode(ledger.state)))
+    assert len(ledger.state.events) == 480
+    assert sizes[1] < 1.02 * sizes[0] < 15e6
+
+
+def test_another_format_is_refused_by_name():
+    with pytest.raises(ValueError, match="format 2"):
+        decode(encode(State(format=2)))

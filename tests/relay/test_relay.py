@@ -1,0 +1,121 @@
+from random import Random
+
+import numpy as np
+import pytest
+
+from wattlease.model.leases import Grant, Report
+from wattlease.model.site import Relay as RelayAddress
+from wattlease.model.site import Server, Site
+from wattlease.relay.core import ORDER, READING, Relay
+
+
+def site_of(servers, relays):
+    named = tuple(Server(f"s{n}", "gpu", "0", "0", "") for n in range(servers))
+    return Site(
+        "site", (), (), named, (), tuple(RelayAddress(f"r{n}", "") for n in range(relays)), ()
+    )
+
+
+class Bench:
+    def __init__(self):
+        self.now, self.leases, self.digests, self.counter = 50.0, [], [], 0
+        self.relay = Relay(
+            site_of(4, 2),
+            0,
+            lambda _, lease: self.leases.append(lease),
+            lambda _, digest: self.digests.append(digest),
+            Random(1),
+            self.now,
+        )
+        self.relay.on_grant("c", Grant(2), self.now)
+        self.relay.tick(self.now)
+
+    def grant(self, grant_s=4.5, number=1, term=2, table=True, push=False):
+        rows = np.array([(number, 600, 0, 0, True, push)] * 4, ORDER).tobytes() if table else None
+        digest = self.digests[-1]
+        self.relay.on_grant(
+            "c", Grant(term, digest.boot, digest.stamp, grant_s, number, rows), self.now
+        )
+
+    def report(self, session=11, draw_w=500.0):
+        self.counter += 1
+        quote = (self.leases[-1].relay_boot, self.leases[-1].relay_stamp) if self.leases else (0, 0)
+        return Report(session, self.counter, *quote, 0, 0, 1, 400.0, draw_w, 0.0, -1.0, 0, 0, 0, 0)
+
+    def send(self, report=None):
+        return self.relay.on_report(0, report or self.report(), self.now)
+
+
+@pytest.fixture
+def bench():
+    bench = Bench()
+    bench.grant()
+    assert not bench.send()
+    assert bench.leases[-1].answer
+    assert bench.send()
+    return bench
+
+
+def test_no_lease_outlasts_the_relays_own_grant(bench):
+    bench.now += 3
+    bench.send()
+    assert 1.4 < bench.leases[-1].lease_s <= 1.5
+
+
+def test_a_grant_for_a_table_that_was_lost_extends_nothing(bench):
+    bench.now += 3
+    bench.relay.tick(bench.now)
+    bench.grant(number=2, table=False)
+    bench.send()
+    assert bench.leases[-1].lease_s <= 1.5
+
+
+def test_a_deposed_leaders_table_is_ignored(bench):
+    bench.grant(number=9, term=1)
+    bench.send()
+    assert (bench.leases[-1].term, bench.leases[-1].sequence) == (2, 1)
+
+
+def test_replays_are_rejected_within_a_session_and_across_a_restart(bench):
+    bench.now += 1
+    old = bench.report()
+    assert bench.send(old)
+    assert not bench.send(old)
+    bench.now += 1
+    assert bench.send(bench.report(session=13))
+    assert not bench.send(old)
+
+
+@pytest.mark.parametrize("draw_w", [float("nan"), float("inf"), -1.0])
+def test_a_reading_that_is_no_number_of_watts_is_dropped(bench, draw_w):
+    assert not bench.send(bench.report(draw_w=draw_w))
+
+
+def test_readings_are_sent_again_until_a_grant_quotes_them(bench):
+    for expected in (1, 1):
+        bench.now += 0.3
+        bench.relay.tick(bench.now)
+        assert len(np.frombuffer(bench.digests[-1].readings, READING)) == expected
+    bench.grant()
+    bench.now += 0.3
+    bench.relay.tick(bench.now)
+    assert bench.digests[-1].readings == b""
+
+
+def test_an_urgent_order_is_pushed_until_it_is_acknowledged(bench):
+    bench.grant(number=2, push=True)
+    del bench.leases[:]
+    for _ in range(3):
+        bench.relay.tick(bench.now)
+        bench.now += 0.16
+    assert [lease.sequence for lease in bench.leases] == [2, 2, 2]
+
+
+@pytest.mark.parametrize(("servers", "relays"), [(1, 2), (7, 2), (1001, 2), (2500, 3)])
+def test_each_server_has_two_relays_and_they_know_it(servers, relays):
+    site = site_of(servers, relays)
+    served = [set(site.served_by(relay)) for relay in range(relays)]
+    for server in range(servers):
+        serving = {f"r{relay}" for relay in range(relays) if server in served[relay]}
+        assert serving == set(site.relays_of(server))
+        assert len(serving) == 2
