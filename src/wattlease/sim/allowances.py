@@ -8,8 +8,6 @@ from wattlease.drill.checks.findings import Terms, offer_id
 from wattlease.drill.record import (
     CheckpointAck,
     EventSent,
-    Fault,
-    InstanceStart,
     InstanceStop,
     Line,
     merge,
@@ -33,19 +31,3 @@ def with_disowned(history: list[Line], disowned: list[InstanceStop]) -> list[Lin
         return True
 
     return merge(filter(counts, history), disowned)
-
-
-def with_unseen_ends(history: list[Line]) -> list[Line]:
-    """A job whose server crashes before anyone hears that it is done rightly runs again."""
-    history, crashed_s = list(history), -inf
-    done: dict[str | int, tuple[int, InstanceStop]] = {}
-    for index, line in enumerate(history):
-        if isinstance(line, Fault) and (line.kind, line.phase) == ("crash", "begin"):
-            crashed_s = line.t_s
-        elif isinstance(line, InstanceStop) and line.why == "done":
-            done[line.job] = index, line
-        elif isinstance(line, InstanceStart) and line.job in done:
-            place, stop = done.pop(line.job)
-            if crashed_s >= stop.t_s:
-                history[place] = replace(stop, t_s=crashed_s, why="crashed")
-    return merge(history)

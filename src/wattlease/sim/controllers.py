@@ -42,6 +42,9 @@ class ControllerProcess(Process):
         self.core = cluster.parts.replica(
             cluster.site, self.name, self.disk.copy(), self, rng, self.clock.read()
         )
+        # No run writes enough to reach the usual size, and snapshots must be met too.
+        if rng.random() < 0.5:
+            self.core.compact_bytes = 0
 
     def stop(self) -> None:
         self._sync(self.rng.randint(0, len(self._unsynced)))

@@ -18,6 +18,7 @@ MONTH_EVENTS = 40
 _RECOVERY_S = 90
 """Left after each of a month's events, so that only quiet time is skipped."""
 _RESTART_S = 3.0
+ROLLING_S = 40.0
 
 
 def draw_plan(seed: int) -> Plan:
@@ -37,6 +38,8 @@ def draw_plan(seed: int) -> Plan:
     if wild:
         faults = tuple(_wild_fault(rng, scenario, span_s) for _ in range(rng.randint(0, 5)))
         mishaps = tuple(_mishaps(rng, events, orders, span_s))
+    elif rng.random() < 0.15:
+        faults, mishaps = (), (Mishap("rolling", events[0].at_s - rng.uniform(0, 5), ROLLING_S),)
     else:
         faults, mishaps = tuple(_budgeted_faults(rng, scenario, rng.choice(events))), ()
     return _finish(

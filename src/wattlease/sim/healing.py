@@ -28,10 +28,11 @@ def ailments(cluster: Cluster, clients: Clients, jobs: list[JobView]) -> Iterato
     if cluster.leader() is None or status is None:
         yield "there is no leader"
         return
+    members = {each.name for each in status.controllers}
     yield from (
         f"{each.name} has not caught up"
         for each in cluster.controllers
-        if each.health.role == "recovering"
+        if each.health.role == "recovering" and each.name in members
     )
     if not status.steady or status.target_mw is not None:
         yield f"the site is not steady: {status.doing}"

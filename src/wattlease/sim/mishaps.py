@@ -13,6 +13,7 @@ from wattlease.sim.cluster import Cluster
 from wattlease.sim.controllers import ControllerProcess
 from wattlease.sim.disks import Disks
 from wattlease.sim.faults import Faults
+from wattlease.sim.maintenance import Maintenance
 from wattlease.sim.network import Weather
 from wattlease.sim.plan import Mishap, MishapKind
 from wattlease.sim.storage import StoreProcess
@@ -30,6 +31,7 @@ class Mishaps:
         self._cluster, self._world, self._network = cluster, cluster.world, cluster.network
         self._faults, self._disks = faults, disks
         self._rng = cluster.world.rng("mishaps")
+        self._operator = Maintenance(cluster, faults, disks, clients)
         self.zombies = Zombies(cluster, faults, clients)
 
     def begin(self, mishap: Mishap) -> None:
@@ -52,6 +54,8 @@ class Mishaps:
             "old_disk": self._old_disk,
             "corrupt": self._corrupt,
             "zombie": self.zombies.make,
+            "reseat": self._operator.reseat,
+            "rolling": self._operator.restart_everything,
         }
         self._world.note("mishap", mishap.kind, for_s=round(mishap.for_s, 3))
         kinds[mishap.kind](mishap.for_s)

@@ -26,6 +26,8 @@ MishapKind = Literal[
     "old_disk",
     "corrupt",
     "zombie",
+    "reseat",
+    "rolling",
 ]
 
 

@@ -136,7 +136,7 @@ class Run:
             terms = replace(terms, reads_per_s=0.0)
             late = set(self._clients.turned_down if plan.standard == "wild" else ())
             terms, history = allowances.without_late(terms, history, late)
-            history = allowances.with_unseen_ends(allowances.with_disowned(history, self._disowned))
+            history = allowances.with_disowned(history, self._disowned)
         judgement = judge(Record(meter, [*history, audit]), terms)
         findings = judgement.findings
         if stopped_by:
