@@ -55,10 +55,15 @@ class Spent(_Entry, tag="spent"):
 
 
 class Skew(_Entry, tag="skew"):
-    """How far the machine's calendar is ahead of the leader's."""
+    """The most by which the machine's calendar is ahead of the leader's."""
 
     ahead_s: float
-    error_s: float
+
+
+class Injected(_Entry, tag="injected"):
+    """This machine has begun its share of the scenario's fault with this number."""
+
+    number: int
 
 
 class Summary(_Entry, tag="summary"):
@@ -74,7 +79,7 @@ class Closed(_Entry, tag="closed"):
     pass
 
 
-Entry = record.Line | Opened | Began | Listed | Spent | Skew | Summary | Closed
+Entry = record.Line | Opened | Began | Listed | Spent | Skew | Injected | Summary | Closed
 
 
 class Diary(Witness):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from wattlease.drill import record, victims
 from wattlease.drill.local.plant_orders import ReadDraws
 from wattlease.drill.scenario import Fault
-from wattlease.drill.spread.diary import Diary
+from wattlease.drill.spread.diary import Diary, Injected
 from wattlease.drill.spread.host import Host
 from wattlease.drill.spread.lookout import Lookout
 
@@ -50,6 +50,7 @@ class Share:
             await self._lookout.until_accepted(event)
         began_s = diary.now_s()
         await self._begin(fault, names)
+        diary.write(Injected(began_s, number))
         if fault.for_s is not None:
             await diary.until(began_s + fault.for_s)
             await self._end(fault, names)

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from contextlib import suppress
-from math import inf
 
 from wattlease.api.client import ApiError, AsyncClient
 from wattlease.api.link import Link, Message
@@ -15,8 +14,8 @@ from wattlease.model.site import Site
 
 ASK_S = 0.5
 POLL_S = 0.02
-SKEW_READS = 10
-_READINESS = Message("GET", "/readiness")
+CLOCK_READS = 50
+_WHOAMI = Message("GET", "/v1/whoami")
 
 
 class Lookout:
@@ -33,7 +32,7 @@ class Lookout:
         """As this machine's own controllers see it, which takes no quorum."""
         for address in self._own:
             with suppress(TimeoutError):
-                answer = await asyncio.wait_for(self._link.send(address, _READINESS), ASK_S)
+                answer = await asyncio.wait_for(self._link.send(address, _WHOAMI), ASK_S)
                 if answer.leader in self._name_of:
                     return self._name_of[answer.leader]
         return None
@@ -51,13 +50,15 @@ class Lookout:
                 return (await self._client.event(event_id)).result
             await asyncio.sleep(POLL_S)
 
-    async def skew_s(self) -> tuple[float, float] | None:
-        """How far this calendar is ahead of the leader's, and the most that can be wrong by."""
-        best = inf, 0.0
-        for _ in range(SKEW_READS):
+    async def ahead_s(self) -> float | None:
+        """The most by which this calendar is ahead of the leader's.
+
+        A status is a little old, so the freshest of many gives the bound.
+        """
+        ages_s = []
+        for _ in range(CLOCK_READS):
             with suppress(ApiError):
-                sent = time.time()
-                at = (await self._client.status()).at.timestamp()
-                half_s = (time.time() - sent) / 2
-                best = min(best, (half_s, sent + half_s - at))
-        return None if best[0] == inf else (best[1], best[0])
+                at = (await self._client.status()).at
+                ages_s.append(time.time() - at.timestamp())
+            await asyncio.sleep(POLL_S)
+        return min(ages_s, default=None)

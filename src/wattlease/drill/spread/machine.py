@@ -81,8 +81,8 @@ class _Part:
         await share.keep_disks()
 
     async def _compare_clocks(self) -> None:
-        if skew_s := await self._lookout.skew_s():
-            self._diary.write(Skew(self._diary.now_s(), *skew_s))
+        if (ahead_s := await self._lookout.ahead_s()) is not None:
+            self._diary.write(Skew(self._diary.now_s(), ahead_s))
 
     async def _watch_disk(self, store: str) -> None:
         watch = copies.DiskWatch(self._host.folders.disk(store))

@@ -11,13 +11,22 @@ from msgspec import Struct
 from wattlease.drill import record
 from wattlease.drill.checks import judge
 from wattlease.drill.checks.completeness import LONGEST_GAP_S
-from wattlease.drill.checks.findings import Finding
+from wattlease.drill.checks.findings import Finding, offer_id
 from wattlease.drill.genesis import Genesis
 from wattlease.drill.run import FIGURES_FILE, FORMAT, Result
 from wattlease.drill.script import terms_of
 from wattlease.drill.spread import costs
 from wattlease.drill.spread.copies import Checkpoint, Holdings
-from wattlease.drill.spread.diary import CLIENTS, Closed, Listed, Skew, Spent, Summary, read_lives
+from wattlease.drill.spread.diary import (
+    CLIENTS,
+    Closed,
+    Injected,
+    Listed,
+    Skew,
+    Spent,
+    Summary,
+    read_lives,
+)
 from wattlease.drill.spread.outside import Outside
 from wattlease.drill.spread.plants import PlantRecord, site_meter
 from wattlease.drill.spread.prepared import TAIL_S, Prepared
@@ -34,7 +43,7 @@ class MachineFigures(Struct):
     starts: int
     cores: float | None
     memory_mb: float | None
-    clock: Skew | None
+    clock_ahead_s: float | None
 
 
 class _Merge:
@@ -94,10 +103,19 @@ class _Merge:
                 name = plant.machine.name
                 yield Finding("incomplete", f"the meter on {name} has a gap of {gap_s:.2f} s")
 
+    def missed_faults(self) -> Iterator[Finding]:
+        answers = self.entries(record.EventAnswer)
+        accepted = {answer.id for answer in answers if answer.result == "accepted"}
+        injected = {line.number for line in self.entries(Injected)}
+        for number, fault in enumerate(self._plan.scenario.faults):
+            event = fault.on_accept
+            if number not in injected and (event is None or {event, offer_id(event)} & accepted):
+                yield Finding("incomplete", f"no machine injected faults[{number}]")
+
     def result(self, written: record.Record) -> Result:
         scenario = self._plan.scenario
         judgement = judge(written, terms_of(scenario))
-        findings = [*judgement.findings, *self.gaps()]
+        findings = [*judgement.findings, *self.gaps(), *self.missed_faults()]
         summary = next(iter(self.entries(Summary)), Summary(0.0, 0, 0, 0, 0))
         return Result(
             format=FORMAT,
@@ -122,7 +140,7 @@ class _Merge:
             sum(life.opened.writer == name for life in self._lives),
             sum(line.cpu_s["machine"] for line in spent) / span_s if spent else None,
             max((line.machine_mb for line in spent), default=None),
-            next(iter(self.entries(Skew, name)), None),
+            min((line.ahead_s for line in self.entries(Skew, name)), default=None),
         )
 
 
