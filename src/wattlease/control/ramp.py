@@ -6,23 +6,38 @@ one batch land on the head of the next. This keeps a forecast of when each rise 
 
 from bisect import bisect_left
 
+from math import ceil, sqrt
+
 import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 
-SLOT_S = 0.05
+SLOT_S = 0.025
 SECOND = round(1 / SLOT_S)
 USABLE = 0.95
-"""The rest covers what estimates miss, such as a stuck server that resumes."""
+"""The rest covers what estimates miss."""
 LEAST = 0.2
 """Jobs come back at this share of the limit even if their own swings could fill it."""
+
+
+def _unseen_w(site: Site, limit_w: float) -> float:
+    """What a second's resumes can add where caps failed unseen, on servers that were paused."""
+    failed = site.ratings.cap_stuck_share + site.ratings.cap_fail_rate**2
+    worst_w = 0.0
+    for kind in site.server_types:
+        resumes = limit_w / max(kind.min_cap_w - kind.idle_w, 1.0)
+        surprises = min(ceil(resumes * failed + 4 * sqrt(resumes * failed)), resumes)
+        worst_w = max(worst_w, surprises * (kind.peak_w - kind.min_cap_w))
+    return min(worst_w, limit_w / 2)
 
 
 class Ramp:
     def __init__(self, site: Site, now: LeaseTime) -> None:
         self._limit_w = site.ramp_mw_per_s * 1e6
+        # On a small site one such server is more than the usual slack.
+        self._sure_w = self._limit_w - _unseen_w(site, self._limit_w)
         # A raise may be claimed late, and is booked up to a slot before it is given.
         self._past = SECOND + round(site.timing.raise_s / SLOT_S) + 1
         quick = max(1, int(site.ratings.pause_settle_s / SLOT_S))
@@ -53,7 +68,7 @@ class Ramp:
         steps_w = 2 * swings_w
         sigma_w = float(np.sqrt((steps_w * steps_w * np.minimum(2 / period_s, 1)).sum()))
         most_w = float(steps_w.sum())
-        usable_w, least_w = USABLE * self._limit_w, LEAST * self._limit_w
+        usable_w, least_w = min(USABLE * self._limit_w, self._sure_w), LEAST * self._limit_w
         self.budget_w = max(usable_w - min(4 * sigma_w, most_w), least_w)
         # Raises that all land as late as they may, during a wild swing, take two rare things.
         self._late_budget_w = max(self._limit_w - min(2 * sigma_w, most_w), self.budget_w)
