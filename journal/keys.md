@@ -23,3 +23,9 @@ Two steps (accept both, then drop the old) leave no moment at which to start sen
 The first whole-cluster test of it showed all of a controller's links going down together for 53 ms at the last step:
 links kept their generation until it was dropped. A slower reconnection would risk the 300 ms
 election timeout. Now a link on an older generation dials its successor at the second step and serves until that is up.
+
+## A relay's remit
+
+Writing down what a stolen relay key allows showed a gap that keys do not close. The leader merged whichever rows a digest named, so
+one relay could misreport the whole site, or stop the leader with a row out of range. The controller now drops a digest that names a
+server which that relay does not serve.

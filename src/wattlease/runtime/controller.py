@@ -34,6 +34,7 @@ from wattlease.runtime.links import Links, Peer
 from wattlease.runtime.logdisk import LogDisk
 from wattlease.runtime.logs import Log
 from wattlease.runtime.logwriter import LogWriter
+from wattlease.runtime.remit import Remit
 from wattlease.runtime.service import Ticker, run_service, start_task, stop_daemon
 from wattlease.runtime.switching import Switchboard
 from wattlease.runtime.tokens import Tokens
@@ -68,6 +69,7 @@ class Controller:
         self._asking: set[asyncio.Future[Outcome]] = set()
         self._members: tuple[Member, ...] | None = None
         self._open = True
+        self._remit = Remit(site)
         self._replica = Replica(site, self.name, stored, self, Random(), clock.now())
         self._ticker = Ticker(self._replica, self._fail)
         self._follow_members()
@@ -138,7 +140,11 @@ class Controller:
         stop_daemon(error)
 
     def _deliver(self, sender: str, message: ToController) -> None:
-        self._step(self._replica.receive, sender, message)
+        if isinstance(message, Digest) and not self._remit.covers(sender, message):
+            self.links.drops["wrong_message"] += 1
+            self.log.rarely("message_refused", peer=sender, why="malformed, or not its servers")
+        else:
+            self._step(self._replica.receive, sender, message)
 
     def _written(self, write_id: int) -> None:
         self._step(self._replica.written, write_id)
