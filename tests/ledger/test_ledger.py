@@ -1,4 +1,5 @@
 from datetime import UTC, datetime, timedelta
+from itertools import pairwise
 
 import pytest
 from hypothesis import given, settings
@@ -121,3 +122,17 @@ def test_a_year_of_events_keeps_every_answer_in_bounded_space():
 def test_another_format_is_refused_by_name():
     with pytest.raises(ValueError, match="format 2"):
         decode(encode(State(format=2)))
+
+
+def test_a_long_trace_is_thinned_evenly_and_keeps_its_shed_and_its_worst_point():
+    request = EventRequest("e", deadline_s=10, hold_s=86_400, drop_mw=1)
+    ledger = apply(Ledger(State()), e.EventAnswered(Event(request, NOON, 200.0, "grid", 100.0)))
+    for hour in range(24):
+        seconds = range(3600 * hour, 3600 * (hour + 1))
+        points = [Point(second, 102.0 if second == 777 else 99.0, 0.0, 1.0) for second in seconds]
+        apply(ledger, e.EventWatched("e", points, {}, 1.0, False, False))
+    offsets = [point.offset_s for point in ledger.state.events["e"].points]
+    assert len(offsets) <= 8000
+    assert offsets[:300] == list(range(300))
+    assert 777 in offsets
+    assert max(after - before for before, after in pairwise(offsets)) < 60

@@ -5,7 +5,6 @@ one batch land on the head of the next. This keeps a forecast of when each rise 
 """
 
 from bisect import bisect_left
-
 from math import ceil, sqrt
 
 import numpy as np

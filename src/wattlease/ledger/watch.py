@@ -5,6 +5,7 @@ from wattlease.ledger.records import Event
 from wattlease.model.site import TARGET_SLACK
 
 MAX_POINTS = 8000
+WHOLE_S = 300.0
 UNWATCHED_S = 5.0
 
 
@@ -29,11 +30,19 @@ def add_points(event: Event, watched: EventWatched) -> None:
         event.points.append(point)
         last_s = point.offset_s
     if len(event.points) > MAX_POINTS:
-        pairs = zip(event.points[::2], event.points[1::2], strict=False)
-        thinned = [max(pair, key=lambda point: point.power_w) for pair in pairs]
-        event.points = [*thinned[:-1], event.points[-1]]
+        event.points = _thinned(event.points, opens_s, closes_s)
     for job, lost_s in watched.lost_s.items():
         event.lost_s[job] = event.lost_s.get(job, 0.0) + lost_s
     event.site_meter |= watched.site_meter
     event.closed = watched.closed
     event.unwatched |= watched.closed and leaves_gap(last_s, closes_s)
+
+
+def _thinned(points: list[Point], opens_s: float, closes_s: float) -> list[Point]:
+    """Space the middle of a long trace evenly. The shed, the worst point and the newest stay."""
+    step_s = (points[-1].offset_s - points[0].offset_s) / (MAX_POINTS / 2)
+    kept = {point.offset_s // step_s: point for point in points}
+    shed = [point for point in points if abs(point.offset_s - opens_s) < WHOLE_S]
+    window = [point for point in points if opens_s + UNWATCHED_S <= point.offset_s <= closes_s]
+    worst = max(window, key=lambda point: point.power_w, default=points[0])
+    return sorted({*kept.values(), *shed, worst}, key=lambda point: point.offset_s)
