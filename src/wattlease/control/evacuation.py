@@ -1,5 +1,7 @@
 """Choosing jobs to checkpoint and then move or park, and servers to switch off."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from wattlease.control.admission import PARK_FINISH_S
@@ -166,6 +168,8 @@ class Evacuation:
         move_gain = worth_s * self._busy_w(picture) / halt_s * (limit.scope != WHOLE_SITE)
         away_s = halt_s + inventory.boot_s[heads] + PARK_FINISH_S
         park_gain = worth_s * gangs.sum(self._sleep_w()) / away_s * (plan.paused & sleepy[heads])
+        if (park_gain > 1).any():
+            park_gain *= self._paused_regardless(wanted, picture, sleepy, park_gain > 1)
         # Storage bandwidth is what runs out, so the most saved for each gigabyte goes first.
         per_gb = market.value / (office.roster.checkpoint_gb[heads] + 0.01)
         moves, parks = (
@@ -173,6 +177,19 @@ class Evacuation:
             for gain, cost_s in ((move_gain, halt_s), (park_gain, away_s))
         )
         return moves, parks, sleepy
+
+    def _paused_regardless(
+        self, wanted: Levels, picture: Picture, sleepy: Mask, parks: Mask
+    ) -> Mask:
+        """The jobs that would still be paused once these parks, and those begun, are done."""
+        office, gangs, roster = self._office, picture.gangs, self._office.roster
+        going = roster.leaving | roster.stopping
+        to_sleep = (
+            sleepy & (going | ~picture.has_job | gangs.servers(parks)) & ~roster.confirmed_off
+        )
+        freed_w = office.inventory.total(self._sleep_w() * to_sleep, wanted.limit.scope)
+        aims_w = office.governor.aims_w([replace(wanted, aim_w=wanted.aim_w + freed_w)])
+        return Market(picture, wanted.at, gone=going[gangs.heads]).solve(*aims_w).paused
 
     def _busy_w(self, picture: Picture) -> Floats:
         idle_w = self._office.inventory.idle_w[picture.gangs.heads]

@@ -1,7 +1,7 @@
 """An event's trace, and the verdict that follows from it."""
 
 from wattlease.ledger.entries import EventWatched
-from wattlease.ledger.records import Event
+from wattlease.ledger.records import Event, Point
 from wattlease.model.site import TARGET_SLACK
 
 MAX_POINTS = 8000
