@@ -1,6 +1,7 @@
 """Takes each client's request, once a quorum has confirmed that this leader still leads."""
 
 from collections.abc import Callable
+from traceback import format_exc
 
 import msgspec
 import numpy as np
@@ -16,6 +17,7 @@ from wattlease.model.api import Problem, ProblemError
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import BusyError, Member, Node
 
+REQUEST_CRASHED = "request crashed"
 STATUS_FRESH_S = 0.1
 encode = msgspec.json.Encoder().encode
 
@@ -34,6 +36,10 @@ class Desk:
             self._handle(request, actor, reply, now)
         except ProblemError as error:
             reply(error.problem)
+        except Exception:
+            # A client would send the same request to each successor, and so cap the whole site.
+            self._office.host.log(REQUEST_CRASHED, request=repr(request), error=format_exc())
+            reply(Problem("unavailable", "the request hit a fault in the controller: see its log"))
 
     def _handle(self, request: api.Request, actor: str, reply: Reply, now: LeaseTime) -> None:
         leader, office, jobs = self._leader, self._office, self._leader.jobs

@@ -26,7 +26,7 @@ class JobSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     workload: Name
     command: tuple[Argument, ...] = ()
     servers: Annotated[int, Meta(ge=1, le=MAX_GANG)] = 1
-    weight: Annotated[float, Meta(gt=0, le=1e9)] = 1.0
+    weight: Annotated[float, Meta(ge=1e-6, le=1e9)] = 1.0
     pause: Literal["freeze", "step", "never"] = "never"
     """A job that is never paused is never parked or moved by the planner either."""
     pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0

@@ -105,7 +105,7 @@ class Site(Struct, frozen=True, dict=True):
     @cached_property
     def digest(self) -> bytes:
         """Differs between two sites that would number their servers or relays differently."""
-        names = [node.name for node in (*self.servers, *self.relays)]
+        names = [server.name for server in self.servers] + [relay.name for relay in self.relays]
         return blake2s("\n".join(names).encode(), digest_size=8).digest()
 
     def group(self, relay: int) -> range:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from wattlease.control.desk import REQUEST_CRASHED
 from wattlease.control.host import Health
 from wattlease.control.wire import ToController
 from wattlease.model.api import Outcome, Request
@@ -140,3 +141,5 @@ class ControllerProcess(Process):
 
     def log(self, event: str, **fields: object) -> None:
         self.world.note(self.name, event, **fields)
+        if event == REQUEST_CRASHED:
+            raise RuntimeError(fields)
