@@ -44,6 +44,13 @@ def test_no_energy_is_claimed_for_time_that_was_not_sampled():
     assert figures.delivered_mwh == pytest.approx(6.3 * 50 / 3600)
 
 
+def test_a_thinned_part_is_no_gap_and_keeps_its_weight():
+    thinned = trace([*range(-10, 60, 4), *range(60, 130)])
+    figures = Report(thinned).figures
+    assert figures.unsampled_s == 0
+    assert figures.estimated_share == pytest.approx(1.6 * 50 / 101 / MEAN_MW, rel=0.05)
+
+
 def test_an_open_window_counts_only_so_far():
     figures = Report(trace(range(-10, 41), state="holding", verdict="pending")).figures
     assert (figures.window_s, figures.unsampled_s, figures.recovery_s) == (30, 0, None)

@@ -15,7 +15,7 @@ import jinja2
 import msgspec
 import numpy as np
 
-from wattlease.api.report_figures import Series, measure, window_s
+from wattlease.api.report_figures import GAP_SPANS, Series, measure, window_s
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.views import JobCost, Trace
 
@@ -103,12 +103,12 @@ class Report:
     def _plot(self) -> dict[str, object]:
         series, event = self.series, self.trace.event
         kept = _extremes(series)
-        start_s = event.start.timestamp()
+        start_s, dropped = event.start.timestamp(), len(series.t_s) // PLOTTED_SPANS
         return {
             "times": (start_s + series.t_s[kept]).round(3).tolist(),
             "power": series.power_mw[kept].round(7).tolist(),
             "estimated": series.estimated_mw[kept].round(7).tolist(),
-            "gapS": series.gap_s + 2 * series.interval_s * (len(series.t_s) // PLOTTED_SPANS),
+            "gapS": float(series.spans_s().max(initial=1.0)) * (GAP_SPANS + 2 * dropped),
             "event": msgspec.to_builtins(event),
             "slack": TARGET_SLACK,
         }

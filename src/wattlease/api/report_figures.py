@@ -1,14 +1,18 @@
 """An event's figures, from its trace."""
 
+from functools import partial
+
 import numpy as np
 from msgspec import Struct
+from numpy.lib.stride_tricks import sliding_window_view
 
 from wattlease.api import report_arithmetic as arithmetic
 from wattlease.api.report_arithmetic import Floats
 from wattlease.model.views import EventView, Trace
 
-GAP_S = 2.5
-"""Samples further apart than this, and than this many usual intervals, leave a gap."""
+GAP_SPANS = 2.5
+"""Samples that are further apart than this many spans leave a gap."""
+NEIGHBOURS = 4
 SECONDS_PER_HOUR = 3600
 
 
@@ -35,9 +39,14 @@ class Series(Struct, frozen=True):
     def interval_s(self) -> float:
         return float(np.median(np.diff(self.t_s))) if len(self.t_s) > 1 else 1.0
 
-    @property
-    def gap_s(self) -> float:
-        return GAP_S * max(1.0, self.interval_s)
+    def spans_s(self) -> Floats:
+        """The usual step around each sample, or 1 s if less. A long trace's old part is thinned."""
+        if len(self.t_s) <= 2 * NEIGHBOURS + 1:
+            return np.ones_like(self.t_s)
+        steps_s = np.pad(np.diff(self.t_s), (NEIGHBOURS + 1, NEIGHBOURS), mode="reflect")
+        usual_s = np.median(sliding_window_view(steps_s, 2 * NEIGHBOURS + 1), axis=1)
+        spans_s: Floats = np.maximum(1.0, usual_s.round())
+        return spans_s
 
 
 class Figures(Struct):
@@ -77,7 +86,9 @@ def measure(event: EventView, series: Series) -> Figures:
     if window.start >= window.stop:
         return figures
     steps_s = np.diff(series.t_s[window], prepend=due_s, append=until_s)
-    figures.unsampled_s = float(steps_s[steps_s > series.gap_s].sum())
+    spans_s = series.spans_s()[window]
+    gaps = steps_s > GAP_SPANS * np.append(spans_s, spans_s[-1])
+    figures.unsampled_s = float(steps_s[gaps].sum())
     _measure_window(figures, event.target_mw, series, window)
     figures.time_to_target_s = arithmetic.time_to_target_s(
         series.t_s, series.power_mw, event.target_mw, 0.0, end_s
@@ -92,13 +103,14 @@ def window_s(event: EventView) -> tuple[float, float]:
 
 def _measure_window(figures: Figures, target_mw: float, series: Series, window: slice) -> None:
     power_mw, estimated_mw = series.power_mw[window], series.estimated_mw[window]
-    mean_mw = figures.mean_mw = float(power_mw.mean())
+    mean = partial(np.average, weights=series.spans_s()[window])
+    mean_mw = figures.mean_mw = float(mean(power_mw))
     sampled_h = (figures.window_s - figures.unsampled_s) / SECONDS_PER_HOUR
     figures.delivery = arithmetic.delivery(figures.baseline_mw, target_mw, mean_mw)
     figures.delivered_mwh = (figures.baseline_mw - mean_mw) * sampled_h
     figures.worst_excess_mw = float(power_mw.max()) - target_mw
-    figures.work_lost = 1 - float(series.work_share[window].mean())
-    figures.estimated_share = float(estimated_mw.mean()) / mean_mw if mean_mw > 0 else 0.0
+    figures.work_lost = 1 - float(mean(series.work_share[window]))
+    figures.estimated_share = float(mean(estimated_mw)) / mean_mw if mean_mw > 0 else 0.0
     figures.most_estimated_mw = float(estimated_mw.max())
 
 

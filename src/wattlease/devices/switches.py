@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from threading import Lock
 from typing import TypeVar
 
 from wattlease.devices.redfish import Bmc, Resource
@@ -24,7 +25,7 @@ class RedfishSwitches:
     def __init__(self, settings: RedfishSettings) -> None:
         self._settings = settings
         self._threads = ThreadPoolExecutor(THREADS, thread_name_prefix="redfish")
-        self._bmcs: dict[str, tuple[Bmc, asyncio.Lock]] = {}
+        self._bmcs: dict[str, tuple[Bmc, Lock]] = {}
         self._waiting = 0
 
     async def is_on(self, server: str) -> bool:
@@ -40,13 +41,12 @@ class RedfishSwitches:
         if self._waiting >= MAX_WAITING:
             raise DeviceError(f"{MAX_WAITING} calls to power switches are already waiting")
         if server not in self._bmcs:
-            self._bmcs[server] = Bmc(self._settings, server), asyncio.Lock()
-        bmc, turn = self._bmcs[server]
+            self._bmcs[server] = Bmc(self._settings, server), Lock()
         self._waiting += 1
         try:
-            async with turn:
-                loop = asyncio.get_running_loop()
-                return await loop.run_in_executor(self._threads, _then_hang_up, action, bmc)
+            return await asyncio.get_running_loop().run_in_executor(
+                self._threads, _then_hang_up, action, *self._bmcs[server]
+            )
         finally:
             self._waiting -= 1
 
@@ -77,7 +77,7 @@ def _on_type(bmc: Bmc, system: Resource) -> str:
     raise DeviceError(f"{bmc.url} offers neither of the reset types {' and '.join(ON_TYPES)}")
 
 
-def _then_hang_up(action: Callable[[Bmc], Answer], bmc: Bmc) -> Answer:
+def _then_hang_up(action: Callable[[Bmc], Answer], bmc: Bmc, turn: Lock) -> Answer:
     """A controller cannot keep a socket open to every BMC of a site."""
-    with closing(bmc):
+    with turn, closing(bmc):
         return action(bmc)
