@@ -125,3 +125,16 @@ def test_jobs_are_listed_a_page_at_a_time(page, cluster):
     del jobs[5:]
     wait_for(page, "#jobs", "job-0.")
     assert not page.is_visible("#jobs-back")
+
+
+def test_one_hall_can_be_shown_alone(page, cluster):
+    hall = replace(STATUS.halls[0], name="a&b", power_mw=9.5, target_mw=9.75)
+    script(cluster, GetStatus=replace(KEPT, halls=[hall]), GetOffer=views.Offer("a&b", 12.0, []))
+    visit(page, cluster)
+    page.select_option("#scope", "a&b")
+    wait_for(page, "#baseline-mw", "12.00")
+    assert (page.inner_text("#now-mw"), page.inner_text("#target-mw")) == (
+        "9.50\xa0MW",
+        "9.75\xa0MW",
+    )
+    assert api.GetPower(900, "a&b") in cluster.asked
