@@ -1,5 +1,7 @@
 """An event's trace, and the verdict that follows from it."""
 
+from math import ceil, log2
+
 from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.records import Event, Point
 from wattlease.model.site import TARGET_SLACK
@@ -40,7 +42,8 @@ def add_points(event: Event, watched: EventWatched) -> None:
 
 def _thinned(points: list[Point], opens_s: float, closes_s: float) -> list[Point]:
     """Space the middle of a long trace evenly. The shed, the worst point and the newest stay."""
-    step_s = (points[-1].offset_s - points[0].offset_s) / (MAX_POINTS / 2)
+    # A power of two, so that each thinning's grid lies on the last one's.
+    step_s = 2 ** ceil(log2((points[-1].offset_s - points[0].offset_s) / (MAX_POINTS / 2)))
     kept = {point.offset_s // step_s: point for point in points}
     shed = [point for point in points if abs(point.offset_s - opens_s) < WHOLE_S]
     window = [point for point in points if opens_s + UNWATCHED_S <= point.offset_s <= closes_s]

@@ -1,0 +1,31 @@
+# A forecast instead of a token bucket
+
+**Problem.** The design suggests a token bucket. But a resume lands in 0.2 s and a raised cap over
+2 s. With caps issued at the full rate and then resumes at the full rate, the first second of
+resumes also carries three quarters of a second's worth of the caps' tail: 175% of the budget.
+
+**Options.** Halve the bucket's rate, which doubles recovery against a target of 15 s; or book each
+rise into a forecast of when it will land, and admit it only if every one-second window still fits.
+The forecast is 130 numbers. I took it. `calm` recovered in 7.7 s on its first run, with a largest
+rise of 0.70 MW in a second.
+
+**Two windows.** A raise may be claimed up to 0.3 s late, and the jobs' own swings are random. To
+cover both at their worst together leaves 0.46 MW/s at Halvard. So any 1 s holds the limit less four
+standard deviations of swing, and any 1.325 s holds the limit less two: about 0.57 MW/s.
+
+**By server, not by job.** One gang of four GPU servers is 21.6 kW, against a limit of 25 kW/s in
+`small`, and a gang of 512 is over Halvard's. A gang's servers are raised next to each other in the
+queue, but may straddle rounds.
+
+**A start draws nothing.** An agent fetches its shard and waits; the launch is an ordinary raise.
+Otherwise a job's rise would come when its download happened to end.
+
+**What was wrong.**
+
+- A cap raised straight to the peak crosses the job's draw well before it settles, so it rises
+  faster than it was booked. I raised in two steps, but gave the second in the very next round, while
+  the first was still near its start. The simulator found rises 10% over the limit (seeds 278 and
+  388 at the time). The second step now waits until the first has settled.
+- The property test found rises of 1.019 MW in a second: a rise was booked at the start of its 50 ms
+  slot. One more slot in the late window mended that, and cost enough throughput to fail the same
+  test's floor, so slots are now 25 ms.
