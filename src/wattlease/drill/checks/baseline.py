@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from itertools import product
-from math import inf
 
 import numpy as np
 
@@ -43,19 +42,31 @@ def true_baselines_mw(record: Record) -> dict[str, float]:
 def _free_means_mw(meter: Meter, event: Exchange, held: list[Held]) -> Iterator[float]:
     """For each of many ways to place the edges."""
     sent_s = event.sent.t_s
-    before = meter.between(-inf, sent_s)
+    from_s = _needed_from_s(sent_s, held)
+    held = [span for span in held if span.to_s[1] > from_s]
+    before = meter.between(from_s, sent_s)
     t_s, power_w = before.t_s, before.power_w(event.sent.hall)
     for began, ended in product(_STEPS, _STEPS) if held else [(0, 0)]:
         lasts_s = np.diff(t_s, append=t_s[-1:])
         for span in held:
-            from_s, to_s = (
+            first_s, last_s = (
                 np.interp(step, (0, 1), np.minimum(edges_s, sent_s))
                 for step, edges_s in ((began, span.from_s), (ended, span.to_s))
             )
-            lasts_s[(t_s >= from_s) & (t_s < to_s)] = 0
+            lasts_s[(t_s >= first_s) & (t_s < last_s)] = 0
         lasts_s[np.cumsum(lasts_s[::-1])[::-1] > BASELINE_S + 1e-6] = 0
         if lasts_s.any():
             yield float(np.average(power_w, weights=lasts_s)) / 1e6
+
+
+def _needed_from_s(sent_s: float, held: list[Held]) -> float:
+    """A time after which there are enough free seconds, wherever the edges are."""
+    free_until_s = sent_s
+    for span in sorted(held, key=lambda span: span.to_s[1], reverse=True):
+        if free_until_s - span.to_s[1] > BASELINE_S + 1:
+            break
+        free_until_s = min(free_until_s, span.from_s[0])
+    return free_until_s - BASELINE_S - 1
 
 
 def check(record: Record, terms: Terms) -> Iterator[Finding]:
