@@ -20,7 +20,7 @@ def add_event(table, label, event):
     table.add(f"{label}: work lost", event.work_lost, "%")
     table.add(f"{label}: recovery", event.recovery_s, "s")
     if event.recovery_s is None:
-        table.add(f"{label}: runs that ended before recovery", 1)
+        table.count(f"{label}: runs that ended before recovery")
 
 
 def add_result(table, result):

@@ -112,6 +112,10 @@ class Table:
         if value is not None:
             values.append(float(value) * {"%": 100, "ms": 1000}.get(unit, 1))
 
+    def count(self, name):
+        """One more run of which this is true."""
+        self._rows.setdefault(name, ("", max, [0.0]))[2][0] += 1
+
     def require(self, holds, problem):
         if not holds:
             self.problems.append(problem)

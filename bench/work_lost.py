@@ -16,6 +16,7 @@ from wattlease.sim.plan import Plan
 from wattlease.sim.run import Run
 
 KINDS = "calm", *fleets.KINDS
+LEFT_ON = "bound with empty servers left on"
 
 
 def measure(scenario, out):
@@ -29,7 +30,7 @@ def measure(scenario, out):
     lost = {name: policies.work_lost(scenario, each) for name, each in policies.POLICIES.items()}
     lost = {
         "bound": policies.bound(scenario),
-        "bound with empty servers left on": policies.bound(scenario, switching_off=False),
+        LEFT_ON: policies.bound(scenario, switching_off=False),
         "ours": ours and ours.work_lost,
         **lost,
     }
@@ -42,13 +43,13 @@ def add(table, name, delivery, lost):
     for policy, share in lost.items():
         label = f"{name}: {policy}" + (" (reimplemented)" if policy in policies.POLICIES else "")
         if share is None:
-            table.add(f"{label}, runs in which it fell short", 1)
+            table.count(f"{label}, runs in which it fell short")
         elif name == "calm" or policy == "bound":
             table.add(label, share, "%")
         else:
             table.add(f"{label}, over the bound", share / lost["bound"], "times")
     if lost["ours"] is not None:
-        table.add(f"{name}: ours less the bound", lost["ours"] - lost["bound"], "%")
+        table.add(f"{name}: ours over the {LEFT_ON}", lost["ours"] / lost[LEFT_ON], "times")
     table.add(f"{name}: our delivery", delivery, "%")
 
 
