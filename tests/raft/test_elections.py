@@ -142,3 +142,26 @@ def test_disks_slower_than_the_timeout_still_elect() -> None:
         machine.disk_s = 1.0
     cluster.crash(old.name)
     assert cluster.elect(within_s=5).term == old.term + 1
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_closed_connections_replace_a_dead_leader_before_any_timeout(seed: int) -> None:
+    cluster = Cluster("abcde", seed)
+    cluster.run(2)
+    old = cluster.elect()
+    cluster.crash(old.name)
+    cluster.run(0.005)
+    for name in followers(cluster):
+        cluster.call(name, lambda node: node.suspect(old.name, cluster.now))
+    assert cluster.elect(within_s=ELECTION_S * 0.75).term == old.term + 1
+
+
+def test_a_minority_that_suspects_a_live_leader_does_not_depose_it() -> None:
+    cluster = Cluster("abcde")
+    cluster.run(2)
+    leader = cluster.elect()
+    term = leader.term
+    for name in followers(cluster)[:2]:
+        cluster.call(name, lambda node: node.suspect(leader.name, cluster.now))
+    cluster.run(2)
+    assert (leader.role, leader.term) == ("leader", term)

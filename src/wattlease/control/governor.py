@@ -14,6 +14,21 @@ from wattlease.control.shedding import Shed
 from wattlease.model.timing import LeaseTime
 
 
+def _hidden_w(picture: Picture, raises: Raises, scope: int) -> Floats:
+    """After each raise: the most that one cap, which no meter has checked yet, could let through.
+
+    A paused server does not show that its cap failed. On a small site one is more than the slack.
+    """
+    draws, inside = picture.draws, picture.inventory.within(scope)
+    gap_w = np.maximum(draws.high_w - picture.cap_w, 0) * (
+        inside & picture.has_job & ~draws.capless
+    )
+    unchecked = picture.top_run & ~(picture.running & picture.verified)
+    resumed_w = gap_w[raises.servers] * ~picture.run[raises.servers]
+    hidden_w: Floats = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
+    return hidden_w
+
+
 class Governor:
     def __init__(self, inventory: Inventory, fleet: Fleet, ramp: Ramp, now: LeaseTime) -> None:
         self._inventory = inventory
@@ -158,7 +173,8 @@ class Governor:
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
             room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
             inside = self._inventory.within(scope)[raises.servers]
-            fits = np.cumsum(raises.level_w * inside) <= room_w
+            safe_w = each.top_w - bound_w - _hidden_w(picture, raises, scope)
+            fits = np.cumsum(raises.level_w * inside) <= np.minimum(room_w, safe_w)
             raises = raises[fits | ~inside]
         return raises
 

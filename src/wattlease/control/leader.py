@@ -121,7 +121,7 @@ class Leader:
         return not self.ready or self.events.awaiting_servers
 
     def may_raise(self, now: LeaseTime) -> bool:
-        """Only while no successor can have been elected."""
+        """Only just after a quorum has answered: a successor assumes no raise later than that."""
         return self.settled and now - self._node.quorum_sent_at < self._timing.election_s
 
     def tick(self, now: LeaseTime) -> None:
@@ -224,7 +224,7 @@ class Leader:
             self._answered = answered, now
         share = answered / max(int(awake.sum()), 1)
         lull = now - self._answered[1] > LULL_S and share > 0.5
-        self.ready = share >= 1 - SILENT_SHARE or lull or now > fleet.since + 2 * ROLL_CALL_S
+        self.ready = share >= 0.99 - SILENT_SHARE or lull or now > fleet.since + 2 * ROLL_CALL_S
 
     def _round(self, now: LeaseTime) -> None:
         self.events.refresh(now)

@@ -50,6 +50,8 @@ class Levels:
     """No raise may take the worst case above this."""
     ceiling_w: float
     """A worst case above this is cut by the quickest means."""
+    top_w: float
+    """A level above this could break the promise."""
 
 
 def levels(limit: Limit, picture: Picture) -> Levels:
@@ -68,4 +70,4 @@ def levels(limit: Limit, picture: Picture) -> Levels:
     rise_w = aim_w + float(np.clip(limit.credit_j / REPAY_S, band_w, ceiling_w - aim_w - band_w))
     owed_w = float(np.clip(limit.credit_j / REPAY_S + band_w, aim_w - top_w, 0))
     at = max(limit.due, picture.now)
-    return Levels(limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w)
+    return Levels(limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w)

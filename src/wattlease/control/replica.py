@@ -148,6 +148,9 @@ class Replica:
         self.node.written(write_id, now)
         self._advance(now)
 
+    def link_closed(self, peer: str, now: LeaseTime) -> None:
+        self.node.suspect(peer, now)
+
     def switch_read(self, server: str, on: bool | None, now: LeaseTime) -> None:
         if self.leader:
             self.leader.sleep.switch_read(self._inventory.site.index_of[server], on, now)

@@ -46,6 +46,13 @@ class Election:
         self.leader, self._leader_heard_at = leader, self._local.now
         self.restart_timer()
 
+    def suspect(self, name: str) -> None:
+        """Stop waiting for a leader that seems dead. If others still hear it, the poll fails."""
+        if name == self.leader:
+            local = self._local
+            self._leader_heard_at = -inf
+            self.deadline = local.now + local.heartbeat_s * local.rng.uniform(0.1, 0.7)
+
     def restart_timer(self) -> None:
         self._wait(self._local.election_s)
 

@@ -148,6 +148,11 @@ class Node(Rules):
                 self._take_part(sender, message)
         self._settle()
 
+    def suspect(self, name: str, now: float) -> None:
+        """The connection to a member has closed, as it does at once when its process dies."""
+        self._local.now = now
+        self._election.suspect(name)
+
     def written(self, write_id: int, now: float) -> None:
         """Every write up to this one is durable."""
         self._local.now = now

@@ -63,7 +63,7 @@ class Controller:
     ) -> None:
         self.site, self.name, self.tokens, self.log = site, keys.name, tokens, Log(keys.name)
         stored = disk.load()
-        self.links = Links(keys, _ACCEPTS, self._deliver, self.log, gate)
+        self.links = Links(keys, _ACCEPTS, self._deliver, self.log, gate, self._link_closed)
         self._writer = LogWriter(disk, self._written)
         self._switchboard = Switchboard(switches, self._switch_read, self.log)
         self._asking: set[asyncio.Future[Outcome]] = set()
@@ -145,6 +145,9 @@ class Controller:
             self.log.rarely("message_refused", peer=sender, why="malformed, or not its servers")
         else:
             self._step(self._replica.receive, sender, message)
+
+    def _link_closed(self, peer: str) -> None:
+        self._step(self._replica.link_closed, peer)
 
     def _written(self, write_id: int) -> None:
         self._step(self._replica.written, write_id)

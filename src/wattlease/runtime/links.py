@@ -46,8 +46,10 @@ class Links:
         deliver: Callable[[str, Any], None],
         log: Log,
         gate: Gate | None = None,
+        closed: Callable[[str], None] = lambda _: None,
     ) -> None:
         self.drops: Counter[str] = Counter()
+        self._closed = closed
         self._keys, self._deliver, self._log, self._gate = keys, deliver, log, gate
         self._decoders = {role: msgspec.msgpack.Decoder(kind) for role, kind in accepts.items()}
         self._loop = asyncio.get_running_loop()
@@ -163,6 +165,7 @@ class Links:
             if not self._proven[name]:
                 del self._proven[name]
                 self._log("link_down", peer=name)
+                self._closed(name)
 
     def _on_frame(self, connection: "_Connection", peer: Peer, body: bytes) -> None:
         if connection.name is None:

@@ -50,6 +50,15 @@ class ControllerProcess(Process):
     def stop(self) -> None:
         self._sync(self.rng.randint(0, len(self._unsynced)))
         self._unsynced.clear()
+        # A killed process's connections close, and a machine that loses power says nothing.
+        if self.rng.random() < 0.5:
+            for peer in self._cluster.controllers:
+                if peer is not self and self._cluster.network.open(self.name, peer.name):
+                    delay_s = self.rng.uniform(*SYNC_S)
+                    self.world.after(delay_s, peer.call, peer.life, peer.link_closed, self.name)
+
+    def link_closed(self, peer: str) -> None:
+        self.core.link_closed(peer, self.clock.read())
 
     @property
     def wake_at(self) -> float:
