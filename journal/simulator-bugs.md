@@ -1,0 +1,19 @@
+# What the simulator found
+
+Each test is in `tests/sim/test_regressions.py`, and was seen to fail with its fix taken out. A seed
+names a run only for the release that drew it.
+
+| found by | what broke | cause | fix | test |
+| --- | --- | --- | --- | --- |
+| seeds 278 and 388 | the ramp limit, by up to 10% | A cap is raised to just above the draw, and then to the peak at no cost to the budget. The second step came 0.2 s after the first, so the hardware's line from the old cap grew twice as steep. | The second step waits until the first has settled. | `test_a_second_step_does_not_steepen_a_cap_that_is_still_rising` |
+| seed 2011 | the ramp limit, by 6% | A stuck server that is paused at once never shows that its cap failed, and resumes to its full draw. On a small site that is more than the budget's 5% of slack. | The budget keeps room for the rated number of such servers. | `test_a_stuck_server_that_resumes_does_not_break[the ramp]` |
+| seed 2294 | an accepted event, by 7 W over target + 3% | The same server, resumed inside a window to use spare power. | No raise is given unless the limit would also hold with the largest unchecked cap failing. | `test_a_stuck_server_that_resumes_does_not_break[a limit]` |
+| the month, seed 1 | no promise; 94% of work was lost for a drop of 50% | A leaving job cannot pause, so the plan paused others, which were parked in turn. | A job is parked only if it would be paused with the leavers gone and their servers off. That event then lost 7%. | `test_parking_some_jobs_does_not_lead_to_parking_them_all` |
+
+## False alarms
+
+- **A checkpoint counted as lost** (seeds 17, 67, 80). Either the job had been cancelled while parked,
+  or the news of a newer checkpoint never reached it and the older one was rightly deleted. The
+  audit now accepts a newer whole checkpoint, and leaves out cancelled jobs.
+- **A job that ran again after it was done** (seed 112). Its server crashed before the leader heard of
+  the exit. No controller can tell that from a crash just before the exit, so the checker allows it.
