@@ -3,7 +3,7 @@
 python bench/fanout.py [--orders 10] [--runs 1] [--no-etcd]
 
 Ours is timed from sending an event for nearly the whole one-second offer, over HTTPS, until the
-last server that it touches is first capped or paused. That includes admission and planning.
+last server pauses. Such an event pauses every job that allows it. This includes the planning.
 etcd is timed from one put until the last node's watch has it. It runs in four arrangements,
 without TLS. In both, each node renews a lease once a second, and the nodes' CPU is not counted.
 """
@@ -26,7 +26,6 @@ NODES = 12_000
 STEADY_S = 10
 OFFER_SHARE = 0.99
 WATCH_S = 1.0
-"""Shorter than a cap takes to settle, so that no retry of an ignored cap is counted."""
 OWN, POOLED = "a connection for each node", "1,000 nodes to a connection"
 ARRANGEMENTS = [(OWN, 1, False), (OWN, 1, True), (POOLED, 1000, False), (POOLED, 1000, True)]
 
@@ -39,10 +38,10 @@ def steady_cores(*groups):
     return [(sum(map(cpu_s, p)) - s) / taken_s for p, s in zip(groups, before_s, strict=True)]
 
 
-def first_commands_s(box, board, number):
-    """When each server that an event touches is first commanded, by the plant's own stamps."""
+def first_pauses_s(box, board, number):
+    """When each server first pauses for an event, by the plant's own stamps."""
     drop_mw = OFFER_SHARE * box.client.offer().firm[0].firm_mw
-    stamps = np.asarray(board.all_words).reshape(at.WORDS, -1)[at.CAP : at.PAUSE + 1]
+    stamps = np.asarray(board.words[at.PAUSE])
     before, first_s = stamps.copy(), np.full(board.count, np.inf)
     began_s = clock.now() - board.epoch
     with ThreadPoolExecutor(1) as pool:
@@ -51,7 +50,7 @@ def first_commands_s(box, board, number):
             time.sleep(0.01)
             seen = stamps.copy()
             at_s = np.where(seen != before, (seen >> at.VALUE_BITS) / at.TICKS_PER_S, np.inf)
-            first_s = np.minimum(first_s, at_s.min(axis=0))
+            first_s = np.minimum(first_s, at_s)
     return asked.result(), first_s[np.isfinite(first_s)] - began_s
 
 
@@ -62,17 +61,17 @@ def measure_ours(table, box, orders):
     rounds_s = []
     box.client.warm()
     for number in range(1, orders + 1):
-        event, commands_s = first_commands_s(box, board, number)
+        event, pauses_s = first_pauses_s(box, board, number)
         if event.result != "accepted":
             raise SystemExit(f"{event.id} was refused: {event.reason}")
-        rounds_s.append(commands_s)
+        rounds_s.append(pauses_s)
         box.client.cancel_event(event.id)
         time.sleep(box.cluster.site.ratings.cap_check_s)
         while not live.until_whole(box).steady:
             time.sleep(0.1)
     box.cluster.check()
     last_s = [each.max() for each in rounds_s]
-    table.add("ours, servers ordered", min(map(len, rounds_s)), worst=min)
+    table.add("ours, servers paused", min(map(len, rounds_s)), worst=min)
     table.add("ours, request to first agent", np.median([each.min() for each in rounds_s]), "ms")
     table.add("ours, request to last agent", np.median(last_s), "ms")
     table.add("ours, request to last agent, slowest", max(last_s), "ms")
