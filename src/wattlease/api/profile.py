@@ -13,6 +13,9 @@ from msgspec import Meta, Struct, structs
 from wattlease.runtime import addresses
 from wattlease.runtime.files import write_private
 
+CURVE = "prime256v1"
+"""That of the certificates. OpenSSL's own choice can cost the controller five times as much."""
+
 
 class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     controllers: Annotated[tuple[str, ...], Meta(min_length=1)]
@@ -62,6 +65,8 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
 
     def tls(self) -> ssl.SSLContext:
         try:
-            return ssl.create_default_context(cafile=self.ca_file)
+            context = ssl.create_default_context(cafile=self.ca_file)
         except OSError as error:
             raise ValueError(f"cannot read a certificate from {self.ca_file}: {error}") from error
+        context.set_ecdh_curve(CURVE)
+        return context
