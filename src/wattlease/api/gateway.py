@@ -1,5 +1,6 @@
 """Stands between HTTP and the cluster: who is asking, whether they may, and how often."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
@@ -10,7 +11,7 @@ from aiohttp import web
 from wattlease.api.errors import ApiError
 from wattlease.api.limits import Allowance, Limit, Turnstile
 from wattlease.api.routes import ROUTE_OF, Lane, Route
-from wattlease.model.api import Outcome, Problem, Request
+from wattlease.model.api import GetStatus, Outcome, Problem, Request
 from wattlease.model.site import Site
 from wattlease.runtime.tokens import Identity, Tokens
 
@@ -54,6 +55,7 @@ class Gateway:
         self._clock = clock
         self._allowances: dict[tuple[str, Lane], Allowance] = {}
         self._turnstiles: dict[tuple[str, Lane], Turnstile] = defaultdict(Turnstile)
+        self._next_status: asyncio.Task[Outcome] | None = None
 
     def caller(self, http: web.Request) -> Identity:
         scheme, _, secret = http.headers.get("Authorization", "").partition(" ")
@@ -84,10 +86,19 @@ class Gateway:
             yield caller
 
     async def forward(self, request: Request, caller: Identity) -> bytes:
-        outcome = await self._controller.request(request, caller.name)
+        if isinstance(request, GetStatus):
+            self._next_status = self._next_status or asyncio.create_task(self._read_status(caller))
+            outcome = await asyncio.shield(self._next_status)
+        else:
+            outcome = await self._controller.request(request, caller.name)
         if isinstance(outcome, Problem):
             raise ApiError(outcome.code, outcome.message)
         return outcome
+
+    async def _read_status(self, caller: Identity) -> Outcome:
+        """One read for all who asked in this turn of the loop. Who asks later must not share it."""
+        self._next_status = None
+        return await self._controller.request(GetStatus(), caller.name)
 
 
 GATEWAY = web.AppKey("gateway", Gateway)
