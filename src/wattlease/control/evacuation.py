@@ -133,6 +133,7 @@ class Evacuation:
         inventory, roster, gangs = self._office.inventory, self._office.roster, picture.gangs
         going = ~picture.has_job | roster.leaving | roster.stopping
         going &= (picture.responsive | roster.asleep) & ~roster.confirmed_off
+        going &= ~self._office.fleet.unswitched
         short_w -= inventory.total(self._sleep_w() * going, limit.scope)
         gain_w, rows = gangs.sum(self._sleep_w()), np.flatnonzero(able)
         heads = gangs.heads[rows]

@@ -37,6 +37,8 @@ class Fleet:
         """When its power switch last read off. Nothing runs there until it reports again."""
         self.dark = np.zeros(count, bool)
         """Its switch read off when last asked."""
+        self.unswitched = np.zeros(count, bool)
+        """Its switch was out of reach when last asked."""
 
     def hear(self, relay: int, packed: bytes, offset_s: float) -> None:
         """Merge a relay's readings. `offset_s` takes its clock to ours."""

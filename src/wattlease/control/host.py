@@ -9,6 +9,9 @@ from wattlease.raft import Write
 
 
 class Host(Protocol):
+    has_switches: bool
+    """Without power switches, a server that is shut down could not be turned on again."""
+
     def send(self, to: str, message: Any) -> None: ...
 
     def write(self, write: Write) -> None:

@@ -11,7 +11,7 @@ WHOLE_SITE = -1
 
 
 class Inventory:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, has_switches: bool) -> None:
         self.site = site
         self.count = len(site.servers)
         self.halls = len(site.halls)
@@ -40,7 +40,7 @@ class Inventory:
             name: int(self.by_hall(self.type == index).max())
             for name, index in self.type_index.items()
         }
-        self.may_sleep = "slurm" not in site.sections
+        self.may_sleep = has_switches and "slurm" not in site.sections
         """Another scheduler would go on giving work to servers that we had switched off."""
         self._everywhere = np.ones(self.count, bool)
 

@@ -62,7 +62,7 @@ class Replica:
         self.node = self.node_type(
             name, stored, peers, timing.heartbeat_s, timing.election_s, rng, now
         )
-        self._inventory = Inventory(site)
+        self._inventory = Inventory(site, host.has_switches)
         self._roster = Roster(self._inventory, self.ledger_type(State()))
         self._history = History(self._inventory.halls)
         self._clock = Clock(host.calendar(), now)

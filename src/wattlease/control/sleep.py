@@ -29,6 +29,7 @@ class Sleep:
         count = office.inventory.count
         self._reading: dict[int, tuple[LeaseTime, int]] = {}
         self._read_at = np.full(count, LONG_AGO)
+        self._reached_at = np.full(count, LONG_AGO)
         self._told_at = np.full(count, LONG_AGO)
         self._waking_since = np.full(count, NEVER)
 
@@ -48,11 +49,15 @@ class Sleep:
         # An order to shut down can still arrive for as long as a lease lasts.
         awake = roster.waking & picture.responsive
         awake &= fleet.readings["heard"] > self._waking_since + office.inventory.site.timing.lease_s
-        self._log(empty & sleepy & ~roster.asleep, "stopping")
+        # Someone else may have turned one on.
+        lit = fleet.readings["heard"] > np.maximum(fleet.off_at, fleet.since) + ASK_AGAIN_S
+        self._log((empty & sleepy & ~roster.asleep) | (roster.confirmed_off & lit), "stopping")
         self._log((stopping | roster.waking) & fleet.dark & picture.off & needed, "off")
         self._log(roster.asleep & ~roster.waking & ~needed, "waking")
         self._log(awake, None)
-        for server in self._untold(stopping & empty & needed, now).tolist():
+        # Only a server whose switch has just answered can be counted on to come back.
+        reachable = self._reached_at > now - 2 * ASK_AGAIN_S
+        for server in self._untold(stopping & empty & needed & reachable, now).tolist():
             self._told_at[server] = now
             office.grants.give(server, ShutDown(int(fleet.readings["version"][server])))
         if may_raise:
@@ -61,8 +66,10 @@ class Sleep:
     def switch_read(self, server: int, on: bool | None, now: LeaseTime) -> None:
         asked = self._reading.pop(server, None)
         fleet = self._office.fleet
+        fleet.unswitched[server] = on is None
         if asked is None or on is None:
             return
+        self._reached_at[server] = now
         asked_at, token = asked
         # The reading may be as old as the question.
         since = max(fleet.readings["heard"][server], self._told_at[server])
@@ -86,7 +93,8 @@ class Sleep:
         office, now = self._office, picture.now
         office.fleet.dark &= ~picture.responsive
         overdue = office.fleet.readings["heard"] < now - 1.5 * office.inventory.site.timing.renew_s
-        unsure = (overdue | ~picture.responsive) & ~office.roster.confirmed_off
+        unsure = overdue | ~picture.responsive | office.roster.asleep
+        unsure &= ~office.roster.confirmed_off
         servers = np.flatnonzero(unsure & (self._read_at < now - ASK_AGAIN_S))
         servers = servers[np.argsort(self._read_at[servers], kind="stable")]
         for server in servers[: max(MOST_READS - len(self._reading), 0)].tolist():

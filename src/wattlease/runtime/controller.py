@@ -66,6 +66,7 @@ class Controller:
         self.links = Links(keys, _ACCEPTS, self._deliver, self.log, gate, self._link_closed)
         self._writer = LogWriter(disk, self._written)
         self._switchboard = Switchboard(switches, self._switch_read, self.log)
+        self.has_switches = switches is not None
         self._asking: set[asyncio.Future[Outcome]] = set()
         self._members: tuple[Member, ...] | None = None
         self._open = True

@@ -27,6 +27,8 @@ _decode = msgspec.msgpack.Decoder(ToController).decode
 
 
 class ControllerProcess(Process):
+    has_switches = True
+
     def __init__(self, cluster: "Cluster", name: str, disk: Stored) -> None:
         world, rng = cluster.world, cluster.world.rng(name)
         super().__init__(world, name, Clock(world, cluster.site.timing.drift, rng), rng)
