@@ -49,6 +49,7 @@ def add(table, name, delivery, lost):
         else:
             table.add(f"{label}, over the bound", share / lost["bound"], "times")
     if lost["ours"] is not None:
+        table.require(lost["ours"] >= lost["bound"], f"{name}: ours is under the bound")
         table.add(f"{name}: ours over the {LEFT_ON}", lost["ours"] / lost[LEFT_ON], "times")
     table.add(f"{name}: our delivery", delivery, "%")
 
