@@ -32,6 +32,7 @@ class Report:
         self.trace = trace
         self.series = Series.of(trace)
         self.figures = measure(trace.event, self.series)
+        self.own = source is None
         self.source = source or (
             "the site meter" if trace.site_meter else "the sum of the servers' own meters"
         )
