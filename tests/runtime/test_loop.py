@@ -16,17 +16,28 @@ def test_timers_run_in_order_and_never_early():
     assert all(at >= start + due_s for due_s, at in ran)
 
 
-def test_an_alarm_rings_once_at_its_earliest_time_unless_cancelled():
+def test_an_alarm_rings_once_at_its_newest_time_unless_cancelled():
     loop, rings, start = Loop(), [], clock.now()
     moved, cancelled = Alarm(loop, lambda: rings.append("moved")), Alarm(loop, rings.clear)
-    moved.ring_by(start + 0.02)
-    moved.ring_by(start)
+    moved.ring_at(start + 0.02)
+    moved.ring_at(start)
+    moved.ring_at(start + 0.005)
     loop.call_at(start + 0.01, lambda: rings.append("between"))
-    cancelled.ring_by(start + 0.02)
+    cancelled.ring_at(start + 0.02)
     cancelled.cancel()
     loop.call_at(start + 0.03, loop.stop)
     loop.run()
     assert rings == ["moved", "between"]
+
+
+def test_timers_within_one_grain_ring_in_one_turn_and_none_early():
+    loop, rings, start = Loop(grain_s=1.0), [], clock.now()
+    for delay_s in (0.01, 0.02, 0.03):
+        loop.call_at(start + delay_s, lambda: rings.append(clock.now()))
+    while not rings:
+        loop.turn()
+    assert len(rings) == 3
+    assert min(rings) >= start + 0.03
 
 
 def test_a_timer_that_is_always_due_starves_no_reader():

@@ -1,5 +1,6 @@
 """The agent holds its server's lease. Lowering is always obeyed; a raise must name its version."""
 
+from array import array
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
@@ -50,7 +51,7 @@ class Agent:
         self._version = rng.randrange(1, 1 << 31)
         self._stagger_s = rng.random() * timing.spread_s
         self._term = self._sequence = self._counter = self._lapses = 0
-        self._sent_at: dict[int, LeaseTime] = {}
+        self._sent_at = array("d", [-NEVER] * REMEMBERED_REQUESTS)
         self._stamps = dict.fromkeys(relays, (0, 0.0))
         self._turn = rng.randrange(2)
         self._answered_by = relays[0]
@@ -93,7 +94,7 @@ class Agent:
         if lease.session != self._session:
             return
         self._lapse_if_due(now)
-        if lease.counter in self._sent_at:
+        if self._sent(lease.counter) > -NEVER:
             self._stamps[relay] = lease.relay_boot, lease.relay_stamp
         if lease.term == 0:
             if lease.answer and lease.counter == self._counter:
@@ -127,7 +128,11 @@ class Agent:
 
     def _counts_from(self, lease: Lease, now: LeaseTime) -> LeaseTime:
         """A lease counts from when its request was sent, however late it arrives."""
-        return self._sent_at.get(lease.counter, -NEVER)
+        return self._sent(lease.counter)
+
+    def _sent(self, counter: int) -> LeaseTime:
+        remembered = 0 <= self._counter - counter < REMEMBERED_REQUESTS
+        return self._sent_at[counter % REMEMBERED_REQUESTS] if remembered else -NEVER
 
     def _is_current(self, version: int, now: LeaseTime) -> bool:
         self._tenant.poll()  # The guard may have paused the job.
@@ -222,8 +227,7 @@ class Agent:
 
     def _report(self, relay: str, extra_flags: int, now: LeaseTime) -> None:
         self._counter += 1
-        self._sent_at[self._counter] = now
-        self._sent_at.pop(self._counter - REMEMBERED_REQUESTS, None)
+        self._sent_at[self._counter % REMEMBERED_REQUESTS] = now
         self._told = term, sequence, version, phase, flags = self._news()
         replies = tuple(self._tenant.replies)
         self._tenant.replies.clear()

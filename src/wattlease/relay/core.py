@@ -7,7 +7,6 @@ import struct
 from collections import deque
 from collections.abc import Callable
 from random import Random
-from typing import Any
 
 import numpy as np
 
@@ -26,12 +25,15 @@ from wattlease.model.timing import LeaseTime
 
 READING = np.dtype(READING_FIELDS)
 ORDER = np.dtype(ORDER_FIELDS)
-_PACK_READING = struct.Struct("<IdQIIIIffffIBBH").pack_into
+_PACK_READING = struct.Struct("<IdQIIIIffffIBBH").pack
+_UNPACK_ORDER = struct.Struct("<IfIf?").unpack_from
 
 PUSH_BATCH = 64
 PUSH_AGAIN_S = 0.15
 NEWS_S = 0.012
 """News waits this long, so that one digest carries many acknowledgements."""
+ANSWER_S = 0.1
+"""An agent that has been asked to answer at once is expected to within this."""
 MAX_REPLIES = 10_000
 NEVER = float("inf")
 
@@ -65,12 +67,14 @@ class Relay:
         self._table_term = self._table_number = 0
         self._table_stamp = self._grant_end = -NEVER
         self._table = np.zeros(len(self._servers), ORDER)
-        self._orders: list[Any] = []
+        self._orders = b""
         self._pushed_at = np.full(len(self._servers), -NEVER)
         self._pushed = np.zeros(len(self._servers), np.uint32)
         self._pushes: deque[int] = deque()
         self._push_at = NEVER
         self._digest_at = now
+        self.expecting_until = -NEVER
+        """Until then answers to pushes and tasks may arrive, and the leader waits for them."""
 
     @property
     def wake_at(self) -> LeaseTime:
@@ -131,14 +135,13 @@ class Relay:
 
     def _record(self, slot: int, server: int, report: Report, now: LeaseTime) -> bool:
         """Keep a report, unless its numbers could not have come from a working agent."""
-        watts = report.cap_w, report.draw_w, report.want_w
-        if not (min(watts) >= 0 and sum(watts) + abs(report.speed) < 1e9):
+        cap_w, draw_w, want_w = report.cap_w, report.draw_w, report.want_w
+        if cap_w < 0 or draw_w < 0 or want_w < 0:
             return False
-        row = bytearray(READING.itemsize)
+        if not cap_w + draw_w + want_w + abs(report.speed) < 1e9:
+            return False
         try:
-            _PACK_READING(
-                row,
-                0,
+            row = _PACK_READING(
                 server,
                 now,
                 report.session,
@@ -146,7 +149,9 @@ class Relay:
                 report.term,
                 report.sequence,
                 report.version,
-                *watts,
+                cap_w,
+                draw_w,
+                want_w,
                 report.speed,
                 report.token,
                 report.phase,
@@ -166,7 +171,7 @@ class Relay:
         self._table_term, self._table_number = grant.term, grant.table_number
         self._table_stamp = grant.stamp
         self._table = np.frombuffer(table, ORDER, len(self._servers))
-        self._orders = self._table.tolist()
+        self._orders = table
         self._pushes.clear()
         self._push_at = now
         self._digest_at = min(self._digest_at, now + NEWS_S)
@@ -178,9 +183,12 @@ class Relay:
         session, counter, heard = self._last[slot]
         if not session:
             return
+        if answer:
+            self.expecting_until = now + ANSWER_S
         lease = Lease(session, counter, self._boot, now)
         if self._orders:
-            lease.sequence, lease.cap_w, raise_from, raise_s, lease.run, _ = self._orders[slot]
+            order = _UNPACK_ORDER(self._orders, slot * ORDER.itemsize)
+            lease.sequence, lease.cap_w, raise_from, raise_s, lease.run = order
             lease.term, lease.answer, lease.tasks = self._table_term, answer, tasks
             lease.lease_s = max(0.0, min(self._grant_end - heard, self._timing.lease_s))
             if raise_from and now < self._table_stamp + raise_s:

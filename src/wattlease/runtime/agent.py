@@ -82,7 +82,7 @@ class _Hosted:
     def thaw(self) -> None:
         self.freeze()
         self._loop.watch(self.endpoint.socket.fileno(), self._read)
-        self._alarm.ring_by(self._core.wake_at)
+        self._alarm.ring_at(self._core.wake_at)
 
     def _send(self, relay: str, report: Report) -> None:
         self.endpoint.send(relay, self._addresses[relay], report)
@@ -93,10 +93,10 @@ class _Hosted:
 
     def _on_lease(self, relay: str, lease: Lease, _: SocketAddress) -> None:
         self._core.receive(relay, lease, clock.now())
-        self._alarm.ring_by(self._core.wake_at)
+        self._alarm.ring_at(self._core.wake_at)
 
     def _tick(self) -> None:
         now = clock.now()
         if now >= self._core.wake_at:
             self._core.tick(now)
-        self._alarm.ring_by(self._core.wake_at)
+        self._alarm.ring_at(self._core.wake_at)

@@ -25,7 +25,7 @@ class Guards:
 
         def tick() -> None:
             guard.tick(clock.now())
-            alarm.ring_by(guard.wake_at)
+            alarm.ring_at(guard.wake_at)
 
         alarm = self._alarms[name] = Alarm(self._loop, tick)
         tick()

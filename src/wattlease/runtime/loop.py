@@ -1,7 +1,7 @@
 """A plain epoll loop on lease time, for agents and guards, where asyncio would cost megabytes."""
 
 import heapq
-import itertools
+import math
 import os
 import select
 import signal
@@ -15,6 +15,8 @@ LONGEST_WAIT_S = 1.0
 """Kernel waits stand still while the machine is suspended, and lease time does not."""
 TIMERS_A_TURN = 256
 """After this many, the sockets get their turn."""
+REST_S = 0.002
+"""A loop with a grain lets datagrams gather for this long between turns."""
 
 Callback = Callable[[], None]
 
@@ -32,7 +34,7 @@ def reload_safely(log: Log, reload: Callback | None) -> None:
 
 
 class Loop:
-    """With `grain_s`, work gathers for that long between turns.
+    """With `grain_s`, timers ring together that often, and so up to that much late.
 
     That is for a process with many agents or guards, where waking costs more than the work.
     """
@@ -41,8 +43,9 @@ class Loop:
         self._grain_s = grain_s
         self._epoll = select.epoll()
         self._readers: dict[int, Callback] = {}
-        self._timers: list[tuple[float, int, Callback]] = []
-        self._order = itertools.count()
+        self._origin = clock.now()
+        self._times: list[float] = []
+        self._alarms_at: dict[float, dict[Alarm, None]] = {}
         self._stopping = self._behind = False
 
     def watch(self, fd: int, callback: Callback) -> None:
@@ -54,7 +57,7 @@ class Loop:
             self._epoll.unregister(fd)
 
     def call_at(self, when: float, callback: Callback) -> None:
-        heapq.heappush(self._timers, (when, next(self._order), callback))
+        Alarm(self, callback).ring_at(when)
 
     def call_later(self, delay_s: float, callback: Callback) -> None:
         self.call_at(clock.now() + delay_s, callback)
@@ -72,7 +75,7 @@ class Loop:
         self.watch(reader, lambda: self._on_signals(os.read(reader, 64), on_hangup))
         try:
             while not self._stopping:
-                next_turn_at = clock.now() + self._grain_s
+                next_turn_at = clock.now() + min(self._grain_s, REST_S)
                 self.turn()
                 if (rest_s := next_turn_at - clock.now()) > 0 and not self._behind:
                     time.sleep(rest_s)
@@ -87,17 +90,32 @@ class Loop:
 
     def turn(self, longest_s: float = LONGEST_WAIT_S) -> None:
         """Wait once, then run the readers that are ready and the timers that are due."""
-        timers = self._timers
-        wait_s = min(max(timers[0][0] - clock.now(), 0.0), longest_s) if timers else longest_s
+        wait_s = min(max(self._next_at() - clock.now(), 0.0), longest_s)
         for fd, _ in self._epoll.poll(wait_s):
             if reader := self._readers.get(fd):
                 reader()
         now = clock.now()
         for _ in range(TIMERS_A_TURN):
-            if not timers or timers[0][0] > now:
+            if (ring_at := self._next_at()) > now:
                 break
-            heapq.heappop(timers)[2]()
-        self._behind = bool(timers) and timers[0][0] <= now
+            self._alarms_at[ring_at].popitem()[0].ring()
+        self._behind = self._next_at() <= now
+
+    def alarms_at(self, when: float) -> dict["Alarm", None]:
+        """The alarms that ring together at `when`, or at the first grain after it."""
+        if grain_s := self._grain_s:
+            when = self._origin + math.ceil((when - self._origin) / grain_s) * grain_s
+        alarms = self._alarms_at.get(when)
+        if alarms is None:
+            alarms = self._alarms_at[when] = {}
+            heapq.heappush(self._times, when)
+        return alarms
+
+    def _next_at(self) -> float:
+        times = self._times
+        while times and not self._alarms_at[times[0]]:
+            del self._alarms_at[heapq.heappop(times)]
+        return times[0] if times else math.inf
 
     def _on_signals(self, numbers: bytes, on_hangup: Callback | None) -> None:
         if signal.SIGTERM in numbers or signal.SIGINT in numbers:
@@ -107,24 +125,18 @@ class Loop:
 
 
 class Alarm:
-    """One movable timer. The heap cannot remove entries, so outdated ones fire and do nothing."""
+    """One movable timer. Once moved it wakes nobody at its old time, as most retries are."""
 
-    __slots__ = ("_callback", "_due_at", "_loop")
+    __slots__ = ("_among", "_loop", "ring")
 
     def __init__(self, loop: Loop, callback: Callback) -> None:
-        self._loop, self._callback = loop, callback
-        self._due_at: float | None = None
+        self._loop, self.ring = loop, callback
+        self._among: dict[Alarm, None] = {}
 
-    def ring_by(self, when: float) -> None:
-        """Ring at `when`, unless set to ring sooner."""
-        if self._due_at is None or when < self._due_at:
-            self._due_at = when
-            self._loop.call_at(when, lambda: self._ring(when))
+    def ring_at(self, when: float) -> None:
+        self.cancel()
+        self._among = self._loop.alarms_at(when)
+        self._among[self] = None
 
     def cancel(self) -> None:
-        self._due_at = None
-
-    def _ring(self, when: float) -> None:
-        if when == self._due_at:
-            self._due_at = None
-            self._callback()
+        self._among.pop(self, None)

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 import socket
 from random import SystemRandom
 
@@ -20,49 +21,46 @@ from wattlease.runtime.service import Ticker, run_service
 SOCKET_BUFFER_BYTES = 8 << 20
 READ_BATCH = 256
 """More than a batch of pushes can bring back, so that answers never pile up."""
-GATHER_S = 0.01
-"""Waking costs several times what a report does, so a trickle is read a few reports at a time."""
-BURST = 32
-"""With this many in one read, the next is made without waiting."""
+GATHER_S = 0.05
+"""Waking costs many times what a report does, and a renewal is in no hurry."""
+HURRIED_GATHER_S = 0.003
 
 
 class RelayDaemon:
     def __init__(self, site: Site, keys: Keyring, log: Log, gate: Gate | None = None) -> None:
         self._site = site
-        self._loop = asyncio.get_running_loop()
         index = [relay.name for relay in site.relays].index(keys.name)
         self._address = site.relays[index].address
         self._index_of = {site.servers[server].name: server for server in site.served_by(index)}
         self.sources: dict[int, SocketAddress] = {}
         codec = relay_codec(keys, list(self._index_of))
         self.links = Links(keys, {"controller": Grant}, self._on_grant, log, gate)
-        self.endpoint = Endpoint(
-            keys.name, self._bind(), codec, self.links.drops, gate, self._loop.call_later
-        )
+        later = asyncio.get_running_loop().call_later
+        self.endpoint = Endpoint(keys.name, self._bind(), codec, self.links.drops, gate, later)
         self._core = Relay(
             site, index, self._to_agent, self._to_controller, SystemRandom(), clock.now()
         )
+        self._read_at = -math.inf
         self._ticker = Ticker(self)
-        self._next_read: asyncio.Handle | None = None
 
     @property
     def wake_at(self) -> float:
-        return self._core.wake_at
+        core = self._core
+        gather_s = HURRIED_GATHER_S if self._read_at < core.expecting_until else GATHER_S
+        return min(core.wake_at, self._read_at + gather_s)
 
-    def tick(self, _: float) -> None:
-        self.endpoint.drain(self._on_report, READ_BATCH)
+    def tick(self, now: float) -> None:
+        """The socket is polled, since a relay is never without reports for long."""
+        behind = self.endpoint.drain(self._on_report, READ_BATCH) == READ_BATCH
+        self._read_at = -math.inf if behind else now
         self._core.tick(clock.now())
 
     async def start(self) -> None:
         await self.links.listen(self._address)
-        self._read()
 
     def close(self) -> None:
         self._ticker.close()
         self.links.close()
-        if self._next_read is not None:
-            self._next_read.cancel()
-        self._loop.remove_reader(self.endpoint.socket.fileno())
         self.endpoint.socket.close()
 
     def _bind(self) -> socket.socket:
@@ -72,18 +70,6 @@ class RelayDaemon:
             bound.setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
         bound.bind(address)
         return bound
-
-    def _on_readable(self) -> None:
-        self._loop.remove_reader(self.endpoint.socket.fileno())
-        self._read()
-
-    def _read(self) -> None:
-        count = self.endpoint.drain(self._on_report, READ_BATCH)
-        self._ticker.rearm()
-        if count:
-            self._next_read = self._loop.call_later(GATHER_S if count < BURST else 0, self._read)
-        else:
-            self._loop.add_reader(self.endpoint.socket.fileno(), self._on_readable)
 
     def _on_report(self, name: str, report: Report, source: SocketAddress) -> None:
         # The answer goes to this datagram's source, but a replay must not redirect later pushes.

@@ -20,7 +20,7 @@ from wattlease.runtime.jobs.settings import job_settings
 from wattlease.runtime.loop import Loop
 from wattlease.runtime.stores.shipper import StoreShipper, StoreTransfer
 
-PACK_GRAIN_S = 0.005
+PACK_GRAIN_S = 0.02
 
 
 class Pack(ABC):
