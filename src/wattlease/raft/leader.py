@@ -16,6 +16,9 @@ from wattlease.raft.rules import majority
 
 Level = TypeVar("Level", int, float)
 
+READ_GAP = 0.1
+"""Heartbeats for reads are this share of a period apart, so that many reads share one."""
+
 
 class Joining(Struct):
     """A new member, which is sent the log but does not count yet."""
@@ -36,7 +39,7 @@ class Leader:
         self._elected_at = self._sent_at = local.now
         self._heartbeat_due = self._news = True
         self.heartbeat_at = local.now + local.heartbeat_s
-        self.quorum_sent_at = -inf
+        self.quorum_sent_at = self._read_round_at = -inf
         self.joining: Joining | None = None
         self._track_members()
         self.first_index = self._append()
@@ -54,6 +57,8 @@ class Leader:
         now = self._local.now
         if now >= self.heartbeat_at:
             self._heartbeat_due = True
+            if self._reads:
+                self._read_round_at = now
             self.heartbeat_at = now + self._local.heartbeat_s
         if self.joining and now >= self.joining.give_up_at:
             self.joining = None
@@ -69,7 +74,11 @@ class Leader:
 
     def read(self, read_id: int) -> None:
         self._reads.append((self._serial + 1, read_id))
-        self._heartbeat_due = True
+        ask_at = self._read_round_at + READ_GAP * self._local.heartbeat_s
+        if self._local.now >= ask_at:
+            self._heartbeat_due, self._read_round_at = True, self._local.now
+        else:
+            self.heartbeat_at = min(self.heartbeat_at, ask_at)
 
     def add_member(self, member: Member) -> None:
         local = self._local
