@@ -17,3 +17,10 @@ names a run only for the release that drew it.
   audit now accepts a newer whole checkpoint, and leaves out cancelled jobs.
 - **A job that ran again after it was done** (seed 112). Its server crashed before the leader heard of
   the exit. No controller can tell that from a crash just before the exit, so the checker allows it.
+
+## A gang that never became whole
+
+Seed 953: two ranks of an arriving unpausable job were launched, and the third's agent restarted
+before its own launch. A start order names the agent's session, so the leader stopped the two ranks
+and started the job again under a new token. No work was lost, but the record shows an unpausable job
+stopped. Letting the new session take the order would need proof that the server had not rebooted.
