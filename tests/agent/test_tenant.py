@@ -1,5 +1,5 @@
 from tests.agent.fakes import SHARD, Bench, Machine
-from wattlease.model.leases import Phase
+from wattlease.model.leases import Phase, same_boot
 from wattlease.model.tasks import Release, Save, Saved, ShutDown, Stop, Stopped
 
 
@@ -75,3 +75,12 @@ def test_a_server_shuts_down_only_when_empty_and_unchanged():
     assert not bench.machine.off
     bench.grant(tasks=[ShutDown(bench.report.version)])
     assert bench.machine.off
+
+
+def test_sessions_differ_at_each_restart_and_tell_whether_the_server_rebooted():
+    first, second, rebooted = (
+        Bench(seed=seed, boot=boot).report.session for seed, boot in ((1, 5), (2, 5), (3, 6))
+    )
+    assert first != second
+    assert same_boot(first, second)
+    assert not same_boot(first, rebooted)

@@ -5,14 +5,20 @@ import pytest
 
 from wattlease.model.leases import Grant, Report
 from wattlease.model.site import Relay as RelayAddress
-from wattlease.model.site import Server, Site
+from wattlease.model.site import Server, ServerType, Site
 from wattlease.relay.core import ORDER, READING, Relay
 
 
 def site_of(servers, relays):
     named = tuple(Server(f"s{n}", "gpu", "0", "0", "") for n in range(servers))
     return Site(
-        "site", (), (), named, (), tuple(RelayAddress(f"r{n}", "") for n in range(relays)), ()
+        "site",
+        (ServerType("gpu", 100, 400, 1000),),
+        (),
+        named,
+        (),
+        tuple(RelayAddress(f"r{n}", "") for n in range(relays)),
+        (),
     )
 
 

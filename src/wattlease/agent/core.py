@@ -27,6 +27,8 @@ class Ports(Struct, frozen=True):
     runner: Runner
     shipper: Shipper
     watchdog: Watchdog
+    boot: int = 0
+    """Names this boot of the server; 0 if unknown."""
 
 
 class Agent:
@@ -47,7 +49,7 @@ class Agent:
         self._relays = relays
         self._ports = ports
         self._send = send
-        self._session = rng.getrandbits(63) | 1
+        self._session = leases.session(ports.boot or rng.getrandbits(63), rng.getrandbits(63))
         self._version = rng.randrange(1, 1 << 31)
         self._stagger_s = rng.random() * timing.spread_s
         self._term = self._sequence = self._counter = self._lapses = 0

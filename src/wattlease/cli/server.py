@@ -6,6 +6,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
+from uuid import UUID
 
 import msgspec
 
@@ -26,6 +27,7 @@ BAD_SETUP = 2
 def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -> None:
     from wattlease.agent.core import Ports
     from wattlease.runtime.agent import Agents
+    from wattlease.runtime.jobs.procfs import boot_id
     from wattlease.runtime.stores.shipper import StoreShipper
 
     keys = load_node_keys(keys_folder, "agent")
@@ -40,7 +42,7 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         agents.rekey()
 
     with _power(site, log) as power, closing(StoreShipper(site, keys)) as shipper:
-        agents.add(keys, Ports(power, runner, shipper, FileWatchdog(watchdog)))
+        agents.add(keys, Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int))
         log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
         log.tally(agents.drops, loop.call_later)
         loop.run(lambda: reload_safely(log, reload))

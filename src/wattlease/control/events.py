@@ -87,8 +87,10 @@ class Events:
         """The answer that a request would get, and the limit that it asks for."""
         office, now = self._office, picture.now
         scope = office.inventory.scope(request.hall)
-        baseline_w = office.baseline_w(picture, scope)
-        event = Event(request, request.start or office.clock.calendar(now), baseline_w, actor)
+        start = request.start or office.clock.calendar(now)
+        # A request that had to wait for a leader was sent no later than its start.
+        baseline_w = office.baseline_w(picture, scope, start.timestamp())
+        event = Event(request, start, baseline_w, actor)
         self._check_times(event, now)
         target_w = (request.limit_mw or 0) * 1e6 or baseline_w - (request.drop_mw or 0) * 1e6
         limit = self._limit(event, target_w)

@@ -51,6 +51,7 @@ class Governor:
         if wanted:
             market = Market(picture, min(each.at for each in wanted))
             plan = market.solve(*self.aims_w(wanted))
+            self._probe(picture, plan, shed)
             for each in wanted:
                 if not shed.caps_can_land(each):
                     shed.bridge(market, each)
@@ -105,6 +106,16 @@ class Governor:
             return False
         self._unseen.append((now + within_s, rise_w))
         return True
+
+    def _probe(self, picture: Picture, plan: Plan, shed: Shed) -> None:
+        unfit = picture.gangs.tally(
+            ~(picture.controlled & picture.measured) | picture.draws.capless
+        )
+        able = (unfit == 0) & (plan.hall_price[picture.job_hall] > 0) & ~plan.paused
+        probes = picture.profiles.probes(picture.roster, able, picture.now)
+        if probes.any():
+            plan.cap_w[probes] = self._inventory.min_cap_w[picture.gangs.heads[probes]]
+            shed.take(plan, probes)
 
     def _lower(
         self,

@@ -80,6 +80,10 @@ class Grants:
             relay = first if relay != first else (first + 1) % len(self.links)
         self.links[relay].tasks.append((server, task))
 
+    def offset_s(self, relay: str) -> float:
+        """What takes a time on a relay's clock to ours."""
+        return self.links[self._index_of[relay]].offset_s
+
     def up(self, link: Link, now: LeaseTime) -> bool:
         return now - link.heard_at < 3 * self._timing.relay_s
 

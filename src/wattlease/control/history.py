@@ -5,12 +5,15 @@ from itertools import islice
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask
-from wattlease.control.wire import Pulse, Second
+from wattlease.control.arrays import NEVER, Floats, Mask
+from wattlease.control.wire import Pulse, Second, Span
 
 BASELINE_S = 10.0
 KEPT_SECONDS = 900
 REPEATED_SECONDS = 5
+KEPT_SPANS = 1000
+SPARE_S = 2.0
+"""A request may have been sent this long before a successor takes it."""
 
 
 class History:
@@ -19,20 +22,26 @@ class History:
     def __init__(self, halls: int) -> None:
         self.seconds: deque[Second] = deque(maxlen=KEPT_SECONDS)
         self.held: Mask = np.zeros(halls, bool)
-        self._free: list[list[tuple[float, float]]] = [[] for _ in range(halls + 1)]
+        self._free = [deque[Span](maxlen=KEPT_SPANS) for _ in range(halls + 1)]
         self._last: tuple[float, Floats] | None = None
         self._part: list[tuple[float, Floats, Floats, float]] = []
         self._term = 0
 
-    def baseline_w(self, scope: int) -> float | None:
+    def baseline_w(self, scope: int, before_s: float = NEVER) -> float | None:
+        """Over the last free seconds before a calendar time."""
         free = self._free[scope]
         if not free:
             return None
-        spans_s, power_w = np.array(free[::-1]).T
-        ends_s = np.minimum(np.cumsum(spans_s), BASELINE_S)
-        weights = np.diff(ends_s, prepend=0.0)
-        weights[-1] += BASELINE_S - ends_s[-1]  # What came before is taken to be like the oldest.
-        return float(weights @ power_w / BASELINE_S)
+        ends_s, spans_s, power_w = np.array(_last(free, before_s)[::-1]).T
+        spans_s = np.clip(before_s - (ends_s - spans_s), 0, spans_s)
+        reach_s = np.minimum(np.cumsum(spans_s), BASELINE_S)
+        weights = np.diff(reach_s, prepend=0.0)
+        weights[-1] += BASELINE_S - reach_s[-1]  # What came before is taken to be like the oldest.
+        return float((weights * power_w).sum() / BASELINE_S)
+
+    @property
+    def last_s(self) -> float:
+        return self._last[0] if self._last else -NEVER
 
     def add(self, calendar_s: float, power_w: Floats, estimated_w: Floats, work: float) -> bool:
         """Take a reading of every scope. True if it completes a second."""
@@ -41,10 +50,7 @@ class History:
         span_s = float(np.clip(calendar_s - last_s, 1e-3, BASELINE_S))
         mean_w = power_w if span_s == BASELINE_S else (last_w + power_w) / 2
         for scope in np.flatnonzero(self._is_free()):
-            free = self._free[scope]
-            free.append((span_s, float(mean_w[scope])))
-            while sum(span for span, _ in free[1:]) >= BASELINE_S:
-                del free[0]
+            self._free[scope].append((calendar_s, span_s, float(mean_w[scope])))
         whole = bool(self._part) and int(calendar_s) != int(self._part[0][0])
         if whole:
             at_s, mean_w, part_w, share = (
@@ -60,8 +66,8 @@ class History:
         by_scope_j = np.append(overcount_j, overcount_j.sum())
         for scope in np.flatnonzero(self._is_free() & (by_scope_j > 0)):
             if free := self._free[scope]:
-                span_s, power_w = free[-1]
-                free[-1] = span_s, power_w - float(by_scope_j[scope]) / span_s
+                end_s, span_s, power_w = free[-1]
+                free[-1] = end_s, span_s, power_w - float(by_scope_j[scope]) / span_s
 
     def _is_free(self) -> Mask:
         return ~np.append(self.held, self.held.any())
@@ -71,15 +77,27 @@ class History:
 
     def pulse(self, term: int) -> Pulse:
         self._term = term
-        free = [list(each) for each in self._free]
+        free = [_last(each, NEVER) for each in self._free]
         return Pulse(term, self.recent(REPEATED_SECONDS), free, self.held.tolist())
 
     def follow(self, pulse: Pulse) -> None:
         if pulse.term < self._term or len(pulse.held) != len(self.held):
             return
         self._term, self._part = pulse.term, []
-        self._free, self.held = [list(each) for each in pulse.free], np.array(pulse.held)
+        self._free = [deque(each, KEPT_SPANS) for each in pulse.free]
+        self.held = np.array(pulse.held)
         for second in pulse.seconds:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
                 self.seconds.append(second)
                 self._last = second.calendar_s + 0.5, np.array(second.power_w)
+
+
+def _last(spans: deque[Span], before_s: float) -> list[Span]:
+    """The newest spans, back to a little over a baseline's worth before a time."""
+    taken, covered_s = [], 0.0
+    for span in reversed(spans):
+        taken.append(span)
+        covered_s += span[1] * (span[0] <= before_s)
+        if covered_s > BASELINE_S + SPARE_S:
+            break
+    return taken[::-1]

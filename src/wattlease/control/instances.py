@@ -13,7 +13,7 @@ from wattlease.control.office import Office
 from wattlease.control.picture import Picture
 from wattlease.ledger.entries import JobStopped, JobStopping
 from wattlease.ledger.records import Job
-from wattlease.model.leases import Phase
+from wattlease.model.leases import Phase, same_boot
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
 
@@ -155,8 +155,9 @@ class Instances:
         office = self._office
         site, servers = office.inventory.site, office.roster.servers_of[job.number]
         rank, session = servers.index(server), int(office.fleet.readings["session"][server])
-        if not job.spec.external and job.sessions[rank : rank + 1] != (session,):
-            # The rank may have run under an earlier session, so this token cannot start again.
+        # Within one boot a rank that has run leaves its record, so an empty server never ran it.
+        if not (job.spec.external or (job.sessions and same_boot(job.sessions[rank], session))):
+            # It may have run before the server lost power, so this token cannot start again.
             # Waiting for a second report rules out one that was overtaken on its way.
             self._absent_since[server] = min(self._absent_since[server], now)
             if office.fleet.readings["heard"][server] > self._absent_since[server]:

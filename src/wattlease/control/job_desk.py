@@ -133,7 +133,9 @@ class JobDesk:
             cost = roster.weight[heads] * picture.gangs.size * (1 - speeds)
             rows = np.flatnonzero(speeds < 0.999)
             numbers = roster.number[heads[rows[np.argsort(-cost[rows])]]].tolist()
+            slowed = set(numbers)
             away = [job for job in roster.waiting.values() if job.state == "parked"]
+            away += [job for job in roster.departing.values() if job.number not in slowed]
             jobs = [*filter(None, map(self._office.ledger.state.jobs.get, numbers)), *away]
         if request.state == "stranded":
             jobs = [job for job in roster.departing.values() if self.stranded_on(job)]

@@ -17,6 +17,7 @@ from wattlease.control.instances import Instances
 from wattlease.control.job_desk import JobDesk
 from wattlease.control.observer import Observer
 from wattlease.control.office import Append, Office
+from wattlease.control.outage import Outage
 from wattlease.control.picture import Picture
 from wattlease.control.placement import Placement
 from wattlease.control.ramp import Ramp
@@ -88,6 +89,7 @@ class Leader:
         self._observer = Observer(inventory, roster, fleet, grants)
         self.events = Events(office)
         self.watch = Watch(office, now)
+        self._outage = Outage(office)
         self._instances = Instances(office)
         self._saves = Saves(office)
         self._placement = Placement(office, now)
@@ -184,6 +186,8 @@ class Leader:
             return
         if not office.grants.receive(relay, digest, now):
             return
+        if not self.ready:
+            self._outage.hear(digest.tallies, office.grants.offset_s(relay))
         for server, reply in digest.replies:
             match reply:
                 case Saved():
@@ -225,6 +229,8 @@ class Leader:
         share = answered / max(int(awake.sum()), 1)
         lull = now - self._answered[1] > LULL_S and share > 0.5
         self.ready = share >= 0.99 - SILENT_SHARE or lull or now > fleet.since + 2 * ROLL_CALL_S
+        if self.ready:
+            self._outage.fill(now)
 
     def _round(self, now: LeaseTime) -> None:
         self.events.refresh(now)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from wattlease.control.admission import Admission
+from wattlease.control.arrays import NEVER
 from wattlease.control.clock import Clock
 from wattlease.control.copies import Keeper
 from wattlease.control.fleet import Fleet
@@ -54,9 +55,9 @@ class Office:
         stores_up = sum(self.keeper.up(picture.now).values())
         return Admission(picture, list(self.limits.values()), stores_up)
 
-    def baseline_w(self, picture: Picture, scope: int) -> float:
+    def baseline_w(self, picture: Picture, scope: int, before_s: float = NEVER) -> float:
         """With no free second on record, an open event's own, or else the jobs' full draw."""
-        if (baseline_w := self.history.baseline_w(scope)) is not None:
+        if (baseline_w := self.history.baseline_w(scope, before_s)) is not None:
             return baseline_w
         for limit in self.limits.values():
             if limit.scope == scope and limit.start <= picture.now:

@@ -164,7 +164,7 @@ class Picture:
 
     def swing_margin_w(self, swings_w: Floats, scope: int) -> float:
         chosen_w = swings_w[self.jobs_within(scope)]
-        return min(float(chosen_w.sum()), SIGMAS * float(np.sqrt(chosen_w @ chosen_w)))
+        return min(float(chosen_w.sum()), SIGMAS * float(np.sqrt((chosen_w * chosen_w).sum())))
 
     def meter_margin_w(self, level_w: Floats, scope: int) -> float:
         deviation = np.hypot(self.ratings.meter_bias / np.sqrt(3), self.ratings.meter_noise / 3)

@@ -2,12 +2,15 @@
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask, sum_by
+from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
 from wattlease.control.inventory import Inventory
 from wattlease.control.roster import Roster
+from wattlease.model.timing import LeaseTime
 
 PRIOR_WEIGHT = 0.02
 """The declared slowdown counts as much as one job seen at 87% of its power."""
+PROBE_S = 10.0
+PROBE_VALUE_SHARE = 0.05
 MEMORY = 0.9
 SLOWDOWN_RANGE = (0.01, 3.0)
 
@@ -23,6 +26,7 @@ class Profiles:
         self._products = np.zeros(len(self._declared))
         self._squares = np.zeros(len(self._declared))
         self.slowdown = self._declared.copy()
+        self._probed_since = np.full(len(self._declared), NEVER)
 
     def want_w(self, roster: Roster, seen_w: Floats) -> Floats:
         """Each job's mean draw a server with no cap, from those of `seen_w` that are not 0.
@@ -41,6 +45,25 @@ class Profiles:
         apart_w = np.where(seen > 0, total_w / np.maximum(seen, 1) - usual_w, 0.0)
         explained_w = usual_w * (self.swing[workload] + 2 * self._inventory.site.ratings.meter_bias)
         return np.where(np.abs(apart_w) > explained_w, usual_w + apart_w, usual_w)
+
+    def probes(self, roster: Roster, able: Mask, now: LeaseTime) -> Mask:
+        """One cheap job of each unmeasured workload, to be capped for a few seconds.
+
+        A workload that is declared to suffer much from a cap would never get one, and so the
+        declaration would never be corrected.
+        """
+        gangs = roster.gangs
+        probes = np.zeros(gangs.count, bool)
+        unknown = np.flatnonzero((self._squares == 0) & (now < self._probed_since + PROBE_S))
+        if not len(unknown):
+            return probes
+        value, workload = roster.weight[gangs.heads] * gangs.size, roster.workload[gangs.heads]
+        able = able & (value < PROBE_VALUE_SHARE * value.sum())
+        for kind in unknown:
+            if len(rows := np.flatnonzero(able & (workload == kind))):
+                probes[rows[np.argmin(value[rows])]] = True
+                self._probed_since[kind] = min(self._probed_since[kind], now)
+        return probes
 
     def learn_slowdown(self, roster: Roster, share: Floats, speed: Floats, usable: Mask) -> None:
         """Fit speed = share ** slowdown for each workload, from one figure a job."""

@@ -163,7 +163,7 @@ class Reports:
         view.jobs_moved, view.jobs_parked = int(moved.sum()), int(parked.sum())
         view.jobs_paused = int(((speed == 0) & ~parked).sum())
         view.jobs_capped = int(((speed > 0) & (speed < 1)).sum())
-        view.work_lost = float(market.value @ (1 - speed) / max(market.value.sum(), 1e-9))
+        view.work_lost = float((market.value * (1 - speed)).sum() / max(market.value.sum(), 1e-9))
         return view
 
     def _holding_starts(self, now: LeaseTime) -> bool:

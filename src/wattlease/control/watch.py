@@ -98,7 +98,7 @@ class Watch:
         away = [job for job in roster.waiting.values() if job.state == "parked"]
         value = roster.weight[heads] * picture.gangs.size
         full = float(value.sum()) + sum(job.spec.weight * job.spec.servers for job in away)
-        self.work_share = float(value @ speeds) / full if full else 1.0
+        self.work_share = float((value * speeds).sum()) / full if full else 1.0
         for name, event in list(office.ledger.open_events.items()):
             begin = office.clock.lease_time(event.due) - self._lead_s
             end = office.clock.lease_time(event.end)

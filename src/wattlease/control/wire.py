@@ -7,6 +7,9 @@ from wattlease.model.api import Problem, Request
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
 
+Span = tuple[float, float, float]
+"""A calendar time, how many seconds before it a reading covers, and the reading."""
+
 
 class Ask(Struct, frozen=True, array_like=True, tag="c.ask"):
     """A client's request, passed to the leader."""
@@ -42,7 +45,7 @@ class Pulse(Struct, frozen=True, array_like=True, tag="c.pulse"):
 
     term: int
     seconds: list[Second]
-    free: list[list[tuple[float, float]]]
+    free: list[list[Span]]
     held: list[bool]
 
 

@@ -66,7 +66,7 @@ class Job(Struct):
     servers: tuple[str, ...] = ()
     """Where its instance is or, once it has stopped, last was."""
     sessions: tuple[int, ...] = ()
-    """The only agent sessions that may launch this instance."""
+    """The agents' sessions when it was placed. No later boot may launch this instance."""
     checkpoint: Manifest | None = None
     checkpoint_at: datetime | None = None
     """When it last checkpointed or started."""

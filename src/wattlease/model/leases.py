@@ -38,6 +38,15 @@ UNASKED = 64
 """The report only tells of a change, and wants no lease in reply."""
 
 
+def session(boot: int, chance: int) -> int:
+    """An agent's session id, which is never 0. It also tells which boot of the server it is in."""
+    return boot % (1 << 31) << 32 | chance % (1 << 32) | 1
+
+
+def same_boot(one_session: int, other_session: int) -> bool:
+    return one_session >> 32 == other_session >> 32
+
+
 class Report(Struct, array_like=True, gc=False):
     """Agent to relay, by datagram: its state, and a request for a lease."""
 
@@ -112,6 +121,15 @@ ORDER_FIELDS = [
 """One row of `Grant.table`. With `push` the relay does not wait for the agent to ask."""
 
 
+class Tally(Struct, array_like=True, gc=False):
+    """The sum of one hall's readings in one relay's group, at one time on the relay's clock."""
+
+    group: int
+    hall: int
+    stamp: float
+    power_w: float
+
+
 class Digest(Struct, array_like=True, tag=True):
     """Relay to leader: what it has heard since the last digest that a grant quoted."""
 
@@ -123,6 +141,8 @@ class Digest(Struct, array_like=True, tag=True):
     table_number: int
     readings: bytes
     replies: list[tuple[int, Reply]]
+    tallies: list[Tally] = []
+    """For a new leader: the seconds since the last one was heard."""
 
 
 class Grant(Struct, array_like=True, tag=True):

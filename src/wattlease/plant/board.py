@@ -27,7 +27,8 @@ TOKEN, JOB, RANK, PAUSABLE, SHARD_BYTES = range(10, 15)
 STATE, CUT, LOST, SEEN, EXIT, HELD, SAVED = range(15, 22)
 IGNORED = 22
 """How many cap commands were ignored. Only checkers read it."""
-WORDS = 23
+BOOTS = 23
+WORDS = 24
 
 LAUNCH_PROGRESS, ACKNOWLEDGED_AT, WATCHDOG, SAVED_PROGRESS = range(4)
 # Readings, as lines from the last step on. Steps write the two sets in turn.

@@ -260,6 +260,7 @@ class Plant:
         for column in [column for column, up_at in self._boots.items() if up_at <= self._now]:
             del self._boots[column]
             self._reals[at.WATCHDOG, column] = self._words[at.MOVING, column] = 0
+            self._words[at.BOOTS, column] += 1
             self._words[at.STATE, column] = at.UP
             self._changes.append((self._servers[column], True))
 

@@ -52,6 +52,11 @@ class PlantServer:
         self._files = files
         self._written: tuple[int, int, Snapshot] | None = None
 
+    @property
+    def boot(self) -> int:
+        """Differs after each time that the server has been off."""
+        return self._board.words[at.BOOTS][self._column] + 1
+
     def _get(self, row: int) -> int:
         return self._board.words[row][self._column]
 

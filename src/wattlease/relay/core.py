@@ -22,6 +22,7 @@ from wattlease.model.leases import (
 from wattlease.model.site import Site
 from wattlease.model.tasks import Reply, Task
 from wattlease.model.timing import LeaseTime
+from wattlease.relay.tallies import Tallies
 
 READING = np.dtype(READING_FIELDS)
 ORDER = np.dtype(ORDER_FIELDS)
@@ -61,6 +62,7 @@ class Relay:
         self._readings["heard"] = -NEVER
         self._last = [(0, 0, -NEVER)] * len(self._servers)
         self._replies: list[tuple[int, Reply]] = []
+        self._tallies = Tallies(site, index)
         self._leader: str | None = None
         self._leader_term = 0
         self._leader_has = -NEVER
@@ -222,6 +224,8 @@ class Relay:
     def _send_digest(self, now: LeaseTime) -> None:
         self._digest_at = now + self._timing.relay_s
         replies, self._replies = self._replies, []
+        if now - self._born > 2 * self._timing.renew_s:  # Not every agent has called before that.
+            self._tallies.take(self._readings, self._grant_end - self._timing.lease_s, now)
         if self._leader is None:
             return
         heard = self._readings["heard"]
@@ -235,5 +239,6 @@ class Relay:
             self._table_number if self._table_term == self._leader_term else 0,
             news.tobytes(),
             replies,
+            self._tallies.told() if self._leader_has == -NEVER else [],
         )
         self._to_controller(self._leader, digest)

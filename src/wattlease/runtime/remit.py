@@ -24,7 +24,8 @@ class Remit:
         groups = self._groups.get(relay)
         if groups is None or len(digest.readings) % _READING.itemsize:
             return False
-        if not math.isfinite(digest.stamp + digest.up_s):
+        tallied = sum(tally.stamp + tally.power_w for tally in digest.tallies)
+        if not math.isfinite(digest.stamp + digest.up_s + tallied):
             return False
         servers = np.frombuffer(digest.readings, _READING)["server"]
         first, second = ((servers >= each.start) & (servers < each.stop) for each in groups)

@@ -118,7 +118,7 @@ class AgentProcess(Process):
             site.ratings,
             site.timing,
             site.relays_of(server.index),
-            Ports(hardware, hardware, shipper, hardware),
+            Ports(hardware, hardware, shipper, hardware, hardware.boot),
             self._send,
             Random(self.rng.random()),
             self.clock.read(),

@@ -113,7 +113,7 @@ class AgentPack(Pack):
         shipper = PlantShipper(
             self._shippers[server], hardware, lambda sent: cast(StoreTransfer, sent).fenced
         )
-        ports = Ports(hardware, runner, shipper, hardware)
+        ports = Ports(hardware, runner, shipper, hardware, hardware.boot)
         self._agents.add(keys, ports, self._blueprint.agent_host(server))
 
     def _end(self, server: int) -> None:

@@ -1,0 +1,52 @@
+"""A relay's own record of power while it has no leader. The next leader's baseline needs it."""
+
+from collections import deque
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wattlease.model.leases import Tally
+from wattlease.model.site import Site
+from wattlease.model.timing import LeaseTime
+
+KEPT_S = 300.0
+EVERY_S = 0.5
+LEAD_IN_S = 15.0
+"""Kept even while there is a leader, as every controller may lose its memory at once."""
+
+
+class Tallies:
+    def __init__(self, site: Site, relay: int) -> None:
+        servers = [site.servers[server] for server in site.served_by(relay)]
+        groups = [relay] * len(site.group(relay))
+        groups += [(relay - 1) % len(site.relays)] * (len(servers) - len(groups))
+        parts: dict[tuple[int, int], int] = {}
+        keys = zip(groups, (site.halls.index(server.hall) for server in servers), strict=True)
+        self._part = np.array([parts.setdefault(key, len(parts)) for key in keys], int)
+        self._parts = list(parts)
+        self._safe_w = np.array([site.type_named[each.type].leaseless_cap_w for each in servers])
+        self._lapsed_s = site.timing.lease_s + site.ratings.cap_settle_s / 2
+        self._lag_s = site.ratings.meter_lag_s
+        self._fresh_s = 2.5 * site.timing.renew_s
+        self._kept: deque[tuple[LeaseTime, NDArray[np.float64]]] = deque()
+        self._next_at = 0.0
+
+    def take(self, readings: NDArray[np.void], led_at: LeaseTime, now: LeaseTime) -> None:
+        if now < self._next_at:
+            return
+        self._next_at = now + EVERY_S
+        age_s, draw_w = now - readings["heard"], readings["draw_w"]
+        fresh = age_s < self._fresh_s
+        if fresh.any():
+            draw_w = np.where(age_s > self._lapsed_s, np.minimum(draw_w, self._safe_w), draw_w)
+            true_at = now - float(age_s[fresh].mean()) - self._lag_s
+            self._kept.append((true_at, np.bincount(self._part, draw_w).astype(np.float64)))
+        while self._kept and self._kept[0][0] < max(led_at - LEAD_IN_S, now - KEPT_S):
+            self._kept.popleft()
+
+    def told(self) -> list[Tally]:
+        return [
+            Tally(*part, stamp, part_w)
+            for stamp, power_w in self._kept
+            for part, part_w in zip(self._parts, power_w.tolist(), strict=True)
+        ]
