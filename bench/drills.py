@@ -50,7 +50,7 @@ def main():
         for seed in shared.seeds(given)
     ]
     table, drill = shared.Table(given), partial(shared.drill, out=given.out)
-    for result in shared.side_by_side(drill, scenarios, given.at_once):
+    for _, result in shared.side_by_side(table, drill, scenarios, given.at_once):
         add_result(table, result)
     table.finish()
 

@@ -44,8 +44,8 @@ def main():
     given = parser.parse_args()
     scenarios = [firm_scenario(seed, *case) for case in CASES for seed in shared.seeds(given)]
     table = shared.Table(given)
-    results = shared.side_by_side(partial(measure, out=given.out), scenarios, given.at_once)
-    for scenario, (result, reached_mw) in zip(scenarios, results, strict=True):
+    results = shared.side_by_side(table, partial(measure, out=given.out), scenarios, given.at_once)
+    for scenario, (result, reached_mw) in results:
         deadline_s, pause_s = scenario.events[0].deadline_s, scenario.physics.pause_settle_s
         label = f"within {deadline_s} s, a pause takes {pause_s} s"
         table.add_findings(f"{label}, seed {scenario.seed}", result.findings)

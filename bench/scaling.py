@@ -3,17 +3,21 @@
 python bench/scaling.py [--servers 1200 12000 120000] [--runs 1] [--plot docs/scaling.png]
 
 Each is the `campus` drill scaled down: 16% of the power within 2 s, with the hottest 5% cut off
-and the leader killed. Every agent runs on this machine. The plot needs the `bench` extra.
+and the leader killed. --add takes in drills that ran before, or across other machines.
+It needs the `bench` extra.
 """
 
-import os
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import shared
 from matplotlib.figure import Figure
 from msgspec.structs import replace
 
+from wattlease.drill.run import Result
+
+SIZES = 1200, 12_000, 120_000
 PANELS = {
     "time to target": ("s", 2.0, "deadline"),
     "leader CPU": ("cores", 0.5, "target"),
@@ -46,9 +50,9 @@ def add(table, result):
         )
 
 
-def plot(figures, sizes, runs, path):
+def plot(figures, sizes, path):
     figure = Figure(figsize=(10, 3.3), layout="constrained")
-    figure.suptitle(f"Simulated site, real processes, {os.cpu_count()} cores; worst of {runs}")
+    figure.suptitle("Real processes on a simulated site; the worst run at each size")
     for axes, (name, (unit, limit, word)) in zip(
         figure.subplots(1, 3), PANELS.items(), strict=True
     ):
@@ -68,17 +72,20 @@ def plot(figures, sizes, runs, path):
 
 def main():
     parser = shared.options(__doc__)
+    parser.add_argument("--servers", type=shared.positive, nargs="*", default=SIZES)
     parser.add_argument(
-        "--servers", type=shared.positive, nargs="+", default=[1200, 12_000, 120_000]
+        "--add", type=Path, nargs="+", default=[], help="earlier runs' figures.json"
     )
     parser.add_argument("--plot", type=Path, help="a PNG to write")
     given = parser.parse_args()
-    sizes, table = sorted(given.servers), shared.Table(given)
-    scenarios = [sized(servers, seed) for servers in sizes for seed in shared.seeds(given)]
-    for result in shared.side_by_side(partial(shared.drill, out=given.out), scenarios, 1):
+    table, drill = shared.Table(given), partial(shared.drill, out=given.out)
+    results = [msgspec.json.decode(path.read_bytes(), type=Result) for path in given.add]
+    scenarios = [sized(servers, seed) for servers in given.servers for seed in shared.seeds(given)]
+    results += [result for _, result in shared.side_by_side(table, drill, scenarios, 1)]
+    for result in sorted(results, key=lambda result: result.servers):
         add(table, result)
-    if given.plot:
-        plot(table.summary(), sizes, given.runs, given.plot)
+    if given.plot and results:
+        plot(table.summary(), sorted({result.servers for result in results}), given.plot)
     table.finish()
 
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from wattlease.drill.local.cluster import Options
+from wattlease.drill.local.pipe import ClusterError
 from wattlease.drill.run import run_drill
 from wattlease.drill.scenario import check, load
 
@@ -93,11 +94,18 @@ def drill(scenario, out, watcher=None):
     return result
 
 
-def side_by_side(work, items, at_once):
-    """Each item gets a fresh process, so that none inherits another's heap."""
+def side_by_side(table, work, scenarios, at_once):
+    """Yields each scenario with what `work` made of it, in a process with a fresh heap.
+
+    One whose cluster fails is a problem in the table, and the other runs' figures are kept.
+    """
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(at_once, context, max_tasks_per_child=1) as pool:
-        return list(pool.map(work, items))
+        for scenario, run in [(each, pool.submit(work, each)) for each in scenarios]:
+            try:
+                yield scenario, run.result()
+            except ClusterError as error:
+                table.problems.append(f"{scenario.name}, seed {scenario.seed}: {error}")
 
 
 class Table:

@@ -67,8 +67,8 @@ def main():
         for seed in shared.seeds(given)
     ]
     table = shared.Table(given)
-    results = shared.side_by_side(partial(measure, out=given.out), scenarios, given.at_once)
-    for scenario, (findings, *figures) in zip(scenarios, results, strict=True):
+    results = shared.side_by_side(table, partial(measure, out=given.out), scenarios, given.at_once)
+    for scenario, (findings, *figures) in results:
         table.add_findings(f"{scenario.name}, seed {scenario.seed}", findings)
         add(table, scenario.name, *figures)
     table.finish()
