@@ -66,9 +66,9 @@ class Admission:
         slack_w = OFFER_SLACK * baseline_w + swing_w / 4
         return max(baseline_w - floor.power_w - slack_w, 0.0), floor.limited_by
 
-    def headroom_w(self, limit: Limit, parking: bool = True) -> float:
-        """How far a commitment's floor may rise before it could no longer be kept."""
-        parking_s = self.parking_s(limit.due, limit.id) if parking else 0.0
+    def headroom_w(self, limit: Limit, parking_in_s: float = 0.0) -> float:
+        """How far a commitment's floor may rise, if parking for it begins after that long."""
+        parking_s = self.parking_s(limit.due, limit.id, parking_in_s)
         floor = self._floor(limit.scope, self._lead_s, self._site.timing.reach_s, parking_s)
         return limit.target_w - floor.power_w
 
@@ -84,9 +84,9 @@ class Admission:
                 return old
         return None
 
-    def parking_s(self, due: LeaseTime, name: str = "") -> float:
+    def parking_s(self, due: LeaseTime, name: str = "", wait_s: float = 0.0) -> float:
         """The time for checkpoints before `due`. Paused jobs write none, so it follows others."""
-        free_from = max(self._picture.now, due - PARK_HORIZON_S)
+        free_from = max(self._picture.now + wait_s, due - PARK_HORIZON_S)
         for other in self._commitments:
             if other.id != name and other.due - self._lead_s < due - self._lead_s:
                 ramp_s = 2 * (other.baseline_w - other.target_w) / (self._site.ramp_mw_per_s * 1e6)

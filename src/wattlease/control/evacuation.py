@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.admission import PARK_FINISH_S
-from wattlease.control.arrays import Floats, Ints, Mask, enough, fitting
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, enough, fitting
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.limits import Levels, Limit, lead_s, levels
 from wattlease.control.office import Office
@@ -100,7 +100,7 @@ class Evacuation:
         office, limit, gangs = self._office, wanted.limit, picture.gangs
         able = office.roster.movable[gangs.heads] & picture.jobs_within(limit.scope)
         moved, parked = np.zeros((2, gangs.count), bool)
-        short_w = -office.admission(picture).headroom_w(limit, parking=False)
+        short_w = -office.admission(picture).headroom_w(limit, parking_in_s=NEVER)
         if short_w > 0:
             parked[self._needed(limit, picture, able, short_w)] = True
             asleep = ~picture.has_job & ~office.roster.asleep
@@ -117,12 +117,12 @@ class Evacuation:
         office, admission = self._office, self._office.admission(picture)
         if picture.now > limit.due and not office.governor.over_limit:
             return False
-        short_w = -admission.headroom_w(limit, parking=False)
+        short_w = -admission.headroom_w(limit, parking_in_s=NEVER)
         if short_w <= 0 or not office.inventory.may_sleep:
             return False
-        size_gb = float(office.roster.checkpoint_gb[picture.gangs.heads][able].sum())
-        writing_s = size_gb / max(admission.gb_per_s, 1e-9)
-        if limit.due - picture.now <= self._lead_s + PARK_FINISH_S + SPARE_S + writing_s:
+        # Parking costs work from when it begins, so it waits while it could still be done twice.
+        wait_s = SPARE_S + admission.parking_s(limit.due, limit.id) / 2
+        if limit.id in self.acting or admission.headroom_w(limit, wait_s) < 0:
             self.acting.add(limit.id)
             self.sleepy |= office.inventory.within(limit.scope)
             self._park(limit, picture, self._needed(limit, picture, able, short_w))
@@ -226,7 +226,7 @@ class Evacuation:
         if picture.now < limit.due - self._lead_s:
             return rows
         running_w = gangs.sum(office.inventory.min_cap_w - office.inventory.idle_w)
-        headroom_w = office.admission(picture).headroom_w(limit, parking=False)
+        headroom_w = office.admission(picture).headroom_w(limit, parking_in_s=NEVER)
         room_w = min(WINDOW_SHARE * limit.target_w, headroom_w)
         room_w -= float(running_w[office.roster.leaving[gangs.heads]].sum())
         rows = rows[running_w[rows] <= room_w]

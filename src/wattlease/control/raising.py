@@ -40,6 +40,8 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
     below &= picture.responsive & picture.current & (picture.flags & leases.LEASED != 0)
     below &= ~gangs.servers(plan.paused) & ~picture.roster.stopping & (fleet.rise_cap_w == 0)
     below &= (picture.phase >= Phase.READY) & (picture.phase <= Phase.HELD)
+    # Raising a cap that does not work would only hide that it does not.
+    below &= ~(draws.capless & picture.run & (plan.hall_price[inventory.hall] > 0))
     # A gang starts together, so no rank is launched until all have their shards.
     unready = gangs.tally(~picture.current | (picture.phase < Phase.READY)) > 0
     below &= ~(gangs.servers(unready) & (picture.phase == Phase.READY))

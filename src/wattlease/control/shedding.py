@@ -2,13 +2,13 @@
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask, enough, largest_sum
+from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
 from wattlease.control.limits import Levels
 from wattlease.control.picture import Picture, cap_course, failure_margin_w
 from wattlease.control.planner import Market, Plan
 
 LEAST_REACH_S = 0.05
-ROUNDS = 5
+ROUNDS = 20
 
 
 class Shed:
@@ -58,10 +58,14 @@ class Shed:
     def bridge(self, market: Market, levels: Levels) -> None:
         """Pause the jobs that are worth least a watt until the worst case is under the ceiling."""
         picture, gangs, scope = self._picture, self._picture.gangs, levels.limit.scope
-        for attempt in range(ROUNDS):
+        last_w, eagerness = NEVER, 1.0
+        for _ in range(ROUNDS):
             worst_w, reached_w = self._worst(levels)
-            if worst_w <= levels.ceiling_w:
+            if (excess_w := worst_w - levels.ceiling_w) <= 0:
                 return
+            # Until more servers are paused than may fall silent, pausing more gains nothing.
+            eagerness = 2 * eagerness if excess_w > 0.7 * last_w else 1.1
+            last_w = excess_w
             can_pause = picture.controlled & picture.roster.pausable & self.run
             can_pause &= self._pause_lands(levels) & picture.inventory.within(scope)
             saved_w = gangs.sum((reached_w - picture.inventory.idle_w) * can_pause)
@@ -69,7 +73,7 @@ class Shed:
             if not len(useful):
                 break
             useful = useful[np.argsort((market.value[useful] / saved_w[useful]), kind="stable")]
-            needed_w = (worst_w - levels.ceiling_w) * 1.5**attempt + levels.band_w
+            needed_w = (excess_w + levels.band_w) * eagerness
             jobs = np.zeros(gangs.count, bool)
             jobs[useful[: enough(saved_w[useful], needed_w)]] = True
             self._to_floor(gangs.servers(jobs))
