@@ -61,12 +61,12 @@ def plot(figures, sizes, path):
         axes.semilogx(list(points), list(points.values()), marker="o")
         for point in points.items():
             axes.annotate(f"{point[1]:.3g}", point, (0, 6), textcoords="offset points", ha="center")
-        axes.axhline(limit, color="grey", linestyle="--", label=word)
+        axes.axhline(limit, color="grey", linestyle="--")
+        axes.annotate(word, (min(sizes), limit), (0, 4), textcoords="offset points", ha="center")
         axes.set(title=name, xlabel="servers", ylabel=unit, xlim=(min(sizes) / 2, max(sizes) * 2))
         axes.set_ylim(0, 1.15 * max([limit, *points.values()]))
         axes.set_xticks(sizes, [f"{size:,}" for size in sizes])
         axes.minorticks_off()
-        axes.legend(loc="center left", frameon=False)
     figure.savefig(path, dpi=110)
 
 
