@@ -60,6 +60,7 @@ class Agent:
         self._lease_end: LeaseTime | None = None
         self._renew_at = now + rng.random() * timing.renew_s
         self._retry_at = NEVER
+        self._round_trip_s = 0.0
         self._steady_at = now
         self._gauge = Gauge()
         self._tenant = Tenant(ports.runner, ports.shipper)
@@ -96,8 +97,10 @@ class Agent:
         if lease.session != self._session:
             return
         self._lapse_if_due(now)
-        if self._sent(lease.counter) > -NEVER:
+        if (sent_at := self._sent(lease.counter)) > -NEVER:
             self._stamps[relay] = lease.relay_boot, lease.relay_stamp
+            if not lease.answer:
+                self._round_trip_s = now - sent_at
         if lease.term == 0:
             if lease.answer and lease.counter == self._counter:
                 self._report(relay, 0, now)
@@ -209,7 +212,8 @@ class Agent:
 
     def _ask(self, now: LeaseTime) -> None:
         self._turn ^= 1
-        self._retry_at = now + self._timing.renew_s / 4
+        # Answers that come late, rather than never, show an overload, which retries would feed.
+        self._retry_at = now + max(self._timing.renew_s / 4, 2 * self._round_trip_s)
         self._report(self._relays[self._turn], 0, now)
 
     def _flags(self) -> int:

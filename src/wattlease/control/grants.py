@@ -46,6 +46,8 @@ class Grants:
         self._timing = inventory.site.timing
         self._fleet = fleet
         self._send = send
+        # A large site's relays answer later, and to back them all up would double its traffic.
+        self._patience_s = max(SECOND_RELAY_S, 3 * inventory.site.news_s)
         self._quorum_sent_at = quorum_sent_at
         self.links = [Link(relay.name, now) for relay in inventory.site.relays]
         self._index_of = {link.name: index for index, link in enumerate(self.links)}
@@ -75,7 +77,7 @@ class Grants:
 
     def give(self, server: int, task: Task) -> None:
         relay = int(self._fleet.via[server])
-        if self.links[relay].behind_since + SECOND_RELAY_S < self.links[relay].sent_at:
+        if self.links[relay].behind_since + self._patience_s < self.links[relay].sent_at:
             first = int(self._inventory.first_relay[server])
             relay = first if relay != first else (first + 1) % len(self.links)
         self.links[relay].tasks.append((server, task))
@@ -116,14 +118,10 @@ class Grants:
 
     def chase(self, now: LeaseTime) -> None:
         """Ask again where an answer is overdue, and bring in second relays."""
-        waited_s = now - self._fleet.owed_since
-        stalled = np.array([link.behind_since + SECOND_RELAY_S < now for link in self.links])
-        overdue = np.where(
-            stalled[self._inventory.first_relay],
-            waited_s >= 0,
-            waited_s > self._timing.reach_s / 2,
-        )
-        newly = np.flatnonzero(overdue & ~self._backed)
+        stalled = np.array([link.behind_since + self._patience_s < now for link in self.links])
+        owing = np.flatnonzero((self._fleet.owed_since <= now) & ~self._backed)
+        late = now - self._fleet.owed_since[owing] > self._timing.reach_s / 2
+        newly = owing[late | stalled[self._inventory.first_relay[owing]]]
         newly = newly[~self._fleet.acknowledged()[newly]] if len(newly) else newly
         self._backed[newly] = True
         backers = set(((self._inventory.first_relay[newly] + 1) % len(self.links)).tolist())
@@ -131,7 +129,9 @@ class Grants:
             if index in backers:
                 self._renumber(link, now)
                 self._grant(index, now)
-            elif (stalled[index] or not self.up(link, now)) and now - link.sent_at > SECOND_RELAY_S:
+            elif now - link.sent_at > self._patience_s and (
+                stalled[index] or not self.up(link, now)
+            ):
                 self._grant(index, now)
 
     def _renumber(self, link: Link, now: LeaseTime) -> None:

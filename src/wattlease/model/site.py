@@ -108,6 +108,11 @@ class Site(Struct, frozen=True, dict=True):
         names = [server.name for server in self.servers] + [relay.name for relay in self.relays]
         return blake2s("\n".join(names).encode(), digest_size=8).digest()
 
+    @property
+    def news_s(self) -> float:
+        """How long a relay holds news: longer where many relays share the leader's time."""
+        return min(max(0.012, 0.0006 * len(self.relays)), self.timing.relay_s / 3)
+
     def group(self, relay: int) -> range:
         """The servers for which a relay comes first. The next relay is their second."""
         count, relays = len(self.servers), len(self.relays)

@@ -31,8 +31,7 @@ _UNPACK_ORDER = struct.Struct("<IfIf?").unpack_from
 
 PUSH_BATCH = 64
 PUSH_AGAIN_S = 0.15
-NEWS_S = 0.012
-"""News waits this long, so that one digest carries many acknowledgements."""
+"""A push is repeated after this, and then ever more slowly, lest repeats feed an overload."""
 ANSWER_S = 0.1
 """An agent that has been asked to answer at once is expected to within this."""
 MAX_REPLIES = 10_000
@@ -51,6 +50,7 @@ class Relay:
     ) -> None:
         self._timing = site.timing
         self._site_digest = site.digest
+        self._news_s = site.news_s
         self._to_agent = to_agent
         self._to_controller = to_controller
         self._boot = rng.getrandbits(63) | 1
@@ -70,7 +70,8 @@ class Relay:
         self._table_stamp = self._grant_end = -NEVER
         self._table = np.zeros(len(self._servers), ORDER)
         self._orders = b""
-        self._pushed_at = np.full(len(self._servers), -NEVER)
+        self._first_pushed_at = np.zeros(len(self._servers))
+        self._again_at = np.zeros(len(self._servers))
         self._pushed = np.zeros(len(self._servers), np.uint32)
         self._pushes: deque[int] = deque()
         self._push_at = NEVER
@@ -102,7 +103,7 @@ class Relay:
         if report.replies and len(self._replies) < MAX_REPLIES:
             self._replies.extend((server, reply) for reply in report.replies)
         if report.replies or report.flags & UNASKED:
-            self._digest_at = min(self._digest_at, now + NEWS_S)
+            self._digest_at = min(self._digest_at, now + self._news_s)
         if not report.flags & UNASKED:
             self._grant(slot, now)
         return True
@@ -169,14 +170,14 @@ class Relay:
     def _take_table(self, grant: Grant, table: bytes, now: LeaseTime) -> None:
         if grant.term != self._table_term:
             self._grant_end = -NEVER
-            self._pushed_at[:] = -NEVER
+            self._pushed[:] = 0
         self._table_term, self._table_number = grant.term, grant.table_number
         self._table_stamp = grant.stamp
         self._table = np.frombuffer(table, ORDER, len(self._servers))
         self._orders = table
         self._pushes.clear()
         self._push_at = now
-        self._digest_at = min(self._digest_at, now + NEWS_S)
+        self._digest_at = min(self._digest_at, now + self._news_s)
 
     def _grant(
         self, slot: int, now: LeaseTime, answer: bool = False, tasks: tuple[Task, ...] = ()
@@ -208,16 +209,18 @@ class Relay:
                     | (readings["sequence"] < table["sequence"])
                 )
             )
-            due = (self._pushed != table["sequence"]) | (self._pushed_at <= now - PUSH_AGAIN_S)
+            due = (self._pushed != table["sequence"]) | (self._again_at <= now)
             self._pushes.extend(np.flatnonzero(owed & due).tolist())
             if not self._pushes:
                 waiting = owed.any() and now < self._grant_end
                 self._push_at = now + PUSH_AGAIN_S if waiting else NEVER
                 return
-        batch = [self._pushes.popleft() for _ in range(min(PUSH_BATCH, len(self._pushes)))]
-        self._pushed_at[batch] = now
-        self._pushed[batch] = self._table["sequence"][batch]
-        for slot in batch:
+        batch = np.array([self._pushes.popleft() for _ in range(PUSH_BATCH) if self._pushes])
+        sequence = self._table["sequence"][batch]
+        self._first_pushed_at[batch[self._pushed[batch] != sequence]] = now
+        self._again_at[batch] = now + np.maximum(now - self._first_pushed_at[batch], PUSH_AGAIN_S)
+        self._pushed[batch] = sequence
+        for slot in batch.tolist():
             self._grant(slot, now, answer=True)
         self._push_at = now if self._pushes else now + PUSH_AGAIN_S
 

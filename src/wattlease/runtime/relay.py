@@ -23,7 +23,6 @@ READ_BATCH = 256
 """More than a batch of pushes can bring back, so that answers never pile up."""
 GATHER_S = 0.05
 """Waking costs many times what a report does, and a renewal is in no hurry."""
-HURRIED_GATHER_S = 0.003
 
 
 class RelayDaemon:
@@ -40,14 +39,13 @@ class RelayDaemon:
         self._core = Relay(
             site, index, self._to_agent, self._to_controller, SystemRandom(), clock.now()
         )
-        self._read_at = -math.inf
+        self._read_at, self._hurried_s = -math.inf, site.news_s / 2
         self._ticker = Ticker(self)
 
     @property
     def wake_at(self) -> float:
-        core = self._core
-        gather_s = HURRIED_GATHER_S if self._read_at < core.expecting_until else GATHER_S
-        return min(core.wake_at, self._read_at + gather_s)
+        hurried = self._read_at < self._core.expecting_until
+        return min(self._core.wake_at, self._read_at + (self._hurried_s if hurried else GATHER_S))
 
     def tick(self, now: float) -> None:
         """The socket is polled, since a relay is never without reports for long."""

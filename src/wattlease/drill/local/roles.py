@@ -1,5 +1,6 @@
 """What each process of a local cluster runs: a production daemon, wired to the plant."""
 
+import os
 from pathlib import Path
 
 from wattlease.drill.local.blueprint import Blueprint, Unit
@@ -14,6 +15,9 @@ from wattlease.runtime.relay import run_relay
 from wattlease.runtime.stores.daemon import run_store
 from wattlease.runtime.stores.throttle import Throttle
 
+NICENESS = {"guard": 10, "store": 10, "relay": 15, "agent": 15}
+"""Controllers would have machines of their own, so hundreds of others must not crowd them out."""
+
 
 class Roles:
     """Made before forking, so that the children share it."""
@@ -24,6 +28,7 @@ class Roles:
         self._panel = Panel(blueprint.site, blueprint.panel)
 
     def run(self, unit: Unit) -> None:
+        os.nice(NICENESS.get(unit.role, 0) if self._blueprint.packed else 0)
         self._panel.reseed(f"{self._blueprint.seed} {unit} {clock.now()}")
         if unit.role in ("agent", "guard"):
             pack = AgentPack if unit.role == "agent" else GuardPack
