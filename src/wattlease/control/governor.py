@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints, fitting
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet import Fleet
 from wattlease.control.inventory import WHOLE_SITE, Inventory
 from wattlease.control.limits import Levels, Limit, levels
@@ -67,7 +67,7 @@ class Governor:
         for each in wanted:
             self._lower(shed, market, plan, each, wanted, raises)
         lowered = self._order_lowerings(picture, shed, plan)
-        raises = raises[~np.isin(raises.servers, lowered)] if len(lowered) else raises
+        raises = raises[~lowered[raises.servers]]
         self.waiting_w = self._inventory.by_hall(picture.top_w * (self._fleet.rise_cap_w > 0))
         np.add.at(self.waiting_w, self._inventory.hall[raises.servers], raises.level_w)
         self.waiting = bool(len(raises.servers))
@@ -147,10 +147,11 @@ class Governor:
             shed.toward(deeper, these, needed_w)
         shed.bridge(market, these)
 
-    def _order_lowerings(self, picture: Picture, shed: Shed, plan: Plan) -> Ints:
+    def _order_lowerings(self, picture: Picture, shed: Shed, plan: Plan) -> Mask:
         fleet, now, gangs = self._fleet, picture.now, picture.gangs
         pauses = picture.run & ~shed.run
-        lowered = np.flatnonzero(pauses | (shed.cap_w < picture.cap_w))
+        falls = pauses | (shed.cap_w < picture.cap_w)
+        lowered = np.flatnonzero(falls)
         fleet.order(lowered, shed.cap_w[lowered], shed.run[lowered], now)
         if len(lowered):
             paused = int(pauses.sum())
@@ -165,7 +166,7 @@ class Governor:
         quiet = np.flatnonzero(loose | vacated)
         cap_w = np.minimum(bound_w[quiet], shed.cap_w[quiet])
         fleet.order(quiet, cap_w, fleet.run[quiet] | vacated[quiet], now, urgent=False)
-        return np.union1d(lowered, quiet)
+        return falls | loose | vacated
 
     def _within_limits(
         self, raises: Raises, picture: Picture, shed: Shed, wanted: list[Levels]

@@ -21,6 +21,8 @@ class Inventory:
         self.type_index = {kind.name: index for index, kind in enumerate(site.server_types)}
         self.workload_index = {each.name: index for index, each in enumerate(site.workloads)}
         self.hall = np.array([self.hall_index[server.hall] for server in site.servers])
+        self._runs = np.flatnonzero(np.diff(self.hall, prepend=-1))
+        """Where each stretch of servers in one hall begins."""
         self.type = np.array([self.type_index[server.type] for server in site.servers])
         racks: dict[tuple[str, str], int] = {}
         self.rack = np.array(
@@ -64,4 +66,5 @@ class Inventory:
         return float(chosen.sum(dtype=np.float64))
 
     def by_hall(self, values: Floats | Mask) -> Floats:
-        return sum_by(self.hall, values, self.halls)
+        runs = np.add.reduceat(values, self._runs, dtype=np.float64)
+        return sum_by(self.hall[self._runs], runs, self.halls)

@@ -110,13 +110,16 @@ class Market:
         return Plan(cap_w, paused, speed, np.where(price > FREE, np.exp(price), 0.0))
 
     def _share(self, price: Floats) -> Floats:
-        wanted = np.exp(np.minimum((self._full_price - price) * self._elasticity, 0.0).clip(-30))
+        exponent = ((self._full_price - price) * self._elasticity).clip(-30, 0)
+        wanted = np.exp(exponent, dtype=np.float32)
         return np.minimum(np.maximum(wanted, self._least), self._most)
 
-    def _draw_w(self, hall_price: Floats, paused: Mask | None) -> Floats:
-        price = hall_price[self._hall]
+    def _jobs_w(self, price: Floats, paused: Mask | None) -> Floats:
         runs = price <= self.pause_price if paused is None else ~paused
-        job_w = (self._cappable_w * self._share(price) + self._stuck_w) * runs
+        return (self._cappable_w * self._share(price) + self._stuck_w) * runs
+
+    def _draw_w(self, hall_price: Floats, paused: Mask | None) -> Floats:
+        job_w = self._jobs_w(hall_price[self._hall], paused)
         return self._fixed_w + sum_by(self._hall, job_w, self._halls)
 
     def _clear(self, hall_aim_w: Floats, site_aim_w: float, paused: Mask | None) -> Floats:
@@ -134,12 +137,13 @@ class Market:
                 fits = self._draw_w(middle, paused) <= hall_aim_w
                 low, high = np.where(fits, low, middle), np.where(fits, middle, high)
             price = np.where(over, high, price)
-        servers_aim_w = site_aim_w - self._overhead_w
-        if self._draw_w(price, paused).sum() <= servers_aim_w:
+        jobs_aim_w = site_aim_w - self._overhead_w - self._fixed_w.sum()
+        job_price = price[self._hall]
+        if self._jobs_w(job_price, paused).sum() <= jobs_aim_w:
             return price
         for _ in range(BISECTIONS):
             site_price = (lowest + highest) / 2
-            if self._draw_w(np.maximum(price, site_price), paused).sum() <= servers_aim_w:
+            if self._jobs_w(np.maximum(job_price, site_price), paused).sum() <= jobs_aim_w:
                 highest = site_price
             else:
                 lowest = site_price
