@@ -15,6 +15,8 @@ from wattlease.ledger.records import Event
 from wattlease.model.api import MAX_LIVE_EVENTS, MAX_NOTICE_S, EventRequest, ProblemError
 from wattlease.model.timing import LeaseTime
 
+EARLY_S = 0.06
+"""A meter that samples 20 times a second must see the target met by the deadline."""
 LINGER_S = 0.25
 """A limit is kept this long past its window, for the difference between calendars."""
 LATE_S = 5.0
@@ -145,7 +147,13 @@ class Events:
         start, due, end = map(office.clock.lease_time, (event.start, event.due, event.end))
         scope = office.inventory.scope(event.request.hall)
         return Limit(
-            event.request.id, scope, target_w, event.baseline_w, start, due, end + LINGER_S
+            event.request.id,
+            scope,
+            target_w,
+            event.baseline_w,
+            start,
+            due - EARLY_S,
+            end + LINGER_S,
         )
 
     def _refuse_with_offer(self, event: Event, limit: Limit, picture: Picture) -> None:

@@ -132,7 +132,7 @@ class Governor:
         next_w = max(next_w, float(raises.level_w[inside][:1].sum()))
         needed_w = shed.settled_w(these) + next_w - these.aim_w
         if needed_w > these.band_w:
-            shed.toward(plan, these, needed_w)
+            shed.toward(plan, these, needed_w, urgent=False)
         if not shed.caps_can_land(these):
             return
         hall_aims_w, site_aim_w = self.aims_w(wanted)
@@ -144,7 +144,7 @@ class Governor:
             needed_w = excess_w * 1.1 * 1.5**attempt + these.band_w
             aims_w[these.limit.scope] = shed.settled_w(these) - needed_w
             deeper = market.solve_caps(aims_w[:WHOLE_SITE], aims_w[WHOLE_SITE], plan.paused)
-            shed.toward(deeper, these, needed_w)
+            shed.toward(deeper, these, needed_w, urgent=True)
         shed.bridge(market, these)
 
     def _order_lowerings(self, picture: Picture, shed: Shed, plan: Plan) -> Mask:

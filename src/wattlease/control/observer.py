@@ -77,8 +77,8 @@ class Observer:
         draws = Draws(rest_w, low_w, high_w, capless, blind)
         level_w = draws.level_w(seen_cap_w, running)
         self._note_changes(seen_cap_w, running, pausing, level_w, heard, now)
-        settle_s = np.where(running, ratings.cap_check_s, ratings.pause_settle_s)
-        verified = heard >= self._changed_at + settle_s + ratings.meter_lag_s * ~running
+        settle_s = np.where(running, ratings.cap_settle_s, ratings.pause_settle_s)
+        verified = heard > self._changed_at + settle_s + ratings.meter_lag_s + 1e-3
 
         # Any leader before this one may have raised a server that has not answered this one.
         doubted = ~in_term & has_job & ~off
@@ -94,7 +94,6 @@ class Observer:
         top_w[copying] = np.maximum(top_w[copying], np.minimum(copying_w, top_cap_w[copying]))
         claimable = fleet.raise_from != 0
         silent = ~responsive & ~off & ~roster.asleep
-        steady = verified & responsive & ~blind
         metered = (verified | self._trimmed) & responsive & ~blind
         return Picture(
             now=now,
@@ -120,7 +119,9 @@ class Observer:
             changed_at=self._changed_at,
             verified=verified,
             lapse_at=self._grants.quiet_since(now) + timing.lease_s + timing.guard_s,
-            error_w=self._errors(level_w, steady & (phase != Phase.SAVING), responsive, heard),
+            error_w=self._errors(
+                level_w, metered & verified & (phase != Phase.SAVING), responsive, heard
+            ),
             overhead_w=self.overhead_w,
             estimate_w=self._estimate(draws, level_w, metered, silent, heard, now),
             metered=metered,
@@ -207,6 +208,7 @@ class Observer:
             np.abs(level_w[changed] - self._was_w[changed]) < TRIM * level_w[changed]
         )
         self._error_w[changed[~trimmed]] = self._error_samples[changed[~trimmed]] = 0
+        self._error_samples[changed] //= 2
 
     def _errors(self, level_w: Floats, steady: Mask, responsive: Mask, heard: Floats) -> Floats:
         fresh = np.flatnonzero(steady & (heard > self._sampled_at + self._site.timing.renew_s / 2))

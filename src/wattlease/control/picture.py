@@ -100,6 +100,11 @@ class Picture:
     def controlled(self) -> Mask:
         return self.responsive & self.has_job & ~self.draws.blind
 
+    @cached_property
+    def rested(self) -> Mask:
+        """It may be trimmed. Each new cap restarts its agent's check, so trims must be rare."""
+        return self.changed_at + 2 * self.ratings.cap_check_s < self.now
+
     def offset_w(self, scope: int) -> float:
         if scope == WHOLE_SITE:
             return float(self.error_w.sum()) + self.overhead_w

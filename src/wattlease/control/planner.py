@@ -16,6 +16,8 @@ STICKINESS = 0.05
 """A paused job resumes only once the price is this far under what paused it."""
 BACKSTOP = 1.05
 """Under a limit even a job at full speed has a cap, this far above its usual peak."""
+WORTH_AN_ORDER = 0.015
+"""A change under this share of a job's draw is a trim: made only for the aim's sake, and seldom."""
 BISECTIONS = 22
 FREE = -1e3
 """The log of the price where there is no limit."""

@@ -7,12 +7,10 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.fleet import Fleet
 from wattlease.control.picture import Picture
-from wattlease.control.planner import Plan
+from wattlease.control.planner import WORTH_AN_ORDER, Plan
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 
-WORTH_AN_ORDER = 0.015
-"""Under a limit, a cap is not raised by less than this share unless the scope is under its aim."""
 FIRST_STEP = 1.02
 
 
@@ -42,6 +40,9 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
     below &= (picture.phase >= Phase.READY) & (picture.phase <= Phase.HELD)
     # Raising a cap that does not work would only hide that it does not.
     below &= ~(draws.capless & picture.run & (plan.hall_price[inventory.hall] > 0))
+    # A job resumed while its cap is still falling would overshoot the level that it is charged.
+    settled = picture.changed_at + picture.ratings.cap_check_s < picture.now
+    below &= picture.run | settled | (picture.phase == Phase.READY)
     # A gang starts together, so no rank is launched until all have their shards.
     unready = gangs.tally(~picture.current | (picture.phase < Phase.READY)) > 0
     below &= ~(gangs.servers(unready) & (picture.phase == Phase.READY))
@@ -51,8 +52,7 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
     low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], inventory.idle_w[at]
     most_w = np.where(picture.measured[at], high_w, inventory.peak_w[at])
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
-    settled = picture.changed_at[at] + picture.ratings.cap_check_s < picture.now
-    above = settled & (from_w >= most_w)
+    above = settled[at] & (from_w >= most_w)
     step_w = np.where(
         above, goal_w, np.clip(most_w * FIRST_STEP, from_w, np.maximum(goal_w, from_w))
     )
@@ -64,8 +64,7 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
         return (np.minimum(low_w, under_w) + np.minimum(high_w, under_w)) / 2
 
     rise_w = level_w(cap_w) - np.where(resumes, idle_w, level_w(from_w))
-    unsure = capless | (~settled & (picture.phase[at] != Phase.READY))
-    quick_w = resumes * (np.where(unsure, most_w, np.minimum(most_w, cap_w)) - idle_w)
+    quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, cap_w)) - idle_w)
     slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0) * ~capless
 
     row = gangs.row[at]
@@ -78,7 +77,9 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
     np.maximum.at(job_worth, row, worth)
     free = plan.hall_price[inventory.hall[at]] == 0
     large = cap_w - from_w > WORTH_AN_ORDER * high_w
-    worthwhile = resumes | large | free | np.isin(inventory.hall[at], fine_halls)
+    fine = np.isin(inventory.hall[at], fine_halls) & picture.rested[at]
+    matters = (from_w < high_w) | (cap_w >= inventory.peak_w[at])
+    worthwhile = resumes | large | (matters & (free | fine))
     worthwhile &= resumes | (cap_w > from_w + 1)
     order = np.lexsort((row, -job_worth[row]))
     order = order[worthwhile[order]]

@@ -5,7 +5,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
 from wattlease.control.limits import Levels
 from wattlease.control.picture import Picture, cap_course, failure_margin_w
-from wattlease.control.planner import Market, Plan
+from wattlease.control.planner import WORTH_AN_ORDER, Market, Plan
 
 LEAST_REACH_S = 0.05
 ROUNDS = 20
@@ -35,15 +35,18 @@ class Shed:
         np.minimum(self.cap_w, gangs.spread(plan.cap_w), out=self.cap_w, where=chosen)
         self.run &= ~gangs.servers(jobs & plan.paused)
 
-    def toward(self, plan: Plan, levels: Levels, needed_w: float) -> None:
+    def toward(self, plan: Plan, levels: Levels, needed_w: float, urgent: bool) -> None:
         """Move just enough jobs to the plan, those furthest above it first."""
         picture, gangs = self._picture, self._picture.gangs
         planned_w = picture.draws.level_w(gangs.spread(plan.cap_w), ~gangs.servers(plan.paused))
         saved_w = gangs.sum(np.maximum(self.level_w() - planned_w, 0) * picture.controlled)
         saved_w *= picture.jobs_within(levels.limit.scope)
-        above = np.flatnonzero(saved_w > 0)
-        furthest = -(saved_w / (gangs.size * picture.job_want_w))[above]
-        above = above[np.argsort(furthest, kind="stable")]
+        share = saved_w / (gangs.size * picture.job_want_w)
+        if not urgent:
+            restless = gangs.tally(picture.controlled & ~picture.rested) > 0
+            share[restless & (share < WORTH_AN_ORDER)] = 0
+        above = np.flatnonzero(share > 0)
+        above = above[np.argsort(-share[above], kind="stable")]
         jobs = np.zeros(gangs.count, bool)
         jobs[above[: enough(saved_w[above], needed_w)]] = True
         self.take(plan, jobs)

@@ -1,0 +1,67 @@
+"""Cases that once went wrong, each on a site small enough to simulate in seconds."""
+
+from msgspec.structs import replace
+
+from wattlease.drill.scenario import (
+    Event,
+    Fault,
+    JobGroup,
+    Layout,
+    Physics,
+    Profile,
+    Scenario,
+    ServerGroup,
+)
+from wattlease.sim.plan import Plan
+from wattlease.sim.run import Run
+
+SITE = Scenario(
+    name="small-site",
+    seed=1,
+    duration_s=45,
+    server_types=(ServerGroup("gpu", 60, idle_w=1150, min_cap_w=4650, peak_w=7400),),
+    site=Layout(halls=1, controllers=3, stores=3, ramp_mw_per_s=0.05, byte_scale=1e-8),
+    workloads=(Profile("work", "gpu", busy_w=6500, slowdown=0.3),),
+    jobs=(JobGroup("work", 60),),
+)
+
+
+def play(**changes):
+    run = Run(Plan(replace(SITE, **changes)))
+    outcome = run.play()
+    assert outcome.violations == []
+    return run, outcome.figures.events[-1]
+
+
+def test_a_request_sent_while_every_controller_is_dead_gets_the_true_baseline():
+    _, event = play(
+        events=(Event("e", at_s=18, deadline_s=15, hold_s=10, drop_mw=0.1, expect="accept"),),
+        faults=(Fault(kind="kill", target="controller", at_s=11, share=1.0, for_s=14),),
+    )
+    assert 0.3 < event.baseline_mw < 0.38, "it is between the free and the self-capped power"
+
+
+def test_a_small_quick_drop_pauses_little_more_than_the_fault_budget():
+    run, _ = play(
+        events=(Event("e", at_s=10, deadline_s=1, hold_s=5, drop_mw=0.001, expect="accept"),),
+        duration_s=20,
+    )
+    assert max(sample.values()[4] for sample in run.cluster.samples) <= 8
+
+
+def test_an_offer_is_kept_when_pauses_and_meters_have_no_lag():
+    asked = Event("e", at_s=10, deadline_s=1, hold_s=5, drop_mw=0.39, take_offer=True)
+    _, offer = play(
+        events=(asked,), physics=Physics(pause_settle_s=0, meter_lag_s=0), duration_s=20
+    )
+    assert (offer.id, offer.result) == ("e-offer", "accepted")
+
+
+def test_a_workload_declared_to_suffer_from_caps_is_found_not_to():
+    hardy = Profile("hardy", "gpu", busy_w=6500, slowdown=0.9, true_slowdown=0.05)
+    _, event = play(
+        workloads=(*SITE.workloads, hardy),
+        jobs=(JobGroup("work", 30), JobGroup("hardy", 30)),
+        events=(Event("e", at_s=10, deadline_s=10, hold_s=20, drop_mw=0.04, expect="accept"),),
+    )
+    assert event.work_lost < 0.02, "capping only the other workload loses 4%"
