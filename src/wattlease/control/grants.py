@@ -106,7 +106,7 @@ class Grants:
         changed: set[int] = set()
         if self._flushed_number != fleet.table_number:
             self._flushed_number = fleet.table_number
-            groups = np.unique(self._inventory.first_relay[fleet.changed])
+            groups = np.flatnonzero(np.bincount(self._inventory.first_relay[fleet.changed]))
             changed = {*groups.tolist(), *((groups + 1) % len(self.links)).tolist()}
             self._backed &= fleet.owed_since < now
             fleet.changed[:] = False

@@ -4,6 +4,7 @@ from datetime import UTC, datetime, timedelta
 from itertools import islice
 
 import numpy as np
+from msgspec.structs import astuple
 
 from wattlease.control.admission import PARK_HORIZON_S
 from wattlease.control.inventory import WHOLE_SITE
@@ -78,7 +79,7 @@ class Reports:
             holding_starts=self._holding_starts(now),
             doing=governor.doing,
             work_share=leader.watch.work_share,
-            servers=servers.counts(np.zeros(inventory.count, int), 1)[0],
+            servers=views.ServerCounts(*map(sum, zip(*map(astuple, counts), strict=True))),
             lapses=int(office.fleet.readings["lapses"].sum()),
             halls=[
                 views.HallView(name, hall_w[hall] / 1e6, self._target_mw(hall, now), counts[hall])

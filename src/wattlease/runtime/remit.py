@@ -27,7 +27,7 @@ class Remit:
         tallied = sum(tally.stamp + tally.power_w for tally in digest.tallies)
         if not math.isfinite(digest.stamp + digest.up_s + tallied):
             return False
-        servers = np.frombuffer(digest.readings, _READING)["server"]
+        servers = np.frombuffer(digest.readings, _READING)["server"].copy()
         first, second = ((servers >= each.start) & (servers < each.stop) for each in groups)
         replies_fit = all(
             server in groups[0] or server in groups[1] for server, _ in digest.replies

@@ -31,4 +31,5 @@ class Throttle:
                 raise ConnectionError("the client left")
             # Counting from when the last one was due keeps late wake-ups from adding up.
             self._free_at = max(self._free_at, asked_at) + payload * share / self._bytes_per_s
-            time.sleep(max(0.0, self._free_at - clock.now()))
+            if (wait_s := self._free_at - clock.now()) > 0:
+                time.sleep(wait_s)

@@ -6,6 +6,7 @@ bytes are not signed themselves: their digest is.
 
 import contextlib
 import hmac
+import math
 import os
 import socket
 import struct
@@ -35,6 +36,7 @@ _TAG_BYTES = 32
 _MAX_FRAME_BYTES = 1024
 _LENGTH = struct.Struct("!H")
 _RETRANSMIT_S = 0.05
+_READ_AHEAD_BYTES = 4096
 
 _Size = Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
 
@@ -115,6 +117,7 @@ class Channel:
         self._patience_s = HANDSHAKE_S
         self._send_key = self._receive_key = b""
         self._sent = self._received = 0
+        self._unread = b""
         self._busy = threading.Lock()
 
     @classmethod
@@ -183,7 +186,7 @@ class Channel:
                 self._retransmit(deadline)
             if delay_s:
                 time.sleep(delay_s)
-        self._socket.settimeout(self._patience_s)
+        self._allow(self._patience_s)
         self._socket.sendall(data)
 
     def read(self, count: int) -> bytes:
@@ -208,8 +211,18 @@ class Channel:
     def close(self) -> None:
         self._socket.close()
 
+    def _allow(self, timeout_s: float) -> None:
+        """Every system call hands the interpreter to another thread, so none is made in vain."""
+        if not math.isclose(self._socket.gettimeout() or 0.0, timeout_s, rel_tol=0.02):
+            self._socket.settimeout(timeout_s)
+
     def _some(self, count: int, deadline: float) -> bytes:
-        self._socket.settimeout(max(deadline - clock.now(), 0.001))
+        data = self._unread or self._receive(max(count, _READ_AHEAD_BYTES), deadline)
+        self._unread = data[count:]
+        return data[:count]
+
+    def _receive(self, count: int, deadline: float) -> bytes:
+        self._allow(max(deadline - clock.now(), 0.001))
         data = self._socket.recv(count)
         if not data:
             raise ConnectionError("the connection was closed")
