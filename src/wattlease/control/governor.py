@@ -2,13 +2,12 @@
 
 import numpy as np
 
-from wattlease.control import bound
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet import Fleet
 from wattlease.control.inventory import WHOLE_SITE, Inventory
 from wattlease.control.limits import Levels, Limit, levels
 from wattlease.control.picture import Picture
-from wattlease.control.planner import Market, Plan
+from wattlease.control.planner import BACKSTOP, Market, Plan
 from wattlease.control.raising import Raises, wanted_raises
 from wattlease.control.ramp import Ramp
 from wattlease.control.shedding import Shed
@@ -51,9 +50,6 @@ class Governor:
         shed = Shed(picture)
         if wanted:
             market = Market(picture, min(each.at for each in wanted))
-            for each in wanted:
-                scope, sum_w = each.limit.scope, bound.most_w(picture, each) - each.band_w / 2
-                market.sums_w[scope] = min(market.sums_w[scope], sum_w)
             plan = market.solve(*self.aims_w(wanted))
             self._probe(picture, plan, shed)
             for each in wanted:
@@ -63,20 +59,13 @@ class Governor:
             peak_w, nobody = self._inventory.peak_w[gangs.heads], np.zeros(gangs.count, bool)
             plan = Plan(peak_w, nobody, np.ones(gangs.count), np.zeros(self._inventory.halls))
         under_aim = [
-            each.limit
-            for each in wanted
-            if shed.settled_w(each) < each.aim_w - 2 * each.band_w
-            and bound.spare_w(picture, each) > 2 * each.band_w
+            each.limit for each in wanted if shed.settled_w(each) < each.aim_w - 2 * each.band_w
         ]
         halls = range(self._inventory.halls)
         fine = np.array([hall for hall in halls if any(x.covers(hall) for x in under_aim)], int)
         raises = wanted_raises(picture, self._fleet, plan, fine)
         for each in wanted:
             self._lower(shed, market, plan, each, wanted, raises)
-            if self._inventory.policy.bounded:
-                rises_w = bound.rises_w(picture, raises, each)
-                next_w = max(min(rises_w.sum(), self._ramp.budget_w), rises_w[:1].sum())
-                bound.lower(picture, shed, plan, each, float(next_w))
         lowered = self._order_lowerings(picture, shed, plan)
         raises = raises[~lowered[raises.servers]]
         self.waiting_w = self._inventory.by_hall(picture.top_w * (self._fleet.rise_cap_w > 0))
@@ -169,9 +158,7 @@ class Governor:
             self.doing = f"to keep a limit: capped {len(lowered) - paused} servers, paused {paused}"
         # These change no draw now: backstops, and the lowest cap wherever nothing runs.
         idle = ~picture.has_job | ~shed.run
-        backstop_w = np.maximum(
-            gangs.spread(plan.cap_w), picture.draws.high_w * self._inventory.policy.backstop
-        )
+        backstop_w = np.maximum(gangs.spread(plan.cap_w), picture.draws.high_w * BACKSTOP)
         bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
         loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
         # An order to pause must not outlast its job, or it would freeze an adopted one.
@@ -194,14 +181,12 @@ class Governor:
                 elapsed_s = picture.now - max(self._cycled_at, limit.due)
                 limit.credit_j += (under_w - each.owed_w) * elapsed_s
                 self.over_limit |= bound_w > each.ceiling_w
-            sum_spare_w = bound.spare_w(picture, each)
-            spare_w = min(each.ceiling_w - each.band_w - bound_w, sum_spare_w)
+            spare_w = each.ceiling_w - each.band_w - bound_w
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
             room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
             inside = self._inventory.within(scope)[raises.servers]
             safe_w = each.top_w - bound_w - _hidden_w(picture, raises, scope)
             fits = np.cumsum(raises.level_w * inside) <= np.minimum(room_w, safe_w)
-            fits &= np.cumsum(bound.rises_w(picture, raises, each)) <= sum_spare_w
             raises = raises[fits | ~inside]
         return raises
 

@@ -3,7 +3,6 @@
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask, sum_by
-from wattlease.control.policy import Policy
 from wattlease.model.api import ProblemError
 from wattlease.model.site import SILENT_SHARE, Site
 
@@ -12,8 +11,6 @@ WHOLE_SITE = -1
 
 
 class Inventory:
-    policy = Policy()
-
     def __init__(self, site: Site, has_switches: bool) -> None:
         self.site = site
         self.count = len(site.servers)

@@ -114,7 +114,6 @@ class Observer:
             cap_w=np.where(claimable, fleet.cap_w, np.minimum(fleet.cap_w, seen_cap_w)),
             run=(fleet.run | ~roster.pausable) & (running | claimable),
             top_w=top_w,
-            top_cap_w=top_cap_w,
             top_run=top_run,
             was_w=self._was_w,
             changed_at=self._changed_at,

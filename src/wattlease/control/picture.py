@@ -72,7 +72,6 @@ class Picture:
     run: Mask
     top_w: Floats
     """The highest level that it has reported or may have been granted."""
-    top_cap_w: Floats
     top_run: Mask
     was_w: Floats
     """Its level before its last change, which began at `changed_at`."""
@@ -136,19 +135,6 @@ class Picture:
     def bound_w(self, at: LeaseTime, scope: int) -> float:
         held_w, margin_w = self.held(at, scope)
         return self.inventory.total(held_w, scope) + margin_w + self.offset_w(scope)
-
-    def charge_w(self, cap_w: Floats, run: Mask) -> Floats:
-        """The most that each server can draw. A stuck one shows only once its job wants more."""
-        peak_w, draws = self.inventory.peak_w, self.draws
-        cap_w = cap_w + (peak_w - cap_w) * np.where(draws.capless, 1, self.ratings.cap_stuck_share)
-        return np.where(run | draws.blind, cap_w, draws.rest_w)
-
-    def granted_w(self, at: LeaseTime) -> Floats:
-        """Each server's charge at `at`, by acknowledged orders alone."""
-        lapsed = self.silent & (self.lapse_at + self.ratings.cap_settle_s < at)
-        safe_w = np.minimum(self.top_cap_w, self.inventory.safe_cap_w)
-        charge_w = self.charge_w(np.where(lapsed, safe_w, self.top_cap_w), self.top_run)
-        return np.where(self.top_run, charge_w, self.top_w)
 
     def if_cut_w(self, from_w: Floats, left_s: float) -> Floats:
         """Where each server is after `left_s` if it hears nothing from now on."""

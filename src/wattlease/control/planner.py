@@ -14,6 +14,8 @@ from wattlease.model.timing import LeaseTime
 
 STICKINESS = 0.05
 """A paused job resumes only once the price is this far under what paused it."""
+BACKSTOP = 1.05
+"""Under a limit even a job at full speed has a cap, this far above its usual peak."""
 WORTH_AN_ORDER = 0.015
 """A change under this share of a job's draw is a trim: made only for the aim's sake, and seldom."""
 BISECTIONS = 22
@@ -63,15 +65,6 @@ class Market:
         rest_w = np.where(picture.controlled, inventory.idle_w, held_w)
         self._fixed_w = inventory.by_hall(rest_w) + picture.error_w
         self._overhead_w = picture.overhead_w
-        self._policy = policy = inventory.policy
-        self.sums_w = np.full(self._halls + 1, NEVER)
-        """The most that may be granted in each hall, and last on the whole site."""
-        self._unmoved = stuck + (controlled - stuck) * picture.ratings.cap_stuck_share
-        self._moved = controlled - self._unmoved
-        self._fixed_charge_w = np.zeros(self._halls)
-        if policy.bounded:
-            charge_w = np.where(picture.controlled, inventory.idle_w, picture.granted_w(at))
-            self._fixed_charge_w = inventory.by_hall(charge_w)
 
         exponent = np.clip(self._slowdown, 0.01, 0.98)
         self._elasticity = 1 / (1 - exponent)
@@ -80,15 +73,9 @@ class Market:
             self.value * share**self._slowdown / (self._cappable_w * share + self._stuck_w + 1e-3)
             for share in (self._least, self._most)
         ]
-        if policy.swing_price > 1:
-            unclipped = np.clip(self._share_at(self._low_w), self._least, self._most)
-            worth = [
-                self.value * share**self._slowdown / (self._charge_w(share) + 1e-3)
-                for share in (self._least, unclipped, self._most)
-            ]
         was_paused = gangs.tally(picture.controlled & ~picture.run) > 0
         tie_break = (heads * 0.6180339887 % 1) * 0.01
-        self.pause_price = np.log(np.max(worth, axis=0)) - STICKINESS * was_paused + tie_break
+        self.pause_price = np.log(np.maximum(*worth)) - STICKINESS * was_paused + tie_break
         self.pause_price[stalled] -= 10
         self.pause_price[roster.leaving[heads]] += 10  # It cannot checkpoint while paused.
         self.pause_price[~roster.pausable[heads]] = NEVER
@@ -115,43 +102,27 @@ class Market:
 
     def _plan(self, price: Floats, hall_aim_w: Floats, site_aim_w: float, paused: Mask) -> Plan:
         share = self._share(price[self._hall])
+        level_w = self._idle_w + share * self._span_w
+        cap_w = np.where(level_w > self._low_w, 2 * level_w - self._low_w, level_w)
         limited = np.isfinite(hall_aim_w)[self._hall] | np.isfinite(site_aim_w)
-        cap_w = np.where(limited, self._cap_w(share), NEVER)
+        free_w = np.where(limited, self._high_w * BACKSTOP, NEVER)
+        cap_w = np.where(limited & (share < 1), np.ceil(cap_w), free_w)
         cap_w = np.clip(np.where(paused, 0, cap_w), self._min_cap_w, self._peak_w)
         speed = np.where(paused, 0.0, share**self._slowdown)
         return Plan(cap_w, paused, speed, np.where(price > FREE, np.exp(price), 0.0))
 
-    def _cap_w(self, share: Floats) -> Floats:
-        level_w = self._idle_w + share * self._span_w
-        cap_w = np.where(level_w > self._low_w, 2 * level_w - self._low_w, level_w)
-        cap_w = np.where(share < 1, np.ceil(cap_w), self._high_w * self._policy.backstop)
-        return np.clip(cap_w, self._min_cap_w, self._peak_w)
-
-    def _charge_w(self, share: Floats) -> Floats:
-        """What each job adds to the sum of caps by running."""
-        capped_w = self._moved * (self._cap_w(share) - self._idle_w)
-        return capped_w + self._unmoved * (self._peak_w - self._idle_w)
-
     def _share(self, price: Floats) -> Floats:
-        share = self._bought(price)
-        if self._policy.swing_price == 1:
-            return share
-        dearer = self._bought(price + np.log(self._policy.swing_price))
-        return np.minimum(share, np.maximum(dearer, self._share_at(self._low_w)))
-
-    def _bought(self, price: Floats) -> Floats:
-        wanted = np.exp(np.minimum((self._full_price - price) * self._elasticity, 0.0).clip(-30))
+        exponent = ((self._full_price - price) * self._elasticity).clip(-30, 0)
+        wanted = np.exp(exponent, dtype=np.float32)
         return np.minimum(np.maximum(wanted, self._least), self._most)
 
-    def _totals_w(self, hall_price: Floats, paused: Mask | None) -> Floats:
-        """By hall: a row of mean draws, and one of the caps' sums."""
-        price = hall_price[self._hall]
+    def _jobs_w(self, price: Floats, paused: Mask | None) -> Floats:
         runs = price <= self.pause_price if paused is None else ~paused
-        share, charge_w = self._share(price), self._fixed_charge_w
-        job_w = (self._cappable_w * share + self._stuck_w) * runs
-        if self._policy.bounded:
-            charge_w = charge_w + sum_by(self._hall, self._charge_w(share) * runs, self._halls)
-        return np.array([self._fixed_w + sum_by(self._hall, job_w, self._halls), charge_w])
+        return (self._cappable_w * self._share(price) + self._stuck_w) * runs
+
+    def _draw_w(self, hall_price: Floats, paused: Mask | None) -> Floats:
+        job_w = self._jobs_w(hall_price[self._hall], paused)
+        return self._fixed_w + sum_by(self._hall, job_w, self._halls)
 
     def _clear(self, hall_aim_w: Floats, site_aim_w: float, paused: Mask | None) -> Floats:
         """The lowest log price in each hall that keeps within every aim, or else the highest."""
@@ -159,23 +130,22 @@ class Market:
         if not len(self.value):
             return price
         lowest = float(min(self._full_price.min(), self.pause_price.min())) - 0.1
-        lowest -= float(np.log(self._policy.swing_price))
         highest = float(np.log(self.value / self._span_w).max()) + 25
-        halls_w = np.array([hall_aim_w, self.sums_w[:-1]])
-        over = (self._totals_w(price, paused) > halls_w).any(axis=0)
+        over = self._draw_w(price, paused) > hall_aim_w
         if over.any():
             low, high = np.full(self._halls, lowest), np.full(self._halls, highest)
             for _ in range(BISECTIONS):
                 middle = (low + high) / 2
-                fits = (self._totals_w(middle, paused) <= halls_w).all(axis=0)
+                fits = self._draw_w(middle, paused) <= hall_aim_w
                 low, high = np.where(fits, low, middle), np.where(fits, middle, high)
             price = np.where(over, high, price)
-        site_w = np.array([site_aim_w - self._overhead_w, self.sums_w[-1]])
-        if (self._totals_w(price, paused).sum(axis=1) <= site_w).all():
+        jobs_aim_w = site_aim_w - self._overhead_w - self._fixed_w.sum()
+        job_price = price[self._hall]
+        if self._jobs_w(job_price, paused).sum() <= jobs_aim_w:
             return price
         for _ in range(BISECTIONS):
             site_price = (lowest + highest) / 2
-            if (self._totals_w(np.maximum(price, site_price), paused).sum(axis=1) <= site_w).all():
+            if self._jobs_w(np.maximum(job_price, site_price), paused).sum() <= jobs_aim_w:
                 highest = site_price
             else:
                 lowest = site_price

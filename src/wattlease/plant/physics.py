@@ -73,16 +73,6 @@ class Physics:
         self._phase[column] = phase
         self._slowdown[column] = workload.slowdown
 
-    def surge(self, factor: Reals | float) -> None:
-        """Every job wants this many times as much from now on, up to its server's peak."""
-        for want_w in (self._high_w, self._low_w):
-            np.minimum(want_w * factor, self._peak_w, out=want_w, where=want_w > self._idle_w)
-
-    def most_w(self) -> float:
-        """What the caps in force would let the running jobs draw."""
-        rest_w = np.where(self.off, self._off_w, self._idle_w)
-        return float(np.where(self.running, self.cap_w, rest_w).sum())
-
     def unload(self, column: int, at: float) -> None:
         self.set_running(np.array([column]), np.array([False]), np.array([at]))
         self._high_w[column] = self._low_w[column] = self._idle_w[column]
