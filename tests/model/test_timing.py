@@ -11,8 +11,8 @@ def test_the_defaults_cap_a_silent_server_within_ten_seconds():
 @pytest.mark.parametrize(
     ("timing", "cause"),
     [
-        (Timing(lease_s=3.5), "every election caps the site"),
-        (Timing(election_s=1.0), "every election caps the site"),
+        (Timing(lease_s=3.5), "a slow election caps the site"),
+        (Timing(election_s=1.0), "a slow election caps the site"),
         (Timing(lease_s=6.0), "less than 10 s"),
         (Timing(spread_s=0.2), "sudden loss of load"),
         (Timing(heartbeat_s=0.2), "three heartbeats"),

@@ -7,7 +7,7 @@ from wattlease.control.fleet import Fleet
 from wattlease.control.inventory import WHOLE_SITE, Inventory
 from wattlease.control.limits import Levels, Limit, levels
 from wattlease.control.picture import Picture
-from wattlease.control.planner import BACKSTOP, Market, Plan
+from wattlease.control.planner import Market, Plan
 from wattlease.control.raising import Raises, wanted_raises
 from wattlease.control.ramp import Ramp
 from wattlease.control.shedding import Shed
@@ -158,7 +158,7 @@ class Governor:
             self.doing = f"to keep a limit: capped {len(lowered) - paused} servers, paused {paused}"
         # These change no draw now: backstops, and the lowest cap wherever nothing runs.
         idle = ~picture.has_job | ~shed.run
-        backstop_w = np.maximum(gangs.spread(plan.cap_w), picture.draws.high_w * BACKSTOP)
+        backstop_w = np.maximum(gangs.spread(plan.cap_w), picture.draws.high_w)
         bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
         loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
         # An order to pause must not outlast its job, or it would freeze an adopted one.

@@ -71,6 +71,8 @@ class Observer:
         job_want_w, low_w, high_w = self._wants(measured, now)
         blind = ((flags & leases.BLIND != 0) | overdue) & has_job & ~off
         capless = (flags & (leases.OVER_CAP | leases.STUCK) != 0) | blind
+        # Its level is unknown until its cap is seen to work, so there is no error to learn.
+        self._error_w[capless] = self._error_samples[capless] = 0
         rest_w = np.where(
             (off & fleet.dark) | roster.confirmed_off, inventory.off_w, inventory.idle_w
         )
@@ -120,7 +122,7 @@ class Observer:
             verified=verified,
             lapse_at=self._grants.quiet_since(now) + timing.lease_s + timing.guard_s,
             error_w=self._errors(
-                level_w, metered & verified & (phase != Phase.SAVING), responsive, heard
+                level_w, metered & verified & ~capless & (phase != Phase.SAVING), responsive, heard
             ),
             overhead_w=self.overhead_w,
             estimate_w=self._estimate(draws, level_w, metered, silent, heard, now),

@@ -14,8 +14,6 @@ from wattlease.model.timing import LeaseTime
 
 STICKINESS = 0.05
 """A paused job resumes only once the price is this far under what paused it."""
-BACKSTOP = 1.05
-"""Under a limit even a job at full speed has a cap, this far above its usual peak."""
 WORTH_AN_ORDER = 0.015
 """A change under this share of a job's draw is a trim: made only for the aim's sake, and seldom."""
 BISECTIONS = 22
@@ -105,7 +103,8 @@ class Market:
         level_w = self._idle_w + share * self._span_w
         cap_w = np.where(level_w > self._low_w, 2 * level_w - self._low_w, level_w)
         limited = np.isfinite(hall_aim_w)[self._hall] | np.isfinite(site_aim_w)
-        free_w = np.where(limited, self._high_w * BACKSTOP, NEVER)
+        # Under a limit even a job at full speed is capped at its usual peak, in case it wants more.
+        free_w = np.where(limited, np.ceil(self._high_w), NEVER)
         cap_w = np.where(limited & (share < 1), np.ceil(cap_w), free_w)
         cap_w = np.clip(np.where(paused, 0, cap_w), self._min_cap_w, self._peak_w)
         speed = np.where(paused, 0.0, share**self._slowdown)

@@ -81,7 +81,7 @@ class ServerViews:
             & (picture.phase > Phase.READY)
             & (picture.phase < Phase.DONE),
             "capped": (picture.flags & leases.LEASED == 0)
-            | (picture.running & (cap_w < picture.draws.high_w)),
+            | (picture.running & (cap_w < 0.99 * picture.draws.high_w)),
         }
         codes = [STATES.index(name) for name in tests]
         return np.select(list(tests.values()), codes, STATES.index("leased"))

@@ -69,7 +69,7 @@ class Timing(Struct, frozen=True, forbid_unknown_fields=True):
         if shortest_s <= needed_s:
             raise ValueError(
                 f"the shortest lease (lease_s - spread_s = {shortest_s:.2f} s) must exceed a "
-                f"failover and two renewals ({needed_s:.2f} s), or every election caps the site"
+                f"failover and two renewals ({needed_s:.2f} s), or a slow election caps the site"
             )
         if self.spread_s < 1:
             raise ValueError("timing.spread_s must be 1 s or more: sudden loss of load is a hazard")
