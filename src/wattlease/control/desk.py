@@ -48,13 +48,11 @@ class Desk:
                 reply(self._status_json(now))
             case api.SubmitEvent(event=event):
                 if not leader.events.answer_again(event, reply, now):
-                    fired = event.id.startswith("level-") and leader.ladder.fire(event, now)
                     picture = leader.look(now)
                     if leader.settled:
                         leader.sample(picture)
                     leader.events.submit(event, actor, reply, picture)
-                    if not fired:
-                        leader.govern(picture)
+                    leader.govern(picture)
             case api.GetLog():
                 leader.recent(now)
                 jobs.read_log(request, reply)

@@ -4,15 +4,14 @@ from collections.abc import Callable
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats
 from wattlease.control.fleet import Fleet
 from wattlease.control.inventory import Inventory
-from wattlease.model.leases import ORDER_FIELDS, UNRANKED, Digest, Grant, Level
+from wattlease.model.leases import ORDER_FIELDS, Digest, Grant
 from wattlease.model.tasks import Task
 from wattlease.model.timing import LeaseTime
 
 ORDER = np.dtype(ORDER_FIELDS)
-LADDER_AGAIN_S = 10.0
 SECOND_RELAY_S = 0.1
 """A relay that has not taken a table by then is backed up by its servers' second relay."""
 
@@ -32,8 +31,6 @@ class Link:
         self.table_number = 1
         self.behind_since = now
         self.tasks: list[tuple[int, Task]] = []
-        self.ladder = 0, b""
-        self.ladder_sent_at = LONG_AGO
 
 
 class Grants:
@@ -65,7 +62,7 @@ class Grants:
         link = self.links[index]
         if digest.boot != link.boot:
             link.boot, link.offset_s = digest.boot, now - digest.stamp
-            link.blind_before, link.ladder_sent_at = now - digest.up_s, LONG_AGO
+            link.blind_before = now - digest.up_s
         elif digest.stamp < link.stamp:
             return False
         # The quickest digest gives the best offset, and still never makes a time too early.
@@ -88,22 +85,6 @@ class Grants:
     def offset_s(self, relay: str) -> float:
         """What takes a time on a relay's clock to ours."""
         return self.links[self._index_of[relay]].offset_s
-
-    def keep_ladder(self, rung: Ints) -> None:
-        """Each relay gets its own servers' rungs with its next grant, if they have changed."""
-        for index, link in enumerate(self.links):
-            servers = self._inventory.served[index]
-            mine = self._inventory.first_relay[servers] == index
-            packed = np.where(mine, rung[servers], UNRANKED).astype("<u4").tobytes()
-            if packed != link.ladder[1]:
-                link.ladder, link.ladder_sent_at = (link.ladder[0] + 1, packed), LONG_AGO
-
-    def send_level(self, rung: int, sequence: int) -> None:
-        """The table that follows makes up for any relay that misses this."""
-        for link in self.links:
-            ladder = link.ladder if link.ladder_sent_at == LONG_AGO else None
-            level = Level(link.ladder[0], rung, sequence)
-            self._send(link.name, Grant(self._fleet.term, link.boot, ladder=ladder, level=level))
 
     def up(self, link: Link, now: LeaseTime) -> bool:
         return now - link.heard_at < 3 * self._timing.relay_s
@@ -168,8 +149,6 @@ class Grants:
             grant = Grant(
                 grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks
             )
-            if link.ladder[0] and now - link.ladder_sent_at > LADDER_AGAIN_S:
-                grant.ladder, link.ladder_sent_at = link.ladder, now
         self._send(link.name, grant)
 
     def _table(self, index: int, quoted_at: LeaseTime) -> bytes:

@@ -15,7 +15,6 @@ from wattlease.control.history import History
 from wattlease.control.host import Host
 from wattlease.control.instances import Instances
 from wattlease.control.job_desk import JobDesk
-from wattlease.control.ladder import Ladder
 from wattlease.control.observer import Observer
 from wattlease.control.office import Append, Office
 from wattlease.control.outage import Outage
@@ -89,7 +88,6 @@ class Leader:
         )
         self._observer = Observer(inventory, roster, fleet, grants)
         self.events = Events(office)
-        self.ladder = Ladder(office)
         self.watch = Watch(office, now)
         self._outage = Outage(office)
         self._instances = Instances(office)
@@ -247,7 +245,6 @@ class Leader:
             self.evacuation.tick(picture, self._saves.resting(now))
         self.sleep.tick(picture, self.evacuation.sleepy, self.may_raise(now))
         self.sample(picture)
-        self.ladder.refresh(picture)
         self.office.grants.flush(now)
 
     def sample(self, picture: Picture) -> None:

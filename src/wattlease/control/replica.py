@@ -18,7 +18,7 @@ from wattlease.control.office import Reply
 from wattlease.control.roster import Roster
 from wattlease.ledger import entries, state
 from wattlease.ledger.records import FORMAT, State
-from wattlease.model.api import Outcome, Problem, Request, SubmitEvent
+from wattlease.model.api import Outcome, Problem, Request
 from wattlease.model.copies import Fetched, Synced
 from wattlease.model.leases import Digest
 from wattlease.model.site import Site
@@ -163,9 +163,6 @@ class Replica:
         if len(self._waiting) >= MAX_WAITING:
             waiting.reply(Problem("unavailable", "too many requests are waiting"))
             return
-        request = waiting.request
-        if self.leader and isinstance(request, SubmitEvent) and request.event.id[:8] == "trigger-":
-            self.leader.ladder.fire(request.event, now)
         self._number += 1
         self._waiting[self._number] = waiting
         self._dispatch(self._number, waiting, now)

@@ -130,18 +130,6 @@ class Tally(Struct, array_like=True, gc=False):
     power_w: float
 
 
-UNRANKED = 0xFFFFFFFF
-"""In `Grant.ladder`, which has a `<u4` for each row of the table: no level pauses this server."""
-
-
-class Level(Struct, array_like=True):
-    """Pause every server below this rung, as an order with this sequence."""
-
-    ladder_number: int
-    rung: int
-    sequence: int
-
-
 class Digest(Struct, array_like=True, tag=True):
     """Relay to leader: what it has heard since the last digest that a grant quoted."""
 
@@ -167,5 +155,3 @@ class Grant(Struct, array_like=True, tag=True):
     table_number: int = 0
     table: bytes | None = None
     tasks: list[tuple[int, Task]] = []
-    ladder: tuple[int, bytes] | None = None
-    level: Level | None = None

@@ -17,7 +17,6 @@ from wattlease.model.leases import (
     Digest,
     Grant,
     Lease,
-    Level,
     Report,
 )
 from wattlease.model.site import Site
@@ -74,7 +73,6 @@ class Relay:
         self._first_pushed_at = np.zeros(len(self._servers))
         self._again_at = np.zeros(len(self._servers))
         self._pushed = np.zeros(len(self._servers), np.uint32)
-        self._ladder = 0, 0, b""
         self._pushes: deque[int] = deque()
         self._push_at = NEVER
         self._digest_at = now
@@ -117,11 +115,6 @@ class Relay:
             self._leader, self._leader_term, self._leader_has = controller, grant.term, -NEVER
         if grant.boot != self._boot:
             self._digest_at = now
-            return
-        if grant.ladder is not None:
-            self._ladder = max(self._ladder, (grant.term, *grant.ladder))
-        if grant.level is not None:
-            self._shed(grant.term, grant.level, now)
             return
         self._leader_has = max(self._leader_has, grant.stamp)
         offered = grant.term, grant.table_number
@@ -173,17 +166,6 @@ class Relay:
         self._packed[slot * len(row) : (slot + 1) * len(row)] = row
         self._last[slot] = report.session, report.counter, now
         return True
-
-    def _shed(self, term: int, level: Level, now: LeaseTime) -> None:
-        if term != self._table_term or (term, level.ladder_number) != self._ladder[:2]:
-            return
-        self._table = table = self._table.copy()
-        below = np.frombuffer(self._ladder[2], "<u4") < level.rung
-        # An agent takes a cap of 0 as its lowest.
-        table[below & (table["sequence"] < level.sequence)] = level.sequence, 0, 0, 0, False, True
-        self._orders = table.tobytes()
-        self._pushes.clear()
-        self._push_at = now
 
     def _take_table(self, grant: Grant, table: bytes, now: LeaseTime) -> None:
         if grant.term != self._table_term:
