@@ -117,6 +117,18 @@ def test_an_urgent_order_is_pushed_until_it_is_acknowledged(bench):
     assert [lease.sequence for lease in bench.leases] == [2, 2, 2]
 
 
+def test_pushes_to_a_silent_agent_slow_down_until_there_is_a_new_order(bench):
+    bench.grant(number=2, push=True)
+    del bench.leases[:]
+    for _ in range(20):
+        bench.relay.tick(bench.now)
+        bench.now += 0.16
+    assert 4 <= len(bench.leases) <= 7
+    bench.grant(number=3, push=True)
+    bench.relay.tick(bench.now)
+    assert bench.leases[-1].sequence == 3
+
+
 @pytest.mark.parametrize(("servers", "relays"), [(1, 2), (7, 2), (1001, 2), (2500, 3)])
 def test_each_server_has_two_relays_and_they_know_it(servers, relays):
     site = site_of(servers, relays)

@@ -56,17 +56,17 @@ class Fleet:
         whole[servers] = rows.view(_WHOLE_ROW)[newer]
         self.via[servers] = relay
 
-    def acknowledged(self) -> Mask:
-        readings = self.readings
-        return np.equal(readings["term"], self.term) & (readings["sequence"] >= self.sequence)
+    def acknowledged(self, servers: Ints) -> Mask:
+        in_term = np.equal(self.readings["term"][servers], self.term)
+        return in_term & (self.readings["sequence"][servers] >= self.sequence[servers])
 
     def reconcile(self, now: LeaseTime) -> None:
         """Take in acknowledgements, and withdraw the raises that nobody claimed."""
-        acknowledged = self.acknowledged()
-        self.owed_since[acknowledged] = NEVER
+        owing = np.flatnonzero(self.owed_since < NEVER)
+        self.owed_since[owing[self.acknowledged(owing)]] = NEVER
         rising = np.flatnonzero(self.rise_cap_w)
         spent = self.readings["version"][rising] != self.raise_from[rising]
-        over = rising[acknowledged[rising] & spent]
+        over = rising[self.acknowledged(rising) & spent]
         self.rise_cap_w[over] = self.raise_from[over] = 0
         patience_s = self._timing.reach_s
         late = rising[

@@ -52,6 +52,8 @@ class Grants:
         self.links = [Link(relay.name, now) for relay in inventory.site.relays]
         self._index_of = {link.name: index for index, link in enumerate(self.links)}
         self._backed = np.zeros(inventory.count, bool)
+        self._most_backed = len(inventory.served[0]) + 1
+        """At one time: two relays' own servers. More are late only in an overload."""
         self._flushed_number = 0
 
     def receive(self, sender: str, digest: Digest, now: LeaseTime) -> bool:
@@ -120,9 +122,10 @@ class Grants:
         """Ask again where an answer is overdue, and bring in second relays."""
         stalled = np.array([link.behind_since + self._patience_s < now for link in self.links])
         owing = np.flatnonzero((self._fleet.owed_since <= now) & ~self._backed)
+        owing = owing[~self._fleet.acknowledged(owing)]
+        stranded = stalled[self._inventory.first_relay[owing]]
         late = now - self._fleet.owed_since[owing] > self._timing.reach_s / 2
-        newly = owing[late | stalled[self._inventory.first_relay[owing]]]
-        newly = newly[~self._fleet.acknowledged()[newly]] if len(newly) else newly
+        newly = np.append(owing[stranded], owing[late & ~stranded])[: self._most_backed]
         self._backed[newly] = True
         backers = set(((self._inventory.first_relay[newly] + 1) % len(self.links)).tolist())
         for index, link in enumerate(self.links):

@@ -32,6 +32,7 @@ _UNPACK_ORDER = struct.Struct("<IfIf?").unpack_from
 PUSH_BATCH = 64
 PUSH_AGAIN_S = 0.15
 """A push is repeated after this, and then ever more slowly, lest repeats feed an overload."""
+MOST_REPEATS = 128
 ANSWER_S = 0.1
 """An agent that has been asked to answer at once is expected to within this."""
 MAX_REPLIES = 10_000
@@ -209,8 +210,10 @@ class Relay:
                     | (readings["sequence"] < table["sequence"])
                 )
             )
-            due = (self._pushed != table["sequence"]) | (self._again_at <= now)
-            self._pushes.extend(np.flatnonzero(owed & due).tolist())
+            new = self._pushed != table["sequence"]
+            again = np.flatnonzero(owed & ~new & (self._again_at <= now))
+            again = again[np.argsort(self._again_at[again], kind="stable")[:MOST_REPEATS]]
+            self._pushes.extend([*np.flatnonzero(owed & new).tolist(), *again.tolist()])
             if not self._pushes:
                 waiting = owed.any() and now < self._grant_end
                 self._push_at = now + PUSH_AGAIN_S if waiting else NEVER

@@ -15,8 +15,11 @@ from wattlease.runtime.relay import run_relay
 from wattlease.runtime.stores.daemon import run_store
 from wattlease.runtime.stores.throttle import Throttle
 
-NICENESS = {"guard": 10, "store": 10, "relay": 15, "agent": 15}
-"""Controllers would have machines of their own, so hundreds of others must not crowd them out."""
+NICENESS = {"guard": 10, "store": 10, "agent": 10, "relay": 16}
+"""Controllers would have machines of their own, so hundreds of others must not crowd them out.
+
+A pack of agents has about five times the work of a relay, so it gets more of a full machine.
+"""
 
 
 class Roles:
