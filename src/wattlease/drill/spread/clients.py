@@ -13,6 +13,7 @@ from wattlease.drill.local.pipe import ClusterError
 from wattlease.drill.readers import Readers
 from wattlease.drill.run import SETTLE_S
 from wattlease.drill.spread.diary import CLIENTS, Closed, Diary, Summary
+from wattlease.drill.spread.lookout import compare_clocks
 from wattlease.drill.spread.prepared import TAIL_S, Prepared, zero_of
 
 
@@ -54,6 +55,7 @@ async def run_clients(
         partner, mover = GridPartner(grid, diary, lambda _: None), _Mover(genesis, operator)
         async with asyncio.TaskGroup() as group:
             work = [grid.warm(), submit_jobs(user, diary, genesis.arrivals)]
+            work += [compare_clocks(prepared.profile("read"), diary)]
             work += [partner.play(event) for event in genesis.scenario.events]
             work += [mover.play(move_every_s)] if move_every_s else []
             tasks = [group.create_task(each) for each in work]

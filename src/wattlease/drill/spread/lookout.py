@@ -9,6 +9,7 @@ from wattlease.api.link import Link, Message
 from wattlease.api.profile import Profile
 from wattlease.drill.checks.findings import offer_id
 from wattlease.drill.scenario import Event
+from wattlease.drill.spread.diary import Diary, Skew
 from wattlease.drill.spread.layout import Machine
 from wattlease.model.site import Site
 
@@ -50,15 +51,15 @@ class Lookout:
                 return (await self._client.event(event_id)).result
             await asyncio.sleep(POLL_S)
 
-    async def ahead_s(self) -> float | None:
-        """The most by which this calendar is ahead of the leader's.
 
-        A status is a little old, so the freshest of many gives the bound.
-        """
-        ages_s = []
+async def compare_clocks(profile: Profile, diary: Diary) -> None:
+    """A status is a little old, so the freshest of many bounds this calendar's lead."""
+    ages_s = []
+    async with AsyncClient(profile, timeout_s=ASK_S) as client:
         for _ in range(CLOCK_READS):
             with suppress(ApiError):
-                at = (await self._client.status()).at
+                at = (await client.status()).at
                 ages_s.append(time.time() - at.timestamp())
             await asyncio.sleep(POLL_S)
-        return min(ages_s, default=None)
+    if ages_s:
+        diary.write(Skew(diary.now_s(), min(ages_s)))

@@ -10,11 +10,11 @@ from pathlib import Path
 from wattlease.drill.local.pipe import ClusterError
 from wattlease.drill.spread import copies
 from wattlease.drill.spread.costs import CostMeter
-from wattlease.drill.spread.diary import Began, Closed, Diary, Skew
+from wattlease.drill.spread.diary import Began, Closed, Diary
 from wattlease.drill.spread.faults import Share
 from wattlease.drill.spread.host import Host
 from wattlease.drill.spread.layout import SpreadError
-from wattlease.drill.spread.lookout import Lookout
+from wattlease.drill.spread.lookout import Lookout, compare_clocks
 from wattlease.drill.spread.prepared import TAIL_S, Prepared, zero_of
 
 READY_S = 3.0
@@ -28,7 +28,8 @@ class _Part:
         cluster_id = prepared.credentials.cluster_key().cluster_id
         self._diary = Diary(self._zero, out / name, name, cluster_id, start)
         self._host = Host(prepared, machine, data, self._diary, self._spawn)
-        self._lookout = Lookout(prepared.site, machine, prepared.profile("read"))
+        self._profile = prepared.profile("read")
+        self._lookout = Lookout(prepared.site, machine, self._profile)
         self._costs = CostMeter()
         self._tasks: list[asyncio.Task[None]] = []
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -77,12 +78,8 @@ class _Part:
         # A full collection of a large site's objects would make a fault late.
         gc.freeze()
         await self._diary.until(-READY_S)
-        self._spawn(self._compare_clocks())
+        self._spawn(compare_clocks(self._profile, self._diary))
         await share.keep_disks()
-
-    async def _compare_clocks(self) -> None:
-        if (ahead_s := await self._lookout.ahead_s()) is not None:
-            self._diary.write(Skew(self._diary.now_s(), ahead_s))
 
     async def _watch_disk(self, store: str) -> None:
         watch = copies.DiskWatch(self._host.folders.disk(store))

@@ -153,9 +153,8 @@ def judge_records(
     record.write_record(whole, out)
     # From the files, so that what is judged is what anyone else can check.
     result = merge.result(record.read_record(out))
-    machines = {
-        each.name: merge.machine_figures(each.name) for each in prepared.plan.layout.machines
-    }
+    names = [CLIENTS, *(machine.name for machine in prepared.plan.layout.machines)]
+    machines = {name: merge.machine_figures(name) for name in names}
     for name, content in ((FIGURES_FILE, result), (MACHINES_FILE, machines)):
         (out / name).write_bytes(msgspec.json.format(msgspec.json.encode(content)) + b"\n")
     return result
