@@ -1,5 +1,6 @@
 """Cases that once went wrong, each on a site small enough to simulate in seconds."""
 
+import pytest
 from msgspec.structs import replace
 
 from wattlease.drill.scenario import (
@@ -49,12 +50,15 @@ def test_a_small_quick_drop_pauses_little_more_than_the_fault_budget():
     assert max(sample.values()[4] for sample in run.cluster.samples) <= 8
 
 
-def test_an_offer_is_kept_when_pauses_and_meters_have_no_lag():
-    asked = Event("e", at_s=10, deadline_s=1, hold_s=5, drop_mw=0.39, take_offer=True)
-    _, offer = play(
-        events=(asked,), physics=Physics(pause_settle_s=0, meter_lag_s=0), duration_s=20
-    )
-    assert (offer.id, offer.result) == ("e-offer", "accepted")
+@pytest.mark.parametrize(
+    "physics",
+    [Physics(pause_settle_s=0, meter_lag_s=0), *(Physics(pause_settle_s=s) for s in (0.5, 1, 3))],
+)
+@pytest.mark.parametrize("deadline_s", [0.5, 1, 2])
+def test_an_offer_is_kept_however_long_a_pause_takes(physics, deadline_s):
+    asked = Event("e", at_s=10, deadline_s=deadline_s, hold_s=5, drop_mw=0.39, take_offer=True)
+    _, last = play(events=(asked,), physics=physics, duration_s=30)
+    assert (last.id, last.result) == ("e-offer", "accepted") or last.feasible_mw == 0
 
 
 def test_a_workload_declared_to_suffer_from_caps_is_found_not_to():

@@ -10,7 +10,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Mask, fitting, largest_sum
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.limits import Limit, lead_s
-from wattlease.control.picture import Picture, cap_course, failure_margin_w
+from wattlease.control.picture import Picture, cap_course, failure_margin_w, pause_course
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import LeaseTime
 
@@ -112,10 +112,12 @@ class Admission:
             np.where(busy, draws.level_w(cap_w, ~picture.off), rest_w)
             for cap_w in (inventory.peak_w, inventory.min_cap_w, inventory.safe_cap_w)
         )
-        pause_s = left_s - reach_s - site.ratings.pause_settle_s + 1e-6
-        pauses = roster.pausable & (roster.pause_s <= pause_s) & ~draws.blind
         left, failed = cap_course(site.ratings, left_s - reach_s)
-        reached_w = np.where(pauses, rest_w, capped_w + (full_w - capped_w) * np.float32(left))
+        reached_w = capped_w + (full_w - capped_w) * np.float32(left)
+        unpaused = pause_course(site.ratings, left_s - reach_s - roster.pause_s)
+        paused_w = rest_w + (draws.high_w - rest_w) * unpaused
+        pauses = roster.pausable & ~draws.blind & (paused_w < reached_w)
+        reached_w = np.where(pauses, paused_w, reached_w)
         unleased_s = left_s - site.timing.lease_s - site.timing.guard_s
         cut_left, cut_failed = cap_course(site.ratings, unleased_s)
         cut_w = safe_w + (full_w - safe_w) * np.float32(cut_left)
@@ -139,7 +141,7 @@ class Admission:
         running_w = inventory.total(reached_w * (busy & ~pauses), scope)
         parts = {
             "jobs that cannot be paused in time": running_w,
-            "idle and switched-off servers": inventory.total(reached_w, scope) - running_w,
+            "paused, idle and switched-off servers": inventory.total(reached_w, scope) - running_w,
             "cover for cut-off servers": silence_w,
             "cover for failed caps and meter error": margin_w,
             "the rest of the site": overhead_w,

@@ -24,6 +24,11 @@ def cap_course(ratings: Ratings, elapsed_s: Floats | float) -> tuple[Floats, Flo
     return left + (1 - left) * failed, failed
 
 
+def pause_course(ratings: Ratings, elapsed_s: Floats) -> Floats:
+    """The share of a pause's drop that is still to come."""
+    return 1 - np.clip((elapsed_s + 1e-4) / (ratings.pause_settle_s + 1e-6), 0, 1)
+
+
 def failure_margin_w(drop_w: Floats, failed: Floats) -> float:
     """Cover for more caps failing than their rated share, which matters on a small site."""
     variance = float((drop_w * drop_w * (failed * (1 - failed))).sum(dtype=np.float64))
@@ -118,7 +123,7 @@ class Picture:
         elapsed_s = at - self.changed_at[falling]
         left, failed = cap_course(self.ratings, elapsed_s)
         pausing = ~self.running[falling]
-        left[pausing] = elapsed_s[pausing] < self.ratings.pause_settle_s
+        left[pausing] = pause_course(self.ratings, elapsed_s[pausing])
         failed[pausing] = 0
         held_w[falling] += drop_w * left
         drop_w *= self.inventory.within(scope)[falling]

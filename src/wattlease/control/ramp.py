@@ -39,7 +39,9 @@ class Ramp:
         self._sure_w = self._limit_w - _unseen_w(site, self._limit_w)
         # A raise may be claimed late, and is booked up to a slot before it is given.
         self._past = SECOND + round(site.timing.raise_s / SLOT_S) + 1
-        quick = max(1, int(site.ratings.pause_settle_s / SLOT_S))
+        # A resume moves what a job wants, and its draw stops early, at the lowest cap.
+        shares = [(x.min_cap_w - x.idle_w) / (x.peak_w - x.idle_w + 1) for x in site.server_types]
+        quick = max(1, int(min(shares, default=1) * site.ratings.pause_settle_s / SLOT_S))
         slow = max(1, int(site.ratings.cap_settle_s / SLOT_S))
         self._length = self._past + max(quick, slow) + 1
         self._quick, self._slow = self._shape(quick), self._shape(slow)

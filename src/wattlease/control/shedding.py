@@ -4,10 +4,12 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
 from wattlease.control.limits import Levels
-from wattlease.control.picture import Picture, cap_course, failure_margin_w
+from wattlease.control.picture import Picture, cap_course, failure_margin_w, pause_course
 from wattlease.control.planner import WORTH_AN_ORDER, Market, Plan
 
 LEAST_REACH_S = 0.05
+LONGEST_GRACE_S = 0.2
+"""An excess that is already due is cut within this, however slow pauses are."""
 ROUNDS = 20
 
 
@@ -70,8 +72,8 @@ class Shed:
             eagerness = 2 * eagerness if excess_w > 0.7 * last_w else 1.1
             last_w = excess_w
             can_pause = picture.controlled & picture.roster.pausable & self.run
-            can_pause &= self._pause_lands(levels) & picture.inventory.within(scope)
-            saved_w = gangs.sum((reached_w - picture.inventory.idle_w) * can_pause)
+            can_pause &= picture.inventory.within(scope)
+            saved_w = gangs.sum((reached_w - self._paused_w(levels, reached_w)) * can_pause)
             useful = np.flatnonzero(saved_w > 0)
             if not len(useful):
                 break
@@ -90,14 +92,16 @@ class Shed:
     def _times_s(self, levels: Levels) -> tuple[float, float]:
         """The time left, and the part of it allowed for an order to arrive."""
         site = self._picture.inventory.site
-        pause_s = site.ratings.pause_settle_s
+        pause_s = min(site.ratings.pause_settle_s, LONGEST_GRACE_S)
         left_s = max(levels.at - self._picture.now, LEAST_REACH_S + pause_s)
         return left_s, min(site.timing.reach_s, left_s - pause_s)
 
-    def _pause_lands(self, levels: Levels) -> Mask:
-        left_s, reach_s = self._times_s(levels)
-        spare_s = left_s - reach_s - self._picture.ratings.pause_settle_s
-        return self._picture.roster.pause_s <= spare_s + 1e-6
+    def _paused_w(self, levels: Levels, from_w: Floats) -> Floats:
+        """Where a pause that is ordered now has brought each server by then."""
+        picture, (left_s, reach_s) = self._picture, self._times_s(levels)
+        left = pause_course(picture.ratings, left_s - reach_s - picture.roster.pause_s)
+        idle_w = picture.inventory.idle_w
+        return np.minimum(from_w, idle_w + (picture.draws.high_w - idle_w) * left)
 
     def _worst(self, levels: Levels) -> tuple[float, Floats]:
         """The scope's worst case, and each server's level if its order arrives."""
@@ -109,10 +113,10 @@ class Shed:
         drop_w = np.maximum(picture.top_w - picture.draws.level_w(self.cap_w, picture.top_run), 0)
         drop_w *= ordered
         left, failed = cap_course(picture.ratings, left_s - reach_s)
-        paused = ordered & ~self.run & ~picture.draws.blind & self._pause_lands(levels)
-        paused &= picture.top_run
-        drop_w *= ~paused
-        reached_w = np.where(paused, inventory.idle_w, held_w - drop_w * np.float32(1 - left))
+        paused = ordered & ~self.run & ~picture.draws.blind & picture.top_run
+        capped_w = held_w - drop_w * np.float32(1 - left)
+        reached_w = np.where(paused, self._paused_w(levels, capped_w), capped_w)
+        drop_w *= reached_w == capped_w
         lost_w = (picture.if_cut_w(held_w, left_s) - reached_w) * ordered
         may_fall_silent = inventory.silent_budget - int(picture.silent.sum())
         margin_w = float(np.hypot(margin_w, failure_margin_w(drop_w * float(1 - left), failed)))
