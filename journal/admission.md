@@ -7,7 +7,14 @@ not know of it when it makes the offer, and may know by the second request.
 **The floor starts from full draw.** I first meant to start from each server's present state. That
 gives more when an earlier event has already paused jobs, but the answer then depends on when it is
 asked, and a booked event cannot count on any present state. Starting every job at its full draw
-gives one function for requests, offers, job starts and the at-risk alarm.
+gives one function for requests, offers, job starts and the at-risk alarm. That was wrong for one
+case, which the simulator found (seed 6051): the leader froze after shedding for a one-second offer,
+and its successor, with half a second left, refused what had already been shed. A request that is
+shed at once now counts on the present state too. Offers still do not.
+
+**Part of a pause counts.** I first counted a pause as nothing until it had settled. With one-second
+pauses the offer was then caps alone, while the first shot paused instead, and so the controller
+refused its own offer. Both now follow the pause's straight line.
 
 **The worst 5% are chosen among all servers,** known to be silent or not. Counting the known ones
 first and the worst of the rest after them looks tighter, but if cheap servers are silent today and

@@ -1,13 +1,14 @@
 """The lowest power that a scope can be held to, with the whole fault budget spent.
 
 The floor starts from every job at full draw, since any of them may be by the time shedding begins.
+Only a request that is shed at once can count on the present state.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask, fitting, largest_sum
+from wattlease.control.arrays import NEVER, Floats, Mask, fitting, largest_sum
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.limits import Limit, lead_s
 from wattlease.control.picture import Picture, cap_course, failure_margin_w, pause_course
@@ -51,7 +52,9 @@ class Admission:
         reach_s = float(
             np.clip(left_s - self._site.ratings.pause_settle_s, QUICKEST_REACH_S, timing.reach_s)
         )
-        return self._floor(scope, left_s, reach_s, self.parking_s(due, name))
+        # An urgent event forbids raising from now on, so what is already shed stays shed.
+        held_w = self._picture.held(due, scope)[0] if left_s <= self._lead_s else NEVER
+        return self._floor(scope, left_s, reach_s, self.parking_s(due, name), held_w)
 
     def offer(
         self, scope: int, left_s: float, baseline_w: float, name: str = ""
@@ -101,7 +104,14 @@ class Admission:
         sighted = picture.gangs.tally(picture.draws.blind) == 0
         return picture.roster.movable[heads] & picture.jobs_within(scope) & in_time & sighted
 
-    def _floor(self, scope: int, left_s: float, reach_s: float, parking_s: float) -> Floor:
+    def _floor(
+        self,
+        scope: int,
+        left_s: float,
+        reach_s: float,
+        parking_s: float,
+        held_w: Floats | float = NEVER,
+    ) -> Floor:
         picture, inventory, site = self._picture, self._inventory, self._site
         roster, draws, inside = picture.roster, picture.draws, inventory.within(scope)
         # A booked event begins one lead before it is due, and a failover may come out of that.
@@ -121,6 +131,7 @@ class Admission:
         unleased_s = left_s - site.timing.lease_s - site.timing.guard_s
         cut_left, cut_failed = cap_course(site.ratings, unleased_s)
         cut_w = safe_w + (full_w - safe_w) * np.float32(cut_left)
+        reached_w, cut_w = np.minimum(reached_w, held_w), np.minimum(cut_w, held_w)
         spoiled_w: Floats = np.zeros(picture.gangs.count)
         if parking_s > 0 and inventory.may_sleep:
             reached_w, spoiled_w = self._park(scope, parking_s, reached_w, cut_w)
