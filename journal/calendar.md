@@ -13,5 +13,10 @@ A late message can only make a peer look behind, so the largest of its last four
 dead peer's last offset still votes, so that with three members, one dead and one stepped, there is
 still a majority.
 
-**Left open.** If most controllers' clocks are wrong together, so is the window. A client whose clock
+**All at once.** On separate machines, stepping all five clocks 60 s ahead, as one bad time server
+would, ended a window 25 s early (47% delivered). A leader that has begun to shed now keeps the end
+that it first worked out, if that is later.
+
+**Left open.** If most controllers' clocks are wrong before shedding begins, or the leader also
+changes, so is the window. A client whose clock
 is wrong names the wrong `start`.

@@ -69,3 +69,37 @@ def test_a_workload_declared_to_suffer_from_caps_is_found_not_to():
         events=(Event("e", at_s=10, deadline_s=10, hold_s=20, drop_mw=0.04, expect="accept"),),
     )
     assert event.work_lost < 0.02, "capping only the other workload loses 4%"
+
+
+@pytest.mark.parametrize("step_s", [60, -60])
+def test_a_window_outlasts_a_step_of_every_controllers_calendar(step_s):
+    event = Event("e", at_s=10, deadline_s=5, hold_s=25, drop_mw=0.05, expect="accept")
+    run = Run(Plan(replace(SITE, events=(event,))))
+
+    def step():
+        if not run.world.zero or run.world.t_s < 20:
+            return run.world.after(1, step)
+        for controller in run.cluster.controllers:
+            controller.calendar_ahead_s = step_s
+        return None
+
+    run.world.after(0, step)
+    assert run.play().violations == []
+    assert run.cluster.controllers[0].calendar_ahead_s == step_s
+
+
+def test_the_loss_of_a_relay_makes_no_server_look_silent():
+    run = Run(
+        Plan(replace(SITE, duration_s=10, faults=(Fault(kind="kill", target="relay", at_s=3),)))
+    )
+    silent = []
+
+    def look():
+        if run.world.zero and (leader := run.cluster.leader()):
+            silent.append(leader.core.leader.look(leader.clock.read()).silent.sum())
+        run.world.after(0.05, look)
+
+    run.world.after(0, look)
+    assert run.play().violations == []
+    assert len(silent) > 100
+    assert max(silent) == 0

@@ -56,8 +56,15 @@ class Events:
             if event.target_w is None or event.cancelled_at is not None:
                 continue
             limit = self._limit(event, event.target_w)
+            if known := old.get(name):
+                limit.credit_j, limit.least_end = known.credit_j, known.least_end
+            # Once shedding has begun, not even a step of every calendar ends the window early.
+            if limit.least_end is None and limit.due - self._lead_s <= now:
+                limit.least_end = limit.end
+            if limit.least_end is not None:
+                limit.end = max(limit.end, limit.least_end)
+                limit.due = min(limit.due, known.due) if known else limit.due
             if now < limit.end:
-                limit.credit_j = old[name].credit_j if name in old else 0.0
                 office.limits[name] = limit
 
     def answer_again(self, request: EventRequest, reply: Reply, now: LeaseTime) -> bool:

@@ -29,6 +29,7 @@ class Limit:
     start: LeaseTime
     due: LeaseTime
     end: LeaseTime
+    least_end: LeaseTime | None = None
     credit_j: float = 0.0
     """The energy by which the window so far has been under the aim."""
 

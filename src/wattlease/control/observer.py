@@ -54,7 +54,7 @@ class Observer:
         responsive = (
             in_term
             & ~off
-            & (heard > now - 2 * timing.renew_s)
+            & (heard > now - timing.silent_s)
             & (fleet.owed_since > now - 1.2 * timing.reach_s)
         )
         has_job = roster.head >= 0

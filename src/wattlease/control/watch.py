@@ -114,6 +114,7 @@ class Watch:
                 continue
             recovered = not office.history.held[scope if scope >= 0 else slice(None)].any()
             closed = now > end + 2 * BLUR_S and (recovered or now > end + MAX_RECOVERY_S / 2)
+            closed &= name not in office.limits
             if closed or now - self._logged_at.get(name, LONG_AGO) >= LOG_EVERY_S:
                 self._log(event, scope, closed, now)
 

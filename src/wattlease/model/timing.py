@@ -55,6 +55,11 @@ class Timing(Struct, frozen=True, forbid_unknown_fields=True):
         """From a leader's death until its successor's grant is at the relays."""
         return 2 * self.election_s + 2 * self.relay_s
 
+    @property
+    def silent_s(self) -> float:
+        """The longest that a working server goes unheard of when one of its relays dies."""
+        return 2.25 * self.renew_s + 1.5 * self.relay_s
+
     def self_cap_s(self, ratings: Ratings) -> float:
         """From a server's last contact until it is under its safe cap, with one retry."""
         return self.lease_s + self.guard_s + ratings.cap_check_s + ratings.cap_settle_s
