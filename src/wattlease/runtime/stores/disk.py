@@ -45,7 +45,6 @@ class ShardDisk:
         self.folder = folder
         self._log = log
         self._failed_at = float("-inf")
-        self._put_off: list[Copy] | None = None
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._lock = os.open(folder, os.O_RDONLY)
         try:
@@ -87,22 +86,7 @@ class ShardDisk:
             return False
         return True
 
-    @contextlib.contextmanager
-    def putting_off_removals(self) -> Iterator[list[Copy]]:
-        """Only lists the copies to remove. The caller then passes each to `delete`."""
-        self._put_off = []
-        try:
-            yield self._put_off
-        finally:
-            self._put_off = None
-
     def remove(self, key: ShardKey, digest: bytes) -> None:
-        if self._put_off is None:
-            self.delete(key, digest)
-        else:
-            self._put_off.append((key, digest))
-
-    def delete(self, key: ShardKey, digest: bytes) -> None:
         """Freeing a large file is slow and happens at its last close, so a thread does that."""
         path = layout.path_of(self.folder, key, digest)
         try:

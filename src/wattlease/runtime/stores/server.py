@@ -84,11 +84,8 @@ class ShardServer:
             channel.abort()
 
     def receive(self, controller: str, message: ToStore) -> None:
-        with self._lock, self._disk.putting_off_removals() as superseded:
+        with self._lock:
             self._store.receive(controller, message)
-        # Such a copy is never kept again, so uploads need not wait while it is deleted.
-        for copy in superseded:
-            self._disk.delete(*copy)
 
     def copies(self) -> list[Copy]:
         with self._lock:
