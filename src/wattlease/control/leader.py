@@ -38,7 +38,7 @@ ROUND_S = 0.2
 CHASE_S = 0.05
 LOOK_S = 0.01
 """While an acceptance waits for acknowledgements."""
-S_PER_SERVER = 2.5e-6
+S_PER_SERVER = 3e-6
 """Rounds are spaced by at least this, so that a large site does not saturate the leader."""
 EVACUATE_S = 0.5
 ROLL_CALL_S = 1.0
