@@ -105,7 +105,10 @@ class Life(Struct):
 
 
 def read_lives(folders: Iterable[Path], cluster_id: str) -> list[Life]:
-    """This cluster's diaries under these folders, oldest first. Of two copies, the longer."""
+    """This cluster's diaries under these folders, oldest first. Of two copies, the longer.
+
+    Their times are brought to the clients' clock.
+    """
     paths = [path for folder in folders for path in folder.rglob(f"*{SUFFIX}")]
     longest = {path.name: path for path in sorted(paths, key=lambda path: path.stat().st_size)}
     lives = [life for life in map(_read, longest.values()) if life.opened.cluster_id == cluster_id]
@@ -113,7 +116,26 @@ def read_lives(folders: Iterable[Path], cluster_id: str) -> list[Life]:
         raise SpreadError("none of these folders has a record of the prepared drill")
     if len({life.opened.start for life in lives}) > 1:
         raise SpreadError("the machines were given different start times")
-    return sorted(lives, key=lambda life: life.opened.t_s)
+    lives.sort(key=lambda life: life.opened.t_s)
+    _to_clients_clock(lives)
+    return lives
+
+
+def _to_clients_clock(lives: list[Life]) -> None:
+    """Calendars differ by more than the time from a second copy to its acknowledgement."""
+    ahead_s = {
+        life.opened.writer: entry.ahead_s
+        for life in lives
+        for entry in life.entries
+        if isinstance(entry, Skew)
+    }
+    clients_s = ahead_s.get(CLIENTS, 0.0)
+    for life in lives:
+        by_s = ahead_s.get(life.opened.writer, clients_s) - clients_s
+        for entry in life.entries:
+            entry.t_s -= by_s
+            if isinstance(entry, Listed) and entry.since_s is not None:
+                entry.since_s -= by_s
 
 
 def _read(path: Path) -> Life:
