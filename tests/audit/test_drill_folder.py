@@ -63,8 +63,21 @@ def test_a_small_drop_with_a_short_deadline_does_not_pause_the_site(tmp_path):
 
 
 @pytest.mark.full
-@pytest.mark.parametrize("name", unusual.CASES)
-def test_an_unusual_scenario_keeps_every_promise(name, tmp_path):
-    """Baselines are left to `python -m tests.audit.unusual`: they are no promise."""
+def test_slow_resumes_under_low_caps_keep_to_the_ramp(tmp_path):
+    _, findings = unusual.simulate(unusual.scenario_of("slow", seed=3, scale=11), tmp_path)
+    assert drill_folder.broken(findings) == []
+
+
+KNOWN_MISSES = {
+    "churn": pytest.mark.xfail(reason="baseline: the load changed while the site was ramping back"),
+    "relays-dead": pytest.mark.xfail(reason="baseline: nothing was read for 9 of its 10 seconds"),
+}
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    "name", [pytest.param(it, marks=KNOWN_MISSES.get(it, ())) for it in unusual.CASES]
+)
+def test_an_unusual_scenario_passes(name, tmp_path):
     _, findings = unusual.simulate(unusual.scenario_of(name), tmp_path)
-    assert [each for each in drill_folder.broken(findings) if each[0] != "baseline"] == []
+    assert drill_folder.broken(findings) == []

@@ -1,0 +1,81 @@
+# An independent check
+
+The drill's checkers and the simulator were written beside the system, and could share its blind
+spots. So `tests/audit` has its own HTTP clients and its own checkers, written from the design, the
+drill's contract and the manual. They import nothing from `wattlease.drill.checks` or the product's
+client. They do rely on the plant for true power, and on the drill's cluster to start and hit
+processes.
+
+    python -m tests.audit.run --seed 5 --minutes 4       # clients and faults on a real cluster
+    python -m tests.audit.drill_folder DIR SCENARIO      # a drill's record, from the contract alone
+    python -m tests.audit.unusual --out DIR --scale 11   # 56 odd scenarios, simulated, then checked
+
+## What is promised
+
+| promise | what the audit requires |
+| --- | --- |
+| An accepted event is met and held | No true sample is over 103% of the target in the window, and the mean is at most the target. Faults past the budget excuse an event only if they fall between its request and its deadline. |
+| What cannot be met is refused | A refusal's whole offer, asked for at once, is accepted and kept. |
+| No acknowledged work is lost | Each acknowledgement has two copies. No instance starts behind one, or behind where it was moved or parked. None is lost at the end. |
+| At most one instance | Starts and stops alternate, tokens grow, and no stale instance is acknowledged. |
+| Reads are linearizable | No call sees less of an event, cancel, job, token, checkpoint or term than a call that ended before it began. Nothing appears that nobody sent. No controller answers without a quorum. |
+| The same id gets the same answer | Every view of an id agrees, on any controller. Another body gets 409, and the same one never does. |
+| The ramp | No rise within a second is over the limit. |
+| No lease, no more than the safe cap | After 9.25 s at most two servers are over, since caps can be ignored twice. After 14.25 s none is. |
+| Roles | A call gets 401 or 403 exactly when its token may not make it, and then submits and cancels no event. |
+| It heals | After the faults every controller is ready, every move ends, and every checkpoint has two copies. |
+
+The real cluster has 96 servers, each agent and guard a process, and 3 or 5 controllers. Ten or
+twelve clients run at once. Seven spells of faults in ten hit a controller, a relay, a store and 5%
+of the servers together: killed, frozen, cut off, crashed, or restarted on an old or empty disk. The
+rest take out a majority or all of the controllers, every relay, or half of the servers.
+
+The tests plant 12 breaks in an audit's record and 13 in a drill's, and each is caught.
+
+## What it found
+
+| finding | cause | now |
+| --- | --- | --- |
+| With half of the caps stuck, power swung to 8% over the target all through the window. | The leader raised the caps that did not work. That cleared the agents' flags, so it believed them capped and gave back its pauses. Keeping the flag in the agent changed nothing. | fixed; `test_readback.py` |
+| With 60% of cap commands ignored, the window's mean was up to 0.5% over the target on 9 seeds of 10. | A server still flagged after its retry had worked taught the leader a large negative meter error, which lasted 20 s. | fixed; `test_readback.py` |
+| A drop of 0.4% within 1 s paused all 332 pausable servers of 384. | The first jobs paused are the 5% that the worst case takes back, and the bridge gave up after five rounds. | fixed; `tiny` |
+| With pauses that take 1.5 s or more, the ramp was 0.278 MW a second against 0.275. | A resume under a low cap reaches that cap in about half of the pause's time. | fixed; `slow` |
+| With no pause time and no meter lag, the controller refused its own offer. | The reading in the report that acknowledged a pause counted as taken after it. | fixed; `instant` |
+| With every controller dead across a request, its baseline was 21 to 24% low. | Only controllers held past power. | fixed; `all-dead` |
+| A baseline is 1.4 to 2.9% off for a request 2 s after a recovery in which new jobs started. | The contract does not say just when ramping back ends, and the load differs on each side. | open; `churn` |
+| A baseline is 0.9 to 1.5% low when every relay was dead for 9 of its 10 s. | Those seconds are estimates. | open; `relays-dead` |
+| The baseline of a hall of 8 servers was 1.00% off on one seed of four. | Not traced. Each meter's bias may be 1%. | open; `many-halls` |
+
+A checker that reads the contract another way could also differ in two places. A booked event with
+a short deadline sheds before its `start`: if those seconds count as free, a second request's
+baseline is 13% off. If a scope counts as free the moment that work is back at 99%, a baseline
+taken soon after is up to 0.7% off.
+
+## Runs
+
+Every run is listed. The system changed between them, and the machine was often overloaded.
+
+| audit seed | minutes | calls | faults | events accepted, refused | moves | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 2 | 6,365 | 25 | 7, 3 | 34 | nothing |
+| 2 | 4 | 10,998 | 59 | 11, 10 | 64 | one checkpoint counted as lost |
+| 3 | 4 | 11,488 | 52 | 14, 10 | 87 | one checkpoint counted as lost |
+| 4 | 3 | 7,924 | 47 | 9, 4 | 76 | nothing |
+| 1, as `test_audit.py` | 1 | | | | | nothing |
+| 5 | 2.5 | 7,980 | 43 | 9, 4 | 53 | nothing |
+
+In seeds 2 and 3 a client had cancelled exactly one job between two of its instances. The plant
+cannot see that, and still looks for its checkpoint. The audit now allows one for each such job, and
+requires that status never reports a lost copy.
+
+| other runs | result |
+| --- | --- |
+| records of `calm`, `deep`, `failsafe`, `fast`, `firm`, `halvard`, `move` and `storm`, seed 1 | all pass |
+| unusual scenarios, seed 1, 96 servers | 51 of 56 pass: `instant` and four baselines fail |
+| the first 38, seed 2, 384 servers | 35 pass: three baselines fail. `tiny` delivers 9,652% |
+| all 56, seed 3, 1,056 servers | 53 pass: `slow` and two baselines fail |
+| all 56, seeds 4 to 6, 96 servers | 162 of 168 pass: six baselines fail, all of the open kinds |
+| real drills of `all-dead`, `first-seconds`, `rollback`, `heavy-loss`, `site-and-hall`, `churn-offer` | all exit 0, and pass this checker |
+| the leader killed, and frozen, at each of 22 steps of a move, on 5 seeds | 220 pass |
+| 18,000 odd requests to real replicas, on 60 seeds | no crash. The first try stopped early on 10 seeds, because the simulator's lease check takes an adopted job for a launch; this test now turns that check off |
+| real processes: members removed and added, five back from a total loss with one dead, a rolling restart | all pass |
