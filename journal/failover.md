@@ -16,4 +16,10 @@ heartbeat that a quorum answered, and a quorum cannot answer the old leader afte
 The old leader may go on raising for 0.3 s, but the new one counts every server that has not
 answered its term at the peak, and raises nothing for 3 s.
 
+**A leader with a quorum and no relays.** On separate machines, a partition between the leader and
+both relays' machines caused no election for 36 s, and all 1,200 leases lapsed with four healthy
+controllers standing by. Comparing how many relays each controller can reach would be exact, but
+needs the followers to speak to relays. Instead a leader that has heard from fewer than half for
+1.25 s resigns, at most once in 5 s. If the relays are really dead, that only rotates leaders.
+
 **Result.** Killed: 0.26 s in the next run. Frozen, or a machine that loses power, is unchanged.

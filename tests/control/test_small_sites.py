@@ -103,3 +103,21 @@ def test_the_loss_of_a_relay_makes_no_server_look_silent():
     assert run.play().violations == []
     assert len(silent) > 100
     assert max(silent) == 0
+
+
+def test_a_leader_cut_off_from_the_relays_gives_way_before_any_lease_lapses():
+    run = Run(Plan(replace(SITE, duration_s=20)))
+
+    def cut():
+        if not run.world.zero:
+            return run.world.after(1, cut)
+        leader = run.cluster.leader().name
+        for relay in run.cluster.relays:
+            run.cluster.network.blocked.update([(leader, relay.name), (relay.name, leader)])
+        return None
+
+    run.world.after(0, cut)
+    assert run.play().violations == []
+    assert run.cluster.network.blocked
+    assert run.cluster.leader().core.leader.office.fleet.readings["lapses"].sum() == 0
+    assert min(sample.values()[1] for sample in run.cluster.samples if sample.t_s > 0) > 380e3

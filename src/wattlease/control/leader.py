@@ -42,6 +42,8 @@ S_PER_SERVER = 3e-6
 """Rounds are spaced by at least this, so that a large site does not saturate the leader."""
 EVACUATE_S = 0.5
 ROLL_CALL_S = 1.0
+RELAYS_LOST_S = 1.25
+LEAST_TERM_S = 5.0
 LULL_S = 0.2
 SITE_METER_GAIN = 0.1
 
@@ -125,6 +127,13 @@ class Leader:
     def may_raise(self, now: LeaseTime) -> bool:
         """Only just after a quorum has answered: a successor assumes no raise later than that."""
         return self.settled and now - self._node.quorum_sent_at < self._timing.election_s
+
+    def cut_off(self, now: LeaseTime) -> bool:
+        """Whether it has lost most relays, so that another controller might do better."""
+        links, fleet = self.office.grants.links, self.office.fleet
+        if now < fleet.since + LEAST_TERM_S:
+            return False  # The relays may all be dead, and then no leader will do.
+        return 2 * sum(now - link.heard_at < RELAYS_LOST_S for link in links) < len(links)
 
     def tick(self, now: LeaseTime) -> None:
         office = self.office

@@ -107,6 +107,10 @@ class Replica:
             calendar = self._host.calendar()
             self._clock.adjust(calendar, {member.name for member in self.node.members}, now)
             self._tell_peers(wire.Chime(calendar.timestamp()))
+            if self.leader and self.leader.cut_off(now):
+                self._host.log("resigning: most relays are out of reach")
+                self.node.resign(now)
+                self._advance(now)
         if self.leader and now >= self.leader.wake_at:
             self.leader.tick(now)
         if self._waiting and now >= self._sweep_at:

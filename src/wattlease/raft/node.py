@@ -22,6 +22,7 @@ Role = Literal["recovering", "follower", "candidate", "leader"]
 
 BOOT_RANDOM_BITS = 32
 STALL_HEARTBEATS = 2
+RESIGNED_ELECTIONS = 4
 DEFAULT_LIMITS = Limits()
 
 
@@ -152,6 +153,12 @@ class Node(Rules):
         """The connection to a member has closed, as it does at once when its process dies."""
         self._local.now = now
         self._election.suspect(name)
+
+    def resign(self, now: float) -> None:
+        """Stop leading, and leave the others time to elect one of themselves."""
+        self._leading(now)
+        self._step_down()
+        self._election.deadline = now + RESIGNED_ELECTIONS * self._local.election_s
 
     def written(self, write_id: int, now: float) -> None:
         """Every write up to this one is durable."""
