@@ -10,10 +10,10 @@ demo: $(VENV)/installed
 	$(BIN)/wattlease demo
 
 test: $(VENV)/installed-test
-	$(BIN)/pytest -q -n $(WORKERS) -m "not full"
+	$(BIN)/pytest -q -n $(WORKERS) --dist worksteal -m "not full"
 
 test-all: $(VENV)/installed-all
-	$(BIN)/pytest -q -n $(WORKERS)
+	$(BIN)/pytest -q -n $(WORKERS) --dist worksteal
 
 lint: $(VENV)/installed-lint
 	$(BIN)/ruff check .
