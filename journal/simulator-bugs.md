@@ -1,6 +1,7 @@
 # What the simulator found
 
-Each test is in `tests/sim/test_regressions.py`, and was seen to fail with its fix taken out. A seed
+Each test is in `tests/sim/test_regressions.py`. The first four were seen to fail with the fix taken
+out; the later ones replay the seed that failed before it. A seed
 names a run only for the release that drew it.
 
 | found by | what broke | cause | fix | test |
@@ -9,6 +10,10 @@ names a run only for the release that drew it.
 | seed 2011 | the ramp limit, by 6% | A stuck server that is paused at once never shows that its cap failed, and resumes to its full draw. On a small site that is more than the budget's 5% of slack. | The budget keeps room for the rated number of such servers. | `test_a_stuck_server_that_resumes_does_not_break[the ramp]` |
 | seed 2294 | an accepted event, by 7 W over target + 3% | The same server, resumed inside a window to use spare power. | No raise is given unless the limit would also hold with the largest unchecked cap failing. | `test_a_stuck_server_that_resumes_does_not_break[a limit]` |
 | the month, seed 1 | no promise; 94% of work was lost for a drop of 50% | A leaving job cannot pause, so the plan paused others, which were parked in turn. | A job is parked only if it would be paused with the leavers gone and their servers off. That event then lost 7%. | `test_parking_some_jobs_does_not_lead_to_parking_them_all` |
+| seed 953 | an unpausable job was stopped, with no work lost | Two ranks of an arriving gang were launched, and the third's agent restarted before its own launch. A start order names the agent's session, so the leader stopped the gang and started it again. | A session id now also names the server's boot. Within one boot a rank that has run leaves a record, so the same token may be started on an empty server. | `test_a_seed_that_once_failed[953]` |
+| seed 5002 | a one-second deadline, by one sample | Jobs paused as a bridge were resumed 0.3 s later, while their caps were still falling, and so drew more than they were charged. | A resume waits for the cap to settle, and limits fall due 60 ms early. | `test_a_seed_that_once_failed[5002]` |
+| seed 6051 | its own offer was refused | The leader froze after shedding. Its successor judged the half second left as if nothing had been shed. | An urgent request counts on the present state. | `test_a_seed_that_once_failed[6051]` |
+| seed 20231 | its own offer was refused | For a moment after a relay died, its servers had not been heard for 2 s, and so used up the fault budget. | A server is silent after 2.6 s, the longest gap that losing a relay can cause. | `test_a_seed_that_once_failed[20231]` |
 
 ## False alarms
 
@@ -17,10 +22,3 @@ names a run only for the release that drew it.
   audit now accepts a newer whole checkpoint, and leaves out cancelled jobs.
 - **A job that ran again after it was done** (seed 112). Its server crashed before the leader heard of
   the exit. No controller can tell that from a crash just before the exit, so the checker allows it.
-
-## A gang that never became whole
-
-Seed 953: two ranks of an arriving unpausable job were launched, and the third's agent restarted
-before its own launch. A start order names the agent's session, so the leader stopped the two ranks
-and started the job again under a new token. No work was lost, but the record shows an unpausable job
-stopped. Letting the new session take the order would need proof that the server had not rebooted.

@@ -59,3 +59,8 @@ def test_parking_some_jobs_does_not_lead_to_parking_them_all():
     figures = Run(Plan(scenario)).play().figures
     assert figures.stops["parked"] > 0
     assert figures.events[0].work_lost < 0.2
+
+
+@pytest.mark.parametrize("seed", [953, 5002, 6051, 20231])
+def test_a_seed_that_once_failed(seed):
+    assert Run(draw_plan(seed)).play().violations == []
