@@ -89,7 +89,7 @@ def test_an_error_names_its_line_and_cause(tmp_path, right, wrong, cause):
 
 @pytest.mark.parametrize(
     ("timing", "cause"),
-    [('lease_s = "3s"', "every election caps the site"), ('lease_s = "9s"', "less than 10 s")],
+    [('lease_s = "3s"', "a slow election caps the site"), ('lease_s = "9s"', "less than 10 s")],
 )
 def test_an_unsafe_timing_budget_is_refused(tmp_path, timing, cause):
     line = EXAMPLE.count("\n") + 2
