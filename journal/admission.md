@@ -38,7 +38,7 @@ and 600 silent servers can reach all 530 gangs at Halvard. By hand, before any c
 | the most watts for each gigabyte, which are mostly gangs | about 27.95 MW |
 | the most *firm* watts for each gigabyte: what is left after the worst silence | about 28.5 MW |
 
-My first guess was the middle row, which misses the 28 MW asked for. Admission uses the last. When
+My first guess was the middle row, which misses the goal of 28 MW. Admission uses the last. When
 it comes to parking, the leader goes by plain watts for each gigabyte among the jobs that answer,
 which can only do better than the set that was promised.
 

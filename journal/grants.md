@@ -33,6 +33,6 @@ lease. That costs one extra round trip after either side restarts.
 It cannot raise anything, so it only extends. That is how a failover lapses no lease before the
 leader has heard from anyone.
 
-**A departure from the design's text.** It has a restarted agent, and the guard, go to the safe cap.
-If a site sets its safe cap above its lowest cap, that would *raise* a server that an event had
+**The lowest cap, not the safe cap.** The first plan had a restarted agent, and the guard, go to the
+safe cap. If a site sets its safe cap above its lowest cap, that would *raise* a server that an event had
 capped lower. Both go to the lowest cap.

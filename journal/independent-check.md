@@ -1,13 +1,13 @@
 # An independent check
 
 The drill's checkers and the simulator were written beside the system, and could share its blind
-spots. So `tests/audit` has its own HTTP clients and its own checkers, written from the design, the
-drill's contract and the manual. They import nothing from `wattlease.drill.checks` or the product's
+spots. So `tests/audit` has its own HTTP clients and its own checkers, written from the six promises, the
+drill's file formats and the manual. They import nothing from `wattlease.drill.checks` or the product's
 client. They do rely on the plant for true power, and on the drill's cluster to start and hit
 processes.
 
     python -m tests.audit.run --seed 5 --minutes 4       # clients and faults on a real cluster
-    python -m tests.audit.drill_folder DIR SCENARIO      # a drill's record, from the contract alone
+    python -m tests.audit.drill_folder DIR SCENARIO      # a drill's record, from its definitions alone
     python -m tests.audit.unusual --out DIR --scale 11   # 56 odd scenarios, simulated, then checked
 
 ## What is promised
@@ -42,11 +42,11 @@ The tests plant 12 breaks in an audit's record and 13 in a drill's, and each is 
 | With pauses that take 1.5 s or more, the ramp was 0.278 MW a second against 0.275. | A resume under a low cap reaches that cap in about half of the pause's time. | fixed; `slow` |
 | With no pause time and no meter lag, the controller refused its own offer. | The reading in the report that acknowledged a pause counted as taken after it. | fixed; `instant` |
 | With every controller dead across a request, its baseline was 21 to 24% low. | Only controllers held past power. | fixed; `all-dead` |
-| A baseline is 1.4 to 2.9% off for a request 2 s after a recovery in which new jobs started. | The contract does not say just when ramping back ends, and the load differs on each side. | open; `churn` |
+| A baseline is 1.4 to 2.9% off for a request 2 s after a recovery in which new jobs started. | The baseline's definition does not say just when ramping back ends, and the load differs on each side. | open; `churn` |
 | A baseline is 0.9 to 1.5% low when every relay was dead for 9 of its 10 s. | Those seconds are estimates. | open; `relays-dead` |
 | The baseline of a hall of 8 servers was 1.00% off on one seed of four. | Not traced. Each meter's bias may be 1%. | open; `many-halls` |
 
-A checker that reads the contract another way could also differ in two places. A booked event with
+A checker that reads the definitions another way could also differ in two places. A booked event with
 a short deadline sheds before its `start`: if those seconds count as free, a second request's
 baseline is 13% off. If a scope counts as free the moment that work is back at 99%, a baseline
 taken soon after is up to 0.7% off.

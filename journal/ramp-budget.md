@@ -1,6 +1,6 @@
 # A forecast instead of a token bucket
 
-**Problem.** The design suggests a token bucket. But a resume lands in 0.2 s and a raised cap over
+**Problem.** The first plan was a token bucket. But a resume lands in 0.2 s and a raised cap over
 2 s. With caps issued at the full rate and then resumes at the full rate, the first second of
 resumes also carries three quarters of a second's worth of the caps' tail: 175% of the budget.
 

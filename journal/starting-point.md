@@ -1,8 +1,8 @@
 # Where the design started
 
 These measurements were made before any of this code, with throw-away Python on loopback on a busy
-32-core machine (median / worst of 10 to 20). They are not ours to repeat here; they are the reason
-for the shape of the system. None includes consensus, wire delay or actuation unless it says so.
+32-core machine (median / worst of 10 to 20). That code is not in the repository. They are the
+reason for the shape of the system. None includes consensus, wire delay or actuation unless it says so.
 
 | option | result | what followed |
 | --- | --- | --- |

@@ -1,4 +1,4 @@
-"""Check a drill's record from the contract's wording, with none of the drill's own code.
+"""Check a drill's record from its definitions, with none of the drill's own code.
 
     python -m tests.audit.drill_folder DIR SCENARIO
 

@@ -1,6 +1,6 @@
 """The plant's meter and job history, and the promises that they alone can break.
 
-Nothing here comes from `wattlease`: the rules are written from the drill's contract.
+Nothing here comes from `wattlease`: the rules are written from the drill's definitions.
 """
 
 import json
