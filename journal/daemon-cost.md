@@ -22,6 +22,8 @@ was `sendto`, ahead of the event loop; opening a datagram was a small part. So t
 Packed agents show the same. At 500 a process, 1,000 of them took 19% of a core, or 15% and 12% with turns
 of the loop 5 and 10 ms apart (`Loop(grain_s)`). At 4,000 a process they took 8% with no waiting, but an order took 161 ms.
 
+Both waits were later made longer: see [campus-speed.md](campus-speed.md).
+
 ## An agent's memory
 
 The budget for agent and guard is 60 MB and 0.3% of a core (`bench/footprint.py`).
