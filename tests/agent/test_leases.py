@@ -121,3 +121,17 @@ def test_a_pause_by_the_guard_outlasts_the_agents_return(raised):
     raised.machine.pause()
     raised.deliver(late)
     assert raised.machine.rank.paused
+
+
+@pytest.mark.parametrize(("late_s", "retries"), [(0.0, True), (0.6, False)])
+def test_an_agent_retries_after_a_lost_answer_but_not_while_answers_come_late(late_s, retries):
+    bench = Bench()
+    bench.grant()
+    bench.wait(bench.agent.wake_at - bench.now)
+    answer = bench.lease()
+    bench.wait(late_s)
+    bench.deliver(answer)
+    bench.wait(1.01 - late_s)
+    asked = len(bench.reports)
+    bench.wait(0.9)
+    assert (len(bench.reports) > asked) == retries
