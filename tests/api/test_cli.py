@@ -136,6 +136,12 @@ def test_an_event_without_an_answer_names_its_id(cluster, run):
     assert f"wattlease event show {cluster.asked[0].event.id}" in result.stderr
 
 
+def test_a_checkpoint_is_named_by_its_term_and_serial(cluster, run):
+    saved = views.CheckpointView(4294967347, 60.001, 1000, 2)
+    cluster.answer(lambda _: replace(JOB, checkpoint=saved))
+    assert "2-51, at 1m of work, 1.0 kB, copies: 2" in run("job show j").stdout
+
+
 def test_a_jobs_own_options_are_left_to_it(cluster, run):
     options = (
         "--workload md --id j --servers 2 --env A=b=c --checkpoint exit --file r.* --signal USR1"

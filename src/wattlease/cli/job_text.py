@@ -13,6 +13,8 @@ if TYPE_CHECKING:
 
 HEADINGS = ("ID", "STATE", "WORKLOAD", "SERVERS", "HALL", "DRAW", "SPEED", "WHY")
 SERVERS_SHOWN = 8
+NUMBERS_A_TERM = 1 << 31
+"""Each leader numbers checkpoints from its term times this, which is unreadable as one figure."""
 
 
 def _state(job: "JobView") -> object:
@@ -66,5 +68,6 @@ def _checkpoint(saved: "CheckpointView | None", mode: str) -> str:
 
     if saved is None:
         return "does not save" if mode == "none" else "none"
-    progress = duration(saved.progress_s)
-    return f"number {saved.number} at {progress}, {decimal(saved.size)}, copies: {saved.copies}"
+    term, serial = divmod(saved.number, NUMBERS_A_TERM)
+    progress = duration(round(saved.progress_s, 1))
+    return f"{term}-{serial}, at {progress} of work, {decimal(saved.size)}, copies: {saved.copies}"
