@@ -1,6 +1,8 @@
 """The daemons as an operator starts them: separate processes, from a site file and their keys."""
 
 import json
+import os
+import resource
 import signal
 import subprocess
 import sys
@@ -91,6 +93,23 @@ def test_an_agent_refuses_an_unsafe_timing_budget(cluster):
     cluster.start_server("n0")
     assert [process.wait(60) for process in cluster.processes.values()] == [2, 2]
     assert "unsafe timing" in (cluster.folder / "agent-n0.log").read_text()
+
+
+def test_a_controller_with_no_room_for_a_new_log_says_so_without_a_traceback(cluster):
+    words = "run controller --site site.toml --keys secrets/nodes/c0 --state empty"
+    ended = subprocess.run(
+        [*WATTLEASE, *words.split()],
+        cwd=cluster.folder,
+        capture_output=True,
+        text=True,
+        timeout=60,
+        # Python would cache cut-off bytecode under this limit.
+        env=os.environ | {"PYTHONDONTWRITEBYTECODE": "1"},
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (1024, 1024)),
+    )
+    assert ended.returncode == 1
+    assert "error: cannot use the database" in ended.stderr
+    assert "Traceback" not in ended.stderr
 
 
 def test_a_cluster_serves_through_a_rotation_of_keys_and_tokens_and_stops_cleanly(cluster):

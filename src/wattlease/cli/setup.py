@@ -18,6 +18,8 @@ SiteOption = Annotated[Path, typer.Option("--site", help="The site file.")]
 
 @contextmanager
 def explaining_errors() -> Iterator[None]:
+    import sqlite3
+
     from wattlease.runtime.logdisk import LogDiskError
 
     try:
@@ -26,6 +28,8 @@ def explaining_errors() -> Iterator[None]:
         fail(str(error))
     except (OSError, LogDiskError) as error:
         fail(str(error), Exit.FAILED)
+    except sqlite3.OperationalError as error:
+        fail(f"cannot use the database in the state folder: {error}", Exit.FAILED)
 
 
 def load_site(path: Path) -> "Site":
