@@ -121,3 +121,16 @@ def test_a_leader_cut_off_from_the_relays_gives_way_before_any_lease_lapses():
     assert run.cluster.network.blocked
     assert run.cluster.leader().core.leader.office.fleet.readings["lapses"].sum() == 0
     assert min(sample.values()[1] for sample in run.cluster.samples if sample.t_s > 0) > 380e3
+
+
+def test_a_stream_of_new_jobs_does_not_keep_the_baseline_from_moving_on():
+    arrivals = tuple(JobGroup("work", 1, arrive_s=20 + second) for second in range(40))
+    _, event = play(
+        jobs=(JobGroup("work", 15), *arrivals),
+        events=(
+            Event("a", at_s=10, deadline_s=5, hold_s=3, drop_mw=0.01, expect="accept"),
+            Event("b", at_s=50, deadline_s=5, hold_s=3, drop_mw=0.01, expect="accept"),
+        ),
+        duration_s=61,
+    )
+    assert event.baseline_mw > 0.25, "it was 0.15 before the first event"

@@ -41,6 +41,7 @@ class Admission:
         self._site = site = picture.inventory.site
         self._commitments = commitments
         self._lead_s = lead_s(site.timing, site.ratings)
+        self._booked_floor_w: dict[tuple[int, float], float] = {}
         # One more store may be lost, and two must be left.
         usable = (stores_up - 1) / len(site.stores) if stores_up > 2 else 0.0
         self.gb_per_s = site.storage_gb_per_s * usable * USABLE_BANDWIDTH
@@ -72,8 +73,12 @@ class Admission:
     def headroom_w(self, limit: Limit, parking_in_s: float = 0.0) -> float:
         """How far a commitment's floor may rise, if parking for it begins after that long."""
         parking_s = self.parking_s(limit.due, limit.id, parking_in_s)
-        floor = self._floor(limit.scope, self._lead_s, self._site.timing.reach_s, parking_s)
-        return limit.target_w - floor.power_w
+        # Most bookings share a floor, and one each would stall a large site's heartbeats.
+        key = scope, parking_s = limit.scope, round(max(parking_s, 0.0), 3)
+        if key not in self._booked_floor_w:
+            floor = self._floor(scope, self._lead_s, self._site.timing.reach_s, parking_s)
+            self._booked_floor_w[key] = floor.power_w
+        return limit.target_w - self._booked_floor_w[key]
 
     def eroded_by(self, new: Limit) -> Limit | None:
         """An earlier commitment that needs, to park jobs in, the time that `new` would take."""

@@ -37,6 +37,7 @@ class Fleet:
         """When its power switch last read off. Nothing runs there until it reports again."""
         self.dark = np.zeros(count, bool)
         """Its switch read off when last asked."""
+        self.waking_since = np.full(count, NEVER)
         self.unswitched = np.zeros(count, bool)
         """Its switch was out of reach when last asked."""
 

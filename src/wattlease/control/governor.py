@@ -37,8 +37,8 @@ class Governor:
         self._cycled_at = now
         self._unseen: list[tuple[LeaseTime, float]] = []
         self._spare_w: dict[int, float] = {}
-        self.waiting_w: Floats = np.zeros(inventory.halls)
-        """By hall: the rises that are wanted and not yet ordered or not yet acknowledged."""
+        self.waiting_w: Floats = np.zeros(inventory.count)
+        """By server: the rises that are wanted and not yet ordered or not yet acknowledged."""
         self.waiting = True
         self.raised_at = now
         self.over_limit = False
@@ -68,8 +68,8 @@ class Governor:
             self._lower(shed, market, plan, each, wanted, raises)
         lowered = self._order_lowerings(picture, shed, plan)
         raises = raises[~lowered[raises.servers]]
-        self.waiting_w = self._inventory.by_hall(picture.top_w * (self._fleet.rise_cap_w > 0))
-        np.add.at(self.waiting_w, self._inventory.hall[raises.servers], raises.level_w)
+        self.waiting_w = picture.top_w * (self._fleet.rise_cap_w > 0)
+        self.waiting_w[raises.servers] = raises.level_w
         self.waiting = bool(len(raises.servers))
         raises = self._within_limits(raises, picture, shed, wanted)
         full_swings_w = gangs.size * (picture.draws.high_w - picture.draws.low_w)[gangs.heads] / 2

@@ -40,6 +40,12 @@ class History:
         return float((weights * power_w).sum() / BASELINE_S)
 
     @property
+    def overhead_w(self) -> float:
+        """What the site meter last showed beyond the halls."""
+        power_w = self.seconds[-1].power_w if self.seconds else [0.0]
+        return power_w[-1] - sum(power_w[:-1])
+
+    @property
     def last_s(self) -> float:
         return self._last[0] if self._last else -NEVER
 

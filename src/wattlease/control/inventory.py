@@ -44,6 +44,7 @@ class Inventory:
         }
         self.may_sleep = has_switches and "slurm" not in site.sections
         """Another scheduler would go on giving work to servers that we had switched off."""
+        self.site_metered = "site_meter" in site.sections.get("devices", {})
         self._everywhere = np.ones(self.count, bool)
 
     def _by_type(self, name: str) -> Floats:

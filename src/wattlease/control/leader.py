@@ -63,6 +63,7 @@ class Leader:
         tell_followers: Callable[[], None],
         now: LeaseTime,
     ) -> None:
+        roster.check()
         self._node = node
         self._tell_followers = tell_followers
         inventory, ledger = roster.inventory, roster.ledger
@@ -89,6 +90,8 @@ class Leader:
             keeper,
         )
         self._observer = Observer(inventory, roster, fleet, grants)
+        # Requests are judged before this leader has read the site meter, if it ever can.
+        self._observer.overhead_w = history.overhead_w if inventory.site_metered else 0.0
         self.events = Events(office)
         self.watch = Watch(office, now)
         self._outage = Outage(office)
@@ -139,7 +142,7 @@ class Leader:
         office = self.office
         if now >= self._round_at:
             self._round_at = now + self._round_s
-            office.keeper.tick(now, yielding=any(x.hold for x in self._saves.attempts.values()))
+            office.keeper.tick(now, yielding=self._saves.urgent(now))
             if self.settled:
                 self._round(now)
             elif self.ready and office.fleet.since + ROLL_CALL_S <= now:
@@ -223,7 +226,7 @@ class Leader:
         if picture is None or not self.settled:
             return
         beyond_w = power_w - float(picture.estimate_w.sum(dtype=float))
-        if self.watch.site_metered_at == LONG_AGO:
+        if not self._observer.overhead_w:
             self._observer.overhead_w = beyond_w
         elif picture.verified.mean() > 0.8:
             self._observer.overhead_w += SITE_METER_GAIN * (beyond_w - self._observer.overhead_w)
@@ -239,7 +242,7 @@ class Leader:
         lull = now - self._answered[1] > LULL_S and share > 0.5
         self.ready = share >= 0.99 - SILENT_SHARE or lull or now > fleet.since + 2 * ROLL_CALL_S
         if self.ready:
-            self._outage.fill(now)
+            self._outage.fill(self._observer.overhead_w, now)
 
     def _round(self, now: LeaseTime) -> None:
         self.events.refresh(now)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from wattlease.control.admission import Admission
-from wattlease.control.arrays import NEVER
+from wattlease.control.arrays import NEVER, Mask
 from wattlease.control.clock import Clock
 from wattlease.control.copies import Keeper
 from wattlease.control.fleet import Fleet
@@ -20,6 +20,9 @@ from wattlease.control.roster import Roster
 from wattlease.ledger.entries import Change
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import Outcome
+from wattlease.model.timing import LeaseTime
+
+WAKE_PATIENCE_S = 60.0
 
 Reply = Callable[[Outcome], None]
 Append = Callable[[Change, str, Callable[[], None]], bool]
@@ -50,6 +53,11 @@ class Office:
             return
         if self.append(change, "", lambda: self.deciding.discard(subject)):
             self.deciding.add(subject)
+
+    def returning(self, now: LeaseTime) -> Mask:
+        """The sleeping servers that are worth waiting for. One may never boot."""
+        patience_s = 2 * self.inventory.boot_s + WAKE_PATIENCE_S
+        return self.roster.asleep & (now - self.fleet.waking_since < patience_s)
 
     def admission(self, picture: Picture) -> Admission:
         stores_up = sum(self.keeper.up(picture.now).values())

@@ -26,7 +26,7 @@ class Outage:
         for part, series in told.items():
             self._series[part] = max(self._series.get(part, []), series, key=len)
 
-    def fill(self, now: LeaseTime) -> None:
+    def fill(self, overhead_w: float, now: LeaseTime) -> None:
         """Call once, before this leader's first reading."""
         office = self._office
         inventory, history, clock = office.inventory, office.history, office.clock
@@ -41,6 +41,7 @@ class Outage:
         first_at = max(last_at + STEP_S, *(at[0] for at, _ in known))
         times = np.arange(first_at, min(at[-1] for at, _ in known), STEP_S)
         power_w = np.zeros((len(times), inventory.halls + 1))
+        power_w[:, -1] = overhead_w
         for (_, hall), (at, part_w) in zip(parts, known, strict=True):
             power_w[:, [hall, -1]] += np.interp(times, at, part_w)[:, None]
         lead = lead_s(inventory.site.timing, inventory.site.ratings)

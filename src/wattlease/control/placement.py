@@ -37,7 +37,9 @@ class Placement:
         back.sort(key=lambda job: (job.hall is None, _gb_per_value(job)))
         new = islice((job for job in waiting if not (job.token or job.spec.external)), LOOK_AHEAD)
         roomless: set[tuple[str, int, int | None, bool]] = set()
-        for job in (*back, *new):
+        for index, job in enumerate((*back, *new)):
+            if index == len(back):
+                self._keep_homes(back, room, now)
             if len(self._placing) >= MOST_A_ROUND:
                 break
             if job.spec.external:
@@ -48,13 +50,25 @@ class Placement:
             shape = job.spec.workload, job.spec.servers, self._home(job), job.state == "parked"
             if backlog or not known or shape in roomless or room.empty:
                 continue
-            if (hall := room.promise(job, self._halls(job, room))) is None:
+            if (hall := room.promise(job, self._halls(job, room, now))) is None:
                 roomless.add(shape)
                 continue
             self._place(job, room.take(job, hall))
             if job.checkpoint:
                 read_s = job.spec.checkpoint_gb / office.inventory.site.storage_gb_per_s
                 self._restoring_until = max(self._restoring_until, now) + read_s
+
+    def _keep_homes(self, back: list[Job], room: Room, now: LeaseTime) -> None:
+        """Servers boot a few at a time, and new jobs would take each before a gang had all."""
+        office = self._office
+        booting = office.inventory.by_hall(office.returning(now)) > 0
+        backlog = self._restoring_until > now + RESTORE_BACKLOG_S
+        placing, known = set(self._placing), office.inventory.workload_index
+        for job in back:
+            if job.state != "parked" or job.number in placing or job.spec.workload not in known:
+                continue
+            if (home := self._home(job)) is not None and (backlog or booting[home]):
+                room.keep(job, home)
 
     def _home(self, job: Job) -> int | None:
         inventory = self._office.inventory
@@ -63,12 +77,12 @@ class Placement:
         server = inventory.site.index_of.get(job.servers[0]) if job.servers else None
         return None if server is None else int(inventory.hall[server])
 
-    def _halls(self, job: Job, room: Room) -> list[int]:
+    def _halls(self, job: Job, room: Room, now: LeaseTime) -> list[int]:
         inventory, home = self._office.inventory, self._home(job)
         halls = list(range(inventory.halls))
         if job.state == "parked":
             # Each fitted in its own hall, and others taking its place could leave no room for it.
-            waking = self._office.roster.asleep & (inventory.hall == home)
+            waking = self._office.returning(now) & (inventory.hall == home)
             if home is not None and not room.limited(home) and waking.any():
                 return [home]
             halls = [hall for hall in halls if not room.limited(hall)]

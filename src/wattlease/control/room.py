@@ -51,7 +51,10 @@ class Room:
         roster, halls = self._office.roster, self._office.inventory.hall_index
         for job in (*roster.departing.values(), *roster.waiting.values()):
             if job.hall in halls:
-                self._promised[halls[job.hall], self._type(job.spec.workload)] += job.spec.servers
+                self.keep(job, halls[job.hall])
+
+    def keep(self, job: Job, hall: int) -> None:
+        self._promised[hall, self._type(job.spec.workload)] += job.spec.servers
 
     def bears(self, workload: str, servers: int, hall: int | None) -> bool:
         """Charge a start to each commitment over its hall (None: any), if all can bear it."""
@@ -72,7 +75,7 @@ class Room:
         for hall in halls:
             fits = self.spare(spec.workload, hall) >= spec.servers
             if fits and self.bears(spec.workload, spec.servers, hall):
-                self._promised[hall, self._type(spec.workload)] += spec.servers
+                self.keep(job, hall)
                 return hall
         return None
 

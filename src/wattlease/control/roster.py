@@ -54,6 +54,7 @@ class Roster:
         self.checkpoint_gb = np.zeros(count)
         self.checkpoint_every_s = np.zeros(count)
         self.checkpoint_due = np.full(count, NEVER)
+        self.unparked = np.zeros(count, bool)
         self.leaving = np.zeros(count, bool)
         self.stopping = np.zeros(count, bool)
         self.asleep = np.zeros(count, bool)
@@ -63,6 +64,8 @@ class Roster:
         self.dead = np.zeros(count, bool)
         self.waiting: dict[int, Job] = {}
         self.departing: dict[int, Job] = {}
+        self._misfits: dict[int, str] = {}
+        """Placed jobs that name what the site file lacks. A later entry may yet end them."""
         self.servers_of: dict[int, list[int]] = {}
         for job in ledger.state.jobs.values():
             self.job_changed(job)
@@ -75,6 +78,17 @@ class Roster:
     def job_on(self, server: int) -> Job | None:
         return self.ledger.state.jobs.get(int(self.number[server]))
 
+    def check(self) -> None:
+        """Raise `ValueError` if the ledger, now up to date, uses what the site file lacks."""
+        misfits = list(self._misfits.values())
+        for name, event in self.ledger.open_events.items():
+            if event.request.hall not in (None, *self.inventory.hall_index):
+                misfits.append(f"event {name!r} uses hall {event.request.hall!r}")
+        if misfits:
+            raise ValueError(
+                f"{misfits[0]}, which the site file no longer lists: put it back until that is over"
+            )
+
     def job_changed(self, job: Job) -> None:
         for jobs, states in (
             (self.waiting, ("queued", "parked")),
@@ -85,9 +99,11 @@ class Roster:
             else:
                 jobs.pop(job.number, None)
         if not job.placed:
+            self._misfits.pop(job.number, None)
             self._vacate(job)
             return
-        servers = self.servers_of.get(job.number) or self._occupy(job)
+        if not (servers := self.servers_of.get(job.number) or self._occupy(job)):
+            return
         self.leaving[servers] = job.state == "leaving"
         self.stopping[servers] = job.state == "stopping"
         if job.spec.checkpoint != "none" and job.checkpoint_at is not None:
@@ -110,13 +126,12 @@ class Roster:
             servers = [inventory.site.index_of[name] for name in job.servers]
             workload = inventory.workload_index[spec.workload]
         except KeyError as missing:
-            raise ValueError(
-                f"job {job.id!r} uses {missing}, which the site file no longer lists: "
-                "put it back until the job has ended"
-            ) from None
+            self._misfits[job.number] = f"job {job.id!r} uses {missing}"
+            return []
         self.servers_of[job.number] = servers
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.number[at], self.token[at] = servers[0], job.number, job.token
+        self.unparked[at] = job.why == "parked"
         self.workload[at], self.weight[at] = workload, spec.weight
         self.pausable[at] = spec.pause != "never"
         self.movable[at] = spec.pause != "never" and spec.checkpoint != "none" and not spec.external

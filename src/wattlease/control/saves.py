@@ -23,7 +23,7 @@ RESUME_PATIENCE_S = 60.0
 ROUTINE_S = 0.6
 """Routine checkpoints in flight may add up to this many seconds of the storage's bandwidth."""
 SLOW_S = 10.0
-"""One that takes longer is waiting for its job, not for the storage, and no longer counts."""
+"""One that outlasts its transfer by this is waiting for its job, and no longer counts."""
 MAX_ATTEMPTS = 2000
 
 
@@ -51,11 +51,19 @@ class Saves:
         count = office.inventory.count
         self._not_before = np.full(count, LONG_AGO)
         self._released_at = np.full(count, LONG_AGO)
-        self._requested = np.zeros(count, bool)
+        self._requested_token = np.zeros(count, np.uint32)
         self._attempting = np.zeros(count, bool)
 
     def request(self, job: Job) -> None:
-        self._requested[self._office.roster.servers_of[job.number][0]] = True
+        self._requested_token[self._office.roster.servers_of[job.number][0]] = job.token
+
+    def urgent(self, now: LeaseTime) -> bool:
+        """Whether a leaving job is using the storage, so that all else should wait."""
+        return any(attempt.hold for attempt in self._flying(now))
+
+    def _flying(self, now: LeaseTime) -> list[Attempt]:
+        attempts = self.attempts.values()
+        return [x for x in attempts if now - x.began < SLOW_S + self._transfer_s(x.job)]
 
     def resting(self, now: LeaseTime) -> Mask:
         """The servers whose job's last attempt failed a moment ago."""
@@ -69,7 +77,7 @@ class Saves:
         for attempt in list(self.attempts.values()):
             self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
         self._begin_for_leaving(picture, unfit)
-        if not any(attempt.hold for attempt in self.attempts.values()):
+        if not self.urgent(now):
             self._begin_routine(picture, unfit, limited)
         self._ask(picture)
         self._release_forgotten(picture)
@@ -115,14 +123,15 @@ class Saves:
         office, now = self._office, picture.now
         roster = office.roster
         overdue_s = office.clock.seconds(now) - roster.checkpoint_due
+        requested = self._requested_token == roster.token
         # Under a limit a checkpoint costs watts as well as time, so it waits one more period.
-        wanted = self._requested | (overdue_s > (roster.checkpoint_every_s if limited else 0))
+        wanted = requested | (overdue_s > (roster.checkpoint_every_s if limited else 0))
         wanted &= ~(unfit | self._attempting | roster.leaving | roster.stopping | self.resting(now))
         heads = np.flatnonzero(wanted & picture.has_job)
         if not len(heads) or len(office.keeper.choose(now)) < 2:
             return
-        heads = heads[np.lexsort((-overdue_s[heads], ~self._requested[heads]))]
-        flying = [x for x in self.attempts.values() if now - x.began < SLOW_S]
+        heads = heads[np.lexsort((-overdue_s[heads], ~requested[heads]))]
+        flying = self._flying(now)
         room_gb = ROUTINE_S * office.inventory.site.storage_gb_per_s
         room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
         count = max(fitting(roster.checkpoint_gb[heads], room_gb), not flying)
@@ -188,7 +197,7 @@ class Saves:
 
     def _acknowledge(self, attempt: Attempt) -> None:
         self._end(attempt)
-        self._requested[attempt.servers[0]] = False
+        self._requested_token[attempt.servers[0]] = 0
         if attempt.job.state != "stopping":  # Then the order to stop carries the news.
             self._release(attempt.job, attempt.servers, attempt.number)
 

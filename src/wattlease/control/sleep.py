@@ -31,7 +31,6 @@ class Sleep:
         self._read_at = np.full(count, LONG_AGO)
         self._reached_at = np.full(count, LONG_AGO)
         self._told_at = np.full(count, LONG_AGO)
-        self._waking_since = np.full(count, NEVER)
 
     def tick(self, picture: Picture, sleepy: Mask, may_raise: bool) -> None:
         office, now = self._office, picture.now
@@ -45,10 +44,10 @@ class Sleep:
         for limit in office.limits.values():
             if limit.due - now < PARK_HORIZON_S:
                 needed |= office.inventory.within(limit.scope)
-        self._waking_since = np.where(roster.waking, np.minimum(self._waking_since, now), NEVER)
+        fleet.waking_since = np.where(roster.waking, np.minimum(fleet.waking_since, now), NEVER)
         # An order to shut down can still arrive for as long as a lease lasts.
         awake = roster.waking & picture.responsive
-        awake &= fleet.readings["heard"] > self._waking_since + office.inventory.site.timing.lease_s
+        awake &= fleet.readings["heard"] > fleet.waking_since + office.inventory.site.timing.lease_s
         # Someone else may have turned one on.
         lit = fleet.readings["heard"] > np.maximum(fleet.off_at, fleet.since) + ASK_AGAIN_S
         self._log((empty & sleepy & ~roster.asleep) | (roster.confirmed_off & lit), "stopping")

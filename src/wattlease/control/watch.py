@@ -54,6 +54,7 @@ class Watch:
         self._lead_s = lead_s(site.timing, site.ratings)
         self._limited_at = np.full(office.inventory.halls, now)
         self._busy_at = self._limited_at.copy()
+        self._last_held_token = office.ledger.state.last_token
         self._logged_at: dict[str, LeaseTime] = {}
         self._costs: dict[str, Costs] = {}
         self._costed_at = now
@@ -67,8 +68,13 @@ class Watch:
         limited = np.array([any(x.covers(hall) for x in limits) for hall in range(inventory.halls)])
         begins = bool((limited & ~history.held).any())
         if limited.any() or history.held.any():
-            rising = office.governor.waiting_w > RECOVERED * inventory.by_hall(picture.estimate_w)
-            away = inventory.by_hall(office.roster.asleep) > 0
+            if limited.any():
+                self._last_held_token = office.ledger.state.last_token
+            # Jobs that have started since are no part of coming back, and may never stop coming.
+            held = (office.roster.token <= self._last_held_token) | office.roster.unparked
+            waiting_w = inventory.by_hall(office.governor.waiting_w * held)
+            rising = waiting_w > RECOVERED * inventory.by_hall(picture.estimate_w)
+            away = inventory.by_hall(office.returning(now)) > 0
             self._limited_at[limited] = now
             self._busy_at[limited | rising | away | (office.ledger.job_counts["parked"] > 0)] = now
             unsettled = now - self._busy_at <= picture.ratings.cap_settle_s

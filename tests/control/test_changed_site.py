@@ -1,0 +1,57 @@
+"""Controllers that start again with another site file, over the log that the old one made."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.test_small_sites import SITE
+from wattlease.drill.scenario import JobGroup, Profile
+from wattlease.model import api
+from wattlease.sim.clients import Clients
+from wattlease.sim.plan import Plan
+from wattlease.sim.run import Run
+
+
+def started():
+    scenario = replace(
+        SITE,
+        server_types=(replace(SITE.server_types[0], count=4),),
+        workloads=(*SITE.workloads, Profile("old", "gpu", busy_w=6000, slowdown=0.3)),
+        jobs=(JobGroup("work", 2), JobGroup("old", 1)),
+    )
+    run = Run(Plan(scenario))
+    run.world.run_for(10)
+    (old,) = (job for job in run.cluster.genesis.running if job.spec.workload == "old")
+    return run.world, run.cluster, Clients(run.cluster, lambda _: None), old
+
+
+def restart(world, cluster, **changes):
+    cluster.site = replace(cluster.site, **changes)
+    for each in cluster.controllers:
+        each.kill()
+        each.revive()
+    world.run_for(10)
+
+
+def test_a_workload_whose_jobs_have_ended_can_be_removed():
+    world, cluster, clients, old = started()
+    clients.ask(api.CancelJob(old.id))
+    world.run_for(5)
+    assert cluster.leader().core.ledger.job_named[old.id].state == "cancelled"
+    restart(world, cluster, workloads=cluster.site.workloads[:1])
+    assert cluster.leader().core.leader.settled
+
+
+def test_a_workload_that_is_in_use_is_named():
+    world, cluster, _, old = started()
+    with pytest.raises(ValueError, match=f"{old.id}.*put it back"):
+        restart(world, cluster, workloads=cluster.site.workloads[:1])
+
+
+def test_a_hall_that_has_a_booking_is_named():
+    world, cluster, clients, _ = started()
+    start = world.calendar(86_400)
+    clients.ask(api.SubmitEvent(api.EventRequest("e", 10, 10, limit_mw=1, start=start, hall="0")))
+    world.run_for(2)
+    servers = tuple(replace(server, hall="north") for server in cluster.site.servers)
+    with pytest.raises(ValueError, match=r"event 'e'.*put it back"):
+        restart(world, cluster, servers=servers)
