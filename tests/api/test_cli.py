@@ -136,6 +136,21 @@ def test_an_event_without_an_answer_names_its_id(cluster, run):
     assert f"wattlease event show {cluster.asked[0].event.id}" in result.stderr
 
 
+@pytest.mark.parametrize("state", ["refused", "ended", "cancelled"])
+def test_a_cancel_says_when_there_was_nothing_to_cancel(cluster, run, state):
+    cluster.answer(lambda _: event_view(state=state))
+    result = run("event cancel e")
+    assert result.exit_code == 0
+    assert ("nothing to cancel" in result.stderr) == (state != "cancelled")
+
+
+@pytest.mark.parametrize(("noun", "states"), [("job", "parked, done"), ("node", "silent, stuck")])
+def test_an_unknown_state_is_answered_with_the_known_ones(run, noun, states):
+    result = run(f"{noun} list --state sleepy")
+    assert result.exit_code == 2
+    assert states in result.stderr
+
+
 def test_a_checkpoint_is_named_by_its_term_and_serial(cluster, run):
     saved = views.CheckpointView(4294967347, 60.001, 1000, 2)
     cluster.answer(lambda _: replace(JOB, checkpoint=saved))

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Iterable, Mapping
 from functools import cache
-from typing import Annotated, Any, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
 from msgspec import Meta, Struct, structs
@@ -68,7 +68,7 @@ def parse(
         fields = structs.asdict(_from_text(path.items(), path_type(route)))
         rest = _rest(route, list(query), body)
     except (msgspec.DecodeError, UnicodeError) as error:
-        raise ApiError("invalid", _explain(error)) from error
+        raise ApiError("invalid", _explain(error, route)) from error
     fields |= {route.body_field: rest} if route.body_field else structs.asdict(rest)
     return route.request(**fields)
 
@@ -108,10 +108,20 @@ def _from_text(pairs: Iterable[tuple[str, str]], kind: type[Struct]) -> Struct:
     return msgspec.convert(values, kind, strict=False)
 
 
-def _explain(error: Exception) -> str:
+def _explain(error: Exception, route: Route) -> str:
     if isinstance(error, UnicodeError):
         return "the request is not valid UTF-8"
     what, at, where = str(error).partition(" - at ")
     if what.startswith("Expected `str` matching regex"):
         what = "Expected text without control characters"
+    if where == "`$.state`" and route.request in _STATES:
+        states = ", ".join(_choices(_STATES[route.request]))
+        return f"{what[:MAX_MESSAGE]}: `state` is one of {states}"
     return what[:MAX_MESSAGE] + at + where
+
+
+def _choices(kind: object) -> list[str]:
+    """The texts in a union of literals."""
+    if isinstance(kind, str):
+        return [kind]
+    return [choice for part in get_args(kind) for choice in _choices(part)]

@@ -11,7 +11,7 @@ from wattlease.cli import paging, report
 from wattlease.cli.connection import ConfigOption, connect
 from wattlease.cli.event_text import HEADINGS, event_row, render_event, render_preview
 from wattlease.cli.options import HallOption, IdOption, fresh_id, instant, positive
-from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show
+from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, warn
 from wattlease.runtime import quantities
 
 if TYPE_CHECKING:
@@ -130,7 +130,11 @@ def list_all(
 def cancel(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
     """End an event now. Power comes back within the ramp limit."""
     with connect(config, undecided="It is safe to run this again.") as client:
-        show(client.cancel_event(id), output, render_event)
+        event = client.cancel_event(id)
+    show(event, output, render_event)
+    if event.state != "cancelled":
+        had = "was refused" if event.state == "refused" else "had already ended"
+        warn(f"There was nothing to cancel: the event {had}.")
 
 
 app.command("report")(report.command)
