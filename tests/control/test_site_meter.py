@@ -1,6 +1,9 @@
 """Load that only the site meter sees must not be forgotten in a failover."""
 
+from datetime import timedelta
+
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from tests.control.test_small_sites import SITE
@@ -51,3 +54,31 @@ def test_a_failover_leaves_the_baseline_alone():
     world.run_for(5)
     after_w = cluster.leader().core.leader.office.history.baseline_w(-1)
     assert abs(after_w / before_w - 1) < 0.005
+
+
+def test_nothing_is_promised_for_a_site_whose_meter_has_never_been_read():
+    run = Run(Plan(SITE))
+    run.cluster.site = replace(run.cluster.site, sections={"devices": {"site_meter": {}}})
+    run.world.run_for(20)
+    answers, request = [], api.EventRequest("e", deadline_s=20, hold_s=20, limit_mw=0.35)
+    Clients(run.cluster, lambda _: None).ask(api.SubmitEvent(request), answers.append)
+    run.world.run_for(1)
+    view = msgspec.json.decode(answers[0], type=views.EventView)
+    assert (view.result, view.feasible_mw) == ("refused", 0)
+    assert "site meter" in view.reason
+
+
+@pytest.mark.parametrize(("limit_mw", "held"), [(0.37, False), (0.12, True)])
+def test_a_far_booking_holds_other_schedulers_starts_only_if_they_could_break_it(limit_mw, held):
+    run = Run(Plan(replace(SITE, jobs=(replace(SITE.jobs[0], count=30),))))
+    run.world.run_for(20)
+    clients, answers = Clients(run.cluster, lambda _: None), []
+    start = run.world.calendar() + timedelta(days=7)
+    for request in (
+        api.SubmitEvent(api.EventRequest("e", 20, 20, limit_mw=limit_mw, start=start)),
+        api.GetStatus(),
+    ):
+        clients.ask(request, answers.append)
+        run.world.run_for(2)
+    status = msgspec.json.decode(answers[1], type=views.Status)
+    assert (status.accepted_ids, status.holding_starts) == (["e"], held)

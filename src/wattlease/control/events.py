@@ -5,7 +5,7 @@ from datetime import timedelta
 
 import msgspec
 
-from wattlease.control.admission import watts
+from wattlease.control.admission import UNMETERED, watts
 from wattlease.control.limits import Limit, lead_s, levels
 from wattlease.control.office import Office, Reply
 from wattlease.control.picture import Picture
@@ -106,6 +106,10 @@ class Events:
         admission = office.admission(picture)
         if limit.due <= now:
             self._refuse(event, 0.0, f"the deadline passed {now - limit.due:.1f} s ago")
+        elif picture.unmetered(scope):
+            if now < office.fleet.since + LATE_S:
+                raise ProblemError("unavailable", UNMETERED)
+            self._refuse(event, 0.0, UNMETERED)
         elif eroded := admission.eroded_by(limit):
             self._refuse(event, 0.0, f"event {eroded.id!r} needs this time to park jobs")
         elif admission.floor(scope, limit.due).power_w > target_w:

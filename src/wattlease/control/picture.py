@@ -110,6 +110,10 @@ class Picture:
         """It may be trimmed. Each new cap restarts its agent's check, so trims must be rare."""
         return self.changed_at + 2 * self.ratings.cap_check_s < self.now
 
+    def unmetered(self, scope: int) -> bool:
+        """Whether the scope is settled on a site meter of which there is no reading."""
+        return scope == WHOLE_SITE and self.inventory.site_metered and not self.overhead_w
+
     def offset_w(self, scope: int) -> float:
         if scope == WHOLE_SITE:
             return float(self.error_w.sum()) + self.overhead_w

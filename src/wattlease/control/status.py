@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import astuple
 
 from wattlease.control.admission import PARK_HORIZON_S
+from wattlease.control.arrays import NEVER
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.leader import Leader
 from wattlease.control.limits import lead_s, levels
@@ -29,7 +30,7 @@ class Reports:
         self._office = leader.office
         self._servers: ServerViews | None = None
         self._offers: dict[str | None, tuple[LeaseTime, views.Offer]] = {}
-        self._risk = float("-inf"), False
+        self._headroom = -NEVER, NEVER
 
     def servers(self, now: LeaseTime) -> ServerViews:
         picture = self._leader.recent(now)
@@ -75,8 +76,8 @@ class Reports:
             baseline_mw=office.baseline_w(picture, WHOLE_SITE) / 1e6,
             target_mw=self._target_mw(WHOLE_SITE, now),
             steady=leader.settled and not governor.waiting and now > calm_at,
-            at_risk=governor.over_limit or self._at_risk(picture),
-            holding_starts=self._holding_starts(now),
+            at_risk=governor.over_limit or self._least_headroom_w(picture) < 0,
+            holding_starts=self._holding_starts(picture),
             doing=governor.doing,
             work_share=leader.watch.work_share,
             servers=views.ServerCounts(*map(sum, zip(*map(astuple, counts), strict=True))),
@@ -167,9 +168,15 @@ class Reports:
         view.work_lost = float((market.value * (1 - speed)).sum() / max(market.value.sum(), 1e-9))
         return view
 
-    def _holding_starts(self, now: LeaseTime) -> bool:
-        near = any(limit.due - now < PARK_HORIZON_S for limit in self._office.limits.values())
-        return near or bool(self._office.history.held.any())
+    def _holding_starts(self, picture: Picture) -> bool:
+        office, inventory = self._office, picture.inventory
+        near = any(limit.due - picture.now < PARK_HORIZON_S for limit in office.limits.values())
+        # A far booking holds starts only if filling every empty server could break it.
+        could_start_w = inventory.total(
+            (inventory.safe_cap_w - inventory.off_w) * ~picture.has_job, WHOLE_SITE
+        )
+        tight = self._least_headroom_w(picture) < could_start_w
+        return near or tight or bool(office.history.held.any())
 
     def _target_mw(self, scope: int, now: LeaseTime) -> float | None:
         limits = self._office.limits.values()
@@ -177,10 +184,10 @@ class Reports:
             (x.target_w / 1e6 for x in limits if x.scope == scope and x.due <= now), default=None
         )
 
-    def _at_risk(self, picture: Picture) -> bool:
-        if picture.now - self._risk[0] > FRESH_S:
+    def _least_headroom_w(self, picture: Picture) -> float:
+        if picture.now - self._headroom[0] > FRESH_S:
             site, admission = picture.inventory.site, self._office.admission(picture)
             begins_s = lead_s(site.timing, site.ratings)
             booked = [x for x in self._office.limits.values() if x.due - picture.now > begins_s]
-            self._risk = picture.now, any(admission.headroom_w(limit) < 0 for limit in booked)
-        return self._risk[1]
+            self._headroom = picture.now, min(map(admission.headroom_w, booked), default=NEVER)
+        return self._headroom[1]

@@ -150,7 +150,7 @@ class Status(Struct):
     at_risk: bool
     """A commitment would be refused if it were asked for now, or power is over its limit."""
     holding_starts: bool
-    """An event is close, in force or ramping back: other schedulers must reserve each start."""
+    """An event is tight, close, in force or ramping back: schedulers must reserve each start."""
     doing: str
     """Why the leader last acted."""
     work_share: float
