@@ -170,7 +170,8 @@ def test_up_serves_the_command_line_and_stops_its_real_jobs(folder):
             export = next(line for line in process.stdout if "export" in line)
             config = ["--config", export.strip().partition("=")[2]]
             submit = ["job", "submit", *config, "--workload", "training", "--", "sleep", "600"]
-            subprocess.run([WATTLEASE, *submit], check=True)
+            script = f'{next(process.stdout)}wattlease "$@"'
+            subprocess.run(["sh", "-c", script, "sh", *submit], check=True)
             while not (sleepers := jobs_under(folder)):
                 time.sleep(0.1)
         finally:

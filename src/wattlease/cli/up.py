@@ -1,5 +1,7 @@
 """`wattlease up`: a whole local cluster on the simulated plant, open until Ctrl-C."""
 
+import shlex
+import sysconfig
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -69,6 +71,7 @@ def _introduce(cluster: "LocalCluster") -> None:
         f"The web page ({BROWSER_WARNING}):\n\n    {page_address(cluster, 'operator', 0)}\n"
         "\nIn another terminal:\n\n"
         f"    export WATTLEASE_CONFIG={secrets.profile_file('operator')}\n"
+        f"    export PATH={shlex.quote(sysconfig.get_path('scripts'))}:$PATH\n"
         "    wattlease status --watch\n"
         "    wattlease offer\n\n"
         "Ctrl-C stops the cluster and deletes its state.",
