@@ -20,3 +20,14 @@ baseline is taken before the request's `start` if that has passed. Both runs the
 out an outage gets the baseline of when it arrived. And "still ramping back" has no exact end: where
 new jobs started during an event and a second request came 2 s after recovery, readings of the rule
 differed from ours by -2.7% to +1.5%.
+
+## Shedding before the start
+
+Every booked event was first shed one lead, 14.1 s, before its deadline, which for most is before
+their `start`. I thought that harmless, as no rule forbids it. But two of the first 110 random drills
+failed the baseline check, by 3.8% and 9.0%: a later request's free seconds were counted up to the
+earlier event's start, and we had stopped counting when we began to shed. It also cost work outside
+any window. An event now waits for its start if its floor allows, with three failovers to spare. One
+with a deadline under 5.8 s, or too deep for that, still begins early. Those two drills still fail the
+check in the simulator, by 3.2% and 1.8%: one has a 2 s deadline, and in the other jobs were being
+moved out of a hall ahead of its start.

@@ -134,3 +134,13 @@ def test_a_stream_of_new_jobs_does_not_keep_the_baseline_from_moving_on():
         duration_s=61,
     )
     assert event.baseline_mw > 0.25, "it was 0.15 before the first event"
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_an_event_with_notice_waits_for_its_start_and_still_survives_a_failover_then(kind):
+    run, event = play(
+        events=(Event("e", at_s=10, notice_s=8, deadline_s=6, hold_s=10, drop_mw=0.15),),
+        faults=(Fault(kind=kind, target="leader", at_s=17.9, for_s=10),),
+    )
+    assert event.result == "accepted"
+    assert min(x.values()[1] for x in run.cluster.samples if 0 < x.t_s < 18) > 380e3

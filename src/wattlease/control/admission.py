@@ -10,7 +10,7 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, fitting, largest_sum
 from wattlease.control.inventory import WHOLE_SITE
-from wattlease.control.limits import Limit, lead_s
+from wattlease.control.limits import Limit, lead_s, quick_s
 from wattlease.control.picture import Picture, cap_course, failure_margin_w, pause_course
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import LeaseTime
@@ -82,6 +82,15 @@ class Admission:
             floor = self._floor(scope, self._lead_s, self._site.timing.reach_s, parking_s)
             self._booked_floor_w[key] = floor.power_w
         return limit.target_w - self._booked_floor_w[key]
+
+    def can_wait(self, limit: Limit) -> bool:
+        """Whether shedding could be left until its start, or near it, with failovers to spare."""
+        timing, picture = self._site.timing, self._picture
+        caps_s = quick_s(timing, self._site.ratings)
+        if picture.now >= min(limit.start, limit.due - caps_s - 3 * timing.failover_s):
+            return False
+        floor = self._floor(limit.scope, caps_s, timing.reach_s, 0.0)
+        return floor.power_w <= limit.target_w - OFFER_SLACK * limit.baseline_w
 
     def eroded_by(self, new: Limit) -> Limit | None:
         """An earlier commitment that needs, to park jobs in, the time that `new` would take."""

@@ -45,7 +45,16 @@ class Events:
         return any(not pending.logged for pending in self._pending.values())
 
     def begun(self, now: LeaseTime) -> list[Limit]:
-        return [each for each in self._office.limits.values() if each.due - self._lead_s <= now]
+        return [limit for limit in self._office.limits.values() if self._has_begun(limit, now)]
+
+    def schedule(self, picture: Picture) -> None:
+        """Decide which of the events that are within their lead can still wait."""
+        for limit in self._office.limits.values():
+            near = limit.due - self._lead_s <= picture.now
+            limit.early = near and self._office.admission(picture).can_wait(limit)
+
+    def _has_begun(self, limit: Limit, now: LeaseTime) -> bool:
+        return limit.due - self._lead_s <= now and not limit.early
 
     def refresh(self, now: LeaseTime) -> None:
         """Bring the limits into line with the ledger and the calendar."""
@@ -58,6 +67,7 @@ class Events:
             limit = self._limit(event, event.target_w)
             if known := old.get(name):
                 limit.credit_j, limit.least_end = known.credit_j, known.least_end
+                limit.early = known.early
             # Once shedding has begun, not even a step of every calendar ends the window early.
             if limit.least_end is None and limit.due - self._lead_s <= now:
                 limit.least_end = limit.end
@@ -88,8 +98,9 @@ class Events:
         event, _ = self.judge(request, actor, picture)
         pending = self._pending[request.id] = Pending(event, now, [reply])
         self.refresh(now)
+        self.schedule(picture)
         limit = self._office.limits.get(request.id)
-        if limit is None or now < limit.due - self._lead_s:
+        if limit is None or not self._has_begun(limit, now):
             self._log(pending, now)
 
     def judge(self, request: EventRequest, actor: str, picture: Picture) -> tuple[Event, Limit]:
@@ -129,7 +140,7 @@ class Events:
                 pass
             elif limit is None or now > limit.due:
                 self._refuse(event, 0.0, "too few servers confirmed their orders in time")
-            elif now < limit.due - self._lead_s:
+            elif not self._has_begun(limit, now):
                 pass
             elif picture.bound_w(limit.due, limit.scope) > levels(limit, picture).ceiling_w:
                 if now - pending.since < RECHECK_S or self._still_feasible(limit, pending, picture):

@@ -181,6 +181,7 @@ class Leader:
 
     def govern(self, picture: Picture) -> None:
         office, now = self.office, picture.now
+        self.events.schedule(picture)
         begun = self.events.begun(now)
         doing = office.governor.doing
         office.governor.cycle(picture, begun, self.may_raise(now))

@@ -20,6 +20,11 @@ def lead_s(timing: Timing, ratings: Ratings) -> float:
     return 4 * timing.failover_s + timing.reach_s + timing.self_cap_s(ratings)
 
 
+def quick_s(timing: Timing, ratings: Ratings) -> float:
+    """How long caps take to be ordered and to settle."""
+    return timing.reach_s + ratings.cap_settle_s
+
+
 @dataclass
 class Limit:
     id: str
@@ -29,6 +34,8 @@ class Limit:
     start: LeaseTime
     due: LeaseTime
     end: LeaseTime
+    early: bool = False
+    """It is within its lead, but can wait: shedding before its start is needless."""
     least_end: LeaseTime | None = None
     credit_j: float = 0.0
     """The energy by which the window so far has been under the aim."""

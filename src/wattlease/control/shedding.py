@@ -3,7 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
-from wattlease.control.limits import Levels
+from wattlease.control.limits import Levels, quick_s
 from wattlease.control.picture import Picture, cap_course, failure_margin_w, pause_course
 from wattlease.control.planner import WORTH_AN_ORDER, Market, Plan
 
@@ -55,7 +55,7 @@ class Shed:
 
     def caps_can_land(self, levels: Levels) -> bool:
         site = self._picture.inventory.site
-        return levels.at - self._picture.now >= site.timing.reach_s + site.ratings.cap_settle_s
+        return levels.at - self._picture.now >= quick_s(site.timing, site.ratings)
 
     def excess_w(self, levels: Levels) -> float:
         return self._worst(levels)[0] - levels.ceiling_w

@@ -47,7 +47,9 @@ def _event_state(event: Event, office: Office, now: LeaseTime) -> views.EventSta
     site, left_s = office.inventory.site, office.clock.lease_time(event.due) - now
     if left_s <= 0:
         return "holding"
-    return "shedding" if left_s <= lead_s(site.timing, site.ratings) else "booked"
+    limit = office.limits.get(event.request.id)
+    waits = left_s > lead_s(site.timing, site.ratings) or (limit is not None and limit.early)
+    return "booked" if waits else "shedding"
 
 
 def _verdict(event: Event) -> views.Verdict:
