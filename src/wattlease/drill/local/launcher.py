@@ -10,6 +10,7 @@ import os
 import resource
 import shutil
 import signal
+import sqlite3
 import sys
 import traceback
 from contextlib import suppress
@@ -20,6 +21,7 @@ from wattlease.drill.local.launch_orders import Exited, Signal, Start
 from wattlease.drill.local.pipe import Parent
 from wattlease.drill.local.real_jobs import stop_real_jobs
 from wattlease.drill.local.roles import Roles
+from wattlease.runtime.logdisk import LogDiskError
 
 _REAP_S = 0.1
 _PR_SET_PDEATHSIG = 1
@@ -68,6 +70,8 @@ class Launcher:
             if os.getppid() == launcher:
                 self._roles.run(unit)
                 exit_code = 0
+        except (LogDiskError, sqlite3.OperationalError) as error:
+            print(f"error: {error}", file=sys.stderr, flush=True)
         except BaseException:
             traceback.print_exc()
         finally:

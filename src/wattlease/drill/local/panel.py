@@ -1,5 +1,6 @@
 """Shared memory through which faults reach running processes: cuts, loss, and packed agents."""
 
+import ctypes
 import mmap
 import os
 from random import Random
@@ -12,11 +13,15 @@ PANEL_POLL_S = 0.02
 
 _TROUBLED, _LOSS, _LOSSY, _CHANGES = range(4)
 _HEADER_BYTES = 32
+_MFD_CLOEXEC = 1
 
 
 def shared_memory(name: str) -> tuple[int, str]:
     """A file in memory, and a path to it. Nothing is left to delete once its users have gone."""
-    descriptor = os.memfd_create(name)
+    # Python built against an old C library, as conda's is, has no `os.memfd_create`.
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), "cannot make a file in memory")
     return descriptor, f"/proc/{os.getpid()}/fd/{descriptor}"
 
 

@@ -1,11 +1,16 @@
 """Processes, as /proc shows them. Any of them may end while we look."""
 
+import ctypes
 import os
 import signal
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import NamedTuple
+
+# Called by number, since Python built against old headers, as conda's is, has neither.
+_PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
+_LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 class Process(NamedTuple):
@@ -70,12 +75,20 @@ def send(processes: Iterable[Process], number: signal.Signals) -> None:
     """Signal these very processes, and never one that has taken over a pid."""
     for process in processes:
         with suppress(ProcessLookupError, PermissionError):
-            handle = os.pidfd_open(process.pid)
+            handle = _system_call(_PIDFD_OPEN, process.pid, 0)
             try:
                 if look_again(process.pid, process.started):
-                    signal.pidfd_send_signal(handle, number)
+                    _system_call(_PIDFD_SEND_SIGNAL, handle, number, 0, 0)
             finally:
                 os.close(handle)
+
+
+def _system_call(*words: int) -> int:
+    result: int = _LIBC.syscall(*map(ctypes.c_long, words))
+    if result < 0:
+        code = ctypes.get_errno()
+        raise OSError(code, os.strerror(code))
+    return result
 
 
 def _read(path: str) -> bytes:
