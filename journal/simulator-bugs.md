@@ -14,6 +14,10 @@ names a run only for the release that drew it.
 | seed 5002 | a one-second deadline, by one sample | Jobs paused as a bridge were resumed 0.3 s later, while their caps were still falling, and so drew more than they were charged. | A resume waits for the cap to settle, and limits fall due 60 ms early. | `test_a_seed_that_once_failed[5002]` |
 | seed 6051 | its own offer was refused | The leader froze after shedding. Its successor judged the half second left as if nothing had been shed. | An urgent request counts on the present state. | `test_a_seed_that_once_failed[6051]` |
 | seed 20231 | its own offer was refused | For a moment after a relay died, its servers had not been heard for 2 s, and so used up the fault budget. | A server is silent after 2.6 s, the longest gap that losing a relay can cause. | `test_a_seed_that_once_failed[20231]` |
+| seed 200162 | its own offer was refused | In a small hall, the floor spread the cover for a silent server being stuck over all servers, and so had less of it than the bound that acknowledgements must meet. | The floor takes it for the largest servers that may be silent. | `test_a_seed_that_once_failed[200162]` |
+| seed 200295 | its own offer was refused | The offer's shorter deadline put it just ahead of another event, so it counted time for parking that the real request did not have. | Other events are ordered by the real deadline. | `test_a_seed_that_once_failed[200295]` |
+| seed 200587 | the ramp limit, by 2% | Once caps under a limit sat at each job's measured peak, lifting them was charged nothing, though a measured peak can be a little low. | A raise is charged up to 3% above it. | `test_a_seed_that_once_failed[200587]` |
+| seed 200739 | the time to the safe cap | A leaseless agent was killed with a failed cap unchecked, having just told the guard to keep off for 1.25 s. | It keeps the guard off only until its next check is due. | `test_a_seed_that_once_failed[200739]` |
 
 ## False alarms
 
@@ -22,3 +26,6 @@ names a run only for the release that drew it.
   audit now accepts a newer whole checkpoint, and leaves out cancelled jobs.
 - **A job that ran again after it was done** (seed 112). Its server crashed before the leader heard of
   the exit. No controller can tell that from a crash just before the exit, so the checker allows it.
+- **An instance that started twice** (seed 201507). A gang's first rank crashed before the ramp let the
+  second be launched, so the record has a stop and a start under one token. Nothing overlapped and no
+  work was done. The checker allows exactly that: the same token and progress, after a crash at that progress.

@@ -61,6 +61,6 @@ def test_parking_some_jobs_does_not_lead_to_parking_them_all():
     assert figures.events[0].work_lost < 0.2
 
 
-@pytest.mark.parametrize("seed", [953, 5002, 6051, 20231])
+@pytest.mark.parametrize("seed", [953, 5002, 6051, 20231, 200162, 200295, 200587, 200739, 201507])
 def test_a_seed_that_once_failed(seed):
     assert Run(draw_plan(seed)).play().violations == []

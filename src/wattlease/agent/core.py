@@ -76,7 +76,7 @@ class Agent:
         self._tenant.poll()
         self._capper.check(now)
         if self._lease_end is None:
-            self._ports.watchdog.write(now + 1.25 * self._timing.renew_s)
+            self._attend(now)
             if self._capper.stuck:
                 self._tenant.pause()
         self._note_job_change(now)
@@ -190,7 +190,12 @@ class Agent:
         self._lapses += 1
         self._version += 1
         self._capper.set(min(self._capper.cap_w, self._kind.leaseless_cap_w), now)
-        self._ports.watchdog.write(now + 1.25 * self._timing.renew_s)
+        self._attend(now)
+
+    def _attend(self, now: LeaseTime) -> None:
+        """Keep the guard off a leaseless server, but never past the next check of its cap."""
+        until, check_at = now + 1.25 * self._timing.renew_s, self._capper.settled_at
+        self._ports.watchdog.write(min(until, check_at) if now < check_at else until)
 
     def _note_job_change(self, now: LeaseTime) -> None:
         seen = self._tenant.token, self._tenant.running

@@ -67,7 +67,8 @@ class Admission:
             return 0.0, UNMETERED
         quickest_s = min(left_s, timing.reach_s + self._site.ratings.pause_settle_s)
         sure_s = max(left_s - timing.failover_s, quickest_s)
-        parking_s = self.parking_s(picture.now + sure_s, name) - timing.failover_s
+        parking_s = self.parking_s(picture.now + left_s + timing.failover_s, name)
+        parking_s -= 3 * timing.failover_s
         floor = self._floor(scope, sure_s, timing.reach_s, parking_s)
         swing_w = picture.swing_margin_w(picture.job_swing_w, scope)
         slack_w = OFFER_SLACK * baseline_w + swing_w / 4
@@ -155,11 +156,12 @@ class Admission:
         silence_w = self._silence_w(np.maximum(cut_w - reached_w, 0) * inside, spoiled_w)
 
         drop_w = (full_w - capped_w) * inside
-        silent_share = min(inventory.silent_budget / max(int(inside.sum()), 1), 1)
+        cut_off = max(inventory.silent_budget, int(picture.silent.sum()))
+        lapsing_w = np.sort(drop_w)[len(drop_w) - cut_off :] * float(1 - cut_left)
         margin_w = picture.meter_margin_w(reached_w, scope) + float(
             np.hypot(
                 failure_margin_w(drop_w * ~pauses * float(1 - left), failed),
-                failure_margin_w(drop_w * float(1 - cut_left), cut_failed * silent_share),
+                failure_margin_w(lapsing_w, cut_failed),
             )
         )
         overhead_w = picture.overhead_w if scope == WHOLE_SITE else 0.0

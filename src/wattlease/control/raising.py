@@ -11,7 +11,8 @@ from wattlease.control.planner import WORTH_AN_ORDER, Plan
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 
-FIRST_STEP = 1.02
+MISJUDGED = 1.03
+"""A job may want this much more than its measured peak, and a raise is charged for that."""
 
 
 @dataclass
@@ -50,12 +51,12 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
 
     goal_w, from_w, resumes = goal_w[at], picture.cap_w[at], ~picture.run[at]
     low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], inventory.idle_w[at]
-    most_w = np.where(picture.measured[at], high_w, inventory.peak_w[at])
-    # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
-    above = settled[at] & (from_w >= most_w)
-    step_w = np.where(
-        above, goal_w, np.clip(most_w * FIRST_STEP, from_w, np.maximum(goal_w, from_w))
+    most_w = np.minimum(
+        np.where(picture.measured[at], high_w * MISJUDGED, np.inf), inventory.peak_w[at]
     )
+    # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
+    above = settled[at] & (from_w >= most_w - 1)
+    step_w = np.where(above, goal_w, np.clip(most_w, from_w, np.maximum(goal_w, from_w)))
     cap_w = np.where(resumes, from_w, step_w)
     capless = draws.capless[at]
 
@@ -78,7 +79,7 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
     free = plan.hall_price[inventory.hall[at]] == 0
     large = cap_w - from_w > WORTH_AN_ORDER * high_w
     fine = np.isin(inventory.hall[at], fine_halls) & picture.rested[at]
-    matters = (from_w < high_w) | (cap_w >= inventory.peak_w[at])
+    matters = (from_w < high_w) | (goal_w >= inventory.peak_w[at])
     worthwhile = resumes | large | (matters & (free | fine))
     worthwhile &= resumes | (cap_w > from_w + 1)
     order = np.lexsort((row, -job_worth[row]))
