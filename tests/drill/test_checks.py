@@ -202,6 +202,103 @@ def test_a_finished_job_may_run_again_after_a_crash():
     assert run.rules() == set()
 
 
+def start(t_s, token, progress_s=10) -> Line:
+    return InstanceStart(t_s, "gang", token, progress_s, pausable=True)
+
+
+def stop(t_s, token, why, progress_s=10) -> Line:
+    return InstanceStop(t_s, "gang", token, progress_s, why)
+
+
+def crash(t_s, token, progress_s=10) -> list[Line]:
+    return [
+        Fault(t_s, "crash", "agent", ["gpu-1"], "begin"),
+        stop(t_s, token, "crashed", progress_s),
+    ]
+
+
+FIRST_RANK_LOST = [start(60, 5), *crash(61, 5)]
+SECOND_INSTANCE = [start(50, 4), stop(51, 4, "fenced"), start(60, 5)]
+
+SAME_START: dict[str, list[Line]] = {
+    "once": [],
+    "twice": [start(62, 5), *crash(63, 5)],
+    "beside a stale crash line": [stop(62, 4, "crashed")],
+}
+
+# Each is legal until its last line.
+NOT_THE_SAME_START: dict[str, list[Line]] = {
+    "beside a newer instance": [*FIRST_RANK_LOST, start(62, 6), start(63, 5)],
+    "a newer instance beside it": [*FIRST_RANK_LOST, start(62, 5), start(63, 6)],
+    "twice at once": [*FIRST_RANK_LOST, start(62, 5), start(63, 5)],
+    "an older token": [*FIRST_RANK_LOST, start(62, 4)],
+    "from other progress": [*FIRST_RANK_LOST, start(62, 5, 11)],
+    "after work, from the start": [start(60, 5), *crash(61, 5, 11), start(62, 5)],
+    "after work, from there": [start(60, 5), *crash(61, 5, 11), start(62, 5, 11)],
+    "after later work": [*FIRST_RANK_LOST, start(62, 5), *crash(63, 5, 11), start(64, 5)],
+    "after a checkpoint": [
+        start(60, 5),
+        CheckpointAck(60.5, "gang", 5, 10, ["s", "t"]),
+        *crash(61, 5),
+        start(62, 5),
+    ],
+    "after a move": [start(60, 5), stop(61, 5, "moved"), start(62, 5)],
+    "after a move and a crash": [start(60, 5), stop(61, 5, "moved"), *crash(62, 5), start(63, 5)],
+    "after a crash and a move": [*FIRST_RANK_LOST, stop(62, 5, "moved"), start(63, 5)],
+    "after being declared dead": [*FIRST_RANK_LOST, stop(62, 5, "fenced"), start(63, 5)],
+    "after a newer instance": [*FIRST_RANK_LOST, start(62, 6), *crash(63, 6), start(64, 5)],
+    "a stale crash line after work": [
+        *SECOND_INSTANCE,
+        *crash(61, 5, 11),
+        *crash(62, 4),
+        start(63, 5),
+    ],
+    "a stale crash line after a move": [
+        *SECOND_INSTANCE,
+        stop(61, 5, "moved"),
+        *crash(62, 4),
+        start(63, 5),
+    ],
+    "a stale crash line before a move": [
+        *SECOND_INSTANCE,
+        *crash(61, 4),
+        stop(62, 5, "moved"),
+        start(63, 5),
+    ],
+    "a stale token after its crash line": [
+        *SECOND_INSTANCE,
+        stop(61, 5, "moved"),
+        *crash(62, 4),
+        start(63, 4),
+    ],
+    # The controller's stop of a broken gang is also written as "crashed".
+    "after the controller ended it": [
+        *FIRST_RANK_LOST,
+        start(62, 5),
+        stop(70, 5, "crashed"),
+        start(71, 5),
+    ],
+    "running before the record began": [start(0, 5), *crash(61, 5), start(62, 5)],
+}
+
+
+@pytest.mark.parametrize("name", SAME_START)
+def test_a_gang_may_go_on_starting_after_its_first_rank_crashed(name):
+    run = Run()
+    run.lines += [*FIRST_RANK_LOST, *SAME_START[name], start(65, 5)]
+    assert run.rules() == set()
+
+
+@pytest.mark.parametrize("name", NOT_THE_SAME_START)
+def test_a_crash_excuses_no_other_start(name):
+    *before, last = NOT_THE_SAME_START[name]
+    run = Run()
+    run.lines += before
+    assert run.rules() == set()
+    run.lines.append(last)
+    assert run.rules() == {"instances"}
+
+
 def test_a_small_site_has_a_wider_baseline_tolerance():
     run = Run()
     run.add_mw(0.06, 0, 15)

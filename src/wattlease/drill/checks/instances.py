@@ -4,21 +4,17 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from wattlease.drill.checks.findings import Finding, Terms
-from wattlease.drill.record import CheckpointAck, Fault, InstanceStart, InstanceStop, Record
+from wattlease.drill.record import CheckpointAck, Fault, InstanceStart, InstanceStop, Line, Record
 
 
 def check(record: Record, terms: Terms) -> Iterator[Finding]:
     running: defaultdict[str | int, set[int]] = defaultdict(set)
     newest: dict[str | int, int] = {}
     done: set[str | int] = set()
-    began_at: dict[str | int, float] = {}
-    unborn: dict[str | int, tuple[int, float]] = {}
+    launches = _Launches()
     for line in record.history:
         if isinstance(line, InstanceStart):
-            # A gang's ranks are launched one by one. If those so far crash before it has done any
-            # work, a later rank is still the same start.
-            goes_on = unborn.pop(line.job, None) == (line.instance, line.progress_s)
-            began_at[line.job] = line.progress_s
+            goes_on = launches.goes_on(line)
             if running[line.job]:
                 yield _finding(line, f"started while instance {min(running[line.job])} ran")
             elif line.job in newest and line.instance <= newest[line.job] and not goes_on:
@@ -31,13 +27,50 @@ def check(record: Record, terms: Terms) -> Iterator[Finding]:
             running[line.job].discard(line.instance)
             if line.why == "done":
                 done.add(line.job)
-            elif line.why == "crashed" and line.progress_s == began_at.get(line.job):
-                unborn[line.job] = newest[line.job], line.progress_s
         elif isinstance(line, Fault) and line.kind == "crash":
             # A server can take the news that its job is done with it, and the job then runs again.
             done.clear()
         elif isinstance(line, CheckpointAck) and line.instance < newest.get(line.job, 0):
             yield _finding(line, f"had a write acknowledged after {newest[line.job]} started")
+        launches.see(line)
+
+
+class _Launches:
+    """Starts that may be incomplete, because a gang's ranks are launched one by one.
+
+    If the servers of those so far crash before any work is done, a later rank is the same start.
+    """
+
+    def __init__(self) -> None:
+        self._open: dict[str | int, InstanceStart] = {}
+        self._emptied: set[str | int] = set()
+        self._crash_s = 0.0
+
+    def goes_on(self, line: InstanceStart) -> bool:
+        first = self._open.get(line.job)
+        return (
+            first is not None
+            and (first.instance, first.progress_s) == (line.instance, line.progress_s)
+            and line.job in self._emptied
+            # A controller's stop of a broken gang also reads "crashed", and is final.
+            and self._crash_s >= first.t_s
+        )
+
+    def see(self, line: Line) -> None:
+        if isinstance(line, Fault) and (line.kind, line.phase) == ("crash", "begin"):
+            self._crash_s = line.t_s
+        elif isinstance(line, InstanceStart) and line.t_s > 0:  # Jobs listed at 0 were whole.
+            self._open[line.job] = line
+            self._emptied.discard(line.job)
+        elif isinstance(line, InstanceStop | CheckpointAck):
+            first = self._open.get(line.job)
+            if first is None or first.instance != line.instance:
+                return
+            crashed = isinstance(line, InstanceStop) and line.why == "crashed"
+            if crashed and line.progress_s == first.progress_s:
+                self._emptied.add(line.job)
+            else:
+                del self._open[line.job]
 
 
 def _finding(line: InstanceStart | CheckpointAck, what: str) -> Finding:
