@@ -28,4 +28,6 @@ names a run only for the release that drew it.
   the exit. No controller can tell that from a crash just before the exit, so the checker allows it.
 - **An instance that started twice** (seed 201507). A gang's first rank crashed before the ramp let the
   second be launched, so the record has a stop and a start under one token. Nothing overlapped and no
-  work was done. The checker allows exactly that: the same token and progress, after a crash at that progress.
+  work was done. My first exception in the checker let 9 of 20 planted breaks through when it was
+  checked independently. It now needs a crash fault since that instance began, the same progress, and no
+  checkpoint, other stop or other instance in between.
