@@ -1,7 +1,6 @@
 """Real HTTPS servers in front of controllers that answer from a script."""
 
 import asyncio
-import socket
 import ssl
 import threading
 from datetime import UTC, datetime, timedelta
@@ -10,6 +9,7 @@ from types import SimpleNamespace
 
 import msgspec
 
+from tests.ports import free_address
 from wattlease.api.limits import LIMITS
 from wattlease.api.profile import Profile
 from wattlease.api.routes import ROUTE_OF
@@ -134,12 +134,6 @@ class FakeController:
 
     def counts(self):
         return {"garbled": 2}
-
-
-def free_address():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
 class FakeCluster:

@@ -8,7 +8,8 @@ from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from tests.api.fakes import NO_LEADER, STATUS, canned, free_address
+from tests.api.fakes import NO_LEADER, STATUS, canned
+from tests.ports import free_address
 from wattlease.api import ApiError, AsyncClient, Client, Profile
 from wattlease.api.routes import ROUTE_OF
 from wattlease.model import api

@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import socket
 import struct
 from contextlib import asynccontextmanager
 
@@ -11,6 +10,7 @@ from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 
 from tests.devices.sites import site_with
+from tests.ports import free_port
 from wattlease.devices.factory import open_site_meter
 from wattlease.devices.site_meter import TRUST_READINGS
 from wattlease.model.ports import DeviceError
@@ -23,8 +23,7 @@ class Panel:
     """A meter that holds its value high word first."""
 
     def __init__(self):
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.port = probe.getsockname()[1]
+        self.port = free_port()
 
     async def start(self):
         block = SimData(REGISTER, count=4, values=0, datatype=DataType.REGISTERS)

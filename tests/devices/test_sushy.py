@@ -10,6 +10,7 @@ import pytest
 
 from tests.devices.fakes import eventually
 from tests.devices.sites import site_with
+from tests.ports import free_port
 from wattlease.devices.factory import open_switches
 from wattlease.model.ports import DeviceError
 
@@ -18,8 +19,7 @@ pytestmark = pytest.mark.full
 
 @pytest.fixture
 def emulator(tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = free_port()
     systems = [
         {"uuid": str(uuid.UUID(int=index + 1)), "name": f"n{index}", "power_state": "Off"}
         for index in range(2)

@@ -21,6 +21,7 @@ from tests.jobs.harness import (
     stands_still,
     steps,
 )
+from tests.ports import free_port
 from wattlease.job import Job
 from wattlease.job.meeting import Chair, Guest
 
@@ -172,8 +173,7 @@ def test_a_status_that_is_not_a_plain_valid_file_says_nothing(yard, planted):
 
 
 def test_a_meeting_survives_strangers_and_broken_connections():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = free_port()
     guest = Guest("127.0.0.1", port, token=7, rank=1)
     with ThreadPoolExecutor() as pool:
         early = pool.submit(guest.maximum, [1, 0, 5, 0])

@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 import trustme
 from openleadr import OpenADRServer, objects, utils
 
-from tests.api.fakes import free_address
+from tests.ports import free_address
 
 VEN = "ven-1"
 PATIENCE_S = 60

@@ -2,12 +2,11 @@
 
 import asyncio
 import functools
-import socket
 from collections.abc import Callable
-from contextlib import ExitStack
 
 import uvloop
 
+from tests.ports import free_addresses
 from wattlease.model.leases import Lease, Report
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
 from wattlease.runtime.keys import ClusterKey, Keyring, roles
@@ -15,21 +14,6 @@ from wattlease.runtime.keys import ClusterKey, Keyring, roles
 KIND = ServerType("cpu", idle_w=300.0, min_cap_w=900.0, peak_w=1500.0)
 REPORT = Report(7, 1, 0, 0.0, 0, 0, 1, 900.0, 300.0, 0.0, -1.0, 0, 0, 0, 0)
 LEASE = Lease(7, 1, 9, 1.0, term=2, cap_w=1500.0, run=True, lease_s=4.0)
-
-
-def free_addresses(count: int) -> list[str]:
-    """Free for both TCP and UDP, as a relay needs."""
-    found: list[str] = []
-    with ExitStack() as held:
-        while len(found) < count:
-            stream = held.enter_context(socket.create_server(("127.0.0.1", 0)))
-            datagram = held.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-            try:
-                datagram.bind(stream.getsockname())
-            except OSError:
-                continue
-            found.append(f"127.0.0.1:{stream.getsockname()[1]}")
-    return found
 
 
 def small_site(servers: int = 6, relays: int = 3) -> Site:

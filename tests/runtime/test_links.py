@@ -2,7 +2,8 @@ import asyncio
 import socket
 from contextlib import asynccontextmanager, closing
 
-from tests.runtime.rig import Switch, free_addresses, keyrings, on_loop, small_site, until
+from tests.ports import free_addresses
+from tests.runtime.rig import Switch, keyrings, on_loop, small_site, until
 from wattlease.model.leases import Digest, Grant
 from wattlease.runtime import addresses
 from wattlease.runtime.keys import ClusterKey, Keyring

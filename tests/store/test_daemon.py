@@ -9,6 +9,7 @@ from random import Random
 import pytest
 from msgspec import structs
 
+from tests.ports import free_addresses
 from wattlease.control.copies import Keeper
 from wattlease.ledger.records import Job, State
 from wattlease.model.copies import FromStore
@@ -21,14 +22,6 @@ from wattlease.runtime.logs import Log
 from wattlease.runtime.stores import survey
 from wattlease.runtime.stores.daemon import run_store
 from wattlease.runtime.stores.shipper import StoreShipper
-
-
-def free_addresses(count):
-    probes = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    addresses = [f"127.0.0.1:{probe.getsockname()[1]}" for probe in probes]
-    for probe in probes:
-        probe.close()
-    return addresses
 
 
 class Cluster:
