@@ -32,6 +32,20 @@ rest take out a majority or all of the controllers, every relay, or half of the 
 
 The tests plant 12 breaks in an audit's record and 13 in a drill's, and each is caught.
 
+## What is promised and not checked here
+
+Compared with `docs/guarantees.md` at `d645970`. The project's own tests hold some of these.
+
+| promise | what the audit leaves out |
+| --- | --- |
+| 1 | That a miss shows as `at_risk`, `missed` or `unknown`. That a leader without relays resigns within 2 s. The cap within 2% of a job's peak. A fault past the budget before a deadline excuses the whole window. The real cluster has no stuck caps, and picks its 5% at random, not at their worst. |
+| 2 | That a refusal was needed, or its offer near the most possible: an offer of 0 passes. That what a refused event shed comes back. The site meter. That starts, moves and boots fit under a booking, except as a missed window. Baselines are checked only in drills' records, and status's power and standing offers nowhere. |
+| 3 | The two copies are the plant's word; the audit reads no disk and cuts no power to one. The real cluster parks nothing, and never loses both copies. |
+| 4 | No stale write is sent to a store, no server is declared dead, and no job is a real process. |
+| 5 | The 1.5 s in which a request without a quorum fails, the age of readings, and a new leader's first 3 s. The ramp is held to 100% of its limit, not 95%. |
+| 6 | The 4.5 s in which a lease ends, the 7.75 s pause of a server that cannot cap, and a leader that is cut off alone. Only draws are seen, from 9.25 s on. A drill's record is not checked for this promise at all. |
+| assumptions | Clock drift, calendar steps and slow disks are not injected. |
+
 ## What it found
 
 | finding | cause | now |
@@ -44,6 +58,7 @@ The tests plant 12 breaks in an audit's record and 13 in a drill's, and each is 
 | With every controller dead across a request, its baseline was 21 to 24% low. | Only controllers held past power. | fixed; `all-dead` |
 | A baseline is 1.4 to 2.9% off for a request 2 s after a recovery in which new jobs started. | The baseline's definition does not say just when ramping back ends, and the load differs on each side. | open; `churn` |
 | A baseline is 0.9 to 1.5% low when every relay was dead for 9 of its 10 s. | Those seconds are estimates. | open; `relays-dead` |
+| With every relay cut off, a new leader's status showed 61 kW of a true 162. In simulation a baseline was then 49 to 50% low, and 5% low with 5% of servers cut off since before the relays restarted. | `Observer._estimate` takes a server that this leader has never heard for idle. Admission does not. Found by reading the record of seed 6, not by a rule. | open |
 | The baseline of a hall of 8 servers was 1.00% off on one seed of four. | Not traced. Each meter's bias may be 1%. | open; `many-halls` |
 
 A checker that reads the definitions another way could also differ in two places. A booked event with
@@ -63,10 +78,16 @@ Every run is listed. The system changed between them, and the machine was often 
 | 4 | 3 | 7,924 | 47 | 9, 4 | 76 | nothing |
 | 1, as `test_audit.py` | 1 | | | | | nothing |
 | 5 | 2.5 | 7,980 | 43 | 9, 4 | 53 | nothing |
+| 6, at `d645970` | 4 | 9,938 | 58 | 11, 7 | 61 | nothing by the rules; see the low estimate above |
+| 7, at `d645970` | 4 | 12,211 | 61 | 13, 9 | 83 | nothing |
 
 In seeds 2 and 3 a client had cancelled exactly one job between two of its instances. The plant
 cannot see that, and still looks for its checkpoint. The audit now allows one for each such job, and
 requires that status never reports a lost copy.
+
+Seeds 6 and 7 ran once each, on two cores of a machine with a load of 55 to 70. Seed 7 had one such
+cancelled job. Of their 24 accepted events, 17 were judged and kept, 5 were cancelled before their
+windows, and 2 were excused by faults past the budget, but were kept too.
 
 | other runs | result |
 | --- | --- |
@@ -79,3 +100,5 @@ requires that status never reports a lost copy.
 | the leader killed, and frozen, at each of 22 steps of a move, on 5 seeds | 220 pass |
 | 18,000 odd requests to real replicas, on 60 seeds | no crash. The first try stopped early on 10 seeds, because the simulator's lease check takes an adopted job for a launch; this test now turns that check off |
 | real processes: members removed and added, five back from a total loss with one dead, a rolling restart | all pass |
+| records of `calm`, `deep`, `failsafe`, `fast`, `firm`, `halvard`, `headless`, `move` and `small`, seed 51, and of `storm`, seed 41, by the checker at `d645970` | all pass |
+| four simulated cases of silent servers under a new leader, at `d645970`, seeds 1 to 3, 96 servers | 6 of 12 pass: the six low baselines above. With a trial fix all pass. Two of the cases also pass on 1,056 servers, where a third was stopped unfinished |
