@@ -144,3 +144,16 @@ def test_an_event_with_notice_waits_for_its_start_and_still_survives_a_failover_
     )
     assert event.result == "accepted"
     assert min(x.values()[1] for x in run.cluster.samples if 0 < x.t_s < 18) > 380e3
+
+
+def test_servers_that_no_relay_has_heard_count_at_their_safe_cap_in_a_baseline():
+    _, event = play(
+        faults=(
+            Fault(kind="cut", target="agent", at_s=2, share=0.05),
+            Fault(kind="kill", target="relay", at_s=8, share=1.0, for_s=1),
+            Fault(kind="kill", target="leader", at_s=25, for_s=5),
+        ),
+        events=(Event("e", at_s=45, deadline_s=5, hold_s=3, drop_mw=0.05, expect="accept"),),
+        duration_s=54,
+    )
+    assert event.baseline_mw == pytest.approx(0.3845, rel=0.01)

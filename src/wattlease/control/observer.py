@@ -125,7 +125,7 @@ class Observer:
                 level_w, metered & verified & ~capless & (phase != Phase.SAVING), responsive, heard
             ),
             overhead_w=self.overhead_w,
-            estimate_w=self._estimate(draws, level_w, metered, silent, heard, now),
+            estimate_w=self._estimate(draws, level_w, running, metered, silent, heard, now),
             metered=metered,
         )
 
@@ -227,6 +227,7 @@ class Observer:
         self,
         draws: Draws,
         level_w: Floats,
+        running: Mask,
         metered: Mask,
         silent: Mask,
         heard: Floats,
@@ -244,7 +245,7 @@ class Observer:
         self._last_w = np.maximum(model_w, level_w)
         if silent.any():
             quiet = np.flatnonzero(silent)
-            safe_w = draws.level_w(self._inventory.safe_cap_w, self._running)[quiet]
+            safe_w = draws.level_w(self._inventory.safe_cap_w, running)[quiet]
             lapsed_at = heard[quiet] + timing.lease_s - timing.spread_s / 2 - timing.relay_s / 2
             left, _ = cap_course(ratings, now - lapsed_at)
             model_w[quiet] -= np.maximum(model_w[quiet] - safe_w, 0) * (1 - left)
