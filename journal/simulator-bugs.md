@@ -31,3 +31,11 @@ names a run only for the release that drew it.
   work was done. My first exception in the checker let 9 of 20 planted breaks through when it was
   checked independently. It now needs a crash fault since that instance began, the same progress, and no
   checkpoint, other stop or other instance in between.
+
+## Still reported
+
+Seeds 200001 to 210000 at f8ff24e gave three reports, all of an offer that was refused when taken.
+In 202563 and 209374 another event was accepted between the offer and its taking, and needed that
+time to park jobs. In 207408 the leader was lost before it had promised, and its successor had 0.2 s
+for a 0.5 s pause. Each refusal is what promise 2 requires. An offer is not a reservation, and I left
+the check as strict as it is rather than teach it these cases.
