@@ -58,7 +58,7 @@ Compared with `docs/guarantees.md` at `d645970`. The project's own tests hold so
 | With every controller dead across a request, its baseline was 21 to 24% low. | Only controllers held past power. | fixed; `all-dead` |
 | A baseline is 1.4 to 2.9% off for a request 2 s after a recovery in which new jobs started. | The baseline's definition does not say just when ramping back ends, and the load differs on each side. | open; `churn` |
 | A baseline is 0.9 to 1.5% low when every relay was dead for 9 of its 10 s. | Those seconds are estimates. | open; `relays-dead` |
-| With every relay cut off, a new leader's status showed 61 kW of a true 162. In simulation a baseline was then 49 to 50% low, and 5% low with 5% of servers cut off since before the relays restarted. | `Observer._estimate` takes a server that this leader has never heard for idle. Admission does not. Found by reading the record of seed 6, not by a rule. | open |
+| With every relay cut off, a new leader's status showed 61 kW of a true 162. In simulation a baseline was then 49 to 50% low, and 5% low with 5% of servers cut off since before the relays restarted. | `Observer._estimate` took a server that this leader had never heard for idle. Admission did not. Found by reading the record of seed 6, not by a rule. | fixed in `8ae25a9`; `test_small_sites.py` |
 | The baseline of a hall of 8 servers was 1.00% off on one seed of four. | Not traced. Each meter's bias may be 1%. | open; `many-halls` |
 
 A checker that reads the definitions another way could also differ in two places. A booked event with
@@ -101,4 +101,5 @@ windows, and 2 were excused by faults past the budget, but were kept too.
 | 18,000 odd requests to real replicas, on 60 seeds | no crash. The first try stopped early on 10 seeds, because the simulator's lease check takes an adopted job for a launch; this test now turns that check off |
 | real processes: members removed and added, five back from a total loss with one dead, a rolling restart | all pass |
 | records of `calm`, `deep`, `failsafe`, `fast`, `firm`, `halvard`, `headless`, `move` and `small`, seed 51, and of `storm`, seed 41, by the checker at `d645970` | all pass |
-| four simulated cases of silent servers under a new leader, at `d645970`, seeds 1 to 3, 96 servers | 6 of 12 pass: the six low baselines above. With a trial fix all pass. Two of the cases also pass on 1,056 servers, where a third was stopped unfinished |
+| four simulated cases of silent servers under a new leader, at `d645970`, seeds 1 to 3, 96 servers | 6 of 12 pass: the six low baselines above. At `8ae25a9` those six pass. Two of the cases also pass on 1,056 servers, where a third was stopped unfinished |
+| the record of `storm`, seed 51 | not checked: the drill was interrupted, and wrote no history |
