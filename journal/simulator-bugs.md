@@ -39,3 +39,7 @@ In 202563 and 209374 another event was accepted between the offer and its taking
 time to park jobs. In 207408 the leader was lost before it had promised, and its successor had 0.2 s
 for a 0.5 s pause. Each refusal is what promise 2 requires. An offer is not a reservation, and I left
 the check as strict as it is rather than teach it these cases.
+
+Seed 300319 at 8ae25a9 is open: an event on a 30 kW site was cancelled 4.8 s into a 23 s window, and
+delivered 99.6%. The limit held. The likely cause is that the aim allows for jobs' swings averaged
+over the whole window. Sizing that allowance by the time elapsed should mend it, and was not tried.
