@@ -80,6 +80,7 @@ Every run is listed. The system changed between them, and the machine was often 
 | 5 | 2.5 | 7,980 | 43 | 9, 4 | 53 | nothing |
 | 6, at `d645970` | 4 | 9,938 | 58 | 11, 7 | 61 | nothing by the rules; see the low estimate above |
 | 7, at `d645970` | 4 | 12,211 | 61 | 13, 9 | 83 | nothing |
+| 8, at `8ae25a9` | 4 | 9,866 | 53 | 14, 9 | 59 | nothing |
 
 In seeds 2 and 3 a client had cancelled exactly one job between two of its instances. The plant
 cannot see that, and still looks for its checkpoint. The audit now allows one for each such job, and
