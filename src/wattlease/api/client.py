@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
-from typing import Self, TypeVar
+from typing import Literal, Self, TypeVar
 
 import msgspec
 
@@ -94,6 +94,9 @@ class AsyncClient:
     async def preview_event(self, event: api.EventRequest) -> views.Preview:
         return await self._view(api.PreviewEvent(event), views.Preview)
 
+    async def amend_event(self, amendment: api.AmendEvent) -> views.Amendment:
+        return await self._view(amendment, views.Amendment)
+
     async def cancel_event(self, id: str) -> views.EventView:
         return await self._view(api.CancelEvent(id), views.EventView)
 
@@ -139,15 +142,29 @@ class AsyncClient:
     async def cancel_job(self, id: str) -> views.JobView:
         return await self._view(api.CancelJob(id), views.JobView)
 
+    async def finish_job(self, id: str) -> views.JobView:
+        return await self._view(api.FinishJob(id), views.JobView)
+
     async def checkpoint_job(self, id: str) -> views.JobView:
         return await self._view(api.CheckpointJob(id), views.JobView)
 
     async def move_job(self, id: str, *, hall: str | None = None) -> views.JobView:
         return await self._view(api.MoveJob(id, hall), views.JobView)
 
-    async def reserve_start(self, workload: str, servers: int) -> views.Reservation:
+    async def reserve_start(
+        self,
+        workload: str,
+        servers: int,
+        *,
+        pause: Literal["freeze", "never"] = "never",
+        time_limit_s: float | None = None,
+    ) -> views.Reservation:
         """Never sent twice, since each grant spends ramp budget."""
-        return await self._view(api.ReserveStart(workload, servers), views.Reservation)
+        request = api.ReserveStart(workload, servers, pause, time_limit_s)
+        return await self._view(request, views.Reservation)
+
+    async def report_occupancy(self, occupied: Sequence[api.Occupied]) -> views.Holds:
+        return await self._view(api.ReportOccupancy(tuple(occupied)), views.Holds)
 
     async def nodes(
         self,

@@ -68,6 +68,14 @@ ROUTES = (
         body_field="event",
     ),
     Route(
+        "POST /v1/events/{id}/amend",
+        api.AmendEvent,
+        views.Amendment,
+        "Extend, shorten, move or deepen an event. If that is refused, the event stays as it was",
+        roles=GRID,
+        lane="event",
+    ),
+    Route(
         "POST /v1/events/{id}/cancel",
         api.CancelEvent,
         views.EventView,
@@ -115,6 +123,13 @@ ROUTES = (
     Route("GET /v1/jobs/{id}/log", api.GetLog, views.JobLog, "The end of one rank's output"),
     Route("POST /v1/jobs/{id}/cancel", api.CancelJob, views.JobView, "End a job", lane="change"),
     Route(
+        "POST /v1/jobs/{id}/finish",
+        api.FinishJob,
+        views.JobView,
+        "Record that another scheduler's job is over",
+        lane="change",
+    ),
+    Route(
         "POST /v1/jobs/{id}/checkpoint",
         api.CheckpointJob,
         views.JobView,
@@ -135,6 +150,14 @@ ROUTES = (
         api.ReserveStart,
         views.Reservation,
         "Reserve power for a job that another scheduler is about to start",
+        lane="change",
+        resend="never",
+    ),
+    Route(
+        "POST /v1/occupancy",
+        api.ReportOccupancy,
+        views.Holds,
+        "Say which servers another scheduler has busy, and learn when it must reserve its starts",
         lane="change",
         resend="never",
     ),

@@ -22,7 +22,6 @@ PARK_HORIZON_S = 900.0
 PARK_FINISH_S = 20.0
 """The time to stop a job and power its servers off, through a failover."""
 USABLE_BANDWIDTH = 0.7
-UNMETERED = "the site meter has not been read, so the site's power is unknown"
 
 
 def watts(power_w: float) -> str:
@@ -63,8 +62,8 @@ class Admission:
     ) -> tuple[float, str]:
         """The drop that will still be accepted a moment from now, even across a failover."""
         timing, picture = self._site.timing, self._picture
-        if picture.unmetered(scope):
-            return 0.0, UNMETERED
+        if fault := picture.unmetered(scope):
+            return 0.0, fault
         quickest_s = min(left_s, timing.reach_s + self._site.ratings.pause_settle_s)
         sure_s = max(left_s - timing.failover_s, quickest_s)
         parking_s = self.parking_s(picture.now + left_s + timing.failover_s, name)

@@ -6,10 +6,12 @@ from traceback import format_exc
 import msgspec
 import numpy as np
 
+from wattlease.control.event_views import event_view
 from wattlease.control.leader import Leader
 from wattlease.control.office import Reply
 from wattlease.control.status import Reports
-from wattlease.control.views import STATES, event_view
+from wattlease.control.traces import Traces
+from wattlease.control.views import STATES
 from wattlease.ledger import entries
 from wattlease.ledger.records import Event
 from wattlease.model import api, views
@@ -29,6 +31,7 @@ class Desk:
         self._node = node
         self._name = name
         self._reports = Reports(leader)
+        self._traces = Traces(leader.office, leader.watch)
         self._status = -1, 0.0, b""
 
     def handle(self, request: api.Request, actor: str, reply: Reply, now: LeaseTime) -> None:
@@ -47,12 +50,9 @@ class Desk:
             case api.GetStatus():
                 reply(self._status_json(now))
             case api.SubmitEvent(event=event):
-                if not leader.events.answer_again(event, reply, now):
-                    picture = leader.look(now)
-                    if leader.settled:
-                        leader.sample(picture)
-                    leader.events.submit(event, actor, reply, picture)
-                    leader.govern(picture)
+                leader.submit(event, actor, reply, now)
+            case api.AmendEvent():
+                leader.amend(request, actor, reply, now)
             case api.GetLog():
                 leader.recent(now)
                 jobs.read_log(request, reply)
@@ -87,6 +87,11 @@ class Desk:
             case api.CancelJob():
                 job = jobs.find(request.id)
                 return entries.JobCancelled(job.number), lambda: jobs.view(job)
+            case api.FinishJob():
+                job = jobs.find(request.id)
+                if not job.spec.external:
+                    raise ProblemError("conflict", f"job {job.id!r} is no other scheduler's")
+                return entries.JobFinished(job.number), lambda: jobs.view(job)
             case api.CheckpointJob():
                 jobs.checkpoint(job := jobs.find(request.id))
                 return entries.Noted("checkpoint asked", job.id), lambda: jobs.view(job)
@@ -113,11 +118,11 @@ class Desk:
                 chosen = events[request.offset : request.offset + request.limit]
                 return views.Page([event_view(event, office, now) for event in chosen], len(events))
             case api.GetTrace():
-                return reports.trace(self._event(request.id), now)
+                return self._traces.trace(self._event(request.id), now)
             case api.GetOffer():
                 return reports.offer(request.hall, now)
             case api.GetPower():
-                return reports.power(request)
+                return self._traces.power(request)
             case api.GetRacks():
                 return reports.servers(now).racks(request.hall)
             case api.GetJob():
@@ -125,7 +130,9 @@ class Desk:
             case api.ListJobs():
                 return leader.jobs.page(request)
             case api.ReserveStart():
-                return leader.jobs.reserve(request, leader.recent(now), leader.may_raise(now))
+                return leader.reserve(request, now)
+            case api.ReportOccupancy():
+                return leader.report_occupancy(request, now)
             case api.ListNodes():
                 return self._nodes(request, now)
             case api.ListAudit():

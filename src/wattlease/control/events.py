@@ -5,11 +5,11 @@ from datetime import timedelta
 
 import msgspec
 
-from wattlease.control.admission import UNMETERED, watts
+from wattlease.control.admission import watts
+from wattlease.control.event_views import event_view
 from wattlease.control.limits import Limit, lead_s, levels
 from wattlease.control.office import Office, Reply
 from wattlease.control.picture import Picture
-from wattlease.control.views import event_view
 from wattlease.ledger.entries import EventAnswered
 from wattlease.ledger.records import Event
 from wattlease.model.api import MAX_LIVE_EVENTS, MAX_NOTICE_S, EventRequest, ProblemError
@@ -117,10 +117,10 @@ class Events:
         admission = office.admission(picture)
         if limit.due <= now:
             self._refuse(event, 0.0, f"the deadline passed {now - limit.due:.1f} s ago")
-        elif picture.unmetered(scope):
+        elif fault := picture.unmetered(scope):
             if now < office.fleet.since + LATE_S:
-                raise ProblemError("unavailable", UNMETERED)
-            self._refuse(event, 0.0, UNMETERED)
+                raise ProblemError("unavailable", fault)
+            self._refuse(event, 0.0, fault)
         elif eroded := admission.eroded_by(limit):
             self._refuse(event, 0.0, f"event {eroded.id!r} needs this time to park jobs")
         elif admission.floor(scope, limit.due).power_w > target_w:

@@ -4,9 +4,9 @@ from collections import deque
 from itertools import islice
 
 import numpy as np
+from msgspec import Struct
 
 from wattlease.control.arrays import NEVER, Floats, Mask
-from wattlease.control.wire import Pulse, Second, Span
 
 BASELINE_S = 10.0
 KEPT_SECONDS = 900
@@ -14,6 +14,27 @@ REPEATED_SECONDS = 5
 KEPT_SPANS = 1000
 SPARE_S = 2.0
 """A request may have been sent this long before a successor takes it."""
+
+Span = tuple[float, float, float]
+"""A calendar time, how many seconds before it a reading covers, and the reading."""
+
+
+class Second(Struct, frozen=True, array_like=True):
+    """About a second of readings. Each list has the halls, and then the site."""
+
+    calendar_s: float
+    power_w: list[float]
+    estimated_w: list[float]
+    work_share: float
+
+
+class Pulse(Struct, frozen=True, array_like=True, tag="c.pulse"):
+    """The leader's recent readings, so that its successor has a baseline."""
+
+    term: int
+    seconds: list[Second]
+    free: list[list[Span]]
+    held: list[bool]
 
 
 class History:

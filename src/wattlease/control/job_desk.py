@@ -8,7 +8,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.instances import Instances
-from wattlease.control.job_checks import check_job, server_type
+from wattlease.control.job_checks import check_job
 from wattlease.control.office import Office, Reply
 from wattlease.control.picture import Picture
 from wattlease.control.room import Room
@@ -21,7 +21,6 @@ from wattlease.model.leases import Phase
 from wattlease.model.tasks import Log, ReadLog
 
 MAX_LOG_READS = 100
-RESERVED_S = 5.0
 
 
 class JobDesk:
@@ -36,7 +35,6 @@ class JobDesk:
         self._instances = instances
         self._saves = saves
         self._seen = seen
-        self._granted: list[tuple[float, api.ReserveStart]] = []
         self._log_reads: dict[int, Callable[[str], None]] = {}
 
     def find(self, name: str) -> Job:
@@ -87,23 +85,6 @@ class JobDesk:
                 "conflict", f"no {job.spec.servers} free servers there can take job {job.id!r} now"
             )
         return entries.JobLeaving(job.number, job.token, "moved", inventory.site.halls[hall])
-
-    def reserve(
-        self, request: api.ReserveStart, picture: Picture, may_raise: bool
-    ) -> views.Reservation:
-        office = self._office
-        site = office.inventory.site
-        kind = server_type(request.workload, site)
-        # A start that was granted takes a moment to appear in the ledger.
-        self._granted = [each for each in self._granted if picture.now < each[0]]
-        room, unseen = Room(office, picture), [each for _, each in self._granted]
-        if not all(room.bears(each.workload, each.servers, None) for each in (*unseen, request)):
-            return views.Reservation(False, "a commitment could not bear it")
-        rise_w = request.servers * (kind.min_cap_w - kind.idle_w)
-        if not may_raise or not office.governor.claim_anywhere(rise_w, picture.now, RESERVED_S):
-            return views.Reservation(False, "there is no room under the limit or the ramp just now")
-        self._granted.append((picture.now + RESERVED_S, request))
-        return views.Reservation(True, "start it now")
 
     def read_log(self, request: api.GetLog, reply: Reply) -> None:
         office, job = self._office, self.find(request.id)

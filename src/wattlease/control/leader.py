@@ -16,17 +16,20 @@ from wattlease.control.host import Host
 from wattlease.control.instances import Instances
 from wattlease.control.job_desk import JobDesk
 from wattlease.control.observer import Observer
-from wattlease.control.office import Append, Office
+from wattlease.control.office import Append, Office, Reply
 from wattlease.control.outage import Outage
 from wattlease.control.picture import Picture
 from wattlease.control.placement import Placement
 from wattlease.control.ramp import Ramp
 from wattlease.control.roster import Roster
 from wattlease.control.saves import Saves
+from wattlease.control.scheduler import OtherScheduler
+from wattlease.control.site_meter import SiteMeter
 from wattlease.control.sleep import Sleep
 from wattlease.control.watch import Watch
 from wattlease.ledger import entries
 from wattlease.ledger.records import Job
+from wattlease.model import api, views
 from wattlease.model.copies import Relocation
 from wattlease.model.leases import Digest
 from wattlease.model.site import SILENT_SHARE
@@ -45,7 +48,6 @@ ROLL_CALL_S = 1.0
 RELAYS_LOST_S = 1.25
 LEAST_TERM_S = 5.0
 LULL_S = 0.2
-SITE_METER_GAIN = 0.1
 
 
 class Leader:
@@ -88,16 +90,16 @@ class Leader:
             grants,
             governor,
             keeper,
+            SiteMeter(inventory, history),
         )
         self._observer = Observer(inventory, roster, fleet, grants)
-        # Requests are judged before this leader has read the site meter, if it ever can.
-        self._observer.overhead_w = history.overhead_w if inventory.site_metered else 0.0
         self.events = Events(office)
         self.watch = Watch(office, now)
         self._outage = Outage(office)
         self._instances = Instances(office)
         self._saves = Saves(office)
         self._placement = Placement(office, now)
+        self._scheduler = OtherScheduler(office)
         self.evacuation = Evacuation(office)
         self.sleep = Sleep(office, self._instances.switched_off)
         self.jobs = JobDesk(office, self._instances, self._saves, self.seen)
@@ -161,7 +163,8 @@ class Leader:
             office.grants.chase(now)
 
     def look(self, now: LeaseTime) -> Picture:
-        self._picture = self._observer.look(now)
+        meter = self.office.site_meter
+        self._picture = self._observer.look(now, meter.overhead_w, meter.fault(now))
         return self._picture
 
     def recent(self, now: LeaseTime) -> Picture:
@@ -191,6 +194,24 @@ class Leader:
             self._tell_followers()
         if office.governor.doing.split()[0] != doing.split()[0]:
             office.host.log("governing", doing=office.governor.doing)
+
+    def submit(self, request: api.EventRequest, actor: str, reply: Reply, now: LeaseTime) -> None:
+        if self.events.answer_again(request, reply, now):
+            return
+        picture = self.look(now)
+        if self.settled:
+            self.sample(picture)
+        self.events.submit(request, actor, reply, picture)
+        self.govern(picture)
+
+    def amend(self, request: api.AmendEvent, actor: str, reply: Reply, now: LeaseTime) -> None:
+        raise api.ProblemError("invalid", "events cannot be amended yet")
+
+    def reserve(self, request: api.ReserveStart, now: LeaseTime) -> views.Reservation:
+        return self._scheduler.reserve(request, self.recent(now), self.may_raise(now))
+
+    def report_occupancy(self, request: api.ReportOccupancy, now: LeaseTime) -> views.Holds:
+        raise api.ProblemError("invalid", "occupancy cannot be reported yet")
 
     def on_digest(self, relay: str, digest: Digest, now: LeaseTime) -> None:
         office = self.office
@@ -222,16 +243,8 @@ class Leader:
             self.events.refresh(now)
 
     def site_meter(self, power_w: float, now: LeaseTime) -> None:
-        """Trim to the site meter, except while power is moving and the two lag differently."""
-        picture = self._picture
-        if picture is None or not self.settled:
-            return
-        beyond_w = power_w - float(picture.estimate_w.sum(dtype=float))
-        if not self._observer.overhead_w:
-            self._observer.overhead_w = beyond_w
-        elif picture.verified.mean() > 0.8:
-            self._observer.overhead_w += SITE_METER_GAIN * (beyond_w - self._observer.overhead_w)
-        self.watch.site_metered_at = now
+        if self._picture is not None and self.settled:
+            self.office.site_meter.read(power_w, self._picture, now)
 
     def _call_roll(self, now: LeaseTime) -> None:
         fleet = self.office.fleet
@@ -243,7 +256,7 @@ class Leader:
         lull = now - self._answered[1] > LULL_S and share > 0.5
         self.ready = share >= 0.99 - SILENT_SHARE or lull or now > fleet.since + 2 * ROLL_CALL_S
         if self.ready:
-            self._outage.fill(self._observer.overhead_w, now)
+            self._outage.fill(self.office.site_meter.overhead_w, now)
 
     def _round(self, now: LeaseTime) -> None:
         self.events.refresh(now)

@@ -29,7 +29,6 @@ class Observer:
         self._grants = grants
         self._site = inventory.site
         self.profiles = Profiles(inventory)
-        self.overhead_w = 0.0
         count = inventory.count
         self._cap_w = np.zeros(count, np.float32)
         self._running = np.zeros(count, bool)
@@ -43,7 +42,7 @@ class Observer:
         self._sampled_at = np.full(count, LONG_AGO)
         self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
 
-    def look(self, now: LeaseTime) -> Picture:
+    def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> Picture:
         fleet, roster, inventory = self._fleet, self._roster, self._inventory
         timing, ratings = self._site.timing, self._site.ratings
         fleet.reconcile(now)
@@ -124,7 +123,8 @@ class Observer:
             error_w=self._errors(
                 level_w, metered & verified & ~capless & (phase != Phase.SAVING), responsive, heard
             ),
-            overhead_w=self.overhead_w,
+            overhead_w=overhead_w,
+            meter_fault=meter_fault,
             estimate_w=self._estimate(draws, level_w, running, metered, silent, heard, now),
             metered=metered,
         )

@@ -14,9 +14,10 @@ from wattlease.control.grants import Grants
 from wattlease.control.history import History
 from wattlease.control.host import Host
 from wattlease.control.inventory import Inventory
-from wattlease.control.limits import Limit
+from wattlease.control.limits import Limit, lead_s
 from wattlease.control.picture import Picture
 from wattlease.control.roster import Roster
+from wattlease.control.site_meter import SiteMeter
 from wattlease.ledger.entries import Change
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import Outcome
@@ -43,6 +44,7 @@ class Office:
     grants: Grants
     governor: Governor
     keeper: Keeper
+    site_meter: SiteMeter
     limits: dict[str, Limit] = field(default_factory=dict)
     """Every commitment whose window has not ended, and every acceptance in the making."""
     deciding: set[Hashable] = field(default_factory=set)
@@ -58,6 +60,12 @@ class Office:
         """The sleeping servers that are worth waiting for. One may never boot."""
         patience_s = 2 * self.inventory.boot_s + WAKE_PATIENCE_S
         return self.roster.asleep & (now - self.fleet.waking_since < patience_s)
+
+    def is_acting(self, name: str, now: LeaseTime) -> bool:
+        """Whether jobs are being held back, moved or parked for a live event."""
+        site, limit = self.inventory.site, self.limits.get(name)
+        near = limit is not None and limit.due - lead_s(site.timing, site.ratings) <= now
+        return limit is not None and near and not limit.early
 
     def admission(self, picture: Picture) -> Admission:
         stores_up = sum(self.keeper.up(picture.now).values())

@@ -88,6 +88,7 @@ class Picture:
     """By hall: what the meters show beyond these levels."""
     overhead_w: float
     """What the site meter shows beyond the servers."""
+    meter_fault: str | None
     estimate_w: Floats
     """The best guess at each server's draw now."""
     metered: Mask
@@ -110,9 +111,9 @@ class Picture:
         """It may be trimmed. Each new cap restarts its agent's check, so trims must be rare."""
         return self.changed_at + 2 * self.ratings.cap_check_s < self.now
 
-    def unmetered(self, scope: int) -> bool:
-        """Whether the scope is settled on a site meter of which there is no reading."""
-        return scope == WHOLE_SITE and self.inventory.site_metered and not self.overhead_w
+    def unmetered(self, scope: int) -> str | None:
+        """Why the scope's power is unknown, if it is settled on a site meter."""
+        return self.meter_fault if scope == WHOLE_SITE else None
 
     def offset_w(self, scope: int) -> float:
         if scope == WHOLE_SITE:

@@ -10,7 +10,7 @@ from wattlease.control import wire
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.clock import CHIME_S, Clock
 from wattlease.control.desk import Desk
-from wattlease.control.history import History
+from wattlease.control.history import History, Pulse
 from wattlease.control.host import Health, Host
 from wattlease.control.inventory import Inventory
 from wattlease.control.leader import Leader
@@ -135,7 +135,7 @@ class Replica:
                 self._finish(message.number, message.problem or message.body)
             case wire.Chime():
                 self._clock.hear(sender, message.calendar_s, now)
-            case wire.Pulse():
+            case Pulse():
                 if not self.leader:
                     self._history.follow(message)
             case _:
@@ -203,7 +203,7 @@ class Replica:
         else:
             self._host.send(peer, wire.Answer(number, b"", outcome))
 
-    def _tell_peers(self, message: wire.Chime | wire.Pulse) -> None:
+    def _tell_peers(self, message: wire.Chime | Pulse) -> None:
         for member in self.node.members:
             if member.name != self._name:
                 self._host.send(member.name, message)

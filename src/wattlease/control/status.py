@@ -1,6 +1,5 @@
 """Reports on the whole site: status, the standing offer, previews and traces."""
 
-from datetime import UTC, datetime, timedelta
 from itertools import islice
 
 import numpy as np
@@ -8,13 +7,13 @@ from msgspec.structs import astuple
 
 from wattlease.control.admission import PARK_HORIZON_S
 from wattlease.control.arrays import NEVER
+from wattlease.control.event_views import event_view
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.leader import Leader
 from wattlease.control.limits import lead_s, levels
 from wattlease.control.picture import Picture
 from wattlease.control.planner import Market
-from wattlease.control.views import ServerViews, event_view
-from wattlease.ledger.records import Event
+from wattlease.control.views import ServerViews
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
@@ -97,41 +96,8 @@ class Reports:
             stores=[views.PeerView(*pair) for pair in office.keeper.up(now).items()],
             accepted_ids=[*ledger.open_events, *(x.request.id for x in islice(kept, RECENT_IDS))],
             events=[event_view(x, office, now) for x in (*ledger.open_events.values(), *recent)],
+            site_meter_fault=picture.meter_fault,
         )
-
-    def power(self, request: api.GetPower) -> list[views.Sample]:
-        scope = self._office.inventory.scope(request.hall)
-        return [
-            views.Sample(
-                datetime.fromtimestamp(second.calendar_s, UTC),
-                second.power_w[scope] / 1e6,
-                second.estimated_w[scope] / 1e6,
-                second.work_share,
-            )
-            for second in self._office.history.recent(request.seconds)
-        ]
-
-    def trace(self, event: Event, now: LeaseTime) -> views.Trace:
-        office, points = self._office, event.points
-        if not event.closed:
-            scope = office.inventory.scope(event.request.hall)
-            points = [*points, *self._leader.watch.points(event, scope)]
-        samples = [
-            views.Sample(
-                event.start + timedelta(seconds=point.offset_s),
-                point.power_w / 1e6,
-                point.estimated_w / 1e6,
-                point.work_share,
-            )
-            for point in points
-        ]
-        costs = [
-            views.JobCost(job.id, job.spec.servers, job.spec.weight, lost_s)
-            for number, lost_s in event.lost_s.items()
-            if (job := office.ledger.state.jobs.get(number))
-        ]
-        view = event_view(event, office, now)
-        return views.Trace(view, samples, costs, event.closed, event.site_meter)
 
     def preview(self, request: api.EventRequest, now: LeaseTime) -> views.Preview:
         office, picture = self._office, self._leader.look(now)

@@ -1,4 +1,4 @@
-"""Events and servers as clients see them."""
+"""Servers as clients see them."""
 
 from functools import cached_property
 from typing import get_args
@@ -6,61 +6,12 @@ from typing import get_args
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints
-from wattlease.control.limits import lead_s
 from wattlease.control.office import Office
 from wattlease.control.picture import Picture
-from wattlease.ledger.records import Event
 from wattlease.model import leases, views
 from wattlease.model.leases import Phase
-from wattlease.model.timing import LeaseTime
 
 STATES: tuple[views.ServerState, ...] = get_args(views.ServerState)
-
-
-def event_view(event: Event, office: Office, now: LeaseTime) -> views.EventView:
-    accepted = event.target_w is not None
-    return views.EventView(
-        id=event.request.id,
-        request=event.request,
-        result="accepted" if accepted else "refused",
-        state=_event_state(event, office, now),
-        baseline_mw=event.baseline_w / 1e6,
-        target_mw=None if event.target_w is None else event.target_w / 1e6,
-        feasible_mw=None if event.feasible_w is None else event.feasible_w / 1e6,
-        reason=event.reason,
-        start=event.start,
-        due=event.due,
-        end=event.end,
-        submitted_by=event.submitted_by,
-        cancelled_by=event.cancelled_by,
-        verdict=_verdict(event),
-    )
-
-
-def _event_state(event: Event, office: Office, now: LeaseTime) -> views.EventState:
-    if event.target_w is None:
-        return "refused"
-    if event.cancelled_at is not None:
-        return "cancelled"
-    if event.closed or now >= office.clock.lease_time(event.end):
-        return "ended"
-    site, left_s = office.inventory.site, office.clock.lease_time(event.due) - now
-    if left_s <= 0:
-        return "holding"
-    limit = office.limits.get(event.request.id)
-    waits = left_s > lead_s(site.timing, site.ratings) or (limit is not None and limit.early)
-    return "booked" if waits else "shedding"
-
-
-def _verdict(event: Event) -> views.Verdict:
-    if event.target_w is None or event.end <= event.due:
-        return "none"
-    if event.missed:
-        return "missed"
-    seen_s = event.points[-1].offset_s if event.points else 0.0
-    if not event.closed and seen_s < (event.end - event.start).total_seconds():
-        return "pending"
-    return "unknown" if event.unwatched else "kept"
 
 
 class ServerViews:

@@ -59,7 +59,6 @@ class Watch:
         self._costs: dict[str, Costs] = {}
         self._costed_at = now
         self.work_share = 1.0
-        self.site_metered_at = LONG_AGO
 
     def hold(self, limits: list[Limit], picture: Picture) -> bool:
         """Mark the halls that are held down or coming back. True if one has just become so."""
@@ -93,7 +92,9 @@ class Watch:
         return office.history.add(
             office.clock.seconds(picture.now),
             np.append(power_w, power_w.sum() + picture.overhead_w),
-            np.append(estimated_w, 0 if self._site_metered(picture.now) else estimated_w.sum()),
+            np.append(
+                estimated_w, 0 if self._office.site_meter.fresh(picture.now) else estimated_w.sum()
+            ),
             self.work_share,
         )
 
@@ -140,9 +141,6 @@ class Watch:
             if each.calendar_s - start_s > after_s
         ]
 
-    def _site_metered(self, now: LeaseTime) -> bool:
-        return now - self.site_metered_at < 5 * BLUR_S
-
     def _log(self, event: Event, scope: int, closed: bool, now: LeaseTime) -> None:
         name = event.request.id
         if ("watch", name) in self._office.deciding:
@@ -153,6 +151,6 @@ class Watch:
             lost_s = self._costs.pop(name).take()
         if closed:
             del self._logged_at[name]
-        metered = scope < 0 and self._site_metered(now)
+        metered = scope < 0 and self._office.site_meter.fresh(now)
         watched = EventWatched(name, self.points(event, scope), lost_s, BLUR_S, metered, closed)
         self._office.decide(("watch", name), watched)

@@ -4,7 +4,8 @@ from datetime import datetime
 
 from msgspec import Struct
 
-from wattlease.ledger.records import Event, Point, Service, Sleep
+from wattlease.ledger.records import Event, Point, Service, Sleep, Step
+from wattlease.model.api import EventRequest
 from wattlease.model.copies import Relocation
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.views import JobState
@@ -16,6 +17,22 @@ class _Entry(Struct, frozen=True, tag=True):
 
 class EventAnswered(_Entry, frozen=True):
     event: Event
+
+
+class EventAmended(_Entry, frozen=True):
+    id: str
+    revision: int
+    request: EventRequest
+    start: datetime
+    target_w: float
+    steps: list[Step]
+
+
+class EventRebased(_Entry, frozen=True):
+    """A booked drop has begun, from a load that is this far under the stated baseline."""
+
+    id: str
+    fallen_w: float
 
 
 class EventCancelled(_Entry, frozen=True):
@@ -91,6 +108,12 @@ class JobCancelled(_Entry, frozen=True):
     job: int
 
 
+class JobFinished(_Entry, frozen=True):
+    """Another scheduler's job is over."""
+
+    job: int
+
+
 class CopiesMoved(_Entry, frozen=True):
     relocations: list[Relocation]
 
@@ -114,6 +137,8 @@ class Noted(_Entry, frozen=True):
 
 Change = (
     EventAnswered
+    | EventAmended
+    | EventRebased
     | EventCancelled
     | EventWatched
     | JobSubmitted
@@ -124,6 +149,7 @@ Change = (
     | JobStopping
     | JobStopped
     | JobCancelled
+    | JobFinished
     | CopiesMoved
     | SleepChanged
     | ServiceChanged

@@ -25,6 +25,13 @@ class Point(Struct, frozen=True, array_like=True, gc=False):
     work_share: float
 
 
+class Step(Struct, frozen=True, array_like=True):
+    """What was owed until an amendment took effect."""
+
+    until: datetime
+    owed_w: float
+
+
 class Event(Struct):
     """An answered request. It is a commitment if `target_w` is set."""
 
@@ -45,6 +52,27 @@ class Event(Struct):
     unwatched: bool = False
     closed: bool = False
     """The window is over and the trace is complete."""
+    fallen_w: float | None = None
+    """For a booked drop that has begun: how far the load had fallen from the stated baseline."""
+    revision: int = 0
+    first_request: EventRequest | None = None
+    """Once amended. `request` and `target_w` are then the newest terms."""
+    steps: list[Step] = []
+
+    @property
+    def owed_w(self) -> float:
+        """The newest target, less any fall in the load that a drop must also make up."""
+        fallen_w = self.fallen_w if self.request.drop_mw else None
+        return (self.target_w or 0.0) - (fallen_w or 0.0)
+
+    def spans(self) -> list[tuple[datetime, datetime, float]]:
+        """The window's parts: from when and until when, and the power owed."""
+        spans, since = [], self.due
+        for step in (*self.steps, Step(self.end, self.owed_w)):
+            if (until := min(step.until, self.end)) > since:
+                spans.append((since, until, step.owed_w))
+                since = until
+        return spans
 
     @property
     def due(self) -> datetime:
@@ -80,6 +108,8 @@ class Job(Struct):
     failures: int = 0
     """Exits with an error since the last checkpoint."""
     note: str = ""
+    started_at: datetime | None = None
+    """When its instance was placed."""
 
     @property
     def placed(self) -> bool:

@@ -52,6 +52,11 @@ class Ledger:
         match change:
             case entries.EventAnswered():
                 self._answer(change.event, record)
+            case entries.EventAmended():
+                self._amend(change, record)
+            case entries.EventRebased():
+                if (event := self.open_events.get(change.id)) and event.fallen_w is None:
+                    event.fallen_w = change.fallen_w
             case entries.EventCancelled():
                 self._cancel_event(self.state.events[change.id], record)
             case entries.EventWatched():
@@ -88,6 +93,17 @@ class Ledger:
             self.open_events[name] = event
         self._audit(record, "event refused" if event.closed else "event accepted", name)
 
+    def _amend(self, amended: entries.EventAmended, record: entries.Record) -> None:
+        event = self.open_events.get(amended.id)
+        if event is None or event.cancelled_at is not None:
+            return
+        if amended.revision == event.revision + 1:
+            event.first_request = event.first_request or event.request
+            event.revision, event.request = amended.revision, amended.request
+            event.start, event.target_w = amended.start, amended.target_w
+            event.steps = amended.steps
+            self._audit(record, "event amended", amended.id)
+
     def _cancel_event(self, event: Event, record: entries.Record) -> None:
         if not event.closed and event.cancelled_at is None and record.at < event.end:
             event.cancelled_at, event.cancelled_by = record.at, record.actor
@@ -112,7 +128,8 @@ class Ledger:
         job.servers = submitted.servers
         self.state.jobs[job.number] = self.job_named[job.id] = job
         self.job_counts[job.state] += 1
-        self._audit(record, "job submitted", job.id)
+        if not job.spec.external:  # Its own scheduler keeps that record.
+            self._audit(record, "job submitted", job.id)
         return [job]
 
     def _step(self, job: Job, change: entries.Change, record: entries.Record) -> bool:
@@ -144,6 +161,9 @@ class Ledger:
                 job.why, job.then, job.note = "done", "cancelled", f"cancelled by {record.actor}"
                 self._enter(job, "stopping" if job.placed else "cancelled")
                 self._audit(record, "job cancelled", job.id)
+            case entries.JobFinished(), "queued" | "running":
+                job.why = job.then = "done"
+                self._enter(job, "stopping" if job.placed else "done")
             case _:
                 return False
         return True
@@ -172,7 +192,7 @@ class Ledger:
             return False
         state.last_token += 1
         job.token, job.servers, job.sessions = state.last_token, placed.servers, placed.sessions
-        job.checkpoint_at, job.hall = at, None
+        job.checkpoint_at, job.started_at, job.hall = at, at, None
         self.job_on.update(dict.fromkeys(job.servers, job))
         self._enter(job, "running")
         return True

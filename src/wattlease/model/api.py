@@ -9,10 +9,13 @@ from wattlease.model.jobs import JobSpec, Name
 
 MAX_PAGE = 1000
 MAX_NOTICE_S = 366 * 86_400
-MAX_LIVE_EVENTS = 200
+MAX_LIVE_EVENTS = 2000
 MAX_LIVE_JOBS = 200_000
 
 Megawatts = Annotated[float, Meta(gt=0, le=1e5)]
+DeadlineSeconds = Annotated[float, Meta(gt=0, le=86_400)]
+HoldSeconds = Annotated[float, Meta(gt=0, le=7 * 86_400)]
+Instant = Annotated[datetime, Meta(tz=True)]
 Limit = Annotated[int, Meta(ge=1, le=MAX_PAGE)]
 
 
@@ -20,13 +23,15 @@ class EventRequest(Struct, frozen=True, forbid_unknown_fields=True):
     """Be at the target `deadline_s` after `start`, then stay there for `hold_s`."""
 
     id: Name
-    deadline_s: Annotated[float, Meta(gt=0, le=86_400)]
-    hold_s: Annotated[float, Meta(gt=0, le=7 * 86_400)]
+    deadline_s: DeadlineSeconds
+    hold_s: HoldSeconds
     drop_mw: Megawatts | None = None
     limit_mw: Megawatts | None = None
-    start: Annotated[datetime, Meta(tz=True)] | None = None
+    start: Instant | None = None
     """When the leader receives the request, if left out."""
     hall: Name | None = None
+    baseline_mw: Megawatts | None = None
+    """The grid's own baseline, from which `drop_mw` then counts, whatever the load is."""
 
     def __post_init__(self) -> None:
         if (self.drop_mw is None) == (self.limit_mw is None):
@@ -47,6 +52,27 @@ class PreviewEvent(_Request, frozen=True):
     """Answered by `Preview`."""
 
     event: EventRequest
+
+
+class AmendEvent(_Request, frozen=True):
+    """New terms for a live event; what is left out stays. Answered by `Amendment`."""
+
+    id: str
+    revision: Annotated[int, Meta(ge=1, le=1000)]
+    """One more than the event's, so that a late copy cannot undo a later amendment."""
+    hold_s: HoldSeconds | None = None
+    """From when the window opens, not from now."""
+    drop_mw: Megawatts | None = None
+    limit_mw: Megawatts | None = None
+    within_s: DeadlineSeconds | None = None
+    """In an open window: how soon a deeper target applies. By default, the event's deadline."""
+    start: Instant | None = None
+    deadline_s: DeadlineSeconds | None = None
+    """This and `start` can change only until the window opens."""
+
+    def __post_init__(self) -> None:
+        if self.drop_mw is not None and self.limit_mw is not None:
+            raise ValueError("give at most one of drop_mw and limit_mw")
 
 
 class CancelEvent(_Request, frozen=True):
@@ -134,6 +160,12 @@ class CancelJob(_Request, frozen=True):
     id: str
 
 
+class FinishJob(_Request, frozen=True):
+    """Another scheduler says that its job is over. Answered by `JobView`."""
+
+    id: str
+
+
 class CheckpointJob(_Request, frozen=True):
     """Answered by `JobView` once the checkpoint is queued."""
 
@@ -152,6 +184,21 @@ class ReserveStart(_Request, frozen=True):
 
     workload: Name
     servers: Annotated[int, Meta(ge=1, le=100_000)]
+    pause: Literal["freeze", "never"] = "never"
+    """`freeze` only if it is sure to be registered so. One that may share a server is not."""
+    time_limit_s: Annotated[float, Meta(gt=0)] | None = None
+
+
+class Occupied(Struct, frozen=True, forbid_unknown_fields=True):
+    servers: tuple[str, ...]
+    left_s: Annotated[float, Meta(ge=0)] | None
+    """Until time limits have ended all jobs now on these servers; None if one has no limit."""
+
+
+class ReportOccupancy(_Request, frozen=True):
+    """Another scheduler's heartbeat, with every server that it has busy. Answered by `Holds`."""
+
+    occupied: tuple[Occupied, ...]
 
 
 class ListNodes(_Request, frozen=True):
@@ -199,6 +246,7 @@ class ListAudit(_Request, frozen=True):
 Request = (
     SubmitEvent
     | PreviewEvent
+    | AmendEvent
     | CancelEvent
     | GetEvent
     | ListEvents
@@ -212,9 +260,11 @@ Request = (
     | ListJobs
     | GetLog
     | CancelJob
+    | FinishJob
     | CheckpointJob
     | MoveJob
     | ReserveStart
+    | ReportOccupancy
     | ListNodes
     | DrainNode
     | DeclareDead

@@ -30,7 +30,7 @@ class JobSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     pause: Literal["freeze", "step", "never"] = "never"
     """A job that is never paused is never parked or moved by the planner either."""
     pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0
-    """With `step`: the longest time until the gang's next safe point."""
+    """The longest time until the gang's next safe point, at which it can pause or checkpoint."""
     checkpoint: Literal["none", "api", "exit"] = "none"
     on_exit: ExitCheckpoint | None = None
     checkpoint_gb: Annotated[float, Meta(ge=0, le=1e6)] = 1.0
@@ -38,6 +38,8 @@ class JobSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     env: dict[Name, Argument] = field(default_factory=dict)
     external: Name | None = None
     """Another scheduler's name for a job that it started and placed, such as `slurm:1234`."""
+    time_limit_s: Annotated[float, Meta(ge=1, le=1e9)] | None = None
+    """The most work that it does, in seconds at full speed. Events after that do not delay it."""
 
 
 class ShardKey(Struct, frozen=True, order=True, array_like=True, gc=False):

@@ -24,6 +24,14 @@ class Page(Struct, Generic[Item]):
     total: int
 
 
+class Target(Struct):
+    """The power that is owed during one part of a window."""
+
+    since: datetime
+    until: datetime
+    target_mw: float
+
+
 class EventView(Struct):
     id: str
     request: EventRequest
@@ -42,6 +50,20 @@ class EventView(Struct):
     cancelled_by: str | None
     verdict: Verdict
     """By the servers' meters. `unknown` if no controller watched part of the window."""
+    revision: int = 0
+    """How often it has been amended. `request` and `target_mw` are its newest terms."""
+    fallen_mw: float = 0.0
+    """How far the load fell between a drop's booking and its start. That much more is owed."""
+    targets: list[Target] = []
+    """What is owed, in order: more than one if the target was amended inside the window."""
+
+
+class Amendment(Struct):
+    accepted: bool
+    feasible_mw: float | None
+    """If refused: the drop from the event's baseline that is on offer for the new terms."""
+    reason: str | None
+    event: EventView
 
 
 class Preview(Struct):
@@ -135,6 +157,14 @@ class PeerView(Struct):
     up: bool
 
 
+class Risk(Struct):
+    """A commitment that could be missed within the fault budget, or is being missed."""
+
+    id: str
+    hall: str | None
+    why: str
+
+
 class Status(Struct):
     site: str
     at: datetime
@@ -169,7 +199,14 @@ class Status(Struct):
     accepted_ids: list[str]
     """Every live accepted event, and the 1,000 newest of the others."""
     events: list[EventView]
-    """Every live event, and the 10 newest of the others."""
+    """The 200 live events that are due first, and the 10 newest of the others."""
+    risks: list[Risk] = []
+    unregistered_servers: int = 0
+    """Those that draw power for no known job. Only caps can move that load."""
+    scheduler_silent: bool = False
+    """The site has another scheduler, and its adapter is not reporting."""
+    site_meter_fault: str | None = None
+    """Why the site's meter is not believed, if it has one."""
 
 
 class CheckpointView(Struct):
@@ -208,6 +245,19 @@ class JobLog(Struct):
 class Reservation(Struct):
     granted: bool
     reason: str
+
+
+class Hold(Struct):
+    """A job that could be running at any time in this span needs a `Reservation` to start."""
+
+    since: datetime
+    until: datetime
+
+
+class Holds(Struct):
+    at: datetime
+    holds: list[Hold]
+    """In order, and not overlapping."""
 
 
 class NodeView(Struct):

@@ -1,0 +1,55 @@
+"""Events as clients see them."""
+
+from wattlease.control.office import Office
+from wattlease.ledger.records import Event
+from wattlease.model import views
+from wattlease.model.timing import LeaseTime
+
+
+def event_view(event: Event, office: Office, now: LeaseTime) -> views.EventView:
+    accepted = event.target_w is not None
+    return views.EventView(
+        id=event.request.id,
+        request=event.request,
+        result="accepted" if accepted else "refused",
+        state=_event_state(event, office, now),
+        baseline_mw=event.baseline_w / 1e6,
+        target_mw=None if event.target_w is None else event.target_w / 1e6,
+        feasible_mw=None if event.feasible_w is None else event.feasible_w / 1e6,
+        reason=event.reason,
+        start=event.start,
+        due=event.due,
+        end=event.end,
+        submitted_by=event.submitted_by,
+        cancelled_by=event.cancelled_by,
+        verdict=_verdict(event),
+        revision=event.revision,
+        fallen_mw=((event.target_w or 0.0) - event.owed_w) / 1e6,
+        targets=[
+            views.Target(since, until, owed_w / 1e6)
+            for since, until, owed_w in (event.spans() if accepted else ())
+        ],
+    )
+
+
+def _event_state(event: Event, office: Office, now: LeaseTime) -> views.EventState:
+    if event.target_w is None:
+        return "refused"
+    if event.cancelled_at is not None:
+        return "cancelled"
+    if event.closed or now >= office.clock.lease_time(event.end):
+        return "ended"
+    if office.clock.lease_time(event.due) <= now:
+        return "holding"
+    return "shedding" if office.is_acting(event.request.id, now) else "booked"
+
+
+def _verdict(event: Event) -> views.Verdict:
+    if event.target_w is None or event.end <= event.due:
+        return "none"
+    if event.missed:
+        return "missed"
+    seen_s = event.points[-1].offset_s if event.points else 0.0
+    if not event.closed and seen_s < (event.end - event.start).total_seconds():
+        return "pending"
+    return "unknown" if event.unwatched else "kept"
