@@ -14,6 +14,13 @@ from wattlease.model.leases import Phase
 STATES: tuple[views.ServerState, ...] = get_args(views.ServerState)
 
 
+def caps_in_force_w(picture: Picture, servers: Ints) -> Floats:
+    """A silent server whose lease has run out is at its safe cap, whatever it last reported."""
+    cap_w, safe_cap_w = picture.cap_w[servers], picture.inventory.safe_cap_w[servers]
+    lapsed = picture.silent[servers] & (picture.lapse_at[servers] < picture.now)
+    return np.where(lapsed, np.minimum(cap_w, safe_cap_w), cap_w)
+
+
 class ServerViews:
     def __init__(self, office: Office, picture: Picture) -> None:
         self._office = office
@@ -60,6 +67,9 @@ class ServerViews:
         office = self._office
         server, reading = self._inventory.site.servers[index], office.fleet.readings[index]
         job, known = office.roster.job_on(index), reading["heard"] > LONG_AGO
+        cap_w = reading["cap_w"]
+        if self.picture.silent[index]:
+            (cap_w,) = caps_in_force_w(self.picture, np.array([index]))
         return views.NodeView(
             name=server.name,
             type=server.type,
@@ -68,7 +78,7 @@ class ServerViews:
             state=STATES[self.states[index]],
             service=office.ledger.state.service.get(server.name) or "in service",
             job=job.id if job else None,
-            cap_w=float(reading["cap_w"]) if known else None,
+            cap_w=float(cap_w) if known else None,
             draw_w=float(reading["draw_w"]) if known else None,
             heard_s=max(self.picture.now - float(reading["heard"]), 0.0) if known else None,
         )
