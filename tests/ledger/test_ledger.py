@@ -120,8 +120,11 @@ def test_a_year_of_events_keeps_every_answer_in_bounded_space():
 
 
 def test_another_format_is_refused_by_name():
-    with pytest.raises(ValueError, match="format 2"):
-        decode(encode(State(format=2)))
+    later = FORMAT + 1
+    with pytest.raises(ValueError, match=f"format {later}"):
+        decode(encode({"format": later, "events": "in a new shape"}))
+    with pytest.raises(ValueError, match=f"format {later}"):
+        Ledger(State()).apply(encode([later, NOON, "", {"type": "NotYetInvented"}]))
 
 
 def test_a_long_trace_is_thinned_evenly_and_keeps_its_shed_and_its_worst_point():

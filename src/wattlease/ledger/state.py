@@ -1,7 +1,10 @@
 """Applying the log to the ledger. Every replica gets the same result from the same entries."""
 
-from collections import Counter, deque
+from bisect import insort
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterator
 from datetime import datetime
+from itertools import islice
 
 import msgspec
 
@@ -12,6 +15,8 @@ from wattlease.model.copies import Relocation
 from wattlease.model.views import AuditLine, JobState
 
 KEPT_FINISHED_JOBS = 20_000
+KEPT_REFUSALS = 20_000
+"""For each submitter, so that one client's flood cannot change the answer to another's retry."""
 KEPT_TRACES = 100
 KEPT_AUDIT_LINES = 20_000
 MAX_FAILURES = 3
@@ -21,15 +26,35 @@ _decode_state = msgspec.msgpack.Decoder(State).decode
 _decode_record = msgspec.msgpack.Decoder(entries.Record).decode
 
 
+class _StateFormat(msgspec.Struct):
+    format: int
+
+
+class _RecordFormat(msgspec.Struct, array_like=True):
+    format: int
+
+
+_state_format = msgspec.msgpack.Decoder(_StateFormat).decode
+_record_format = msgspec.msgpack.Decoder(_RecordFormat).decode
+
+
 def decode(snapshot: bytes) -> State:
-    state = _decode_state(snapshot)
-    _check_format(state.format)
-    return state
+    _check_format(_state_format(snapshot).format)
+    return msgspec.structs.replace(_decode_state(snapshot), format=FORMAT)
 
 
 def _check_format(found: int) -> None:
-    if found != FORMAT:
-        raise ValueError(f"the log has format {found}, and this release reads format {FORMAT}")
+    """Checked before decoding, since a later format may hold types that are unknown here."""
+    if not 1 <= found <= FORMAT:
+        raise ValueError(f"the log has format {found}, and this release reads up to {FORMAT}")
+
+
+def _by_end(event: Event) -> tuple[datetime, str]:
+    return event.end, event.request.id
+
+
+def _first_closed(events: Iterator[Event], count: int) -> list[Event]:
+    return list(islice((event for event in events if event.closed), count))
 
 
 class Ledger:
@@ -42,11 +67,26 @@ class Ledger:
         self.job_on = {name: job for job in jobs if job.placed for name in job.servers}
         self.job_counts: Counter[JobState] = Counter(job.state for job in jobs)
         self.open_events = {name: event for name, event in state.events.items() if not event.closed}
+        self._accepted: list[Event] = []
+        self._refused: defaultdict[str, deque[str]] = defaultdict(deque)
+        for event in list(state.events.values()):
+            self._index(event)
+        traced = (event for event in self._accepted if event.closed and event.points)
+        self._traced = sorted(traced, key=_by_end)
+
+    def newest_closed(self, count: int) -> list[Event]:
+        """Refused events and those that are over, the latest answer first."""
+        return _first_closed(reversed(self.state.events.values()), count)
+
+    def accepted_ids(self, closed: int) -> list[str]:
+        """Of every open event, then of this many that are over, the latest answer first."""
+        over = _first_closed(reversed(self._accepted), closed)
+        return [*self.open_events, *(event.request.id for event in over)]
 
     def apply(self, data: bytes) -> tuple[entries.Change, list[Job]]:
         """Apply one entry. Returns it, and the jobs that it changed."""
+        _check_format(_record_format(data).format)
         record = _decode_record(data)
-        _check_format(record.format)
         change = record.change
         changed: list[Job] = []
         match change:
@@ -58,7 +98,7 @@ class Ledger:
                 if (event := self.open_events.get(change.id)) and event.fallen_w is None:
                     event.fallen_w = change.fallen_w
             case entries.EventCancelled():
-                self._cancel_event(self.state.events[change.id], record)
+                self._cancel_event(change.id, record)
             case entries.EventWatched():
                 self._watch(change)
             case entries.JobSubmitted():
@@ -91,7 +131,17 @@ class Ledger:
         event.closed = event.target_w is None
         if not event.closed:
             self.open_events[name] = event
+        self._index(event)
         self._audit(record, "event refused" if event.closed else "event accepted", name)
+
+    def _index(self, event: Event) -> None:
+        if event.target_w is not None:
+            self._accepted.append(event)
+            return
+        refused = self._refused[event.submitted_by]
+        refused.append(event.request.id)
+        if len(refused) > KEPT_REFUSALS:
+            del self.state.events[refused.popleft()]
 
     def _amend(self, amended: entries.EventAmended, record: entries.Record) -> None:
         event = self.open_events.get(amended.id)
@@ -104,10 +154,11 @@ class Ledger:
             event.steps = amended.steps
             self._audit(record, "event amended", amended.id)
 
-    def _cancel_event(self, event: Event, record: entries.Record) -> None:
-        if not event.closed and event.cancelled_at is None and record.at < event.end:
+    def _cancel_event(self, name: str, record: entries.Record) -> None:
+        event = self.open_events.get(name)
+        if event is not None and event.cancelled_at is None and record.at < event.end:
             event.cancelled_at, event.cancelled_by = record.at, record.actor
-            self._audit(record, "event cancelled", event.request.id)
+            self._audit(record, "event cancelled", name)
 
     def _watch(self, watched: entries.EventWatched) -> None:
         event = self.open_events.get(watched.id)
@@ -116,9 +167,14 @@ class Ledger:
         add_points(event, watched)
         if watched.closed:
             del self.open_events[watched.id]
-            traced = [old for old in self.state.events.values() if old.closed and old.points]
-            for old in sorted(traced, key=lambda old: old.end)[:-KEPT_TRACES]:
-                old.points, old.lost_s = [], {}
+            self._keep_trace(event)
+
+    def _keep_trace(self, event: Event) -> None:
+        if event.points:
+            insort(self._traced, event, key=_by_end)
+        while len(self._traced) > KEPT_TRACES:
+            old = self._traced.pop(0)
+            old.points, old.lost_s = [], {}
 
     def _submit(self, submitted: entries.JobSubmitted, record: entries.Record) -> list[Job]:
         if submitted.id in self.job_named:
