@@ -85,6 +85,7 @@ STATUS = views.Status(
 VIEWS = {
     views.EventView: event_view(),
     views.Page[views.EventView]: views.Page([event_view()], 1),
+    views.Amendment: views.Amendment(True, None, None, event_view()),
     views.Preview: views.Preview(True, 38, 32, 25, "pausable jobs", 10, 2, 0, 0, 0.04),
     views.Trace: views.Trace(event_view(), [], [], True, False),
     views.Offer: views.Offer(None, 38, [views.Firm(s, 22.0, "x") for s in views.OFFER_DEADLINES_S]),
@@ -95,6 +96,7 @@ VIEWS = {
     views.Page[views.JobView]: views.Page([JOB], 1),
     views.JobLog: views.JobLog("j", 0, "gpu1", "step\t1\n\x1b]0;owned\x07step 2\n"),
     views.Reservation: views.Reservation(True, ""),
+    views.Holds: views.Holds(NOON, [views.Hold(NOON, NOON + timedelta(hours=1))]),
     views.NodeView: NODE,
     views.Page[views.NodeView]: views.Page([NODE], 1),
     list[views.ControllerView]: MEMBERS,

@@ -18,9 +18,12 @@ from wattlease.runtime import certificates
 
 EVENT = api.EventRequest("e", 1, 60, drop_mw=6)
 SPEC = JobSpec("train", ("sleep", "1"))
+AMENDMENT = api.AmendEvent("e", 1, hold_s=90)
+OCCUPIED = (api.Occupied(("a", "b"), 60), api.Occupied(("c",), None))
 CALLS = [
     (lambda c: c.submit_event(EVENT), api.SubmitEvent(EVENT)),
     (lambda c: c.preview_event(EVENT), api.PreviewEvent(EVENT)),
+    (lambda c: c.amend_event(AMENDMENT), AMENDMENT),
     (lambda c: c.cancel_event("e"), api.CancelEvent("e")),
     (lambda c: c.event("e"), api.GetEvent("e")),
     (lambda c: c.events(prefix="a&b +", offset=2, limit=3), api.ListEvents(2, 3, "a&b +")),
@@ -34,9 +37,11 @@ CALLS = [
     (lambda c: c.jobs(state="done", affected=True), api.ListJobs(state="done", affected=True)),
     (lambda c: c.job_log("j", rank=3), api.GetLog("j", 3)),
     (lambda c: c.cancel_job("j"), api.CancelJob("j")),
+    (lambda c: c.finish_job("j"), api.FinishJob("j")),
     (lambda c: c.checkpoint_job("j"), api.CheckpointJob("j")),
     (lambda c: c.move_job("j", hall="b"), api.MoveJob("j", "b")),
     (lambda c: c.reserve_start("train", 4), api.ReserveStart("train", 4)),
+    (lambda c: c.report_occupancy(OCCUPIED), api.ReportOccupancy(OCCUPIED)),
     (lambda c: c.nodes(hall="a", state="off"), api.ListNodes(hall="a", state="off")),
     (lambda c: c.drain_node("n", drain=False), api.DrainNode("n", False)),
     (lambda c: c.declare_dead("n"), api.DeclareDead("n")),

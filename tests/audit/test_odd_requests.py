@@ -91,6 +91,8 @@ class Oddities:
             "servers": pick((1, 100_000)),
             "name": pick((*self._servers, "nobody")),
             "drain": pick((True, False, False)),
+            "revision": pick((1, 2, 1000)),
+            "occupied": [{"servers": [pick(self._servers)], "left_s": pick((None, 0, 60))}],
         }
         kinds = [it for it in api.Request.__args__ if it not in (api.AddMember, api.RemoveMember)]
         kind = pick((*kinds, *(api.SubmitEvent, api.SubmitJob, api.CancelEvent) * 3))
