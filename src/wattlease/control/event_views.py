@@ -19,7 +19,7 @@ def event_view(event: Event, office: Office, now: LeaseTime) -> views.EventView:
         reason=event.reason,
         start=event.start,
         due=event.due,
-        end=event.end,
+        end=event.end if event.end > event.due else event.booked_end,
         submitted_by=event.submitted_by,
         cancelled_by=event.cancelled_by,
         verdict=_verdict(event),
@@ -29,6 +29,8 @@ def event_view(event: Event, office: Office, now: LeaseTime) -> views.EventView:
             views.Target(since, until, owed_w / 1e6)
             for since, until, owed_w in (event.spans() if accepted else ())
         ],
+        unwatched=event.unwatched,
+        cancelled_at=event.cancelled_at,
     )
 
 

@@ -9,7 +9,7 @@ from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.views import AuditLine, JobState
 
-FORMAT = 1
+FORMAT = 2
 
 Sleep = Literal["stopping", "off", "waking"]
 Service = Literal["drained", "dead"]
@@ -79,8 +79,12 @@ class Event(Struct):
         return self.start + timedelta(seconds=self.request.deadline_s)
 
     @property
+    def booked_end(self) -> datetime:
+        return self.due + timedelta(seconds=self.request.hold_s)
+
+    @property
     def end(self) -> datetime:
-        end = self.due + timedelta(seconds=self.request.hold_s)
+        end = self.booked_end
         return end if self.cancelled_at is None else min(end, self.cancelled_at)
 
 
@@ -129,3 +133,5 @@ class State(Struct):
     asleep: dict[str, Sleep] = {}
     service: dict[str, Service] = {}
     audit: list[AuditLine] = []
+    finished_jobs: list[int] = []
+    """The numbers of the finished jobs that are still kept, in the order in which they ended."""

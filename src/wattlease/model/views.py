@@ -45,17 +45,22 @@ class EventView(Struct):
     start: datetime
     due: datetime
     end: datetime
-    """The end of the window: earlier than asked if it was cancelled."""
+    """The end of the window: earlier than asked if it was cancelled once open."""
     submitted_by: str
     cancelled_by: str | None
     verdict: Verdict
-    """By the servers' meters. `unknown` if no controller watched part of the window."""
+    """By the meters. `missed` comes at once; `kept` and `unknown` once the window is over."""
     revision: int = 0
     """How often it has been amended. `request` and `target_mw` are its newest terms."""
     fallen_mw: float = 0.0
     """How far the load fell between a drop's booking and its start. That much more is owed."""
     targets: list[Target] = []
-    """What is owed, in order: more than one if the target was amended inside the window."""
+    """What is owed, in order: more than one if amended in the window, none if it never opened."""
+    unwatched: bool = False
+    """Part of the window so far has no readings to show that it was kept."""
+    fell_short: bool = False
+    """The window's mean power was over its target, which is a miss even within the 3%."""
+    cancelled_at: datetime | None = None
 
 
 class Amendment(Struct):
