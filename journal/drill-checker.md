@@ -33,7 +33,18 @@ Work is a poor sign of power, because the planner takes the cheapest watts first
 
 ## The audit of copies
 
-A store deletes a checkpoint once the next is in the log. The job hears of that a moment later, or much later if its server is cut off. Auditing only the newest checkpoint that the job has heard of would then report a loss where there is none. So when that one has fewer than two copies, a whole newer checkpoint of the same job stands in for it.
+A store deletes a checkpoint once the next is in the log. The job hears of that a moment later, or much later if its server is cut off. Auditing only the newest checkpoint that the job has heard of would then report a loss where there is none. The first answer let any whole newer checkpoint on the stores stand in for it. That also passed a cluster that deleted the old one too early, since an upload that was never committed cannot be restored.
+
+| evidence that the newer one was acknowledged | why not |
+| --- | --- |
+| a store deleted the older one | that is the bug to be caught |
+| the stores' fences | a store saves a fence only when its token changes |
+| the job's view in the API | a drill may end with its controllers dead |
+| its manifest is in the logs on a majority of the controllers' disks | chosen: that is what committed means |
+
+## A booked drop's load at its start
+
+The checker must tell a load that fell by itself from the event's own early shedding. The edges used for baselines cannot: they take the last fall past half the event's depth for the beginning of shedding, which is exactly the record to be caught, where jobs finished and the meter then never moved. Work can tell them apart, as a finished job leaves `work_full` and a capped, paused or parked one does not. Moves and servers that are switched off cost no lasting work, so each also ends the time that is surely free. Over all later times until the start, the highest baseline counts, so doubt never fails a drill.
 
 ## Tests
 

@@ -40,6 +40,7 @@ class Run:
         self.halls_mw = np.full((2, len(self.t_s)), 5.0)
         self.work = np.ones(len(self.t_s))
         self.paused_unpausable = np.zeros(len(self.t_s))
+        self.off = np.zeros(len(self.t_s))
         self.kept = np.ones(len(self.t_s), dtype=bool)
         self.audit: list[Line] = [CopiesAudit(100, lost=0, single=0)]
         self.terms = Terms(100, 2000, 1.0, (Expected("first", "accept"),))
@@ -92,7 +93,7 @@ class Run:
         ]
         zeros, halls_w = np.zeros_like(self.t_s), self.halls_mw * 1e6
         columns = [self.t_s, halls_w.sum(0), self.work * 100, zeros + 100, zeros]
-        rows = np.column_stack([*columns, self.paused_unpausable, zeros, *halls_w])
+        rows = np.column_stack([*columns, self.paused_unpausable, self.off, *halls_w])
         return Record(Meter(rows[self.kept]), merge(self.lines, reads) + self.audit)
 
     def rules(self) -> set[str]:
@@ -173,6 +174,12 @@ PLANTED: dict[str, tuple[Callable[[Run], object], str, set[int]]] = {
     "few reads": (lambda run: setattr(run, "reads_every_s", 0.25), "incomplete", set()),
     "event never sent": (needing(events=(Expected("other"),)), "incomplete", set()),
     "fault never began": (needing(timed_faults=1), "incomplete", set()),
+    "fault on acceptance never began": (
+        needing(events=(Expected("first", faults=1),)),
+        "incomplete",
+        set(),
+    ),
+    "fault hit nobody": (adding(Fault(70, "kill", "agent", [], "begin")), "fault", set()),
     "offer never taken": (ignore_offer, "incomplete", set()),
     "no answer": (adding(EventSent(70, "x", 70, 1, 1, None, 1)), "incomplete", set()),
 }
@@ -195,11 +202,35 @@ def test_a_read_may_not_forget_what_an_earlier_read_showed():
     assert run.rules() == {"reads"}
 
 
-def test_a_finished_job_may_run_again_after_a_crash():
+def test_lost_packets_name_nobody_and_a_refused_event_fires_no_fault():
     run = Run()
-    run.change(InstanceStop, why="done")
-    run.lines.append(Fault(21.1, "crash", "agent", ["gpu-1"], "begin"))
+    run.lines.append(Fault(70, "loss", "network", [], "begin"))
+    run.refuse("big", 70, drop_mw=9, feasible_mw=4)
+    run.terms = replace(run.terms, events=(Expected("big", faults=1),), timed_faults=1)
     assert run.rules() == set()
+
+
+def power(t_s, server, phase="begin") -> Line:
+    return Fault(t_s, "crash", "agent", [server], phase)
+
+
+@pytest.mark.parametrize(
+    ("lines", "rules"),
+    [
+        ([power(21.1, "gpu-1")], set()),
+        ([power(20.999, "gpu-2")], set()),
+        ([power(21.1, "gpu-3")], {"instances"}),
+        ([power(1, "gpu-1"), power(2, "gpu-1", "end")], {"instances"}),
+        ([power(1, "gpu-3"), power(21.1, "gpu-3", "end")], {"instances"}),
+        ([InstanceStop(21.1, "c", 9, 1, "done", ["gpu-1"]), power(21.2, "gpu-1")], {"instances"}),
+    ],
+    ids=["its own", "as it ends", "another", "long before", "power returns", "since reused"],
+)
+def test_a_finished_job_may_run_again_only_if_its_own_server_crashed(lines, rules):
+    run = Run()
+    run.change(InstanceStop, why="done", servers=["gpu-1", "gpu-2"])
+    run.lines += lines
+    assert run.rules() == rules
 
 
 def start(t_s, token, progress_s=10) -> Line:
@@ -373,6 +404,59 @@ def test_a_booked_event_holds_the_site_from_when_it_sheds():
     run.shed(2.04, 76, 95)
     run.refuse("big", 85, drop_mw=9, feasible_mw=4)
     assert run.figures(2).true_baseline_mw == pytest.approx(10, abs=0.01)
+
+
+def booked(fall_mw: float, shed_mw: float, shed_s: float = 85) -> Run:
+    """A drop of 2 MW is booked at 62 s from 85 s. Jobs finish at 66 s."""
+    run = Run()
+    run.ask("booked", 62, drop_mw=2, baseline_mw=10, notice_s=23)
+    run.add_mw(-fall_mw, 66, 101)
+    run.shed(shed_mw, shed_s, 110)
+    return run
+
+
+@pytest.mark.parametrize(("fall_mw", "shed_mw"), [(2.7, 0), (1, 1.04)])
+def test_a_load_that_fell_before_the_start_is_no_part_of_a_booked_drop(fall_mw, shed_mw):
+    assert booked(fall_mw, shed_mw).rules() == {"deadline", "delivery"}
+    kept = booked(fall_mw, 2.04)
+    assert kept.rules() == set()
+    assert (kept.figures(1).fallen_mw, kept.figures(1).delivery) == pytest.approx((fall_mw, 1.02))
+
+
+def test_a_load_that_rose_leaves_the_stated_target():
+    assert booked(-0.5, 2.04).rules() == {"deadline", "delivery"}
+    assert booked(-0.5, 2.54).rules() == set()
+
+
+def test_a_fall_within_the_baselines_tolerance_is_not_owed():
+    assert booked(0.04, 1.97).rules() == set()
+    assert booked(0.06, 1.97).rules() == {"delivery"}
+
+
+def test_shedding_before_the_start_is_not_a_fall_and_hides_none():
+    assert booked(0, 2.04, shed_s=65).rules() == set()
+    assert booked(1, 2.04, shed_s=80).rules() == set()
+    assert booked(1, 1.04, shed_s=80).rules() == {"deadline", "delivery"}
+
+
+def test_moving_jobs_or_switching_servers_off_ahead_of_the_start_is_not_a_fall():
+    moved, switched = booked(2.04, 0), booked(2.04, 0)
+    moved.lines.append(InstanceStop(66, "a", 3, 70, "moved"))
+    switched.off[switched.t_s >= 66] = 100
+    assert moved.rules() == switched.rules() == set()
+
+
+def test_another_events_hold_is_not_a_fall():
+    run = Run()
+    run.ask("booked", 12, drop_mw=1, baseline_mw=10, notice_s=40, hold_s=5)
+    run.shed(1.02, 52, 67)
+    assert run.rules() == set()
+
+
+def test_a_booked_limit_stays_where_it_is():
+    run = booked(1, 1.04)
+    run.change(EventSent, drop_mw=None, limit_mw=8)
+    assert run.rules() == set()
 
 
 def test_the_lower_of_two_overlapping_targets_rules():

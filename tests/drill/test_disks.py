@@ -1,11 +1,16 @@
+from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from wattlease import raft
 from wattlease.drill.genesis import Genesis
 from wattlease.drill.local.blueprint import Folders, on_loopback
 from wattlease.drill.local.disks import Disks
 from wattlease.drill.sandbox import small_scenario
+from wattlease.ledger.state import encode
+from wattlease.runtime import backups, logdisk
 
 GENESIS = Genesis(small_scenario())
 NEWEST = {job.number: (1, len(job.servers)) for job in GENESIS.running}
@@ -43,9 +48,23 @@ def test_a_damaged_copy_does_not_count(disks, tmp_path):
     assert disks.audit(NEWEST) == (1, 0)
 
 
-def test_only_a_whole_newer_checkpoint_stands_in_for_a_deleted_one(disks, tmp_path):
+def log_checkpoint_2(folder: Path) -> None:
+    stored = logdisk.read(folder / logdisk.FILE_NAME)
+    ledger = backups.replay(stored)
+    ledger.jobs[1].checkpoint = replace(ledger.jobs[1].checkpoint, number=2)
+    with closing(logdisk.LogDisk(folder)) as disk:
+        disk.replace(raft.genesis(stored.members, encode(ledger)))
+
+
+def test_only_a_whole_and_committed_checkpoint_stands_in_for_a_deleted_one(disks, tmp_path):
     for copy in list(tmp_path.glob("disks/*/shards/*/1-1-*")):
         copy.rename(copy.with_name(copy.name.replace("1-1-", "1-2-", 1)))
+    logs = sorted(tmp_path.glob("disks/controller-*"))
+    for folder in logs[: len(logs) // 2 + 1]:
+        assert disks.audit(NEWEST) == (1, 0)
+        log_checkpoint_2(folder)
+    assert disks.audit(NEWEST) == (0, 0)
+    disks.erase(logs[-1].name)
     assert disks.audit(NEWEST) == (0, 0)
     for copy in list(tmp_path.glob("disks/*/shards/*/1-2-0.*")):
         copy.unlink()

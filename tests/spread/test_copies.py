@@ -33,16 +33,23 @@ def test_a_copy_that_came_after_the_acknowledgement_does_not_count() -> None:
 def test_copies_that_a_power_loss_dropped_are_lost() -> None:
     kept, dropped = ([*WRITTEN, Listed(20, None, keys, [])] for keys in (RANKS, []))
     audits = [
-        Holdings({"a": first, "b": second}).audit({}, [ACK], 20)
+        Holdings({"a": first, "b": second}).audit({}, [ACK], {}, 20)
         for first, second in ((kept, kept), (kept, dropped), (dropped, dropped))
     ]
     assert [(audit.lost, audit.single) for audit in audits] == [(0, 0), (0, 1), (1, 0)]
 
 
+def test_only_an_acknowledged_checkpoint_stands_in_for_the_one_before() -> None:
+    holdings, first = Holdings({"a": WRITTEN, "b": WRITTEN}), {"job": (7, 1, 2)}
+    assert holdings.audit(first, [], {7: 1}, 9.5).lost == 1
+    assert holdings.audit(first, [], {7: 2}, 9.5).lost == 0
+    assert holdings.audit(first, [ACK], {}, 9.5).lost == 0
+
+
 def test_a_finished_job_needs_no_copy() -> None:
     first = {"job": (7, 1, 2)}
-    assert Holdings({}).audit(first, [], 20).lost == 1
-    assert Holdings({}).audit(first, [InstanceStop(12, "job", 1, 60.0, "done")], 20).lost == 0
+    assert Holdings({}).audit(first, [], {}, 20).lost == 1
+    assert Holdings({}).audit(first, [InstanceStop(12, "job", 1, 60.0, "done")], {}, 20).lost == 0
 
 
 def test_a_watch_lists_only_intact_copies_and_sees_them_go(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """What a drill leaves behind: the plant's meter, and the history that its witnesses wrote."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,7 +11,6 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import NDArray
 
-from wattlease.api.report_arithmetic import between
 from wattlease.model.jobs import StopReason
 
 METER_FILE = "meter.csv"
@@ -24,6 +24,9 @@ METER_COLUMNS = (
     "paused_unpausable",
     "off_servers",
 )
+
+STANDBY_S = 10.0
+RECOVERED_SHARE = 0.99
 
 Floats = NDArray[np.float64]
 
@@ -87,6 +90,8 @@ class InstanceStop(_Line, tag="instance_stop"):
     instance: int
     progress_s: float
     why: StopReason
+    servers: list[str] = []
+    """Those that ran its ranks."""
 
 
 class CheckpointAck(_Line, tag="checkpoint_ack"):
@@ -187,6 +192,17 @@ class Meter:
         )
         return share
 
+    @property
+    def standby_loss(self) -> float | None:
+        shares = self.between(0, STANDBY_S).work_share
+        return 1 - float(np.median(shares)) if len(shares) else None
+
+    def recovery_s(self, end_s: float) -> float | None:
+        """How long after a window's end the work was back. None if it never was."""
+        after = self.between(end_s, np.inf)
+        back_s = after.t_s[after.work_share >= RECOVERED_SHARE]
+        return float(back_s[0]) - end_s if len(back_s) else None
+
     def column(self, name: str) -> Floats:
         return self.rows[:, METER_COLUMNS.index(name)]
 
@@ -195,7 +211,7 @@ class Meter:
 
     def between(self, from_s: float, to_s: float) -> "Meter":
         """The samples from one time to another, both included."""
-        return Meter(self.rows[between(self.t_s, from_s, to_s)])
+        return Meter(self.rows[bisect_left(self.t_s, from_s) : bisect_right(self.t_s, to_s)])
 
     def __len__(self) -> int:
         return len(self.rows)

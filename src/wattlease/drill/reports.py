@@ -8,10 +8,9 @@ from wattlease.api.client import AsyncClient
 from wattlease.api.errors import ApiError
 from wattlease.api.profile import Profile
 from wattlease.api.report import PARTS, Report
-from wattlease.api.report_arithmetic import recovery_s
-from wattlease.drill.checks import targets
+from wattlease.drill.checks import booked, targets
 from wattlease.drill.checks.baseline import BASELINE_S
-from wattlease.drill.checks.windows import Exchange, exchanges
+from wattlease.drill.checks.windows import Exchange
 from wattlease.drill.record import Meter, Record
 from wattlease.model.api import MAX_PAGE, EventRequest
 from wattlease.model.views import EventState, EventView, Sample, Trace, Verdict
@@ -36,14 +35,16 @@ async def fetch_traces(profile: Profile) -> dict[str, Trace]:
     return traces
 
 
-def write_reports(record: Record, zero: datetime, traces: Mapping[str, Trace], out: Path) -> None:
+def write_reports(
+    record: Record, servers: int, zero: datetime, traces: Mapping[str, Trace], out: Path
+) -> None:
     """`zero` is the calendar time of the record's time 0."""
     for stale in (out / FOLDER).rglob("*"):
         if stale.name.endswith(tuple(PARTS)):
             stale.unlink()
     for trace in traces.values():
         Report(trace).write(out / FOLDER / OWN_FOLDER)
-    for event in exchanges(record.history):
+    for event in booked.owed(record, servers):
         own = traces.get(event.sent.id)
         view = _view(record.meter, event, zero)
         samples = _samples(record.meter, event, zero)
@@ -54,7 +55,7 @@ def write_reports(record: Record, zero: datetime, traces: Mapping[str, Trace], o
 
 def _samples(meter: Meter, event: Exchange, zero: datetime) -> list[Sample]:
     end_s = event.end_s if event.accepted else event.sent.t_s
-    back_s = recovery_s(meter.t_s, meter.work_share, end_s)
+    back_s = meter.recovery_s(end_s)
     until_s = float("inf") if back_s is None else end_s + back_s + BASELINE_S
     span = meter.between(event.sent.t_s - BASELINE_S, until_s)
     columns = span.t_s.tolist(), span.power_w(event.sent.hall).tolist(), span.work_share.tolist()

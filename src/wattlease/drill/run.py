@@ -77,7 +77,9 @@ class _Drill:
         self._plant_history.unlink()
         # From the files, so that what is judged is what anyone else can check.
         written = record.read_record(self._out)
-        reports.write_reports(written, witness.calendar(0), traces, self._out)
+        reports.write_reports(
+            written, self._scenario.servers, witness.calendar(0), traces, self._out
+        )
         return self._judge(written, warm_up_s)
 
     async def _warm_up(self) -> float:

@@ -1,6 +1,7 @@
 """Plays a scenario's events, jobs and faults against a running cluster, wherever that runs."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Coroutine
 from math import inf
 from random import Random
@@ -21,11 +22,12 @@ _POLL_S = 0.05
 
 
 def terms_of(scenario: Scenario) -> Terms:
+    waiting = Counter(fault.on_accept for fault in scenario.faults)
     return Terms(
         scenario.duration_s,
         scenario.servers,
         scenario.site.ramp_mw_per_s,
-        tuple(Expected(event.id, event.expect, event.take_offer) for event in scenario.events),
+        tuple(Expected(it.id, it.expect, it.take_offer, waiting[it.id]) for it in scenario.events),
         sum(fault.at_s is not None for fault in scenario.faults),
     )
 

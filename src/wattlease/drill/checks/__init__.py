@@ -8,6 +8,7 @@ from wattlease.drill.checks import (
     answers,
     baseline,
     completeness,
+    faults,
     instances,
     leases,
     progress,
@@ -28,6 +29,7 @@ from wattlease.drill.record import (
 
 CHECKERS = (
     completeness.check,
+    faults.check,
     targets.check,
     answers.check,
     baseline.check,
@@ -57,7 +59,7 @@ def judge(record: Record, terms: Terms) -> Judgement:
     if findings := list(completeness.unusable(record)):
         return Judgement(findings, dict.fromkeys(PROMISES, "not tested"), None)
     findings = [finding for check in CHECKERS for finding in check(record, terms)]
-    figures = measure(record)
+    figures = measure(record, terms.servers)
     verdicts: dict[int, Verdict] = {
         number: "kept" if tested else "not tested"
         for number, tested in _tested(record, figures).items()

@@ -7,7 +7,7 @@ import numpy as np
 
 from wattlease.drill.checks.findings import Finding, Terms
 from wattlease.drill.checks.held import Held, held_by
-from wattlease.drill.checks.windows import Exchange, exchanges
+from wattlease.drill.checks.windows import exchanges
 from wattlease.drill.record import Meter, Record
 
 BASELINE_S = 10.0
@@ -33,24 +33,23 @@ def true_baselines_mw(record: Record) -> dict[str, float]:
             for earlier, span in held
             if earlier.sent.t_s < event.sent.t_s and earlier.shares_scope(event.sent.hall)
         ]
-        if means_mw := list(_free_means_mw(record.meter, event, spans)):
+        if means_mw := list(free_means_mw(record.meter, event.sent.hall, event.sent.t_s, spans)):
             stated_mw = event.answer.baseline_mw
             baselines[event.sent.id] = min(max(stated_mw, min(means_mw)), max(means_mw))
     return baselines
 
 
-def _free_means_mw(meter: Meter, event: Exchange, held: list[Held]) -> Iterator[float]:
-    """For each of many ways to place the edges."""
-    sent_s = event.sent.t_s
-    from_s = _needed_from_s(sent_s, held)
+def free_means_mw(meter: Meter, hall: int | None, at_s: float, held: list[Held]) -> Iterator[float]:
+    """Over the last free seconds before a time, for each of many ways to place the edges."""
+    from_s = _needed_from_s(at_s, held)
     held = [span for span in held if span.to_s[1] > from_s]
-    before = meter.between(from_s, sent_s)
-    t_s, power_w = before.t_s, before.power_w(event.sent.hall)
+    before = meter.between(from_s, at_s)
+    t_s, power_w = before.t_s, before.power_w(hall)
     for began, ended in product(_STEPS, _STEPS) if held else [(0, 0)]:
         lasts_s = np.diff(t_s, append=t_s[-1:])
         for span in held:
             first_s, last_s = (
-                np.interp(step, (0, 1), np.minimum(edges_s, sent_s))
+                np.interp(step, (0, 1), np.minimum(edges_s, at_s))
                 for step, edges_s in ((began, span.from_s), (ended, span.to_s))
             )
             lasts_s[(t_s >= first_s) & (t_s < last_s)] = 0
@@ -59,9 +58,9 @@ def _free_means_mw(meter: Meter, event: Exchange, held: list[Held]) -> Iterator[
             yield float(np.average(power_w, weights=lasts_s)) / 1e6
 
 
-def _needed_from_s(sent_s: float, held: list[Held]) -> float:
+def _needed_from_s(at_s: float, held: list[Held]) -> float:
     """A time after which there are enough free seconds, wherever the edges are."""
-    free_until_s = sent_s
+    free_until_s = at_s
     for span in sorted(held, key=lambda span: span.to_s[1], reverse=True):
         if free_until_s - span.to_s[1] > BASELINE_S + 1:
             break

@@ -76,9 +76,6 @@ def _event_gaps(record: Record, terms: Terms) -> Iterator[str]:
 def _history_gaps(record: Record, terms: Terms) -> Iterator[str]:
     if not record.history or not isinstance(record.history[-1], CopiesAudit):
         yield "the history does not end with the audit of copies"
-    begun = sum(fault.phase == "begin" for fault in record.lines(Fault))
-    if begun < terms.timed_faults:
-        yield f"only {begun} of {terms.timed_faults} faults began"
     calm = _calm_seconds(record, terms)
     reads = sum(int(read.sent_s) in calm for read in record.lines(StatusRead))
     if reads < terms.reads_per_s * len(calm):

@@ -3,11 +3,10 @@
 import numpy as np
 from msgspec import Struct
 
-from wattlease.api.report_arithmetic import recovery_s
-from wattlease.drill.checks import targets
+from wattlease.drill.checks import booked, targets
 from wattlease.drill.checks.baseline import true_baselines_mw
 from wattlease.drill.checks.ramp import steepest_rise
-from wattlease.drill.checks.windows import Exchange, exchanges
+from wattlease.drill.checks.windows import Exchange
 from wattlease.drill.record import (
     CheckpointAck,
     CopiesAudit,
@@ -17,8 +16,6 @@ from wattlease.drill.record import (
     Record,
     StatusRead,
 )
-
-STANDBY_S = 10.0
 
 
 class EventFigures(Struct):
@@ -36,6 +33,8 @@ class EventFigures(Struct):
     delivery: float | None = None
     work_lost: float | None = None
     recovery_s: float | None = None
+    fallen_mw: float = 0.0
+    """How far below `target_mw` a booked drop was owed."""
 
 
 class Figures(Struct):
@@ -52,18 +51,17 @@ class Figures(Struct):
     """The most that were ever checked at once for their safe cap."""
 
 
-def measure(record: Record) -> Figures:
+def measure(record: Record, servers: int) -> Figures:
     true_mw = true_baselines_mw(record)
-    standby = record.meter.between(0, STANDBY_S).work_share
     reads_s = [read.t_s - read.sent_s for read in record.lines(StatusRead)]
     stops = [str(stop.why) for stop in record.lines(InstanceStop)]
     return Figures(
         events=[
             _of_event(record.meter, event, true_mw.get(event.sent.id))
-            for event in exchanges(record.history)
+            for event in booked.owed(record, servers)
         ],
         ramp_mw_per_s=steepest_rise(record)[0],
-        standby_loss=1 - float(np.median(standby)) if len(standby) else None,
+        standby_loss=record.meter.standby_loss,
         lowest_mw=float(record.meter.power_w().min()) / 1e6,
         status_reads=len(reads_s),
         status_read_p99_s=float(np.quantile(reads_s, 0.99)) if reads_s else None,
@@ -84,6 +82,7 @@ def _of_event(meter: Meter, event: Exchange, true_baseline_mw: float | None) -> 
         true_baseline_mw=true_baseline_mw,
         target_mw=answer.target_mw,
         feasible_mw=answer.feasible_mw,
+        fallen_mw=event.fallen_mw,
     )
     window = targets.window(meter, event)
     if event.accepted and len(window):
@@ -91,7 +90,7 @@ def _of_event(meter: Meter, event: Exchange, true_baseline_mw: float | None) -> 
         figures.peak_mw = targets.peak_mw(meter, event)
         figures.delivery = targets.delivery(meter, event)
         figures.work_lost = _work_lost(window)
-        figures.recovery_s = recovery_s(meter.t_s, meter.work_share, event.end_s)
+        figures.recovery_s = meter.recovery_s(event.end_s)
     return figures
 
 

@@ -28,6 +28,7 @@ Rule = Literal[
     "expect",
     "baseline",
     "unpausable",
+    "fault",
     "process",
     "incomplete",
 ]
@@ -58,6 +59,8 @@ class Expected(Struct, frozen=True):
     id: str
     expect: Literal["accept", "refuse", "either"] = "either"
     take_offer: bool = False
+    faults: int = 0
+    """How many begin when it, or its offer, is accepted."""
 
 
 class Terms(Struct, frozen=True):

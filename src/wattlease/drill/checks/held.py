@@ -10,9 +10,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.api.report_arithmetic import RECOVERED_SHARE
 from wattlease.drill.checks.windows import Exchange
-from wattlease.drill.record import Floats, Meter
+from wattlease.drill.record import RECOVERED_SHARE, Floats, Meter
 
 _DESCENT_S = 3.0
 _HALF_DESCENT_S = 0.5

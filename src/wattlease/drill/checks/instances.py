@@ -10,8 +10,7 @@ from wattlease.drill.record import CheckpointAck, Fault, InstanceStart, Instance
 def check(record: Record, terms: Terms) -> Iterator[Finding]:
     running: defaultdict[str | int, set[int]] = defaultdict(set)
     newest: dict[str | int, int] = {}
-    done: set[str | int] = set()
-    launches = _Launches()
+    done, launches = _Done(), _Launches()
     for line in record.history:
         if isinstance(line, InstanceStart):
             goes_on = launches.goes_on(line)
@@ -19,20 +18,37 @@ def check(record: Record, terms: Terms) -> Iterator[Finding]:
                 yield _finding(line, f"started while instance {min(running[line.job])} ran")
             elif line.job in newest and line.instance <= newest[line.job] and not goes_on:
                 yield _finding(line, f"started after instance {newest[line.job]}")
-            elif line.job in done:
+            elif line.job in done.jobs:
                 yield _finding(line, "started after the job was done")
             running[line.job].add(line.instance)
             newest[line.job] = max(line.instance, newest.get(line.job, line.instance))
         elif isinstance(line, InstanceStop):
             running[line.job].discard(line.instance)
-            if line.why == "done":
-                done.add(line.job)
-        elif isinstance(line, Fault) and line.kind == "crash":
-            # A server can take the news that its job is done with it, and the job then runs again.
-            done.clear()
         elif isinstance(line, CheckpointAck) and line.instance < newest.get(line.job, 0):
             yield _finding(line, f"had a write acknowledged after {newest[line.job]} started")
+        done.see(line)
         launches.see(line)
+
+
+class _Done:
+    """Jobs that may not run again. A crash can take the news that one is done with its server."""
+
+    def __init__(self) -> None:
+        self.jobs: set[str | int] = set()
+        self._last_on: dict[str, str | int] = {}
+        self._crashing: set[str] = set()
+
+    def see(self, line: Line) -> None:
+        if isinstance(line, InstanceStop):
+            self._last_on |= dict.fromkeys(line.servers, line.job)
+            # A fault is written just before it strikes, so a job can finish in between.
+            if line.why == "done" and self._crashing.isdisjoint(line.servers):
+                self.jobs.add(line.job)
+        elif isinstance(line, Fault) and (line.kind, line.phase) == ("crash", "begin"):
+            self._crashing.update(line.names)
+            self.jobs -= {self._last_on.get(name) for name in line.names}
+        elif isinstance(line, Fault) and line.kind == "crash":
+            self._crashing.difference_update(line.names)
 
 
 class _Launches:

@@ -1,12 +1,14 @@
 """Accepted events: on time, held, and delivered in full."""
 
 from collections.abc import Iterator
-from math import isclose
+from math import inf, isclose
 
-from wattlease.api import report_arithmetic as arithmetic
+from wattlease.drill.checks import booked
 from wattlease.drill.checks.findings import Finding, Terms
-from wattlease.drill.checks.windows import Exchange, exchanges
+from wattlease.drill.checks.windows import Exchange
 from wattlease.drill.record import Meter, Record
+
+ALLOWED_FACTOR = 1.03
 
 
 def window(meter: Meter, event: Exchange) -> Meter:
@@ -16,10 +18,10 @@ def window(meter: Meter, event: Exchange) -> Meter:
 
 def time_to_target_s(meter: Meter, event: Exchange) -> float | None:
     """None if power was still over the limit as the window ended."""
-    power_w, target_w = meter.power_w(event.sent.hall), event.target_mw * 1e6
-    return arithmetic.time_to_target_s(
-        meter.t_s, power_w, target_w, event.sent.start_s, event.end_s
-    )
+    lived = meter.between(event.sent.start_s, event.end_s)
+    over = lived.power_w(event.sent.hall) > event.owed_mw * 1e6 * ALLOWED_FACTOR
+    stayed_s = lived.t_s[lived.t_s > lived.t_s[over].max(initial=-inf)]
+    return float(stayed_s[0]) - event.sent.start_s if len(stayed_s) else None
 
 
 def mean_mw(meter: Meter, event: Exchange) -> float:
@@ -31,12 +33,14 @@ def peak_mw(meter: Meter, event: Exchange) -> float:
 
 
 def delivery(meter: Meter, event: Exchange) -> float | None:
-    return arithmetic.delivery(event.answer.baseline_mw, event.target_mw, mean_mw(meter, event))
+    """None for a limit at or above the baseline, which asks for no drop."""
+    drop_mw = event.answer.baseline_mw - event.target_mw
+    return 1 + (event.owed_mw - mean_mw(meter, event)) / drop_mw if drop_mw > 0 else None
 
 
 def check(record: Record, terms: Terms) -> Iterator[Finding]:
     # Each event is held to its own target, so where windows overlap the lowest one rules.
-    for event in exchanges(record.history):
+    for event in booked.owed(record, terms.servers):
         if event.accepted:
             yield from _check_stated_target(event)
             if len(window(record.meter, event)):
@@ -55,17 +59,20 @@ def _check_stated_target(event: Exchange) -> Iterator[Finding]:
 
 def _check_window(meter: Meter, event: Exchange) -> Iterator[Finding]:
     name, taken_s = event.sent.id, time_to_target_s(meter, event)
+    target = f"{event.owed_mw:.6g} MW"
+    if event.fallen_mw:
+        target += f", since the load fell by {event.fallen_mw:.6g} MW before the start"
     if taken_s is None or taken_s > event.sent.deadline_s:
         when = "never" if taken_s is None else f"only after {taken_s:.2f} s"
         yield Finding(
             "deadline",
             f"{name}: power stayed at its target {when}, with a deadline of "
             f"{event.sent.deadline_s:g} s (peak {peak_mw(meter, event):.6g} MW in the window, "
-            f"target {event.target_mw:.6g} MW)",
+            f"target {target})",
         )
-    if mean_mw(meter, event) > event.target_mw:
+    if mean_mw(meter, event) > event.owed_mw:
         yield Finding(
             "delivery",
             f"{name}: delivery fell short: mean power in the window was "
-            f"{mean_mw(meter, event):.6g} MW, and the target {event.target_mw:.6g} MW",
+            f"{mean_mw(meter, event):.6g} MW, and the target {target}",
         )

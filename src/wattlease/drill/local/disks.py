@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from datetime import UTC, datetime
 from pathlib import Path
 
+from wattlease.drill import logged
 from wattlease.drill.genesis import Genesis
 from wattlease.drill.local.blueprint import Folders
 from wattlease.ledger.state import encode
@@ -13,7 +14,6 @@ from wattlease.model.site import Site
 from wattlease.plant.files import FILE_NAME
 from wattlease.runtime import credentials
 from wattlease.runtime.genesis import create_logs
-from wattlease.runtime.stores import layout
 from wattlease.runtime.stores.seed import Seeder
 from wattlease.runtime.stores.survey import Survey
 
@@ -51,26 +51,18 @@ class Disks:
     def _kept(self, node: str) -> Path:
         return Path(self._folders.state, "at-zero", node)
 
-    def audit(self, newest: Mapping[int, tuple[int, int]]) -> tuple[int, int]:
-        """How many of these checkpoints have a shard with no intact copy, and with one."""
-        survey = Survey(self._stores)
-        copies = [self._copies(survey, job, *checkpoint) for job, checkpoint in newest.items()]
-        return copies.count(0), copies.count(1)
+    def audit(self, heard: Mapping[int, tuple[int, int]]) -> tuple[int, int]:
+        """How many newest acknowledged checkpoints have a shard with no intact copy, and with one.
 
-    def _copies(self, survey: Survey, job: int, number: int, ranks: int) -> int:
-        copies = len(survey.holders(job, number, ranks))
-        if copies >= 2:
-            return copies
-        # It is deleted once a newer one is in the log, which its job may not have heard yet.
-        buckets = (layout.bucket(folder, job) for folder in self._stores.values())
-        newer = {
-            key.number
-            for bucket in buckets
-            if os.path.isdir(bucket)
-            for key, _ in layout.copies_in(bucket)
-            if key.job == job and key.number > number
-        }
-        return max([copies, *(len(survey.holders(job, later, ranks)) for later in newer)])
+        `heard` has each unfinished job's newest that the job itself knows of, and its ranks.
+        """
+        logs = [logged.in_log(self._folders.disk(node.name)) for node in self._site.controllers]
+        committed, survey = logged.on_majority(logs, len(logs)), Survey(self._stores)
+        copies = [
+            len(survey.holders(job, max(number, committed.get(job, 0)), ranks))
+            for job, (number, ranks) in heard.items()
+        ]
+        return copies.count(0), copies.count(1)
 
 
 def _clone(source: Path, target: Path) -> None:

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from wattlease.drill.logged import Numbers
 from wattlease.drill.record import CheckpointAck, CopiesAudit, InstanceStop, Line
 from wattlease.drill.spread.diary import Key, Listed
 from wattlease.runtime.stores import layout
@@ -75,11 +76,9 @@ class Holdings:
 
     def __init__(self, looks: Mapping[str, Iterable[Listed]]) -> None:
         self._spans: defaultdict[Key, list[tuple[str, float, float]]] = defaultdict(list)
-        self._numbers: defaultdict[int, set[int]] = defaultdict(set)
         for machine, own in looks.items():
             for key, from_s, until_s in _spans(own):
                 self._spans[key].append((machine, from_s, until_s))
-                self._numbers[key[0]].add(key[1])
 
     def holders(self, job: int, number: int, ranks: int, t_s: float) -> list[str]:
         """The machines with the checkpoint's least-copied shard."""
@@ -94,21 +93,33 @@ class Holdings:
         return replace(line, stores=self.holders(*_deferred(line), line.t_s))
 
     def audit(
-        self, first: Mapping[str | int, Checkpoint], history: Iterable[Line], t_s: float
+        self,
+        first: Mapping[str | int, Checkpoint],
+        history: Iterable[Line],
+        committed: Numbers,
+        t_s: float,
     ) -> CopiesAudit:
-        """`first` has the running jobs' checkpoints. `history` is in order, and not resolved."""
+        """`first` has the running jobs' checkpoints. `history` is in order, and not resolved.
+
+        A checkpoint is deleted once a newer one is in the log. So one that its job hears of after
+        `t_s`, or that is `committed` as the drill ends, counts too.
+        """
         newest = dict(first)
-        for line in (line for line in history if line.t_s <= t_s):
-            if isinstance(line, CheckpointAck):
+        later = defaultdict(set, {job: {number} for job, number in committed.items()})
+        for line in history:
+            if isinstance(line, CheckpointAck) and line.t_s > t_s:
+                job, number, _ = _deferred(line)
+                later[job].add(number)
+            elif isinstance(line, CheckpointAck):
                 newest[line.job] = _deferred(line)
-            elif isinstance(line, InstanceStop) and line.why == "done":
+            elif isinstance(line, InstanceStop) and line.why == "done" and line.t_s <= t_s:
                 newest.pop(line.job, None)
-        counts = [self._copies(*checkpoint, t_s) for checkpoint in newest.values()]
+        counts = [self._copies(each, later[each[0]], t_s) for each in newest.values()]
         return CopiesAudit(t_s, counts.count(0), counts.count(1))
 
-    def _copies(self, job: int, number: int, ranks: int, t_s: float) -> int:
-        # It is deleted once a newer one is in the log, which its job may not have heard yet.
-        numbers = [number, *(later for later in self._numbers[job] if later > number)]
+    def _copies(self, heard: Checkpoint, later: set[int], t_s: float) -> int:
+        job, number, ranks = heard
+        numbers = (each for each in (number, *later) if each >= number)
         return max(len(self.holders(job, each, ranks, t_s)) for each in numbers)
 
 

@@ -44,6 +44,12 @@ class Listed(_Entry, tag="listed"):
     removed: list[Key]
 
 
+class Logged(_Entry, tag="logged"):
+    """By job number: the newest checkpoint in one controller's log, as the drill ends."""
+
+    numbers: dict[int, int]
+
+
 class Spent(_Entry, tag="spent"):
     """What the machine's processes have used since the last such line."""
 
@@ -79,7 +85,7 @@ class Closed(_Entry, tag="closed"):
     pass
 
 
-Entry = record.Line | Opened | Began | Listed | Spent | Skew | Injected | Summary | Closed
+Entry = record.Line | Opened | Began | Listed | Logged | Spent | Skew | Injected | Summary | Closed
 
 
 class Diary(Witness):

@@ -7,10 +7,11 @@ from collections.abc import Coroutine
 from contextlib import AsyncExitStack, aclosing
 from pathlib import Path
 
+from wattlease.drill import logged
 from wattlease.drill.local.pipe import ClusterError
 from wattlease.drill.spread import copies
 from wattlease.drill.spread.costs import CostMeter
-from wattlease.drill.spread.diary import Began, Closed, Diary
+from wattlease.drill.spread.diary import Began, Closed, Diary, Logged
 from wattlease.drill.spread.faults import Share
 from wattlease.drill.spread.host import Host
 from wattlease.drill.spread.layout import SpreadError
@@ -73,6 +74,9 @@ class _Part:
         await self._count_costs(scenario.duration_s)
         await diary.until(scenario.duration_s + TAIL_S)
         await host.end_record()
+        for number in host.machine.controllers:
+            disk = host.folders.disk(host.site.controllers[number].name)
+            diary.write(Logged(diary.now_s(), await asyncio.to_thread(logged.in_log, disk)))
 
     async def _get_ready(self, share: Share) -> None:
         # A full collection of a large site's objects would make a fault late.

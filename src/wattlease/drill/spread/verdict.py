@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from wattlease.drill import record
+from wattlease.drill import logged, record
 from wattlease.drill.checks import judge
 from wattlease.drill.checks.completeness import LONGEST_GAP_S
 from wattlease.drill.checks.findings import Finding, offer_id
@@ -22,6 +22,7 @@ from wattlease.drill.spread.diary import (
     Closed,
     Injected,
     Listed,
+    Logged,
     Skew,
     Spent,
     Summary,
@@ -67,10 +68,12 @@ class _Merge:
         faults = [line for line in seen if isinstance(line, record.Fault)]
         holdings = Holdings({each.name: self.entries(Listed, each.name) for each in self._machines})
         first = self._first_checkpoints()
+        logs = [line.numbers for line in self.entries(Logged)]
+        committed = logged.on_majority(logs, len(self._site.controllers))
         history = record.merge(
             map(holdings.resolve, seen),
             *(plant.lease_audits(self._site, faults) for plant in self._plants),
-            (holdings.audit(first, seen, t_s) for t_s in self._audit_times_s()),
+            (holdings.audit(first, seen, committed, t_s) for t_s in self._audit_times_s()),
         )
         kept = [line for line in history if line.t_s <= self._end_s]
         return record.Record(site_meter(self._plants, self._end_s), kept)
