@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.api.fakes import JOB, NO_LEADER, STATUS, canned, event_view
+from tests.page.browsing import script, submitted, visit, wait_for
 from tests.page.traces import MARKUP, NAMES, trace
 from wattlease.model import api, views
 
@@ -11,23 +12,6 @@ pytestmark = pytest.mark.full
 
 HOLDING = event_view(api.EventRequest(MARKUP, 10, 1800, drop_mw=6))
 KEPT = replace(STATUS, at=HOLDING.due, events=[HOLDING])
-
-
-def script(cluster, **answers):
-    cluster.answer(lambda asked: answers.get(type(asked).__name__) or canned(asked))
-
-
-def visit(page, cluster, role="operator"):
-    page.goto(f"https://{cluster.addresses[0]}/#token={cluster.secrets[role]}")
-
-
-def wait_for(page, selector, text):
-    page.locator(selector, has_text=text).first.wait_for()
-    return page.inner_text(selector)
-
-
-def submitted(cluster):
-    return [asked.event for asked in cluster.asked if isinstance(asked, api.SubmitEvent)]
 
 
 def test_the_headline_says_whether_the_promise_is_kept(page, cluster):

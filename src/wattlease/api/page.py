@@ -4,6 +4,7 @@ import asyncio
 from functools import partial
 from importlib.resources import files
 from pathlib import PurePath
+from typing import get_args
 
 import msgspec
 from aiohttp import web
@@ -11,7 +12,7 @@ from aiohttp import web
 from wattlease.api.errors import ApiError
 from wattlease.api.gateway import GATEWAY, Controller
 from wattlease.api.report import PARTS, Report, file_name
-from wattlease.model.api import GetTrace
+from wattlease.model import api
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.views import Trace
 
@@ -33,6 +34,13 @@ _HEADERS = {
     ),
     "Referrer-Policy": "no-referrer",
 }
+_BOUNDS = {
+    "mw": get_args(api.Megawatts)[1].le,
+    "deadline_s": get_args(api.DeadlineSeconds)[1].le,
+    "hold_s": get_args(api.HoldSeconds)[1].le,
+    "notice_s": api.MAX_NOTICE_S,
+}
+"""The API's own, so that the forms can state them in their own words and units."""
 
 
 def add_routes(app: web.Application, controller: Controller) -> None:
@@ -61,6 +69,7 @@ async def _context(controller: Controller, http: web.Request) -> web.Response:
             "controller": controller.name,
             "addresses": {node.name: node.api for node in controller.site.controllers},
             "slack": TARGET_SLACK,
+            "bounds": _BOUNDS,
         }
     )
 
@@ -73,7 +82,7 @@ async def _report(places: asyncio.Semaphore, http: web.Request) -> web.Response:
     if places.locked():
         raise ApiError("rate_limited", f"{MAX_REPORTS_AT_ONCE} reports are already being made")
     async with places:
-        trace = await gateway.ask(http, GetTrace(event_id))
+        trace = await gateway.ask(http, api.GetTrace(event_id))
         # On a thread, since this loop also sends the log's heartbeats.
         body = await asyncio.to_thread(_render, trace, part)
     disposition = f'attachment; filename="{file_name(event_id, part)}"'

@@ -6,14 +6,14 @@ const RETRY_MS = 500;
 const GRACE_MS = 2500;
 const TOKEN = "wattlease-token";
 
-// The token lasts as long as the tab. One in the address's fragment is taken out of it.
+// What the address's fragment holds is taken out of it.
+export const given = new URLSearchParams(location.hash.slice(1));
+history.replaceState(null, "", location.pathname);
+if (given.get("token")) sessionStorage.setItem(TOKEN, given.get("token"));
+
+// The token lasts as long as the tab.
 export const session = {
   get token() {
-    const given = new URLSearchParams(location.hash.slice(1)).get("token");
-    if (given) {
-      sessionStorage.setItem(TOKEN, given);
-      history.replaceState(null, "", location.pathname);
-    }
     return sessionStorage.getItem(TOKEN);
   },
   begin: (token) => sessionStorage.setItem(TOKEN, token),
@@ -57,6 +57,14 @@ export function post(path, body) {
   const headers = { "Content-Type": "application/json" };
   const options = { method: "POST", headers, body: body && JSON.stringify(body) };
   return call(path, options, SLOW_TIMEOUT_MS, (response) => response.json());
+}
+
+export const eventPath = (id) => `/v1/events/${encodeURIComponent(id)}`;
+
+// Null if the status does not know of it.
+export async function findEvent(id, status) {
+  const listed = status.events.find((event) => event.id === id);
+  return listed ?? (status.accepted_ids.includes(id) ? get(eventPath(id)) : null);
 }
 
 export const download = (path) =>

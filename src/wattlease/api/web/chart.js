@@ -1,8 +1,9 @@
 // Power against the baseline, targets and windows. The live page and the report share it.
-import { clockTime, power, seconds } from "./units.js";
+import { clockTime, power, seconds, spansOf } from "./units.js";
 
 const HEIGHT = 290;
 const [LABEL_WIDTH, LABEL_HEIGHT] = [126, 15];
+const WINDOW_TONES = { missed: "bad", unknown: "warn" };
 const colour = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`).trim();
 
 export class PowerChart {
@@ -63,7 +64,7 @@ export class PowerChart {
   }
 
   #range(low, high) {
-    const targets = this.view.events.map((event) => event.target_mw);
+    const targets = this.view.events.flatMap(spansOf).map((span) => span.target_mw);
     const limits = targets.map((mw) => mw * (1 + this.slack));
     const levels = [low, high, this.view.baseline, ...targets, ...limits].filter((mw) => mw != null);
     if (!levels.length) return [0, 1];
@@ -81,8 +82,8 @@ export class PowerChart {
   #drawWindows() {
     const { ctx, bbox } = this.chart;
     ctx.save();
-    ctx.fillStyle = colour("good");
     for (const event of this.view.events) {
+      ctx.fillStyle = colour(WINDOW_TONES[event.verdict] ?? (event.unwatched ? "warn" : "good"));
       const [start, due, end] = [event.start, event.due, event.end].map((at) => this.#x(at));
       ctx.globalAlpha = 0.05;
       ctx.fillRect(start, bbox.top, Math.max(0, Math.min(due, end) - start), bbox.height);
@@ -95,8 +96,8 @@ export class PowerChart {
   #drawLevels() {
     const { left, width } = this.chart.bbox;
     const { events, baseline } = this.view;
-    const levels = events.flatMap(({ due, end, target_mw: mw }) => {
-      const [from, to] = [this.#x(due), this.#x(end)];
+    const levels = events.flatMap(spansOf).flatMap(({ since, until, target_mw: mw }) => {
+      const [from, to] = [this.#x(since), this.#x(until)];
       return [
         { name: "target", mw, from, to, tone: "good", dash: [] },
         { name: "limit", mw: mw * (1 + this.slack), from, to, tone: "bad", dash: [3, 3] },

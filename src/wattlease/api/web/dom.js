@@ -34,7 +34,15 @@ export function setText(id, text) {
 
 export function setOutcome(id, tone, ...lines) {
   byId(id).className = `outcome ${tone}`;
-  byId(id).replaceChildren(...lines.map((line) => element("p", "", line)));
+  fill(byId(id), lines, () => lines.map((line) => element("p", "", line)));
+}
+
+// The first option stays, and so does the choice if it is still there. False if it is gone.
+export function setOptions(select, options) {
+  const [[first], chosen] = [select.options, select.value];
+  fill(select, options, () => [first, ...options.map((option) => new Option(...option))]);
+  if (select.value !== chosen) select.value = chosen;
+  return select.selectedIndex >= 0;
 }
 
 const shown = new WeakMap();

@@ -1,85 +1,93 @@
 // The list of events, with cancelling and reports.
-import { download, post } from "./api.js";
+import { download, eventPath, post } from "./api.js";
 import { byId, cell, chip, element, emptyRow, fill, linkButton, named, row } from "./dom.js";
 import { setOutcome, setText } from "./dom.js";
-import { duration, moment, power, seconds } from "./units.js";
+import { amount, eventRefusal, isLive, neverOpened, quoted, scopeName } from "./terms.js";
+import { counted, duration, moment, power, seconds, spansOf } from "./units.js";
 
-const LIVE = ["booked", "shedding", "holding"];
+// As many as a status holds.
+const MOST_LIVE = 200;
 const VERDICT_TONES = { kept: "good", missed: "bad", unknown: "warn" };
 const CSV_TABLES = ["figures", "samples", "jobs"];
 
-const pathOf = (event) => `/v1/events/${encodeURIComponent(event.id)}`;
 const note = (...children) => element("div", "quiet", ...children);
-
-export function refusal({ feasible_mw, reason }) {
-  return `${power(feasible_mw, Math.floor)} is on offer. Limited by: ${reason}`;
-}
+const say = (...outcome) => setOutcome("events-outcome", ...outcome);
 
 async function save(event, part) {
   try {
-    await download(`${pathOf(event)}/report/${part}`);
-    setOutcome("events-outcome", "idle");
+    await download(`${eventPath(event.id)}/report/${part}`);
+    say("idle");
   } catch (error) {
-    setOutcome("events-outcome", "bad", `No report: ${error.message}`);
+    say("bad", `No report for ${quoted(event.id)}: ${error.message}`);
   }
 }
 
-function cancel(event, onChange) {
-  const dialog = byId("confirm");
+export function confirmCancel(event, onChange) {
+  const [dialog, name] = [byId("confirm"), quoted(event.id)];
   setText("confirm-id", event.id);
   dialog.returnValue = "keep";
   dialog.onclose = async () => {
     if (dialog.returnValue !== "cancel") return;
     try {
-      await post(`${pathOf(event)}/cancel`);
-      setOutcome("events-outcome", "idle");
+      const { state } = await post(`${eventPath(event.id)}/cancel`);
+      say("idle", state === "cancelled" ? `Cancelled ${name}.` : `${name} had already ended.`);
     } catch (error) {
-      const outcome = error.undecided ? "It may have been cancelled; it is safe to try again" : "Not cancelled";
-      setOutcome("events-outcome", "bad", `${outcome}: ${error.message}`);
+      const outcome = error.undecided ? "may have been cancelled; it is safe to try again" : "was not cancelled";
+      say("bad", `${name} ${outcome}: ${error.message}`);
     }
     onChange();
   };
   dialog.showModal();
 }
 
-function verdictCell(event) {
-  if (event.result === "refused") return cell(chip("idle", "refused"), note(refusal(event)));
-  if (!(event.verdict in VERDICT_TONES)) {
-    return cell(chip(LIVE.includes(event.state) ? "busy" : "idle", event.state));
-  }
-  return cell(chip(VERDICT_TONES[event.verdict], event.verdict), note(event.state));
+function termsCell(event) {
+  const { deadline_s, hall } = event.request;
+  const targets = spansOf(event).map(({ target_mw }) => power(target_mw));
+  return cell(
+    amount(event.request),
+    note(`within ${duration(deadline_s)}, for ${scopeName(hall)}`),
+    targets.length ? note(`target ${targets.join(", then ")}`) : null,
+    event.fallen_mw > 0 ? note(`${power(event.fallen_mw)} lower than booked, as the load fell`) : null,
+    event.revision ? note(`amended ${counted(event.revision, "time")}`) : null,
+  );
 }
 
-function actionsCell(event, onCancel) {
+function windowCell(event) {
+  return cell(moment(event.due), note(`to ${moment(event.end)}`), neverOpened(event) ? note("never opened") : null);
+}
+
+function verdictCell(event) {
+  if (event.result === "refused") return cell(chip("idle", "refused"), note(eventRefusal(event)));
+  const verdict = event.verdict === "pending" && event.unwatched ? "unknown" : event.verdict;
+  const why = event.fell_short ? note("the mean was over the target") : null;
+  if (verdict in VERDICT_TONES) return cell(chip(VERDICT_TONES[verdict], verdict), note(event.state), why);
+  return cell(chip(isLive(event) ? "busy" : "idle", event.state));
+}
+
+function actionsCell(event, actions) {
   if (event.result === "refused") return cell();
+  const changes = Object.entries(isLive(event) ? actions : {});
   const tables = CSV_TABLES.map((name) => linkButton(name, () => save(event, `${name}.csv`)));
   return element(
     "td",
     "number",
-    onCancel && LIVE.includes(event.state) ? linkButton("Cancel", () => cancel(event, onCancel)) : null,
+    ...changes.map(([name, act]) => linkButton(name, () => act(event))),
     linkButton("Report", () => save(event, "report.html")),
     note("CSV: ", ...tables),
   );
 }
 
-function eventRow(event, onCancel) {
-  const { drop_mw, limit_mw, deadline_s, hall } = event.request;
-  const amount = drop_mw == null ? `limit ${power(limit_mw)}` : `drop ${power(drop_mw)}`;
-  const opened = event.result === "accepted" && seconds(event.end) > seconds(event.due);
-  return row(
-    cell(named(event.id), note("by ", named(event.submitted_by))),
-    cell(amount, note(`within ${duration(deadline_s)}`, hall == null ? null : `, hall ${hall}`)),
-    opened ? cell(moment(event.due), note(`to ${moment(event.end)}`)) : cell("–"),
-    verdictCell(event),
-    actionsCell(event, onCancel),
-  );
+function eventRow(event, actions) {
+  const name = cell(named(event.id), note("by ", named(event.submitted_by)));
+  return row(name, termsCell(event), windowCell(event), verdictCell(event), actionsCell(event, actions));
 }
 
-// `onCancel` is null for a token that may not cancel.
-export function showEvents(events, onCancel) {
-  const live = (event) => Number(LIVE.includes(event.state));
-  const sorted = [...events].sort((a, b) => live(b) - live(a));
+// `actions` are what this token may do to a live event, by the name of the button.
+export function showEvents(events, actions) {
+  const live = events.filter(isLive).sort((a, b) => seconds(a.due) - seconds(b.due));
+  const sorted = [...live, ...events.filter((event) => !isLive(event))];
+  setText("events-count", live.length < MOST_LIVE ? "" : `of the live ones, the ${live.length} that are due first`);
   fill(byId("events"), sorted, () =>
-    sorted.length ? sorted.map((event) => eventRow(event, onCancel)) : [emptyRow("No events yet.")],
+    sorted.length ? sorted.map((event) => eventRow(event, actions)) : [emptyRow("No events.")],
   );
 }

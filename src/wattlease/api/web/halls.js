@@ -6,16 +6,17 @@ import { count, power } from "./units.js";
 const STATES = ["leased", "capped", "paused", "off", "silent", "stuck"];
 const MEANINGS = {
   leased: "holds a lease and is not held back",
-  capped: "held under what its job wants",
-  paused: "its job is frozen in memory",
+  capped: "held under what its job wants, or at its safe cap for want of a lease",
+  paused: "its job is stopped, and stays in memory",
   off: "shut down",
   silent: "not heard from; it caps itself when its lease ends",
-  stuck: "its cap does not take",
+  stuck: "its cap does not take, or it cannot be metered",
 };
 const AREA_HEIGHT = 84;
 const [SMALLEST_BLOCK, LARGEST_BLOCK] = [5, 30];
 
 const halls = new Map();
+let pointedAt = null;
 
 function stateCounts(servers, states) {
   return states.map((state) => {
@@ -33,9 +34,9 @@ class Hall {
     this.level = element("span", "quiet");
     this.states = element("div", "states");
     this.canvas = element("canvas");
-    this.canvas.onpointermove = (event) => this.#point(event);
+    this.canvas.onpointermove = this.canvas.onpointerdown = (event) => this.#point(event);
     const title = element("h3", "", "Hall ", named(name), " ", this.level);
-    byId("halls").append(element("div", "", title, this.states, this.canvas));
+    this.box = byId("halls").appendChild(element("div", "", title, this.states, this.canvas));
     new ResizeObserver(() => requestAnimationFrame(() => this.draw())).observe(this.canvas);
   }
 
@@ -75,9 +76,18 @@ class Hall {
     const [column, line] = [offsetX, offsetY].map((at) => Math.floor(at / this.size));
     const rack = column < this.columns && this.racks[line * this.columns + column];
     if (!rack) return;
-    const states = present(rack.servers).map((state) => `${rack.servers[state]} ${state}`);
-    setText("rack", `Rack ${rack.name}: ${power(rack.power_kw / 1000)}; ${states.join(", ")}`);
+    pointedAt = rack;
+    describeRack();
   }
+}
+
+function describeRack() {
+  if (!pointedAt) return;
+  const rack = halls.get(pointedAt.hall)?.racks.find(({ name }) => name === pointedAt.name);
+  if (!rack) return setText("rack", "");
+  const states = present(rack.servers).map((state) => `${rack.servers[state]} ${state}`);
+  const draw = `${power(rack.power_kw / 1000)}${rack.servers.silent ? " by estimate" : ""}`;
+  setText("rack", `Rack ${rack.name}, hall ${rack.hall}: ${draw}; ${states.join(", ")}`);
 }
 
 function hallNamed(name) {
@@ -88,10 +98,16 @@ function hallNamed(name) {
 export function showHalls(status) {
   fill(byId("site-states"), status.servers, (servers) => stateCounts(servers, STATES));
   for (const hall of status.halls) hallNamed(hall.name).show(hall);
+  for (const [name, { box }] of halls) {
+    if (status.halls.some((hall) => hall.name === name)) continue;
+    box.remove();
+    halls.delete(name);
+  }
 }
 
 export function showRacks(racks) {
   for (const hall of halls.values()) hall.racks = [];
   for (const rack of racks) hallNamed(rack.hall).racks.push(rack);
   for (const hall of halls.values()) hall.draw();
+  describeRack();
 }

@@ -15,7 +15,7 @@ function jobRow({ id, spec, state, action, cap_w, speed, why }) {
     numberCell(count(spec.servers ?? 1)),
     numberCell(String(spec.weight ?? 1)),
     cell(chip(ACTION_TONES[action] ?? "idle", label)),
-    numberCell(speed < 0 ? "–" : percent(speed, 0)),
+    numberCell(speed < 0 ? "–" : percent(speed, speed > 0.99 || speed < 0.01 ? 1 : 0)),
     cell(why),
   );
 }
@@ -35,7 +35,7 @@ export function jobsFeed() {
     setText("jobs-count", total ? `${total > PAGE ? part : ""}${count(total)}, the costliest first` : "");
     byId("jobs-back").hidden = offset === 0;
     byId("jobs-on").hidden = offset + PAGE >= total;
-    fill(byId("jobs"), items, () => (items.length ? items.map(jobRow) : [emptyRow("No job is held back.")]));
+    fill(byId("jobs"), items, () => (items.length ? items.map(jobRow) : [emptyRow("No known job is held back.")]));
   }
 
   byId("jobs-back").onclick = () => turnTo(offset - PAGE);

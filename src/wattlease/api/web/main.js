@@ -1,20 +1,26 @@
 // Signs in, keeps each panel fed, and marks whatever has gone stale.
-import { Feed, get, session } from "./api.js";
-import { byId, chip, element, emptyRow, fill, setText } from "./dom.js";
-import { showEvents } from "./events.js";
+import { showAlerts } from "./alerts.js";
+import { AmendDialog } from "./amend.js";
+import { Feed, get, given, session } from "./api.js";
+import { byId, emptyRow, setOptions, setText } from "./dom.js";
+import { confirmCancel, showEvents } from "./events.js";
 import { showHalls, showRacks } from "./halls.js";
 import { jobsFeed } from "./jobs.js";
+import { Peers } from "./peers.js";
 import { PowerPanel, scopeQuery } from "./power.js";
-import { setUpSubmit } from "./submit.js";
+import { SubmitForm } from "./submit.js";
 import { showCluster, showOffer } from "./tables.js";
+import { Unanswered } from "./unanswered.js";
 import { duration, seconds } from "./units.js";
-import { alerts, staleVerdict, verdict } from "./verdict.js";
+import { Banner, staleVerdict } from "./verdict.js";
 
 const TICK_MS = 500;
 
 class Page {
   constructor(context) {
     this.context = context;
+    this.banner = new Banner(context.slack);
+    this.own = new Feed(2000, () => get("/page/context"), (fresh) => this.#showContext(fresh));
     this.power = new PowerPanel(context.slack);
     this.status = new Feed(1000, () => get("/v1/status"), (status) => this.#showStatus(status));
     this.offer = new Feed(2000, () => get(`/v1/offer?${scopeQuery()}`), showOffer);
@@ -31,19 +37,28 @@ class Page {
     } else {
       this.feedsOf["jobs-panel"] = [jobsFeed()];
     }
-    this.onChange = context.role === "read" ? null : () => this.status.refresh();
+    this.#setUpChanges();
+  }
+
+  #setUpChanges() {
+    const { site, role, bounds } = this.context;
+    const onChange = role === "read" ? null : () => this.status.refresh();
+    const unanswered = new Unanswered(site);
+    unanswered.adopt(given.get("unanswered"));
+    this.peers = new Peers(unanswered);
+    this.form = new SubmitForm(bounds, unanswered, onChange);
+    this.amend = new AmendDialog(bounds, onChange);
+    const actions = { Amend: (event) => this.amend.open(event), Cancel: (event) => confirmCancel(event, onChange) };
+    this.actions = onChange ? actions : {};
   }
 
   start() {
-    const { site, name, role, controller, addresses } = this.context;
+    const { site, name, role } = this.context;
     setText("site", site);
     setText("caller", name === role ? role : `${name} (${role})`);
-    const others = Object.entries(addresses).filter(([other]) => other !== controller);
-    byId("peers").append(...others.map(peerLink));
     byId("sign-out").onclick = session.end;
     byId("scope").onchange = () => [this.power.feed, this.offer].forEach((feed) => feed.refresh());
-    setUpSubmit(this.onChange !== null, this.onChange);
-    const feeds = new Set(Object.values(this.feedsOf).flat());
+    const feeds = new Set([this.own, ...Object.values(this.feedsOf).flat()]);
     const refresh = () => feeds.forEach((feed) => feed.refresh());
     // A hidden tab's timers are slowed, so what it shows on coming back is old.
     document.onvisibilitychange = () => {
@@ -55,32 +70,47 @@ class Page {
     setInterval(() => this.#tick(), TICK_MS);
   }
 
+  #showContext(fresh) {
+    const changed = ["site", "name", "role", "controller"].some((key) => fresh[key] !== this.context[key]);
+    if (changed) location.reload();
+    this.context = fresh;
+  }
+
   #showStatus(status) {
-    this.verdict = verdict(status, this.context.slack);
+    this.verdict = this.banner.verdict(status, this.status.stale);
     this.#showVerdict(this.verdict);
     setText("served-by", `served by ${this.context.controller}; the leader is ${status.leader}`);
-    fill(byId("alerts"), alerts(status), (all) => all.map((alert) => chip(...alert)));
-    for (const select of [byId("scope"), byId("submit").elements.hall]) {
-      if (select.length > 1) continue;
-      select.append(...status.halls.map(({ name }) => new Option(`Hall ${name}`, name)));
-    }
+    this.#offerHalls(status.halls.map(({ name }) => [`Hall ${name}`, name]));
+    showAlerts(status);
     showHalls(status);
-    showEvents(status.events, this.onChange);
+    showEvents(status.events, this.actions);
     showCluster(status);
+    this.peers.hear(status);
+    this.form.show(status);
+    this.amend.show(status);
+  }
+
+  #offerHalls(options) {
+    setOptions(byId("submit").elements.hall, options);
+    if (setOptions(byId("scope"), options)) return;
+    byId("scope").value = "";
+    byId("scope").onchange();
   }
 
   #showVerdict({ tone, headline, detail }) {
     byId("verdict").className = `verdict ${tone}`;
     setText("headline", headline);
     setText("detail", detail);
-    byId("elsewhere").hidden = tone !== "stale" || !byId("peers").children.length;
+    byId("elsewhere").hidden = tone !== "stale";
     document.title = `${headline} · ${this.context.site}`;
   }
 
   #tick() {
     const { status, context } = this;
     if (status.stale) {
-      this.#showVerdict(staleVerdict(status, context.controller, this.verdict?.headline));
+      this.#showVerdict(staleVerdict(status, this.own, context.controller, this.verdict?.headline));
+      this.peers.show(context);
+      setText("served-by", `served by ${context.controller}`);
     } else if (!this.verdict) {
       this.#showVerdict({ tone: "idle", headline: "Asking the leader…", detail: "" });
     }
@@ -98,16 +128,6 @@ function markAge(panel, feeds) {
   if (!oldest) return;
   const age = oldest.value === null ? "no data" : `${duration(Math.floor(oldest.ageS))} old`;
   panel.querySelector("h2").dataset.age = age;
-}
-
-// The token is added only on a click, so that a copied link does not hold it.
-function peerLink([name, address]) {
-  const link = Object.assign(element("a", "", name), { href: `https://${address}/` });
-  link.onclick = (event) => {
-    event.preventDefault();
-    location.assign(`${link.href}#token=${encodeURIComponent(session.token)}`);
-  };
-  return link;
 }
 
 async function signIn() {

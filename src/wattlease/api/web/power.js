@@ -2,6 +2,7 @@
 import { Feed, get } from "./api.js";
 import { PowerChart } from "./chart.js";
 import { byId, setText } from "./dom.js";
+import { bindingEvent, isOpen, neverOpened, owedMw, quoted } from "./terms.js";
 import { percent, power, seconds } from "./units.js";
 
 const KEPT_S = 900;
@@ -38,13 +39,15 @@ export class PowerPanel {
     const [from, to] = [nowS - spanS, nowS + AHEAD_SHARE * spanS];
     const events = status.events.filter(
       (event) =>
-        event.result === "accepted" &&
+        !neverOpened(event) &&
         (event.request.hall ?? "") === scope() &&
         seconds(event.end) > from &&
         seconds(event.start) < to,
     );
+    const [binding, atS] = [bindingEvent(status, hall?.name ?? null), seconds(status.at)];
     const ownOffer = offer?.hall === scope() ? offer : null;
-    const baseline = (hall ? ownOffer : status)?.baseline_mw;
+    // An event keeps the baseline that it was answered with, which may be the grid's own.
+    const baseline = (binding ?? (hall ? ownOffer : status))?.baseline_mw;
     this.chart.show({
       times: samples.map((sample) => sample.at),
       power: samples.map((sample) => sample.power_mw),
@@ -56,11 +59,13 @@ export class PowerPanel {
       to,
     });
     const { power_mw, target_mw } = hall ?? status;
-    const coming = events.filter((event) => event.state === "shedding").map((event) => event.target_mw);
     setText("now-mw", power(power_mw));
-    setText("target-mw", power(target_mw ?? (coming.length ? Math.min(...coming) : null)));
+    setText("target-mw", power(binding ? owedMw(binding, atS) : target_mw));
+    setText("target-title", binding && !isOpen(binding, atS) ? "Target, not yet due" : "Target");
+    setText("baseline-title", binding ? `Baseline of ${quoted(binding.id)}` : "Baseline");
     setText("baseline-mw", power(baseline));
     setText("estimated-mw", power((hall ? samples.at(-1) : status)?.estimated_mw));
+    setText("work-title", status.unregistered_servers || status.scheduler_silent ? "Known jobs' rate of work" : "Site's rate of work");
     setText("work-share", percent(status.work_share));
     setText("doing", status.doing && `The leader's last step: ${status.doing}`);
   }

@@ -1,75 +1,176 @@
 // The form for a new event. Only what has just been previewed can be submitted.
-import { post } from "./api.js";
+import { ApiError, findEvent, post } from "./api.js";
 import { byId, setOutcome } from "./dom.js";
-import { refusal } from "./events.js";
+import { FieldError, explain, isEmpty, offerZones, readId, readNumber, readStart } from "./fields.js";
+import { answerAbout, eventTerms, isLimit, isLive, quoted, refusal, requestTerms } from "./terms.js";
 import { count, percent, power } from "./units.js";
 
-const say = (...outcome) => setOutcome("submit-outcome", ...outcome);
+const PREVIEW_LIFE_MS = 60_000;
 
 function freshId() {
   const time = new Date().toISOString().replace(/[-:]|\..*/g, "").replace("T", "-");
   return `page-${time}-${crypto.randomUUID().slice(0, 4)}`;
 }
 
-function requestOf({ name, kind, mw, within, hold, hall, start }) {
-  return {
-    id: name.value || freshId(),
-    [kind.value]: mw.valueAsNumber,
-    deadline_s: within.valueAsNumber,
-    hold_s: hold.valueAsNumber * 60,
-    hall: hall.value || null,
-    start: start.value ? new Date(start.value).toISOString() : null,
-  };
-}
-
-function cost(preview) {
+function previewed(preview, request) {
+  if (!preview.accepted) {
+    return ["bad", "Would be refused.", refusal(preview, preview.baseline_mw, isLimit(request)), requestTerms(request)];
+  }
+  const levels = `a target of ${power(preview.target_mw)}, from a baseline of ${power(preview.baseline_mw)}`;
   const actions = ["capped", "paused", "parked", "moved"]
     .filter((action) => preview[`jobs_${action}`] > 0)
     .map((action) => `${count(preview[`jobs_${action}`])} ${action}`);
-  return `Jobs: ${actions.join(", ") || "none affected"}. Work lost: ${percent(preview.work_lost)} of the site's.`;
+  const cost = `Jobs: ${actions.join(", ") || "none affected"}. Work lost: ${percent(preview.work_lost)} of the site's.`;
+  return ["good", `Would be accepted: ${levels}.`, requestTerms(request), cost];
 }
 
-export function setUpSubmit(maySubmit, onChange) {
-  const [form, send] = [byId("submit"), byId("send")];
-  let request = null;
-  send.hidden = !maySubmit;
+function taken(event) {
+  if (event.result === "refused") return ["bad", `${quoted(event.id)} was refused before. A new event needs a new id.`];
+  if (!isLive(event)) return answerAbout(event);
+  return ["warn", `${quoted(event.id)} exists already. Amend it, or give a new id.`, eventTerms(event)];
+}
 
-  form.oninput = () => {
-    [request, send.disabled] = [null, true];
-    say("idle");
-  };
+export class SubmitForm {
+  #form = byId("submit");
+  #fields = this.#form.elements;
+  #freshId = freshId();
+  #previewed = null;
+  #following = null;
+  #sending = false;
+  #round = 0;
+  #status = null;
 
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    // An unchanged form keeps its id, so that an undecided event cannot be submitted twice.
-    const asked = (request ??= requestOf(form.elements));
-    send.disabled = true;
+  // `onChange` is null for a token that may not submit.
+  constructor(bounds, unanswered, onChange) {
+    Object.assign(this, { bounds, unanswered, onChange });
+    offerZones(this.#fields);
+    byId("send").hidden = !onChange;
+    this.#form.oninput = () => this.#say("idle");
+    this.#form.onsubmit = (event) => {
+      event.preventDefault();
+      this.#preview();
+    };
+    byId("send").onclick = () => this.#sendPreviewed();
+    byId("send-again").onclick = () => unanswered.request && this.#send(unanswered.request);
+    byId("dismiss").onclick = () => {
+      unanswered.forget();
+      this.#release();
+      this.#say("idle");
+    };
+    this.#showUnanswered();
+  }
+
+  show(status) {
+    this.#status = status;
+    this.#showUnanswered();
+    const event = status.events.find(({ id }) => id === this.#following);
+    if (event) setOutcome("submit-outcome", ...answerAbout(event));
+  }
+
+  #showUnanswered() {
+    if (this.#sending || !this.onChange) return;
+    const [{ name }, request] = [this.#fields, this.unanswered.request];
+    if (request) Object.assign(name, { value: request.id, readOnly: true });
+    else this.#release();
+    this.unanswered.show(this.#status);
+  }
+
+  #release() {
+    const { name } = this.#fields;
+    if (!name.readOnly) return;
+    Object.assign(name, { value: "", readOnly: false });
+    this.#freshId = freshId();
+  }
+
+  // Whatever was said or previewed before no longer holds.
+  #say(...outcome) {
+    this.#allow(null);
+    this.#following = null;
+    setOutcome("submit-outcome", ...outcome);
+    return ++this.#round;
+  }
+
+  #allow(request) {
+    this.#previewed = request;
+    byId("send").disabled = !request;
+  }
+
+  #read() {
+    const { name, kind, mw, baseline, within, hold, hall } = this.#fields;
+    if (hall.selectedIndex < 0) throw new FieldError(hall, "is missing");
+    return {
+      id: readId(name) || this.#freshId,
+      [kind.value]: readNumber(mw, this.bounds.mw),
+      deadline_s: readNumber(within, this.bounds.deadline_s),
+      hold_s: readNumber(hold, this.bounds.hold_s, 60),
+      hall: hall.value || null,
+      start: readStart(this.#fields, this.bounds),
+      baseline_mw: isEmpty(baseline) ? null : readNumber(baseline, this.bounds.mw),
+    };
+  }
+
+  async #preview() {
+    const round = this.#say("idle");
+    const current = () => round === this.#round;
+    this.#showUnanswered();
     try {
-      const preview = await post("/v1/previews", asked);
-      if (asked !== request) return;
-      send.disabled = !preview.accepted;
-      const levels = `from ${power(preview.baseline_mw)} to ${power(preview.target_mw)}`;
-      if (preview.accepted) say("good", `Would be accepted: ${levels}.`, cost(preview));
-      else say("bad", "Would be refused.", refusal(preview));
+      const request = this.#read();
+      // A preview does not look at the id, and would promise what a used one will never do.
+      const known = this.#status && (await findEvent(request.id, this.#status));
+      const preview = known ? null : await post("/v1/previews", request);
+      if (!current()) return;
+      setOutcome("submit-outcome", ...(known ? taken(known) : previewed(preview, request)));
+      if (preview?.accepted) this.#allow(request);
+      setTimeout(() => current() && this.#say("idle", "That preview is out of date. Preview again."), PREVIEW_LIFE_MS);
     } catch (error) {
-      say("bad", `No preview: ${error.message}`);
+      if (current()) this.#say("bad", "No preview.", explain(error, this.#fields));
     }
-  };
+  }
 
-  send.onclick = async () => {
-    const asked = request;
-    send.disabled = true;
-    say("busy", "Submitting…");
+  // Half a date fires no input event, so the form is read once more.
+  #sendPreviewed() {
+    this.#showUnanswered();
     try {
-      const event = await post("/v1/events", asked);
-      if (event.result === "accepted") say("good", `Accepted, with a target of ${power(event.target_mw)}.`);
-      else say("bad", "Refused.", refusal(event));
-      if (asked === request) request = null;
+      if (JSON.stringify(this.#read()) === JSON.stringify(this.#previewed)) this.#send(this.#previewed);
+      else this.#say("bad", "Not submitted.", "The form has changed. Preview again.");
     } catch (error) {
-      send.disabled = !error.undecided || asked !== request;
-      const again = "It may have been accepted. Submit again to find out: it cannot count twice.";
-      say("bad", error.undecided ? again : "Not submitted.", error.message);
+      if (!(error instanceof FieldError)) throw error;
+      this.#say("bad", "Not submitted.", explain(error, this.#fields));
     }
-    onChange();
-  };
+  }
+
+  async #send(request) {
+    const earlier = this.unanswered.request;
+    this.#say("busy", "Submitting…");
+    // Kept first, since the page may be closed before the answer comes.
+    this.unanswered.keep(request);
+    this.#sending = byId("controls").disabled = true;
+    try {
+      const event = await post("/v1/events", request);
+      this.unanswered.forget();
+      this.#say(...answerAbout(event));
+      [this.#following, this.#freshId] = [event.id, freshId()];
+    } catch (error) {
+      if (!(error instanceof ApiError)) throw error;
+      this.#fail(request, earlier, error);
+    } finally {
+      this.#sending = byId("controls").disabled = false;
+    }
+    this.#showUnanswered();
+    this.onChange();
+  }
+
+  #fail(request, earlier, error) {
+    if (error.undecided) {
+      this.#say("bad", "No answer: it may have been accepted.", explain(error, this.#fields));
+      this.#allow(request);
+      this.#following = request.id;
+      return;
+    }
+    // This copy changed nothing, which says nothing of an earlier one.
+    if (earlier) this.unanswered.keep(earlier);
+    else this.unanswered.forget();
+    const used = `An event with the id ${quoted(request.id)} exists already, on other terms.`;
+    this.#say("bad", "Not submitted.", error.code === "conflict" ? used : explain(error, this.#fields));
+  }
 }

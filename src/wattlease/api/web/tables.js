@@ -1,16 +1,20 @@
 // The offer, and the cluster's own machines.
-import { byId, cell, chip, element, fill, numberCell, row } from "./dom.js";
+import { byId, cell, chip, element, fill, numberCell, row, setText } from "./dom.js";
+import { scopeName } from "./terms.js";
 import { count, duration, percent, power } from "./units.js";
 
 const ROLE_TONES = { leader: "good", follower: "idle", silent: "bad" };
 
-export function showOffer({ firm, baseline_mw }) {
-  fill(byId("offer"), firm, () =>
+export function showOffer({ hall, firm, baseline_mw }) {
+  setText("offer-scope", `for ${scopeName(hall)}, from its baseline of ${power(baseline_mw)}`);
+  fill(byId("offer"), [firm, baseline_mw], () =>
     firm.map(({ deadline_s, firm_mw }) => {
       const bar = element("div", "bar");
       bar.style.width = percent(baseline_mw > 0 ? firm_mw / baseline_mw : 0);
       const amount = element("b", "", power(firm_mw, Math.floor));
-      return row(element("th", "", duration(deadline_s)), numberCell(amount), cell(element("div", "track", bar)));
+      const limit = firm_mw > 0 ? power(baseline_mw - firm_mw, Math.ceil) : "–";
+      const share = cell(element("div", "track", bar));
+      return row(element("th", "", duration(deadline_s)), numberCell(amount), numberCell(limit), share);
     }),
   );
   const limits = firm.map((it) => `Within ${duration(it.deadline_s)}: ${it.limited_by}`);

@@ -2,7 +2,14 @@
 
 export const seconds = (iso) => Date.parse(iso) / 1000;
 
-// `round` is Math.floor for an offer, so that asking for the amount shown is not too much.
+// What an event owes, and when. Nothing, if its window never opens.
+export function spansOf({ targets, due, end, target_mw, verdict }) {
+  if (targets.length || verdict === "none") return targets;
+  return [{ since: due, until: end, target_mw }];
+}
+
+// `round` is Math.floor for a drop on offer and Math.ceil for a limit, so that asking for the amount
+// shown is not too much.
 export function power(mw, round = Math.round) {
   if (mw == null) return "–";
   const [value, unit] = Math.abs(mw) >= 1 ? [mw, "MW"] : [mw * 1000, "kW"];
@@ -16,7 +23,7 @@ export function duration(total) {
   const parts = [
     [Math.floor(whole / 3600), "h"],
     [Math.floor(whole / 60) % 60, "min"],
-    [whole < 3600 ? whole % 60 : 0, "s"],
+    [whole % 60, "s"],
   ];
   return parts.filter(([n]) => n).map(([n, unit]) => `${n}\u00a0${unit}`).join(" ");
 }
@@ -29,6 +36,13 @@ export const counted = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 
 export function clockTime(epochS, timeZone) {
   return new Date(epochS * 1000).toLocaleTimeString("en-GB", { timeZone });
+}
+
+// In full, for what the operator is about to promise or has promised.
+export function instant(iso) {
+  const day = { weekday: "short", day: "numeric", month: "short", year: "numeric" };
+  const time = { hour: "2-digit", minute: "2-digit", second: "2-digit", timeZoneName: "short" };
+  return new Date(iso).toLocaleString("en-GB", { ...day, ...time });
 }
 
 export function moment(iso) {

@@ -1,77 +1,154 @@
 // The one answer that the page leads with: is the promise being kept?
-import { counted, duration, moment, power, seconds } from "./units.js";
+import { bindingEvent, eventName, hasStarted, isOpen, owedMw, quoted, scopeName } from "./terms.js";
+import { counted, duration, moment, power, seconds, spansOf } from "./units.js";
 
-const quoted = (event) => `“\u2068${event.id}\u2069”`;
-const inForce = (event) => event.state === "shedding" || event.state === "holding";
+// The leader logs what it has seen of a window every 4 s, so a verdict is up to that old.
+const VERDICT_LAG_S = 6;
+const MOST_NAMED = 3;
+const SEEN_OVER = "wattlease-seen-over";
 
-function standing(status, event, slack) {
-  const hall = status.halls.find(({ name }) => name === event.request.hall);
-  const powerMw = (hall ?? status).power_mw;
-  const [nowS, target] = [seconds(status.at), event.target_mw];
-  const gap = `${power(Math.abs(powerMw - target))} ${powerMw > target ? "over" : "under"}`;
-  const draws = `${hall ? `Hall ${hall.name}` : "The site"} draws ${power(powerMw)}`;
-  const level = `${draws}, ${gap} the target of ${power(target)}.`;
-  const until = (iso) => duration(Math.ceil(seconds(iso) - nowS));
-  const open = seconds(event.due) <= nowS;
-  const timing = open
-    ? `${quoted(event)} holds for another ${until(event.end)}.`
-    : `${quoted(event)} is due in ${until(event.due)}.`;
-  const within = powerMw <= target * (1 + slack);
-  const slackNote = within && powerMw > target ? ` That is within the ${100 * slack}% allowed.` : "";
-  const say = (rank, tone, headline) => ({ rank, tone, headline, detail: `${level}${slackNote} ${timing}` });
-  if (open && !within) return say(0, "bad", "Over the limit");
-  if (event.verdict === "missed") return say(1, "bad", "Promise missed earlier in this window");
-  if (status.at_risk) return say(2, "warn", within ? "On target, but at risk" : "Shedding, and at risk");
-  if (!open) return say(4, "busy", within ? "On target, ahead of the deadline" : "Shedding");
-  if (event.verdict === "unknown") return say(3, "warn", "On target, but part of the window was not watched");
-  return say(5, "good", "Promise being kept");
+const nameOf = (event) => eventName(event.id, event.request.hall);
+const total = (servers) => Object.values(servers).reduce((sum, n) => sum + n);
+
+// What can be said of a started event, the worst first. The first that applies is its standing.
+const STANDINGS = [
+  [(it) => it.open && !it.within, "bad", "Over the limit"],
+  [(it) => it.event.verdict === "missed", "bad", "Promise missed earlier in this window"],
+  [(it) => it.atRisk && !it.within, "warn", "Shedding, and at risk"],
+  [(it) => it.atRisk, "warn", "On target, but at risk"],
+  [(it) => it.open && it.unwatched, "warn", "On target, but part of the window was not watched"],
+  [(it) => it.open && it.seenOver, "warn", "On target now, but over the limit earlier in this window"],
+  [(it) => it.open && it.meterFault, "warn", "On target by the servers, but the site's meter is not believed"],
+  [(it) => it.open && it.mostlySilent, "warn", "Seems on target, but most servers are silent"],
+  [(it) => it.open && it.catchingUp, "warn", "On target now; checking the time with no data"],
+  [(it) => !it.open && !it.within && it.event.state !== "booked", "busy", "Shedding"],
+  [(it) => it.open && !it.nextWithin, "busy", "Shedding to a deeper target"],
+  [(it) => it.open, "good", "Promise being kept"],
+  [(it) => it.within, "busy", "On target, ahead of the deadline"],
+  [() => true, "busy", "An event has started; shedding begins nearer its deadline"],
+];
+
+function some(items, describe, noun) {
+  const rest = items.slice(MOST_NAMED).length;
+  return [...items.slice(0, MOST_NAMED).map(describe), ...(rest ? [counted(rest, `more ${noun}`)] : [])].join("; ");
 }
 
-export function verdict(status, slack) {
-  const standings = status.events.filter(inForce).map((event) => standing(status, event, slack));
-  if (standings.length) {
-    const [worst, ...others] = standings.sort((a, b) => a.rank - b.rank);
-    const more = others.length ? ` Also in force: ${counted(others.length, "other event")}.` : "";
-    return { ...worst, detail: worst.detail + more };
+function risksSentence({ risks }) {
+  return risks.length ? `At risk: ${some(risks, ({ id, hall, why }) => `${eventName(id, hall)} (${why})`, "event")}.` : "";
+}
+
+function timing(event, nowS) {
+  const left = (iso) => duration(Math.ceil(seconds(iso) - nowS));
+  if (!isOpen(event, nowS)) return `${nameOf(event)} is due in ${left(event.due)}.`;
+  const next = spansOf(event).find(({ since }) => nowS < seconds(since));
+  const change = next ? ` Its target becomes ${power(next.target_mw)} in ${left(next.since)}.` : "";
+  return `${nameOf(event)} holds for another ${left(event.end)}.${change}`;
+}
+
+function restingVerdict(status) {
+  const nowS = seconds(status.at);
+  const [next] = status.events.filter(({ state }) => state === "booked").sort((a, b) => seconds(a.due) - seconds(b.due));
+  const [last] = status.events
+    .filter(({ verdict }) => ["kept", "missed", "unknown"].includes(verdict))
+    .sort((a, b) => seconds(b.end) - seconds(a.end));
+  const detail = [
+    `The site draws ${power(status.power_mw)}${status.steady ? "" : ", and has not settled"}.`,
+    risksSentence(status),
+    last && last.verdict !== "kept" && `The verdict on the last event, ${nameOf(last)}, is ${last.verdict}.`,
+    next && `Next: ${nameOf(next)}, at most ${power(owedMw(next, nowS))} by ${moment(next.due)}.`,
+  ];
+  const atRisk = status.at_risk || status.risks.length > 0;
+  return atRisk ? ["warn", "A booked event is at risk", detail] : ["idle", "No event in force", detail];
+}
+
+// Besides the log's verdicts, it remembers what this tab has seen for itself.
+export class Banner {
+  #seenOver = new Set(JSON.parse(sessionStorage.getItem(SEEN_OVER)));
+  #backAtS = -Infinity;
+
+  constructor(slack) {
+    this.slack = slack;
   }
-  const [next] = status.events
-    .filter((event) => event.state === "booked")
-    .sort((a, b) => seconds(a.due) - seconds(b.due));
-  const booked = next ? ` Next: ${quoted(next)}, ${power(next.target_mw)} by ${moment(next.due)}.` : "";
-  const rising = status.steady ? "" : ", and is ramping up";
-  const detail = `The site draws ${power(status.power_mw)}${rising}.${booked}`;
-  if (status.at_risk) return { tone: "warn", headline: "A booked event is at risk", detail };
-  return { tone: "idle", headline: "No event in force", detail };
+
+  // `afterGap`: the page has had no data for a while before this status.
+  verdict(status, afterGap) {
+    const nowS = seconds(status.at);
+    if (afterGap) this.#backAtS = nowS;
+    const standings = status.events
+      .filter((event) => hasStarted(event, nowS))
+      .map((event) => this.#standing(status, event))
+      .sort((a, b) => a.rank - b.rank || b.tightness - a.tightness);
+    this.#seenOver = new Set(standings.filter((it) => it.seenOver).map((it) => it.key));
+    sessionStorage.setItem(SEEN_OVER, JSON.stringify([...this.#seenOver]));
+    const [tone, headline, sentences] = standings.length ? this.#inForce(status, standings) : restingVerdict(status);
+    return { tone, headline, detail: sentences.filter(Boolean).join(" ") };
+  }
+
+  #within(powerMw, targetMw) {
+    return powerMw <= targetMw * (1 + this.slack);
+  }
+
+  #standing(status, event) {
+    const [nowS, hall] = [seconds(status.at), event.request.hall ?? null];
+    const { power_mw, servers } = status.halls.find(({ name }) => name === hall) ?? status;
+    const [open, within] = [isOpen(event, nowS), this.#within(power_mw, owedMw(event, nowS))];
+    const key = `${event.due} ${event.id}`;
+    const it = {
+      event,
+      key,
+      hall,
+      open,
+      within,
+      powerMw: power_mw,
+      tightness: power_mw / owedMw(event, nowS),
+      nextWithin: this.#within(power_mw, spansOf(event).at(-1).target_mw),
+      atRisk: status.risks.length ? status.risks.some(({ id }) => id === event.id) : status.at_risk,
+      unwatched: event.unwatched || event.verdict === "unknown",
+      seenOver: this.#seenOver.has(key) || (open && !within),
+      meterFault: hall === null && status.site_meter_fault !== null,
+      mostlySilent: 2 * servers.silent > total(servers) - servers.off,
+      catchingUp: seconds(event.due) < this.#backAtS && nowS < this.#backAtS + VERDICT_LAG_S,
+    };
+    return { ...it, rank: STANDINGS.findIndex(([applies]) => applies(it)) };
+  }
+
+  #inForce(status, [worst, ...others]) {
+    const nowS = seconds(status.at);
+    const [, tone, headline] = STANDINGS[worst.rank];
+    const other = ({ event }) => `${nameOf(event)}, ${power(owedMw(event, nowS))}${isOpen(event, nowS) ? "" : ` by ${moment(event.due)}`}`;
+    const sentences = [
+      this.#level(status, worst),
+      timing(worst.event, nowS),
+      risksSentence(status),
+      others.length && `Also in force: ${some(others, other, "event")}.`,
+    ];
+    const calm = tone === "good" || tone === "busy";
+    if (calm && status.risks.length) return ["warn", "A later event is at risk", sentences];
+    return [tone, headline, sentences];
+  }
+
+  // An open window's power is set against the lowest target that is open in its scope.
+  #level(status, { event, hall, open, powerMw }) {
+    const binding = open ? bindingEvent(status, hall) : event;
+    const targetMw = owedMw(binding, seconds(status.at));
+    const gap = `${power(Math.abs(powerMw - targetMw))} ${powerMw > targetMw ? "over" : "under"}`;
+    const who = hall === null ? "The site" : scopeName(hall).replace("hall", "Hall");
+    const owner = binding === event ? "" : `, which ${quoted(binding.id)} sets`;
+    const tolerated = open && powerMw > targetMw && this.#within(powerMw, targetMw);
+    const allowed = tolerated ? ` Up to ${100 * this.slack}% is allowed, if the window's mean is not over.` : "";
+    return `${who} draws ${power(powerMw)}, ${gap} the target of ${power(targetMw)}${owner}.${allowed}`;
+  }
 }
 
-export function staleVerdict(feed, controller, lastHeadline) {
-  const cause =
-    feed.error && feed.error.code !== "unreachable"
-      ? `${controller} answers: ${feed.error.message}.`
-      : `${controller}, which serves this page, does not answer.`;
+// `own` is what the page's controller says of itself, which takes no quorum.
+export function staleVerdict(status, own, controller, lastHeadline) {
+  let cause = `${controller}, which serves this page, answers, but no status comes from the leader.`;
+  if (own.error || own.stale) cause = `${controller}, which serves this page, does not answer.`;
+  else if (status.error && status.error.code !== "unreachable") cause = `${controller} answers: ${status.error.message}.`;
   const last = lastHeadline ? ` The last word was “${lastHeadline}”.` : "";
   return {
     tone: "stale",
-    headline: `No fresh data for ${duration(Math.floor(feed.ageS))}`,
-    detail: `${cause}${last} With no leader, servers fall to their safe caps by themselves.`,
+    headline: `No fresh data for ${duration(Math.floor(status.ageS))}`,
+    detail: `${cause}${last} If there is no leader, servers fall to their safe caps by themselves.`,
   };
-}
-
-export function alerts(status) {
-  const down = (peers) => peers.filter((peer) => !peer.up).length;
-  const silent = status.controllers.filter(({ role }) => role === "silent").length;
-  const missed = status.events.filter((event) => event.verdict === "missed").length;
-  return [
-    ["bad", missed, "recent event", "missed"],
-    ["bad", status.lost_copies, "checkpoint", "lost"],
-    ["bad", status.stranded_jobs, "job", "stranded"],
-    ["warn", silent, "controller", "silent"],
-    ["warn", down(status.relays), "relay", "down"],
-    ["warn", down(status.stores), "store", "down"],
-    ["warn", status.servers.silent, "server", "silent"],
-    ["warn", status.servers.stuck, "server", "stuck"],
-    ["warn", status.single_copies, "checkpoint", "on one copy"],
-  ]
-    .filter(([, n]) => n > 0)
-    .map(([tone, n, noun, state]) => [tone, `${counted(n, noun)} ${state}`]);
 }

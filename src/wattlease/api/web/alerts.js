@@ -1,0 +1,32 @@
+// The labels under the banner: what needs attention.
+import { byId, chip, fill } from "./dom.js";
+import { counted } from "./units.js";
+
+function alerts(status) {
+  const down = (peers) => peers.filter((peer) => !peer.up).length;
+  const silent = status.controllers.filter(({ role }) => role === "silent").length;
+  const judged = (verdict) => status.events.filter((event) => event.verdict === verdict).length;
+  const counts = [
+    ["bad", judged("missed"), "recent event", "missed"],
+    ["bad", status.lost_copies, "checkpoint", "lost"],
+    ["bad", status.stranded_jobs, "job", "stranded"],
+    ["warn", status.risks.length, "event", "at risk"],
+    ["warn", judged("unknown"), "recent event", "with an unknown verdict"],
+    ["warn", silent, "controller", "silent"],
+    ["warn", down(status.relays), "relay", "down"],
+    ["warn", down(status.stores), "store", "down"],
+    ["warn", status.servers.silent, "server", "silent"],
+    ["warn", status.servers.stuck, "server", "stuck"],
+    ["warn", status.unregistered_servers, "server", "busy with no known job"],
+    ["warn", status.single_copies, "checkpoint", "on one copy"],
+  ];
+  return [
+    status.site_meter_fault && ["bad", `Site meter not believed: ${status.site_meter_fault}`],
+    status.scheduler_silent && ["bad", "The scheduler's adapter is silent"],
+    ...counts.map(([tone, n, noun, state]) => n > 0 && [tone, `${counted(n, noun)} ${state}`]),
+  ].filter(Boolean);
+}
+
+export function showAlerts(status) {
+  fill(byId("alerts"), alerts(status), (all) => all.map((alert) => chip(...alert)));
+}

@@ -1,0 +1,108 @@
+// The dialog that extends, shortens, moves or deepens a live event.
+import { eventPath, post } from "./api.js";
+import { byId, setOutcome, setText } from "./dom.js";
+import { explain, isEmpty, offerZones, readNumber, readStart } from "./fields.js";
+import { answerAbout, eventTerms, isLimit, isLive, quoted, refusal } from "./terms.js";
+import { power } from "./units.js";
+
+const say = (...outcome) => setOutcome("amend-outcome", ...outcome);
+
+function refused(amendment, changes) {
+  const { event } = amendment;
+  const ofLimit = isLimit("drop_mw" in changes || "limit_mw" in changes ? changes : event.request);
+  return ["bad", "Refused. The event stays as it was.", refusal(amendment, event.baseline_mw, ofLimit)];
+}
+
+export class AmendDialog {
+  #dialog = byId("amend");
+  #form = this.#dialog.querySelector("form");
+  #fields = Object.fromEntries([...this.#form.elements].map((field) => [field.name.replace("new-", ""), field]));
+  // As it was when the fields were filled: its revision keeps us from undoing another's amendment.
+  #event = null;
+  #open = false;
+
+  constructor(bounds, onChange) {
+    Object.assign(this, { bounds, onChange });
+    offerZones(this.#fields);
+    this.#form.oninput = () => say("idle");
+    this.#form.onsubmit = (submission) => {
+      submission.preventDefault();
+      this.#send();
+    };
+    byId("amend-close").onclick = () => this.#dialog.close();
+  }
+
+  open(event) {
+    const { kind, mw, hold, within, start } = this.#fields;
+    const { drop_mw, limit_mw, hold_s, deadline_s } = event.request;
+    kind.value = isLimit(event.request) ? "limit_mw" : "drop_mw";
+    mw.defaultValue = limit_mw ?? drop_mw;
+    hold.defaultValue = Number((hold_s / 60).toPrecision(6));
+    within.defaultValue = deadline_s;
+    for (const input of [mw, hold, within, start]) input.value = input.defaultValue;
+    this.#event = event;
+    this.#describe(event);
+    say("idle");
+    this.#dialog.showModal();
+  }
+
+  show(status) {
+    const event = this.#dialog.open && status.events.find(({ id }) => id === this.#event.id);
+    if (event) this.#describe(event);
+  }
+
+  #describe(event) {
+    this.#open = event.state === "holding";
+    setText("amend-id", event.id);
+    const terms = `${eventTerms(event)} A drop counts from ${power(event.baseline_mw)}.`;
+    setText("amend-terms", isLive(event) ? terms : answerAbout(event)[1]);
+    setText("amend-within", this.#open ? "Deeper within (seconds from now)" : "Within (seconds of the start)");
+    for (const label of this.#form.querySelectorAll(".until-open")) label.hidden = this.#open;
+  }
+
+  // Only what was changed, so that a rounded figure in a field never becomes the new term.
+  #read() {
+    const { kind, mw, hold, within } = this.#fields;
+    const edited = (input) => isEmpty(input) || input.value !== input.defaultValue;
+    const changes = {};
+    const newAmount = edited(mw) || this.#event.request[kind.value] == null;
+    if (newAmount) changes[kind.value] = readNumber(mw, this.bounds.mw);
+    if (edited(hold)) changes.hold_s = readNumber(hold, this.bounds.hold_s, 60);
+    if (this.#open ? newAmount : edited(within)) {
+      changes[this.#open ? "within_s" : "deadline_s"] = readNumber(within, this.bounds.deadline_s);
+    }
+    const start = this.#open ? null : readStart(this.#fields, this.bounds);
+    return start ? { ...changes, start } : changes;
+  }
+
+  async #send() {
+    const event = this.#event;
+    byId("amend-controls").disabled = true;
+    try {
+      const changes = this.#read();
+      if (!Object.keys(changes).length) return say("idle", "Nothing has been changed.");
+      say("busy", "Amending…");
+      const amendment = await post(`${eventPath(event.id)}/amend`, { revision: event.revision + 1, ...changes });
+      if (amendment.accepted) this.#conclude(event, "good", `Amended ${quoted(event.id)}.`, eventTerms(amendment.event));
+      else this.#fail(event, ...refused(amendment, changes));
+    } catch (error) {
+      byId("amend-controls").disabled = false;
+      const again = "No answer: it may have been amended. It is safe to try again.";
+      this.#fail(event, "bad", error.undecided ? again : "Not amended.", explain(error, this.#fields));
+    } finally {
+      byId("amend-controls").disabled = false;
+      this.onChange();
+    }
+  }
+
+  #conclude(event, ...outcome) {
+    if (event === this.#event) this.#dialog.close();
+    setOutcome("events-outcome", ...outcome);
+  }
+
+  // The dialog may have been closed, or opened for another event, while the answer was on its way.
+  #fail(event, tone, ...lines) {
+    if (this.#dialog.open && event === this.#event) say(tone, ...lines);
+    else setOutcome("events-outcome", tone, `Amending ${quoted(event.id)}:`, ...lines);
+  }
+}

@@ -1,0 +1,75 @@
+// An event's terms, and the cluster's answers about them, in words.
+import { duration, instant, power, seconds, spansOf } from "./units.js";
+
+// Isolated, so that a name's own direction marks cannot reorder the words around it.
+const isolated = (name) => `\u2068${name}\u2069`;
+
+export const quoted = (name) => `“${isolated(name)}”`;
+
+export const scopeName = (hall) => (hall == null ? "the whole site" : `hall ${isolated(hall)}`);
+
+export const eventName = (id, hall) => quoted(id) + (hall == null ? "" : ` in ${scopeName(hall)}`);
+
+export const isLive = (event) => ["booked", "shedding", "holding"].includes(event.state);
+
+export const isLimit = (request) => request.limit_mw != null;
+
+export const hasStarted = (event, nowS) => isLive(event) && (event.state !== "booked" || seconds(event.start) <= nowS);
+
+export const isOpen = (event, nowS) => isLive(event) && seconds(event.due) <= nowS;
+
+export const neverOpened = (event) => spansOf(event).length === 0;
+
+// Until the window opens, the first target.
+export function owedMw(event, nowS) {
+  const spans = spansOf(event);
+  return (spans.find(({ until }) => nowS < seconds(until)) ?? spans.at(-1))?.target_mw ?? event.target_mw;
+}
+
+// Of one scope's events, the open one with the lowest target, or else the lowest that has started.
+export function bindingEvent(status, hall) {
+  const nowS = seconds(status.at);
+  const started = status.events
+    .filter((event) => hasStarted(event, nowS) && (event.request.hall ?? null) === hall)
+    .sort((a, b) => owedMw(a, nowS) - owedMw(b, nowS));
+  return started.find((event) => isOpen(event, nowS)) ?? started[0];
+}
+
+export function amount(request) {
+  const asked = isLimit(request) ? `limit to ${power(request.limit_mw)}` : `drop by ${power(request.drop_mw)}`;
+  return request.baseline_mw == null ? asked : `${asked}, with the grid's baseline of ${power(request.baseline_mw)}`;
+}
+
+export function requestTerms(request) {
+  const start = request.start ? instant(request.start) : "at once";
+  const timing = `starting ${start}, due within ${duration(request.deadline_s)}, held for ${duration(request.hold_s)}`;
+  return `For ${scopeName(request.hall)}: ${amount(request)}, ${timing}.`;
+}
+
+export function eventTerms(event) {
+  const [opens, closes] = [event.due, event.end].map(instant);
+  const timing = `starting ${instant(event.start)}. The window runs from ${opens} to ${closes}`;
+  return `For ${scopeName(event.request.hall)}: ${amount(event.request)}, ${timing}.`;
+}
+
+// The cluster states what is feasible as a drop, even if a limit was asked for.
+export function refusal({ feasible_mw, reason }, baselineMw, ofLimit) {
+  const offer = ofLimit
+    ? `a limit of ${power(baselineMw - feasible_mw, Math.ceil)}`
+    : `a drop of ${power(feasible_mw, Math.floor)}`;
+  return `${feasible_mw > 0 ? `Feasible: ${offer}.` : "Nothing was feasible."} Reason: ${reason}`;
+}
+
+export const eventRefusal = (event) => refusal(event, event.baseline_mw, isLimit(event.request));
+
+// A tone and lines of text. An id that is sent again is answered with its event as it is now.
+export function answerAbout(event) {
+  const name = quoted(event.id);
+  if (event.result === "refused") return ["bad", `Refused: ${name}.`, eventRefusal(event), eventTerms(event)];
+  if (isLive(event)) {
+    const target = power(spansOf(event).at(-1).target_mw);
+    return ["good", `Accepted, with a target of ${target}: ${name}.`, eventTerms(event)];
+  }
+  const how = event.state === "cancelled" ? "was cancelled" : `ended at ${instant(event.end)}`;
+  return ["warn", `That event is over: ${name} ${how}.`, "Nothing is shed for it. A new event needs a new id."];
+}
