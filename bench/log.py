@@ -12,35 +12,34 @@ from pathlib import Path
 from random import Random
 from statistics import median, quantiles
 from tempfile import TemporaryDirectory
+from typing import Any
 
 from msgspec import msgpack
 
-from tests.raft.cluster import ELECTION_S, HEARTBEAT_S, Cluster, member
+from tests.raft.cluster import ELECTION_S, HEARTBEAT_S, member
+from tests.raft.failover import failover
 from wattlease.raft import Effects, Message, Node, Write, genesis
 from wattlease.runtime.logdisk import LogDisk, create
 
 NAMES = "abcde"
+FAILOVERS = [
+    {"delay_s": 0.001},
+    {"delay_s": 0.01},
+    {"sync_s": (0.4, 0.5), "busy": True},
+    {"sync_s": (0.7, 1.0), "busy": True},
+    {"sync_s": (0.7, 1.0), "busy": True, "closed": True},
+    {"sync_s": (0.7, 1.0), "busy": True, "closed": True, "delay_s": 0.01},
+]
 decode = msgpack.Decoder(Message).decode
 
 
-def failover(seed: int, delay_s: float, kind: type[Node]) -> tuple[float, int]:
-    cluster = Cluster(NAMES, seed, kind=kind)
-    cluster.delays = lambda *_: [delay_s * cluster.rng.uniform(0.5, 1.5)]
-    cluster.run(2 + cluster.rng.random())
-    old = cluster.elect()
-    cluster.crash(old.name)
-    crashed_at = cluster.now
-    new = cluster.elect(within_s=10)
-    return cluster.now - crashed_at, new.term - old.term
-
-
-def report_failovers(delay_s: float, count: int = 1000, kind: type[Node] = Node) -> None:
-    results = [failover(seed, delay_s, kind) for seed in range(count)]
-    times = [seconds for seconds, _ in results]
+def report_failovers(count: int = 1000, **conditions: Any) -> None:
+    results = [failover(seed, **conditions) for seed in range(count)]
+    times = [result.seconds for result in results]
     print(
-        f"failover, {delay_s * 1000:g} ms one way: median {median(times):.2f} s, "
+        f"failover, {conditions}: median {median(times):.2f} s, "
         f"p99 {quantiles(times, n=100)[-1]:.2f} s, worst {max(times):.2f} s; "
-        f"{sum(terms > 1 for _, terms in results)} of {count} took a second term"
+        f"{sum(result.terms > 1 for result in results)} of {count} took a second term"
     )
 
 
@@ -104,8 +103,8 @@ def main(parent: str = ".") -> None:
     for rate in (1000, 10_000):
         with TemporaryDirectory(dir=parent) as folder:
             report_throughput(Path(folder), rate)
-    for delay_s in (0.001, 0.01):
-        report_failovers(delay_s)
+    for conditions in FAILOVERS:
+        report_failovers(**conditions)
 
 
 if __name__ == "__main__":

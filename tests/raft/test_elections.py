@@ -1,6 +1,7 @@
 import pytest
 
 from tests.raft.cluster import ELECTION_S, Cluster
+from tests.raft.failover import failover
 from wattlease.raft import Message, NotLeaderError, Stored
 
 
@@ -142,6 +143,25 @@ def test_disks_slower_than_the_timeout_still_elect() -> None:
         machine.disk_s = 1.0
     cluster.crash(old.name)
     assert cluster.elect(within_s=5).term == old.term + 1
+
+
+@pytest.mark.parametrize("closed", [False, True])
+def test_busy_slow_disks_cost_a_failover_one_term_and_three_writes(closed: bool) -> None:
+    """The write that is under way, the vote, and the term's first entry."""
+    results = [failover(seed, sync_s=(0.7, 1.0), busy=True, closed=closed) for seed in range(30)]
+    assert {result.terms for result in results} == {1}
+    assert max(result.seconds for result in results) < 2 * ELECTION_S + 3 * 1.0
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_nobody_waits_long_for_a_candidate_whose_disk_alone_has_hung(seed: int) -> None:
+    cluster = Cluster("abcde", seed)
+    cluster.run(2)
+    cluster.crash(cluster.elect().name)
+    assert cluster.run(1, until=lambda: any(node.role == "candidate" for node in cluster.running))
+    first = next(node for node in cluster.running if node.role == "candidate")
+    cluster.machines[first.name].disk_s = 60.0
+    assert cluster.elect(within_s=3 * ELECTION_S) is not first
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -7,6 +7,8 @@ from wattlease.raft.messages import Canvass, Poll, Support, Vote
 from wattlease.raft.records import MAX_TERM
 
 YIELD_HEARTBEATS = 2
+MAX_PATIENCE_ELECTIONS = 10
+"""Bounds the wait for others' votes, since one's own disk may have hung rather than been slow."""
 
 
 class Election:
@@ -18,6 +20,8 @@ class Election:
         self._support: dict[str, float] = {}
         self._votes: set[str] = set()
         self._yielded = False
+        self._voted_at: float | None = None
+        self._patient_until = -inf
         self.deadline = local.now
         self.restart_timer()
 
@@ -34,12 +38,18 @@ class Election:
     def won(self) -> bool:
         return bool(self._votes) and self._local.saved and self._local.is_quorum(self._votes)
 
+    @property
+    def _votes_in_flight(self) -> bool:
+        """A new term would void the votes that are on their way to disks, and queue behind them."""
+        return not self._local.saved or self._local.now < self._patient_until
+
     def reset(self) -> None:
         """Forget the leader and any campaign."""
         self.leader = None
         self._votes.clear()
         self._stop_polling()
         self._yielded = False
+        self._voted_at, self._patient_until = None, -inf
 
     def follow(self, leader: str) -> None:
         self.reset()
@@ -53,6 +63,13 @@ class Election:
             self._leader_heard_at = -inf
             self.deadline = local.now + local.heartbeat_s * local.rng.uniform(0.1, 0.7)
 
+    def on_written(self) -> None:
+        """Once its own vote is durable, a member gives the others' disks as long again."""
+        local = self._local
+        if self._voted_at is not None and local.saved:
+            patience_s = min(local.now - self._voted_at, MAX_PATIENCE_ELECTIONS * local.election_s)
+            self._voted_at, self._patient_until = None, local.now + patience_s
+
     def restart_timer(self) -> None:
         self._wait(self._local.election_s)
 
@@ -64,8 +81,7 @@ class Election:
         local = self._local
         self.leader = None
         self._wait(YIELD_HEARTBEATS * local.heartbeat_s)
-        # While a vote is on its way to the disk, a new term would only queue behind it.
-        if not (may_stand and local.saved and self._eligible()):
+        if self._votes_in_flight or not (may_stand and self._eligible()):
             return
         self._polling_since = min(self._polling_since, local.now)
         for name in local.other_voters:
@@ -77,7 +93,7 @@ class Election:
         if poll.position < position:
             if not self.campaigning and not self._yielded:
                 self.deadline = min(self.deadline, local.now)
-        elif local.saved:
+        elif not self._votes_in_flight:
             local.send(sender, Support(local.head, poll.asked_at))
             if not self._support or (poll.position, sender) > (position, local.name):
                 self._give_way()
@@ -89,7 +105,7 @@ class Election:
     def on_canvass(self, sender: str, canvass: Canvass) -> None:
         local = self._local
         if local.standing.voted_for in (None, sender) and canvass.position >= local.log.position:
-            local.enter_term(local.term, voted_for=sender)
+            self._vote(local.term, sender)
             local.send_when_saved(sender, Vote(local.head))
             self._stop_polling()
             self.restart_timer()
@@ -124,11 +140,15 @@ class Election:
         if local.term >= MAX_TERM:
             raise OverflowError("every term has been used")
         self.reset()
-        local.enter_term(local.term + 1, voted_for=local.name)
+        self._vote(local.term + 1, local.name)
         self._votes.add(local.name)
         self._wait(local.election_s / 2)
         for name in local.other_voters:
             local.send(name, Canvass(local.head, local.log.position))
+
+    def _vote(self, term: int, candidate: str) -> None:
+        self._local.enter_term(term, voted_for=candidate)
+        self._voted_at = self._local.now
 
     def _stop_polling(self) -> None:
         self._polling_since = inf

@@ -164,6 +164,7 @@ class Node(Rules):
         """Every write up to this one is durable."""
         self._local.now = now
         self._local.written(write_id)
+        self._election.on_written()
         self._settle()
 
     def propose(self, data: bytes, now: float) -> int:
