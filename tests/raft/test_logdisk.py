@@ -92,6 +92,31 @@ def test_a_damaged_log_is_kept_aside_and_the_disk_works_again(tmp_path: Path, da
     assert reload(tmp_path) == FIRST
 
 
+class FailsOnce(LogDisk):
+    failed = False
+
+    def read(self) -> Stored:
+        if not self.failed:
+            self.failed = True
+            raise DamagedError("database disk image is malformed")
+        return super().read()
+
+
+def test_a_read_that_fails_once_does_not_cost_the_log(tmp_path: Path) -> None:
+    good = filled(tmp_path)
+    with closing(FailsOnce(tmp_path)) as disk:
+        assert (disk.load(), disk.set_aside) == (good, None)
+
+
+def test_a_log_that_the_system_cannot_read_is_left_alone(tmp_path: Path) -> None:
+    good = filled(tmp_path)
+    (unreadable := tmp_path / f"{FILE_NAME}-wal").mkdir()
+    with closing(FailsOnce(tmp_path)) as disk, pytest.raises(LogDiskError, match="cannot read"):
+        disk.load()
+    unreadable.rmdir()
+    assert reload(tmp_path) == good
+
+
 def test_a_newer_format_is_refused_and_left_alone(tmp_path: Path) -> None:
     filled(tmp_path)
     with closing(sqlite3.connect(tmp_path / FILE_NAME)) as connection:

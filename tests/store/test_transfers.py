@@ -1,5 +1,6 @@
 """Real sockets and disks, with the leader played by the test."""
 
+import contextlib
 import errno
 import os
 import queue
@@ -21,7 +22,7 @@ from wattlease.runtime.stores import layout, pack, survey, wire
 from wattlease.runtime.stores.disk import ShardDisk, StoreFolderError
 from wattlease.runtime.stores.scrub import StoreSettings, scrub
 from wattlease.runtime.stores.seed import Seeder
-from wattlease.runtime.stores.server import ShardServer
+from wattlease.runtime.stores.server import RETRIES, ShardServer
 from wattlease.runtime.stores.shipper import StoreShipper
 from wattlease.runtime.stores.throttle import Throttle
 
@@ -33,8 +34,18 @@ CONTENT = os.urandom(3 * pack.CHUNK_BYTES + 17)
 class FaultyDisk(ShardDisk):
     fault = None
     before_sync = None
+    open_errno = 0
+
+    def open_copy(self, key, digest):
+        if self.open_errno:
+            raise OSError(self.open_errno, os.strerror(self.open_errno))
+        if self.fault == "read":
+            return os.open(layout.path_of(self.folder, key, digest), os.O_WRONLY)
+        return super().open_copy(key, digest)
 
     def free_bytes(self):
+        if self.fault == "statfs":
+            raise OSError(errno.EIO, "Input/output error")
         return 0 if self.fault == "no room" else super().free_bytes()
 
     def write(self, file, data):
@@ -220,6 +231,49 @@ def test_the_scrub_finds_rot_and_a_fetch_heals_it(cluster):
     assert cluster.ask("a", Fetch(KEY, shard.size, shard.digest, ("c", "b"))).held
     assert cluster.holders() == ("a", "b")
     assert cluster.ask("a", Sync(1, 1)).missing == ()
+
+
+def read_back(server, copies):
+    for copy in copies:
+        with contextlib.suppress(OSError):
+            list(server.read_copy(*copy))
+
+
+@pytest.mark.parametrize("code", [errno.EMFILE, errno.EACCES, errno.EIO, errno.ESTALE, 0])
+def test_a_passing_error_does_not_disown_a_good_copy(cluster, code):
+    shard, server, disk = cluster.upload().shard, cluster.servers["a"], cluster.disks["a"]
+    cluster.kill("b")
+    disk.open_errno, disk.fault = code, "read"
+    for _ in range(2 * RETRIES):
+        assert cluster.download(shard).shard is None
+    read_back(server, server.copies())
+    read_back(server, server.take_suspects())
+    assert cluster.ask("a", Sync(1, 1)).missing == ()
+    disk.open_errno, disk.fault = 0, None
+    read_back(server, server.take_suspects())
+    assert server.take_suspects() == []
+    assert cluster.download(shard).shard == shard
+    assert cluster.ask("a", Sync(1, 1)).missing == ()
+
+
+@pytest.mark.parametrize(("code", "missing"), [(errno.EIO, (KEY,)), (errno.EMFILE, ())])
+def test_a_copy_that_stays_unreadable_is_reported_but_kept(cluster, code, missing):
+    cluster.upload()
+    server = cluster.servers["a"]
+    cluster.disks["a"].open_errno = code
+    for _ in range(RETRIES + 1):
+        assert cluster.ask("a", Sync(1, 1)).missing == ()
+        read_back(server, server.copies())
+        server.take_suspects()
+    assert cluster.ask("a", Sync(1, 1)).missing == missing
+    cluster.disks["a"].open_errno = 0
+    read_back(server, server.copies())
+    assert cluster.ask("a", Sync(1, 1)).missing == ()
+
+
+def test_a_store_that_cannot_tell_its_free_space_still_answers_the_leader(cluster):
+    cluster.disks["a"].fault = "statfs"
+    assert not cluster.ask("a", Sync(1, 1)).has_room
 
 
 def test_a_copy_is_found_on_a_store_that_the_shard_does_not_name(cluster):

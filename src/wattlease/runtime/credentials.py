@@ -9,7 +9,12 @@ from typing import get_args
 from wattlease.api.profile import Profile
 from wattlease.model.site import Controller, Site
 from wattlease.runtime import addresses, certificates
-from wattlease.runtime.files import CredentialError, read_private, write_private
+from wattlease.runtime.files import (
+    CredentialError,
+    make_private_folder,
+    read_private,
+    write_private,
+)
 from wattlease.runtime.keys import NODE_KEY_FILE, ClusterKey, roles
 from wattlease.runtime.tokens import TokenRole, Tokens
 
@@ -99,7 +104,7 @@ def create(site: Site, folder: Path, *, servers: bool = True) -> Credentials:
     """Make a new cluster's identity, with one token for each role and every node's folder."""
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise CredentialError(f"{folder} is not an empty folder, and keys are never overwritten")
-    folder.mkdir(parents=True, exist_ok=True)
+    make_private_folder(folder)
     os.chmod(folder, 0o700)
     credentials = Credentials(folder)
     ClusterKey.new(site.name).save(credentials.cluster_key_file)

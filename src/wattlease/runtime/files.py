@@ -1,5 +1,6 @@
-"""Files that hold secrets."""
+"""Files that hold secrets, or must outlast a power loss."""
 
+import errno
 import os
 import stat
 from pathlib import Path
@@ -9,9 +10,29 @@ class CredentialError(ValueError):
     """A key, token or certificate file cannot be used."""
 
 
+def sync_folder(path: Path) -> None:
+    """Make a folder's names durable. Some cannot be synced: a drop box, or a network share."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        if error.errno not in (errno.EACCES, errno.EINVAL):
+            raise
+
+
+def make_private_folder(path: Path, *, sync: bool = True) -> None:
+    missing = [folder for folder in (path, *path.parents) if not folder.exists()] if sync else []
+    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for folder in missing:
+        sync_folder(folder.parent)
+
+
 def write_private(path: Path, content: bytes, *, sync: bool = True) -> None:
     """Replace a file in one step, with no moment at which others can read it."""
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_private_folder(path.parent, sync=sync)
     draft = path.with_name(f".{path.name}.new")
     draft.unlink(missing_ok=True)
     with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
@@ -20,6 +41,8 @@ def write_private(path: Path, content: bytes, *, sync: bool = True) -> None:
             file.flush()
             os.fsync(file.fileno())
     draft.replace(path)
+    if sync:
+        sync_folder(path.parent)
 
 
 def read_private(path: Path) -> bytes:

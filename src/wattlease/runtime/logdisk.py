@@ -11,6 +11,7 @@ import os
 import sqlite3
 import threading
 from collections.abc import Sequence
+from contextlib import closing
 from itertools import count
 from pathlib import Path
 from typing import TypeVar
@@ -20,6 +21,7 @@ import msgspec
 from msgspec import msgpack
 
 from wattlease.raft import Stored, Write
+from wattlease.runtime.files import make_private_folder
 
 FORMAT = 1
 FILE_NAME = "log.sqlite"
@@ -59,7 +61,7 @@ class LogDisk:
 
     def __init__(self, folder: Path | str) -> None:
         self.path = Path(folder) / FILE_NAME
-        self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_private_folder(self.path.parent)
         self._folder = _lock(self.path.parent)
         self._mutex = threading.Lock()
         self._connection: sqlite3.Connection | None = None
@@ -72,7 +74,7 @@ class LogDisk:
         """A damaged file is set aside and loads as empty: the other members will refill it."""
         with self._mutex:
             try:
-                stored = read(self.path) if self.path.exists() else Stored()
+                stored = self._read_surely() if self.path.exists() else Stored()
             except DamagedError as error:
                 self._move_aside("damaged")
                 logger.warning("%s; moved to %s", error, self.set_aside)
@@ -103,6 +105,22 @@ class LogDisk:
                 os.close(self._folder)
                 self._folder = -1
 
+    def read(self) -> Stored:
+        return read(self.path)
+
+    def _read_surely(self) -> Stored:
+        """SQLite reports a failed read as damage. The system's own error tells them apart."""
+        try:
+            return self.read()
+        except DamagedError:
+            self._disconnect()
+        try:
+            for part in self.path.parent.glob(f"{FILE_NAME}*"):
+                part.read_bytes()
+        except OSError as error:
+            raise LogDiskError(f"cannot read {self.path}: {error}") from error
+        return self.read()
+
     def _open(self, stored: Stored) -> None:
         self._disconnect()
         # Closing any descriptor of an open database would drop this process's locks on it.
@@ -125,9 +143,7 @@ class LogDisk:
             raise LogDiskError(f"{self.path} is closed")
         if not stored.empty and any(w.standing.epoch != stored.standing.epoch for w in writes):
             # An override elsewhere is about to erase this log, which may hold what that one lost.
-            self.set_aside = self._spare_name("replaced")
-            self.set_aside.touch(mode=0o600)
-            connection.execute("VACUUM INTO ?", (str(self.set_aside),))
+            self._copy_aside(connection)
         for write in writes:
             stored.apply(write)
         if self._rows >= _MOST_ROWS or any(write.snapshot is not None for write in writes):
@@ -145,6 +161,14 @@ class LogDisk:
     def _spare_name(self, reason: str) -> Path:
         names = (self.path.with_name(f"{reason}-{number}.sqlite") for number in count(1))
         return next(name for name in names if not name.exists())
+
+    def _copy_aside(self, connection: sqlite3.Connection) -> None:
+        self.set_aside = self._spare_name("replaced")
+        self.set_aside.touch(mode=0o600)
+        with closing(sqlite3.connect(self.set_aside)) as copy:
+            copy.execute("PRAGMA synchronous = FULL")
+            connection.backup(copy)
+        os.fsync(self._folder)
 
     def _move_aside(self, reason: str) -> None:
         self._disconnect()

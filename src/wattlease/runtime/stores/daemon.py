@@ -14,7 +14,7 @@ from wattlease.runtime.links import Links, Peer
 from wattlease.runtime.logs import Log
 from wattlease.runtime.service import run_service
 from wattlease.runtime.stores.disk import ShardDisk
-from wattlease.runtime.stores.scrub import StoreSettings, scrub
+from wattlease.runtime.stores.scrub import StoreSettings, retry_suspects, scrub
 from wattlease.runtime.stores.server import ShardServer
 from wattlease.runtime.stores.throttle import Throttle
 
@@ -47,7 +47,8 @@ def run_store(
         server.listen()
         links.dial({Peer("controller", each.name): each.address for each in site.controllers})
         stopped = threading.Event()
-        threading.Thread(target=scrub, args=(server, settings, stopped), daemon=True).start()
+        for task in (scrub, retry_suspects):
+            threading.Thread(target=task, args=(server, settings, stopped), daemon=True).start()
         log("store_started", copies=len(server.copies()))
         await stop.wait()
         stopped.set()

@@ -16,7 +16,7 @@ from blake3 import blake3
 from wattlease.model.copies import Fence
 from wattlease.model.jobs import ShardKey
 from wattlease.runtime import clock
-from wattlease.runtime.files import write_private
+from wattlease.runtime.files import make_private_folder, sync_folder, write_private
 from wattlease.runtime.logs import Log
 from wattlease.runtime.stores import layout
 from wattlease.store.core import Copy
@@ -45,7 +45,7 @@ class ShardDisk:
         self.folder = folder
         self._log = log
         self._failed_at = float("-inf")
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_private_folder(folder)
         self._lock = os.open(folder, os.O_RDONLY)
         try:
             self._claim(Label(FORMAT, cluster_id))
@@ -58,8 +58,9 @@ class ShardDisk:
         self.drafts.mkdir(mode=0o700, exist_ok=True)
         # The last run may have died between a rename and its fsync.
         buckets = [layout.bucket(folder, index) for index in range(layout.BUCKETS)]
-        for path in (*map(Path, buckets), folder / "shards", folder, folder.parent):
+        for path in (*map(Path, buckets), folder / "shards", folder):
             self.sync_folder(path)
+        sync_folder(folder.parent)
         self._database = self._open_fences()
         self._closer = ThreadPoolExecutor(1, "closer")
 
@@ -102,13 +103,18 @@ class ShardDisk:
             self._log.rarely("copy_not_removed", error=str(error))
 
     def has_room(self) -> bool:
-        return clock.now() - self._failed_at > DISTRUST_S and self.fits(0)
+        with contextlib.suppress(OSError), self.noting_failure():
+            return clock.now() - self._failed_at > DISTRUST_S and self.fits(0)
+        return False
 
     def fits(self, size: int) -> bool:
         return self.free_bytes() >= size + RESERVE_BYTES
 
     def free_bytes(self) -> int:
         return shutil.disk_usage(self.folder).free
+
+    def open_copy(self, key: ShardKey, digest: bytes) -> int:
+        return os.open(layout.path_of(self.folder, key, digest), os.O_RDONLY)
 
     def write(self, file: int, data: memoryview) -> int:
         return os.write(file, data)

@@ -16,6 +16,14 @@ BUCKETS = 256
 _NAME = re.compile(r"(\d+)-(\d+)-(\d+)\.([0-9a-f]{64})")
 
 
+class CorruptError(OSError):
+    """A copy was read to its end, and its bytes are wrong."""
+
+
+LOST = (CorruptError, FileNotFoundError)
+"""The only errors that prove a copy bad. Any other may pass."""
+
+
 def bucket(folder: Path, job: int) -> str:
     return f"{folder}/shards/{job % BUCKETS:02x}"
 
@@ -38,10 +46,10 @@ def copies_in(bucket_path: str) -> Iterator[Copy]:
 
 
 def read_checked(file: int, digest: bytes) -> Iterator[bytes]:
-    """A copy's bytes, and then `OSError` if they were not the right ones."""
+    """A copy's bytes, and then `CorruptError` if they were not the right ones."""
     seen = blake3()
     while chunk := os.read(file, CHUNK_BYTES):
         seen.update(chunk)
         yield chunk
     if seen.digest() != digest:
-        raise OSError("the copy does not match its digest")
+        raise CorruptError("the copy does not match its digest")

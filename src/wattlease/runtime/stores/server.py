@@ -1,6 +1,7 @@
 """A store's shard traffic: a thread for each connection, and one lock round the store's rules."""
 
 import contextlib
+import errno
 import os
 import secrets
 import socket
@@ -31,6 +32,10 @@ from wattlease.runtime.stores.wire import (
 from wattlease.store.core import Copy, Store
 
 PULSE_S = 1.0
+RETRIES = 5
+
+_SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN)
+"""These say nothing about a copy, however long they last."""
 
 
 def _refuse(reason: str | None) -> None:
@@ -60,6 +65,8 @@ class ShardServer:
         self._log = Log(keys.name)
         self._lock = threading.Lock()
         self._store = Store(disk, secrets.randbits(62), send, self._begin_fetch)
+        self._suspects: dict[Copy, int] = {}
+        """Copies whose last read failed, and how many times they have been due another."""
         self._channels: set[Channel] = set()
         self._unproven: dict[Channel, None] = {}
         self._waiting: set[Channel] = set()
@@ -90,6 +97,19 @@ class ShardServer:
     def copies(self) -> list[Copy]:
         with self._lock:
             return self._store.copies()
+
+    def take_suspects(self) -> list[Copy]:
+        """The copies to read again. Those that have had all their retries are reported as bad."""
+        with self._lock:
+            for copy, retries in self._suspects.items():
+                if retries >= RETRIES:
+                    self._condemn(*copy, f"it could not be read in {RETRIES} retries")
+            self._suspects = {
+                copy: retries + 1
+                for copy, retries in self._suspects.items()
+                if self._store.holds(*copy)
+            }
+            return list(self._suspects)
 
     def read_copy(self, key: ShardKey, digest: bytes) -> Iterator[bytes]:
         """A copy's bytes from the disk itself. Whether they were right is noted."""
@@ -213,10 +233,10 @@ class ShardServer:
     @contextlib.contextmanager
     def _open_copy(self, key: ShardKey, digest: bytes) -> Iterator[int]:
         try:
-            file = os.open(layout.path_of(self._disk.folder, key, digest), os.O_RDONLY)
+            file = self._disk.open_copy(key, digest)
         except OSError as error:
             self._checked(key, digest, error)
-            raise RefusedError("absent") from error
+            raise RefusedError(f"its copy cannot be opened: {error.strerror}") from error
         try:
             yield file
         finally:
@@ -232,9 +252,20 @@ class ShardServer:
 
     def _checked(self, key: ShardKey, digest: bytes, error: OSError | None) -> None:
         with self._lock:
-            if error is not None and self._store.holds(key, digest):
-                self._log("copy_corrupt", key=key, error=str(error))
-            self._store.checked(key, digest, intact=error is None)
+            retries = self._suspects.pop((key, digest), 0)
+            if error is None:
+                self._store.checked(key, digest, intact=True)
+            elif isinstance(error, layout.LOST):
+                self._condemn(key, digest, str(error))
+            else:
+                self._log.rarely("copy_unreadable", key=key, error=str(error))
+                if error.errno not in _SHORTAGES:
+                    self._suspects[key, digest] = retries
+
+    def _condemn(self, key: ShardKey, digest: bytes, why: str) -> None:
+        if self._store.holds(key, digest):
+            self._log("copy_corrupt", key=key, error=why)
+        self._store.checked(key, digest, intact=False)
 
     def _begin_fetch(self, order: Fetch) -> None:
         threading.Thread(target=self._fetch, args=(order,), daemon=True).start()

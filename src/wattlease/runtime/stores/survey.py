@@ -46,7 +46,7 @@ class Survey:
                 with open(path, "rb", buffering=0) as file:
                     sum(map(len, layout.read_checked(file.fileno(), digest)))
                 self._intact.add(identity)
-        except OSError:
+        except layout.LOST:
             return False
         return True
 
