@@ -2,9 +2,10 @@
 
 from tests.ledger.test_ledger import NOON, accepted, apply
 from wattlease.ledger import entries as e
-from wattlease.ledger.records import Event, State
-from wattlease.ledger.state import KEPT_REFUSALS, Ledger, decode, encode
+from wattlease.ledger.records import FORMAT, Event, State
+from wattlease.ledger.state import KEPT_FINISHED_JOBS, KEPT_REFUSALS, Ledger, decode, encode
 from wattlease.model.api import EventRequest
+from wattlease.model.jobs import JobSpec
 
 
 def refused(name, by="grid"):
@@ -36,3 +37,26 @@ def test_the_newest_answers_are_the_same_after_a_snapshot():
     for each in (ledger, restored(ledger)):
         assert [event.request.id for event in each.newest_closed(3)] == ["no", "d", "b"]
         assert each.accepted_ids(2) == ["c", "d", "b"]
+
+
+def outlive_short_jobs(entry_format):
+    """Job 1 ends just as the ledger has to forget some."""
+    ledger, short = Ledger(State()), range(2, 2 + int(1.1 * KEPT_FINISHED_JOBS))
+    changes = [e.JobSubmitted(str(number), JobSpec("training")) for number in (1, *short)]
+    for change in (*changes, *map(e.JobCancelled, (*short, 1))):
+        if change == e.JobCancelled(1):
+            ledger = restored(ledger)
+        ledger.apply(encode(e.Record(entry_format, NOON, "", change)))
+    assert len(ledger.state.jobs) == ledger.job_counts["cancelled"] == KEPT_FINISHED_JOBS
+    return ledger
+
+
+def test_a_long_job_is_not_forgotten_as_it_ends():
+    ledger = outlive_short_jobs(FORMAT)
+    assert ledger.job_named["1"].state == "cancelled"
+    assert "2" not in ledger.job_named
+
+
+def test_entries_of_format_1_forget_the_jobs_that_their_writer_forgot():
+    ledger = apply(outlive_short_jobs(1), e.JobSubmitted("1", JobSpec("training")))
+    assert ledger.job_named["1"].number == ledger.state.last_job

@@ -66,6 +66,8 @@ class Ledger:
         self.job_named = {job.id: job for job in jobs}
         self.job_on = {name: job for job in jobs if job.placed for name in job.servers}
         self.job_counts: Counter[JobState] = Counter(job.state for job in jobs)
+        if not state.finished_jobs:  # Format 1 has no such list.
+            state.finished_jobs = [job.number for job in jobs if job.finished]
         self.open_events = {name: event for name, event in state.events.items() if not event.closed}
         self._accepted: list[Event] = []
         self._refused: defaultdict[str, deque[str]] = defaultdict(deque)
@@ -115,6 +117,8 @@ class Ledger:
                 job = self.state.jobs.get(change.job)
                 if job is not None and self._step(job, change, record):
                     changed = [job]
+                    if job.finished:
+                        self._retire(job, record)
         return change, changed
 
     def _audit(self, record: entries.Record, action: str, subject: str) -> None:
@@ -230,17 +234,22 @@ class Ledger:
         job.state = state
         if job.finished:
             job.checkpoint = None
-            self._forget_old_jobs()
 
-    def _forget_old_jobs(self) -> None:
-        counts = self.job_counts
-        if counts["done"] + counts["failed"] + counts["cancelled"] <= 1.1 * KEPT_FINISHED_JOBS:
+    def _retire(self, job: Job, record: entries.Record) -> None:
+        """Forget the jobs that ended first, a batch at a time."""
+        finished = self.state.finished_jobs
+        if record.format == 1:
+            # Its writer forgot the lowest numbers, and its later entries may use their ids again.
+            insort(finished, job.number)
+        else:
+            finished.append(job.number)
+        if len(finished) <= 1.1 * KEPT_FINISHED_JOBS:
             return
-        finished = deque(job for job in self.state.jobs.values() if job.finished)
-        while len(finished) > KEPT_FINISHED_JOBS:
-            job = finished.popleft()
-            counts[job.state] -= 1
-            del self.state.jobs[job.number], self.job_named[job.id]
+        for number in finished[:-KEPT_FINISHED_JOBS]:
+            old = self.state.jobs.pop(number)
+            self.job_counts[old.state] -= 1
+            del self.job_named[old.id]
+        del finished[:-KEPT_FINISHED_JOBS]
 
     def _place(self, job: Job, placed: entries.JobPlaced, at: datetime) -> bool:
         state = self.state
