@@ -17,7 +17,7 @@ FUZZ = settings(derandomize=True, max_examples=400, deadline=None)
 
 
 def forge(sender: bytes, body: bytes, key: bytes, direction: bytes) -> bytes:
-    signed = bytes([1, 0, 1, len(sender)]) + sender + body
+    signed = bytes([2, 0, 1, len(sender)]) + sender + body
     return signed + blake2s(signed, digest_size=MAC_BYTES, key=key, person=direction).digest()
 
 
@@ -29,6 +29,10 @@ def test_messages_cross_both_ways():
 def test_the_format_is_as_documented():
     key = RINGS["n0"].pair("relay", "r0", 1)
     assert forge(b"n0", msgspec.msgpack.encode(REPORT), key, b"wl-up-1") == SEALED
+
+
+def test_a_peer_of_another_release_is_told_from_noise():
+    assert RELAY.open(b"\x01" + SEALED[1:]) == "other_version"
 
 
 def test_every_flipped_bit_and_every_cut_is_refused():

@@ -80,6 +80,12 @@ def test_strangers_are_refused():
     assert refusal(Session(RINGS["r0"], bytes(16)).feed, b"GET / HTTP/1.1\r\n") == "garbled"
 
 
+def test_another_version_is_refused_by_name():
+    hello = Session(RINGS["c0"], bytes(16), ("relay", "r0")).handshake_bytes()
+    with pytest.raises(LinkError, match="link version 1, and this release speaks 2"):
+        list(Session(RINGS["r0"], bytes(16)).feed(b"WLK\x01" + hello[4:]))
+
+
 def test_a_long_frame_is_refused_from_its_length_alone():
     _, listener, _ = shake(RINGS["c0"], RINGS["r0"])
     assert refusal(listener.feed, (MAX_FRAME_BYTES + 1).to_bytes(4)) == "oversized"

@@ -121,7 +121,7 @@ async def test_noise_is_counted_and_an_old_report_gets_no_lease():
         with socket.socket(type=socket.SOCK_DGRAM) as other:
             other.settimeout(10)
             other.connect(addresses.split(world.site.relays[0].address))
-            for datagram in (b"", b"\x01" * 60_000, old[:-1] + bytes([old[-1] ^ 1]), old):
+            for datagram in (b"", old[:1] * 60_000, old[:-1] + bytes([old[-1] ^ 1]), old):
                 other.send(datagram)
             _, answer = codec.open(await asyncio.to_thread(other.recv, 2000))
             assert (answer.term, answer.lease_s) == (0, 0)

@@ -22,7 +22,7 @@ from wattlease.runtime.clock import Later
 from wattlease.runtime.gate import Gate
 from wattlease.runtime.keys import Keyring, Role
 
-VERSION = 1
+VERSION = 2
 MAC_BYTES = 16
 MAX_DATAGRAM_BYTES = 65_507
 
@@ -78,9 +78,12 @@ class Codec(Generic[Inbound]):
 
     def open(self, datagram: bytes) -> tuple[str, Inbound] | str:
         """The sender and its message, or one word for why the datagram is dropped."""
-        if len(datagram) <= _PREFIX.size + MAC_BYTES or datagram[0] != VERSION:
+        if len(datagram) <= _PREFIX.size + MAC_BYTES:
             return "garbled"
         body_at = _PREFIX.size + datagram[_PREFIX.size - 1]
+        if datagram[0] != VERSION:
+            ours = bytes([VERSION]) + datagram[1:body_at]
+            return "other_version" if ours in self._by_header else "garbled"
         known = self._by_header.get(datagram[:body_at])
         if known is None:
             return "unknown_sender"

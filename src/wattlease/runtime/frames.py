@@ -20,14 +20,15 @@ from msgspec import Meta, Struct
 
 from wattlease.runtime.keys import Generation, Keyring, Node, Role, derive
 
-MAGIC = b"WLK\x01"
-"""Its last byte is the format's version."""
+MAGIC = b"WLK"
+VERSION = 2
+"""Of the frames, and of every message that travels in them."""
 NONCE_BYTES = 16
 MAC_BYTES = 16
 MAX_HELLO_BYTES = 400
 MAX_FRAME_BYTES = 16 << 20
 
-_HELLO_PREFIX = struct.Struct("!4sH")
+_HELLO_PREFIX = struct.Struct("!3sBH")
 _LENGTH = struct.Struct("!I")
 
 
@@ -78,14 +79,17 @@ class Session:
     def _hello(self) -> bytes:
         hello = Hello(self._keys.role, self._keys.name, self.generation, self._nonce)
         body = msgspec.msgpack.encode(hello)
-        return _HELLO_PREFIX.pack(MAGIC, len(body)) + body
+        return _HELLO_PREFIX.pack(MAGIC, VERSION, len(body)) + body
 
     def _read_hello(self) -> bool:
         if len(self._buffer) < _HELLO_PREFIX.size:
             return False
-        magic, length = _HELLO_PREFIX.unpack_from(self._buffer)
+        magic, version, length = _HELLO_PREFIX.unpack_from(self._buffer)
         if magic != MAGIC or length > MAX_HELLO_BYTES:
-            raise LinkError("garbled", "this is not a wattlease link of this version")
+            raise LinkError("garbled", "this is not a wattlease link")
+        if version != VERSION:
+            detail = f"the peer speaks link version {version}, and this release speaks {VERSION}"
+            raise LinkError("other_version", detail)
         end = _HELLO_PREFIX.size + length
         if len(self._buffer) < end:
             return False
