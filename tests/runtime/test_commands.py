@@ -1,5 +1,6 @@
 import json
 import stat
+from importlib.metadata import version
 
 import pytest
 from typer.testing import CliRunner
@@ -27,6 +28,11 @@ def secrets(tmp_path, monkeypatch):
     (tmp_path / "site.toml").write_text(sitefile.dumps(small_site()))
     assert wattlease("init site.toml").exit_code == 0
     return Credentials(tmp_path / "secrets")
+
+
+def test_the_version_is_the_installed_release():
+    shown = wattlease("--version")
+    assert (shown.exit_code, shown.stdout) == (0, f"wattlease {version('wattlease')}\n")
 
 
 def test_check_describes_a_good_file_and_names_the_line_of_a_bad_one(secrets, tmp_path):

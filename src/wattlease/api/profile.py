@@ -58,7 +58,7 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         write_private(path, "".join(lines).encode())
 
     def secret(self) -> str:
-        text = self.token if self.token_file is None else Path(self.token_file).read_text()
+        text = self.token if self.token_file is None else Path(self.token_file).read_text("utf-8")
         if not text or not re.fullmatch(r"\s*[!-~]+\s*", text):
             raise ValueError("a token is one word of printable ASCII")
         return text.strip()

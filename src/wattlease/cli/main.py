@@ -1,5 +1,7 @@
 """The `wattlease` command. A module imports what is heavy inside its functions, to start fast."""
 
+from typing import Annotated
+
 import typer
 
 from wattlease.cli import (
@@ -27,6 +29,7 @@ from wattlease.cli import (
     status,
     up,
 )
+from wattlease.runtime.encoding import use_utf8
 
 app = typer.Typer(
     help="A fail-safe demand-response controller for batch clusters.",
@@ -35,6 +38,24 @@ app = typer.Typer(
     # A traceback with locals would print tokens and keys.
     pretty_exceptions_enable=False,
 )
+
+
+def _print_version(asked: bool) -> None:
+    if asked:
+        from importlib.metadata import version
+
+        print(f"wattlease {version('wattlease')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    version: Annotated[
+        bool,
+        typer.Option("--version", callback=_print_version, is_eager=True, help="Show the release."),
+    ] = False,
+) -> None:
+    pass
 
 
 app.command("status")(status.command)
@@ -65,4 +86,5 @@ app.command("override")(override.command)
 
 
 def main() -> None:
+    use_utf8()
     app(prog_name="wattlease")

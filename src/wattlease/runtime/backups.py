@@ -30,7 +30,7 @@ def take(folder: Path, now: datetime, file_name: str = logdisk.FILE_NAME) -> Bac
     stored = logdisk.read(folder / file_name)
     if stored.empty:
         raise ValueError(f"the log in {folder} is empty: use another controller's")
-    return Backup((folder / genesis.MARKER_FILE).read_text().strip(), now, stored)
+    return Backup(genesis.cluster_of(folder), now, stored)
 
 
 def save(backup: Backup, path: Path) -> None:

@@ -24,10 +24,14 @@ def create_logs(
         claim(folder, cluster_id)
 
 
+def cluster_of(folder: Path) -> str:
+    return (folder / MARKER_FILE).read_text("utf-8", errors="replace").strip()
+
+
 def claim(folder: Path, cluster_id: str) -> None:
     """Refuse another cluster's folder: the members would take its log for one of their own."""
     marker = folder / MARKER_FILE
     if not marker.exists():
         write_private(marker, cluster_id.encode())
-    elif (owner := marker.read_text(errors="replace").strip()) != cluster_id:
+    elif (owner := cluster_of(folder)) != cluster_id:
         raise logdisk.LogDiskError(f"{folder} holds the log of cluster {owner}, not {cluster_id}")
