@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -54,6 +55,12 @@ def command(
     scenario: Annotated[
         Path | None, typer.Option(metavar="FILE", help="A drill's scenario, not a random one.")
     ] = None,
+    plan: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="A plan.json from --out, edited or not.")
+    ] = None,
+    without: Annotated[
+        list[str] | None, typer.Option(metavar="NAME", help="Leave a variation out of the draw.")
+    ] = None,
     out: Annotated[
         Path | None, typer.Option(help="A folder for one run's record and its plan.")
     ] = None,
@@ -61,13 +68,14 @@ def command(
     output: Annotated[Format, typer.Option("--format")] = Format.TEXT,
 ) -> None:
     """Run the cluster's own code under random faults. A seed replays its run exactly."""
-    if month and scenario:
-        fail("give --month or --scenario, not both")
+    sources = {"--month": month, "--scenario": scenario, "--plan": plan, "--without": without}
+    if len(given := [name for name, value in sources.items() if value]) > 1:
+        fail(f"give {given[0]} or {given[1]}, not both")
     if runs > 1 and (out or trace):
         fail("--out and --trace are for one run; replay its seed alone")
     # Idle threads would spin on every core, and their number would change how sums round.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    draw, own_seed = _source(month, scenario)
+    draw, own_seed = _stored(plan) if plan else _source(month, scenario, without or [])
     first = own_seed if seed is None else seed
     if runs == 1:
         passed = _run_one(draw(first), out, trace, output)
@@ -76,17 +84,32 @@ def command(
     raise typer.Exit(Exit.OK if passed else Exit.FAILED)
 
 
-def _source(month: bool, path: Path | None) -> "tuple[Callable[[int], Plan], int]":
-    from functools import partial
+def _stored(path: Path) -> "tuple[Callable[[int], Plan], int]":
+    from wattlease.drill.scenario import ScenarioError
+    from wattlease.sim.plan import load_plan, reseeded
 
+    try:
+        plan = load_plan(path)
+    except ScenarioError as error:
+        fail(str(error))
+    return partial(reseeded, plan), plan.scenario.seed
+
+
+def _source(
+    month: bool, path: Path | None, without: list[str]
+) -> "tuple[Callable[[int], Plan], int]":
     from wattlease.cli.drill import read_scenario
     from wattlease.sim.draw import draw_month, draw_plan
-    from wattlease.sim.plan import drill_plan
+    from wattlease.sim.plan import Plan, reseeded
+    from wattlease.sim.variations import VARIATIONS
 
+    names = [vary.__name__ for vary in VARIATIONS]
+    if unknown := set(without) - set(names):
+        fail(f"no variation is named {min(unknown)!r}: choose from {', '.join(names)}")
     if path is None:
-        return draw_month if month else draw_plan, 1
+        return draw_month if month else partial(draw_plan, without=without), 1
     scenario = read_scenario(path)
-    return partial(drill_plan, scenario), scenario.seed
+    return partial(reseeded, Plan(scenario)), scenario.seed
 
 
 def _run_one(plan: "Plan", out: Path | None, trace: bool, output: Format) -> bool:
@@ -116,7 +139,8 @@ def _run_many(draw: "Callable[[int], Plan]", seeds: range, jobs: int, output: Fo
     for outcome in sweep(draw, seeds, jobs):
         totals.add(outcome)
         for finding in outcome.violations[:1]:
-            warn(f"seed {outcome.seed} ({outcome.standard}): {finding.rule}: {finding.message}")
+            drawn = " ".join((outcome.standard, *outcome.kinds))
+            warn(f"seed {outcome.seed} ({drawn}): {finding.rule}: {finding.message}")
     show(totals, output, _render_totals)
     return not totals.failed_seeds
 
@@ -132,6 +156,7 @@ def _render_outcome(outcome: "Outcome") -> "RenderableType":
         facts(
             ("seed", outcome.seed),
             ("run", f"{outcome.servers:,} servers, {standards[outcome.standard]}"),
+            ("variations", ", ".join(outcome.kinds) or None),
             ("simulated", f"{outcome.simulated_s:,.0f} s"),
             ("ramp", outcome.figures and f"{outcome.figures.ramp_mw_per_s:.3g} MW/s"),
             ("fingerprint", outcome.fingerprint),

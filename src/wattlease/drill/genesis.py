@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from datetime import datetime, timedelta
 from itertools import groupby
+from math import inf
 from random import Random
 
 from msgspec import Struct
@@ -15,7 +16,14 @@ from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
 from wattlease.model.timing import Ratings
 from wattlease.plant.files import first_content, shard_bytes
-from wattlease.plant.hardware import FIRST_CHECKPOINT, WORK_VARIABLE, Hardware, Running
+from wattlease.plant.hardware import (
+    FIRST_CHECKPOINT,
+    STEP_VARIABLE,
+    WORK_VARIABLE,
+    Hardware,
+    Running,
+    Unregistered,
+)
 
 Put = Callable[[ShardKey, int, bytes, tuple[str, ...]], Shard]
 """Writes a shard's one file, given with its token, to the disks of these stores."""
@@ -62,15 +70,19 @@ def _servers(scenario: Scenario) -> Iterator[Server]:
 
 
 def _spec(group: JobGroup, progress_s: float) -> JobSpec:
+    env = {STEP_VARIABLE: repr(group.pause_s)} if group.pause_s else {}
+    if group.work_s is not None:
+        env[WORK_VARIABLE] = repr(progress_s + group.work_s)
     return JobSpec(
         workload=group.workload,
         servers=group.nodes,
         weight=group.weight,
-        pause="freeze" if group.pausable else "never",
+        pause=group.pause or ("freeze" if group.pausable else "never"),
+        pause_s=group.pause_s,
         checkpoint="api",
         checkpoint_gb=group.checkpoint_gb,
         checkpoint_every_s=group.checkpoint_every_s,
-        env={} if group.work_s is None else {WORK_VARIABLE: repr(progress_s + group.work_s)},
+        env=env,
     )
 
 
@@ -84,7 +96,11 @@ class Genesis:
     def __init__(self, scenario: Scenario) -> None:
         self.scenario = scenario
         self.site = site_of(scenario)
-        self.running = list(self._place(Random(f"{scenario.seed} placement")))
+        self.running: list[Running] = []
+        self.unregistered: list[Unregistered] = []
+        rng = Random(f"{scenario.seed} placement")
+        for group, servers in self._place(rng):
+            self._add(group, servers, rng)
         later = [
             (group.arrive_s, group)
             for group in scenario.jobs
@@ -97,11 +113,20 @@ class Genesis:
             for number, (at_s, group) in enumerate(later, len(self.running) + 1)
         ]
 
-    def _place(self, rng: Random) -> Iterator[Running]:
+    def _add(self, group: JobGroup, servers: tuple[int, ...], rng: Random) -> None:
+        if not group.registered:
+            self.unregistered.append(Unregistered(group.workload, servers, group.work_s or inf))
+            return
+        number = len(self.running) + 1
+        # Its one checkpoint is at progress 0, so its progress is also its phase.
+        progress_s = rng.uniform(0, group.checkpoint_every_s)
+        spec = _spec(group, progress_s)
+        self.running.append(Running(f"job-{number}", number, number, spec, servers, progress_s))
+
+    def _place(self, rng: Random) -> Iterator[tuple[JobGroup, tuple[int, ...]]]:
         servers = self.site.servers
         runs = groupby(range(len(servers)), lambda n: (servers[n].type, int(servers[n].hall)))
         first_of = {key: next(run) for key, run in runs}
-        number = 0
         for kind in self.scenario.server_types:
             groups = [job for job in self.scenario.jobs_on(kind.name) if job.arrive_s is None]
             jobs = [job for job in groups for _ in range(job.count)]
@@ -111,14 +136,8 @@ class Genesis:
                 (job.nodes for job in jobs), spread(kind.count, self.scenario.site.halls)
             )
             for job, (hall, offset) in zip(jobs, places, strict=True):
-                number += 1
                 first = first_of[kind.name, hall] + offset
-                # Its one checkpoint is at progress 0, so its progress is also its phase.
-                progress_s = rng.uniform(0, job.checkpoint_every_s)
-                taken = tuple(range(first, first + job.nodes))
-                yield Running(
-                    f"job-{number}", number, number, _spec(job, progress_s), taken, progress_s
-                )
+                yield job, tuple(range(first, first + job.nodes))
 
     def hardware(self) -> Hardware:
         """The site as it truly is."""
@@ -137,7 +156,8 @@ class Genesis:
             cap_stuck_share=_true(physics.true_cap_stuck_share, physics.cap_stuck_share),
         )
         site = replace(self.site, workloads=workloads, ratings=ratings)
-        return Hardware(site, self.scenario.seed, self.scenario.site.byte_scale)
+        scenario = self.scenario
+        return Hardware(site, scenario.seed, scenario.site.byte_scale, tuple(self.unregistered))
 
     def seed(self, put: Put, calendar: datetime) -> State:
         """Store each running job's checkpoint, and give the ledger that knows of them."""

@@ -98,6 +98,19 @@ class JobGroup(_Table, frozen=True):
     checkpoint_every_s: Annotated[float, Meta(ge=1, le=1e9)] = 1800.0
     work_s: Positive | None = None
     arrive_s: Seconds | None = None
+    pause: Literal["freeze", "step", "never"] | None = None
+    pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0
+    """The time between its safe points. It checkpoints only there, and a `step` job pauses so."""
+    registered: bool = True
+    """If not, its servers are busy from the beginning and the controller is never told why."""
+
+    def __post_init__(self) -> None:
+        if self.pause is not None and self.pausable == (self.pause == "never"):
+            raise ValueError("pause and pausable disagree")
+        if self.pause == "step" and not self.pause_s:
+            raise ValueError('pause = "step" needs pause_s')
+        if not self.registered and self.arrive_s is not None:
+            raise ValueError("a job that is not registered cannot have an arrive_s")
 
 
 class Event(_Table, frozen=True):

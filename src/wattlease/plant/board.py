@@ -28,7 +28,11 @@ STATE, CUT, LOST, SEEN, EXIT, HELD, SAVED = range(15, 22)
 IGNORED = 22
 """How many cap commands were ignored. Only checkers read it."""
 BOOTS = 23
-WORDS = 24
+STEPS = 24
+"""A launch sets it for a rank that pauses only at a safe point."""
+STOPPED = 25
+"""The plant sets it while a pause has taken effect."""
+WORDS = 26
 
 LAUNCH_PROGRESS, ACKNOWLEDGED_AT, WATCHDOG, SAVED_PROGRESS = range(4)
 # Readings, as lines from the last step on. Steps write the two sets in turn.
@@ -64,6 +68,10 @@ class Launch(Struct, frozen=True, array_like=True):
     progress_s: float | None
     """None if the restored file was not this rank's checkpoint."""
     end_s: float
+    step_s: float = 0.0
+    """The time between its safe points; 0 if every moment is one."""
+    steps: bool = False
+    """It pauses only at a safe point."""
 
 
 class Ending(Struct, frozen=True):

@@ -9,6 +9,8 @@ from wattlease.model.site import Site
 
 WORK_VARIABLE = "WATTLEASE_WORK_S"
 """In a job's environment: the progress at which it is done. Without it the job is endless."""
+STEP_VARIABLE = "WATTLEASE_STEP_S"
+"""In a job's environment: the time between its safe points. Without it every moment is one."""
 FIRST_CHECKPOINT = 1
 """The number of the checkpoint that a job already running has."""
 
@@ -22,6 +24,14 @@ class Running(Struct, frozen=True):
     spec: JobSpec
     servers: tuple[int, ...]
     progress_s: float
+
+
+class Unregistered(Struct, frozen=True):
+    """Work that runs from the beginning, and that neither agents nor controllers know of."""
+
+    workload: str
+    servers: tuple[int, ...]
+    until_s: float
 
 
 class Shape(Struct, frozen=True):
@@ -40,6 +50,7 @@ class Hardware(Struct, frozen=True):
     """With the true workloads and ratings, which the control plane is never given."""
     seed: int
     byte_scale: float
+    unregistered: tuple[Unregistered, ...] = ()
 
     def shape(self, halls: Collection[str] | None = None) -> Shape:
         servers, ratings = self.site.servers, self.site.ratings

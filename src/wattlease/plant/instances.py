@@ -23,18 +23,24 @@ class Instance:
     """Of its first rank."""
     row: int
     columns: set[int] = field(default_factory=set)
+    servers: set[str] = field(default_factory=set)
+    """The name of every server that has run one of its ranks."""
     ranks: set[int] = field(default_factory=set)
     """Every rank that was launched, stopped ones too."""
     points: dict[int, float] = field(default_factory=dict)
     """The progress of each checkpoint that was asked for, until a later one is acknowledged."""
     acknowledged: int = 0
     why: StopReason | None = None
+    to_safe_point_s: float = 0.0
+    """How long it must still run to reach its next safe point; 0 or less while it is at one."""
 
 
 class Instances:
     """Arrays have a row for each instance, and a last one for servers that have none."""
 
-    def __init__(self, servers: int, holders: Holders) -> None:
+    def __init__(self, names: Sequence[str], holders: Holders) -> None:
+        """`names` are the servers', by column."""
+        self._names, servers = names, len(names)
         self._holders = holders
         self._none = servers
         self._free = list(range(servers - 1, -1, -1))
@@ -49,6 +55,8 @@ class Instances:
         self.rows = np.full(servers, self._none, np.intp)
         """By column."""
         self.work_full = 0.0
+        self.stepping: dict[int, Instance] = {}
+        """By row: those whose safe points are some time apart."""
         self.newest: dict[int, tuple[int, int]] = {}
         """By unfinished job: its newest acknowledged checkpoint, and how many ranks it has."""
         self.lines: list[Line] = []
@@ -66,6 +74,7 @@ class Instances:
         elif progress_s != self.progress_s[instance.row]:
             raise RuntimeError(f"the ranks of {launch.job_id} restored different checkpoints")
         instance.columns.add(column)
+        instance.servers.add(self._names[column])
         instance.ranks.add(launch.rank)
         self.rows[column] = instance.row
         self._whole[instance.row] = len(instance.columns) == launch.servers
@@ -73,6 +82,8 @@ class Instances:
     def _create(self, launch: Launch, progress_s: float, at: float) -> Instance:
         instance = Instance(launch, row := self._free.pop())
         self._by_row[row] = instance
+        if launch.step_s:
+            self.stepping[row], instance.to_safe_point_s = instance, launch.step_s
         self.progress_s[row] = progress_s
         self._value[row] = value = launch.weight * launch.servers
         if launch.job not in self._values:
@@ -114,11 +125,12 @@ class Instances:
         if instance.columns:
             return
         fields = {"progress_s": float(self.progress_s[row]), "why": instance.why}
-        self._write("instance_stop", instance, at, fields)
+        self._write("instance_stop", instance, at, fields | {"servers": sorted(instance.servers)})
         self._live[launch.job, launch.token].remove(instance)
         if not self._live[launch.job, launch.token]:
             del self._live[launch.job, launch.token]
         del self._by_row[row]
+        self.stepping.pop(row, None)
         self._end_s[row] = np.inf
         self._free.append(row)
         if instance.why == "done":

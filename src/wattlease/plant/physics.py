@@ -119,6 +119,11 @@ class Physics:
         left = 1 - _done(at - self._cap_at[columns], self._ratings.cap_settle_s)
         return _between(self.cap_w[columns], self._cap_from_w[columns], left)
 
+    def span_w(self, pauses: Flags) -> tuple[Reals, Reals]:
+        """The least that each server's peak can be made, by a pause or a cap, and the most."""
+        capped_w = np.where(self.stuck, self._high_w, np.minimum(self._high_w, self._min_cap_w))
+        return np.where(pauses, self._idle_w, capped_w), self._high_w.copy()
+
     def evaluate(self, now: float) -> tuple[Reals, Reals]:
         """Each server's draw and speed."""
         every = slice(None)

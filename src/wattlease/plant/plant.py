@@ -12,10 +12,10 @@ from wattlease.plant import board as at
 from wattlease.plant.board import Board, Launch
 from wattlease.plant.files import shard_bytes
 from wattlease.plant.hardware import Hardware, Running
-from wattlease.plant.instances import Holders, Instances
+from wattlease.plant.instances import Holders, Instance, Instances
 from wattlease.plant.physics import Columns, Flags, Meters, Physics, Reals
 from wattlease.plant.record import Line, Sample, meter_header
-from wattlease.plant.server import describe, end_of_work_s
+from wattlease.plant.server import describe, launch_of
 
 Scalar = TypeVar("Scalar", bound=np.generic)
 
@@ -46,52 +46,57 @@ class Plant:
         self._reals = np.asarray(board.all_reals).reshape(at.REALS, count)
         self.physics = Physics(hardware, self._servers)
         self._meters = Meters(site.ratings.meter_lag_s, self.physics.bias)
-        self._instances = Instances(count, holders)
+        self._instances = Instances([site.servers[n].name for n in self._servers], holders)
         self._occupied, self._paused = np.zeros(count, bool), np.zeros(count, bool)
         self._pausable, self._unheld = np.ones(count, bool), np.ones(count)
+        self._mid_step = np.zeros(count, bool)
+        """Its rank cannot pause until the next safe point."""
+        self._unregistered: dict[int, float] = {}
+        """By column: when its load ends."""
         self._launches = [0] * count
         self._unseen: list[int] = []
         self._unpowered: set[int] = set()
         self._boots: dict[int, float] = {}
         self._changes: list[tuple[int, bool]] = []
         self._before = self._now = self._began_at = now
+        self._begun = False
         self._draw_w = np.zeros(count)
         self.header = meter_header(len(site.halls))
         for job in running:
             if board.has(job.servers[0]):
                 self._adopt(job)
         self.physics.running[:] = self._occupied
+        self._load_unregistered()
         self._commands = self._words[: at.COMMANDS].copy()
         self.step(now)
 
     def _adopt(self, job: Running) -> None:
         spec = job.spec
-        size, end_s = shard_bytes(spec, self._hardware.byte_scale), end_of_work_s(spec.env)
+        size = shard_bytes(spec, self._hardware.byte_scale)
         self._instances.seed_checkpoint(job.number, spec.servers)
         phase = self._phase(job.number)
         for rank, server in enumerate(job.servers):
             column = self._board.column(server)
-            launch = Launch(
-                at=self._now,
-                job=job.number,
-                job_id=job.id,
-                token=job.token,
-                rank=rank,
-                servers=spec.servers,
-                workload=spec.workload,
-                weight=spec.weight,
-                pausable=spec.pause != "never",
-                progress_s=job.progress_s,
-                end_s=end_s,
-            )
+            named = job.number, job.id
+            launch = launch_of(spec, named, job.token, rank, job.progress_s, self._now)
             describe(self._board, column, launch, size)
             self._words[at.LAUNCHES, column] = self._launches[column] = 1
             self._unseen.append(column)
             self._occupy(column, launch, job.progress_s, phase)
+        if instance := self._instances.on(column):
+            instance.to_safe_point_s *= Random(f"{self._hardware.seed} step {job.number}").random()
+
+    def _load_unregistered(self) -> None:
+        for number, load in enumerate(self._hardware.unregistered, 1):
+            workload = self._hardware.site.workload_named[load.workload]
+            for column in map(self._board.column, filter(self._board.has, load.servers)):
+                self.physics.load(column, workload, self._phase(-number))
+                self.physics.running[column] = True
+                self._unregistered[column] = load.until_s
 
     def begin(self, now: float) -> None:
         """Make this time 0, and start the history with the jobs that run."""
-        self._began_at = now
+        self._began_at, self._begun = now, True
         self._instances.begin(now)
 
     def step(self, now: float) -> Sample:
@@ -101,6 +106,10 @@ class Plant:
                 self._vacate(column, "done", self._now)
                 self._words[at.EXIT, column] = 1
         self._take_commands()
+        for instance in self._instances.stepping.values():
+            self._follow_steps(instance)
+        if self._unregistered and self._begun:
+            self._end_unregistered()
         if self._boots:
             self._finish_boots()
         self._draw_w, speed = self.physics.evaluate(self._now)
@@ -202,6 +211,8 @@ class Plant:
 
     def _occupy(self, column: int, launch: Launch, progress_s: float, phase: float) -> None:
         self._occupied[column], self._pausable[column] = True, launch.pausable
+        self._mid_step[column] = launch.steps
+        self._unregistered.pop(column, None)
         self.physics.load(column, self._hardware.site.workload_named[launch.workload], phase)
         self._instances.join(column, launch, progress_s, self._within_step(launch.at))
 
@@ -213,27 +224,57 @@ class Plant:
     def _vacate(self, column: int, why: StopReason, when: float) -> None:
         self._instances.leave(column, why, when)
         self.physics.unload(column, when)
+        self._unregistered.pop(column, None)
         self._occupied[column] = self._paused[column] = False
         self._unheld[column] = 1.0
-        self._words[at.HELD, column] = 0
+        self._words[[at.HELD, at.STOPPED], column] = 0
 
-    def _follow_pauses(self, columns: Columns) -> None:
+    def _end_unregistered(self) -> None:
+        for column, until_s in list(self._unregistered.items()):
+            if self._now - self._began_at >= until_s:
+                self._vacate(column, "done", self._now)
+
+    def _follow_steps(self, instance: Instance) -> None:
+        """At a safe point one rank's pause or hold binds the gang, and a pause comes first."""
+        launch, columns = instance.launch, sorted(instance.columns)
+        if instance.to_safe_point_s > 0:
+            if not self._paused[columns].any():
+                instance.to_safe_point_s -= self._now - self._before
+            if instance.to_safe_point_s > 0:
+                return
+        if self._mid_step[columns].any():
+            self._mid_step[columns] = False
+            self._follow_pauses(np.array(columns), self._now + instance.to_safe_point_s)
+        if self._paused[columns].any():
+            return
+        for column in columns:
+            self._follow_save(column, at_safe_point=True)
+        if self._unheld[columns].all():
+            instance.to_safe_point_s += launch.step_s
+            self._mid_step[columns] = launch.steps
+
+    def _follow_pauses(self, columns: Columns, not_before: float = -np.inf) -> None:
         if not len(columns):
             return
         occupied = self._occupied[columns]
-        paused = occupied & (self._commands[at.PAUSE, columns] & np.uint64(1) == 1)
-        self._paused[columns] = paused
-        self.physics.set_running(columns, occupied & ~paused, self._times(at.PAUSE, columns))
+        asked = self._commands[at.PAUSE, columns] & np.uint64(1) == 1
+        paused = occupied & asked & ~self._mid_step[columns]
+        self._paused[columns] = self._words[at.STOPPED, columns] = paused
+        busy = occupied | np.array([column in self._unregistered for column in columns.tolist()])
+        when = np.maximum(self._times(at.PAUSE, columns), not_before)
+        self.physics.set_running(columns, busy & ~paused, when)
         up = self._words[at.STATE, columns] == at.UP
         self.physics.moving[columns] = (self._commands[at.MOVING, columns] == 1) & up & ~paused
 
-    def _follow_save(self, column: int) -> None:
+    def _follow_save(self, column: int, at_safe_point: bool = False) -> None:
         number, hold = divmod(int(self._commands[at.SAVE, column]), 2)
         words = self._board.words
         if not number:
             words[at.HELD][column] = 0
             self._unheld[column] = 1.0
         elif not self._paused[column] and (instance := self._instances.on(column)):
+            if instance.launch.step_s and not at_safe_point and number not in instance.points:
+                return
             self._reals[at.SAVED_PROGRESS, column] = self._instances.point(instance, number)
             words[at.SAVED][column] = number
             words[at.HELD][column] = number * hold
@@ -296,6 +337,16 @@ class Plant:
     def draws(self) -> Reals:
         """True watts by index in the site; 0 for another plant's servers."""
         return self._by_site_index(self._draw_w)
+
+    def span_w(self) -> tuple[Reals, Reals]:
+        """The least that each server's peak can be made within seconds, and the most."""
+        freezes = self._occupied & self._pausable & (self._words[at.STEPS] == 0)
+        least_w, most_w = self.physics.span_w(freezes)
+        return self._by_site_index(least_w), self._by_site_index(most_w)
+
+    def unregistered(self) -> set[int]:
+        """The servers that are busy with no job."""
+        return {self._servers[column] for column in self._unregistered}
 
     def stuck(self) -> Flags:
         return self._by_site_index(self.physics.stuck)

@@ -4,25 +4,45 @@ import math
 from collections.abc import Callable
 from random import Random
 
-from wattlease.model.jobs import StopReason
+from wattlease.model.jobs import JobSpec, StopReason
 from wattlease.model.ports import DeviceError, Rank, Snapshot
 from wattlease.model.tasks import Start
 from wattlease.plant import board as at
 from wattlease.plant.board import Board, Ending, Launch
 from wattlease.plant.files import Files, progress_in, shard_bytes, shard_content
-from wattlease.plant.hardware import WORK_VARIABLE
+from wattlease.plant.hardware import STEP_VARIABLE, WORK_VARIABLE
 
 RESTORE_FOLDER = "restore"
 SAVE_FOLDER = "save"
 _MOST_CAP_STEPS = (1 << at.VALUE_BITS) - 1
 
 
-def end_of_work_s(env: dict[str, str]) -> float:
-    """A job that does not give a number is endless."""
+def _number(env: dict[str, str], name: str, default: float) -> float:
     try:
-        return float(env.get(WORK_VARIABLE, math.inf))
+        return float(env.get(name, default))
     except ValueError:
-        return math.inf
+        return default
+
+
+def launch_of(
+    spec: JobSpec, job: tuple[int, str], token: int, rank: int, progress_s: float | None, now: float
+) -> Launch:
+    """`job` is its number and its id."""
+    step_s = max(0.0, _number(spec.env, STEP_VARIABLE, 0.0))
+    return Launch(
+        now,
+        *job,
+        token,
+        rank,
+        servers=spec.servers,
+        workload=spec.workload,
+        weight=spec.weight,
+        pausable=spec.pause != "never",
+        progress_s=progress_s,
+        end_s=_number(spec.env, WORK_VARIABLE, math.inf),
+        step_s=step_s,
+        steps=spec.pause == "step" and step_s > 0,
+    )
 
 
 def describe(board: Board, column: int, launch: Launch, size: int) -> None:
@@ -32,6 +52,7 @@ def describe(board: Board, column: int, launch: Launch, size: int) -> None:
     words[at.JOB][column] = launch.job
     words[at.RANK][column] = launch.rank
     words[at.PAUSABLE][column] = launch.pausable
+    words[at.STEPS][column] = launch.steps
     words[at.SHARD_BYTES][column] = size
     words[at.PAUSE][column] = words[at.SAVE][column] = words[at.ACKNOWLEDGED][column] = 0
     board.reals[at.LAUNCH_PROGRESS][column] = launch.progress_s or 0.0
@@ -116,13 +137,14 @@ class PlantServer:
                 held = 0
         else:
             progress_s, ended, held = self._board.reals[at.LAUNCH_PROGRESS][column], 0, 0
+        paused = words[at.PAUSE][column] & 1 == 1
         return Rank(
             words[at.TOKEN][column],
             words[at.JOB][column],
             words[at.RANK][column],
             words[at.PAUSABLE][column] == 1,
-            words[at.PAUSE][column] & 1 == 1,
-            False,
+            paused,
+            paused and words[at.STEPS][column] == 1 and not words[at.STOPPED][column],
             held,
             progress_s,
             ended - 1 if ended else None,
@@ -134,22 +156,12 @@ class PlantServer:
     def launch(self, start: Start) -> None:
         if self._occupant():
             raise RuntimeError(f"job {start.job_id} was launched on a server that has a rank")
-        spec, progress_s = start.spec, None
+        spec = start.spec
+        progress_s: float | None = 0.0
         if start.shard is not None:
             progress_s = progress_in(self._files.read(RESTORE_FOLDER), start.job, start.rank)
-        launch = Launch(
-            at=self._clock(),
-            job=start.job,
-            job_id=start.job_id,
-            token=start.token,
-            rank=start.rank,
-            servers=spec.servers,
-            workload=spec.workload,
-            weight=spec.weight,
-            pausable=spec.pause != "never",
-            progress_s=0.0 if start.shard is None else progress_s,
-            end_s=end_of_work_s(spec.env),
-        )
+        job = start.job, start.job_id
+        launch = launch_of(spec, job, start.token, start.rank, progress_s, self._clock())
         number = self._get(at.LAUNCHES) + 1
         describe(self._board, self._column, launch, shard_bytes(spec, self._board.byte_scale))
         self._board.put_launch(self._column, number, launch)

@@ -2,23 +2,26 @@
 
 from math import inf
 
-from msgspec.structs import replace
-
-from wattlease.drill.checks.findings import Terms, offer_id
 from wattlease.drill.record import (
     CheckpointAck,
+    EventCancelled,
     EventSent,
     InstanceStop,
     Line,
     merge,
 )
+from wattlease.sim.commitments import Commitment
 
 
-def without_late(terms: Terms, history: list[Line], late: set[str]) -> tuple[Terms, list[Line]]:
+def without_late(history: list[Line], late: set[str]) -> list[Line]:
     """Past the budget a request can arrive after its deadline, and get an error for an answer."""
-    events = tuple(each for each in terms.events if not {each.id, offer_id(each.id)} & late)
-    kept = [line for line in history if not (isinstance(line, EventSent) and line.id in late)]
-    return replace(terms, events=events), kept
+    return [line for line in history if not (isinstance(line, EventSent) and line.id in late)]
+
+
+def without_amended(history: list[Line], commitments: list[Commitment]) -> list[Line]:
+    """A record has no line for an amendment, so `windows` judges these in place of its checkers."""
+    amended = (each.sent for each in commitments if each.revision)
+    return merge(history, (EventCancelled(sent.t_s, sent.id) for sent in amended))
 
 
 def with_disowned(history: list[Line], disowned: list[InstanceStop]) -> list[Line]:

@@ -1,9 +1,12 @@
 """A whole site in one process: every daemon's core, over the plant."""
 
+import numpy as np
+
 from wattlease import raft
 from wattlease.drill.genesis import Genesis
 from wattlease.drill.record import Line, parse_line
 from wattlease.ledger.state import encode
+from wattlease.model.site import SILENT_SHARE, TARGET_SLACK
 from wattlease.plant.board import Board
 from wattlease.plant.plant import Plant
 from wattlease.plant.record import Sample
@@ -19,6 +22,7 @@ from wattlease.sim.world import World
 STEP_S = 0.048
 """A little over 20 Hz, and out of step with every timer."""
 ORACLE_STEPS = 2
+FAILED_CAPS = 2
 
 
 class Cluster:
@@ -46,6 +50,8 @@ class Cluster:
         daemons = [*self.controllers, *self.relays, *self.stores]
         self.network.processes = {each.name: each for each in (*daemons, *self.agents)}
         self.samples: list[Sample] = []
+        self.overhead_w = 0.0
+        """What the site draws beside its servers. No sample includes it."""
         self.history: list[Line] = []
         rng = world.rng("start")
         for daemon in daemons:
@@ -66,6 +72,14 @@ class Cluster:
             each for each in self.controllers if each.responsive and each.health.role == "leader"
         ]
         return max(claims, key=lambda each: each.health.term, default=None)
+
+    def sure_floor_w(self, hall: int | None) -> float:
+        """A generous level that caps and pauses alone could hold now, within the fault budget."""
+        inside = np.array([hall is None or x.hall == str(hall) for x in self.site.servers])
+        least_w, most_w = (each[inside] for each in self.plant.span_w())
+        unmoved = int(len(inside) * SILENT_SHARE) + FAILED_CAPS
+        servers_w = float(least_w.sum() + np.sort(most_w - least_w)[-unmoved:].sum())
+        return (servers_w + (self.overhead_w if hall is None else 0.0)) * (1 + TARGET_SLACK)
 
     def record(self, line: Line) -> None:
         self.history.append(line)

@@ -10,7 +10,7 @@ import msgspec
 
 from wattlease.control.desk import REQUEST_CRASHED
 from wattlease.control.host import Health
-from wattlease.control.wire import ToController
+from wattlease.control.wire import Answer, ToController
 from wattlease.model.api import Outcome, Request
 from wattlease.plant.switches import press_switch, read_switch
 from wattlease.raft import Stored, Write
@@ -37,6 +37,8 @@ class ControllerProcess(Process):
         self.disk = disk
         self.slow_disk_s = 0.0
         self.calendar_ahead_s = 0.0
+        self.cost_s: Callable[[bytes], float] = lambda _: 0.0
+        """How long a leader takes to make an answer."""
         self.on_entry: Callable[[bytes], None] | None = None
         """Told of each entry that this controller begins to write."""
 
@@ -58,6 +60,9 @@ class ControllerProcess(Process):
                 if peer is not self and self._cluster.network.open(self.name, peer.name):
                     delay_s = self.rng.uniform(*SYNC_S)
                     self.world.after(delay_s, peer.call, peer.life, peer.link_closed, self.name)
+
+    def site_meter(self, power_w: float) -> None:
+        self.core.site_meter(power_w, self.clock.read())
 
     def link_closed(self, peer: str) -> None:
         self.core.link_closed(peer, self.clock.read())
@@ -87,11 +92,21 @@ class ControllerProcess(Process):
     def request(self, request: Request, reply: Callable[[Outcome], None]) -> None:
         def answer(outcome: Outcome) -> None:
             self.effect()
-            reply(outcome)
+            self._make(outcome)
+            if self.busy_s:
+                self.world.after(self.busy_s, reply, outcome)
+            else:
+                reply(outcome)
 
         self.core.request(request, "simulator", answer, self.clock.read())
 
+    def _make(self, outcome: Outcome) -> None:
+        if isinstance(outcome, bytes) and self.core.leader and (cost_s := self.cost_s(outcome)):
+            self.compute(cost_s)
+
     def send(self, to: str, message: object) -> None:
+        if isinstance(message, Answer):
+            self._make(message.body)
         if isinstance(message, Append):
             self._cluster.log_oracle.leads(self.name, message.head.term)
         self._cluster.network.send(self, to, message)

@@ -1,6 +1,6 @@
 """Plans drawn from a seed: small sites, so that a run takes seconds."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from random import Random
 from typing import get_args
 
@@ -11,6 +11,7 @@ from wattlease.drill.scenario import Event, Fault, FaultKind, Scenario, Target, 
 from wattlease.model.site import SILENT_SHARE
 from wattlease.sim.plan import Mishap, MishapKind, Order, Plan
 from wattlease.sim.sites import busy_mw, draw_site
+from wattlease.sim.variations import DAY_S, VARIATIONS, end_s
 from wattlease.sim.zombies import ZOMBIE_S
 
 MONTH_S = 30 * 86_400
@@ -21,30 +22,47 @@ _RESTART_S = 3.0
 ROLLING_S = 40.0
 
 
-def draw_plan(seed: int) -> Plan:
-    """Two in five stay inside the fault budget, and so must meet every target."""
-    rng = Random(f"{seed} plan")
-    wild, span_s = rng.random() < 0.6, rng.uniform(20, 50)
-    scenario = draw_site(seed, rng, rng.randint(6, 24) if wild else rng.randint(20, 44), span_s)
+def draw_calm(seed: int, rng: Random, servers: int, without: Collection[str] = ()) -> Plan:
+    """A site, its jobs and its events, with a few variations and no faults."""
+    span_s = rng.uniform(20, 50)
+    scenario = draw_site(seed, rng, servers, span_s)
     events = tuple(
         _event(
             rng, scenario, f"e{number}", rng.uniform(BASELINE_S, span_s), hold_s=rng.uniform(4, 25)
         )
         for number in range(rng.choice((1, 1, 2, 3)))
     )
-    span_s = max(span_s, *(event.at_s + event.notice_s + event.deadline_s + 5 for event in events))
-    scenario = replace(scenario, events=events)
+    plan = Plan(replace(scenario, events=events), "budget")
+    for vary, share in VARIATIONS.items():
+        # Each has its own chance, so that leaving one out of a replay keeps the others.
+        name, own_rng = vary.__name__, Random(f"{seed} {vary.__name__}")
+        if own_rng.random() < share and name not in without:
+            plan = replace(vary(own_rng, plan), kinds=(*plan.kinds, name))
+    return plan
+
+
+def draw_plan(seed: int, without: Collection[str] = ()) -> Plan:
+    """Three in five stay inside the fault budget, and so must meet every target."""
+    rng = Random(f"{seed} plan")
+    wild = rng.random() < 0.4
+    plan = draw_calm(seed, rng, rng.randint(6, 24) if wild else rng.randint(20, 44), without)
+    scenario = plan.scenario
+    events = tuple(event for event in scenario.events if event.notice_s < DAY_S)
+    due_s = max(event.at_s + event.notice_s + event.deadline_s for event in events)
+    span_s = max(scenario.duration_s, due_s + 5)
     orders = tuple(_orders(rng, 0, span_s, rng.choice((0, 1, 3, 6))))
     if wild:
-        faults = tuple(_wild_fault(rng, scenario, span_s) for _ in range(rng.randint(0, 5)))
+        faults = tuple(_wild_fault(rng, events, span_s) for _ in range(rng.randint(0, 5)))
         mishaps = tuple(_mishaps(rng, events, orders, span_s))
     elif rng.random() < 0.15:
         faults, mishaps = (), (Mishap("rolling", events[0].at_s - rng.uniform(0, 5), ROLLING_S),)
+    elif rng.random() < 0.15:
+        faults, mishaps = (), ()
     else:
-        faults, mishaps = tuple(_budgeted_faults(rng, scenario, rng.choice(events))), ()
-    return _finish(
-        Plan(replace(scenario, faults=faults), "wild" if wild else "budget", mishaps, orders)
-    )
+        event = rng.choice((events[0], rng.choice(events)))
+        faults, mishaps = tuple(_budgeted_faults(rng, scenario, event)), ()
+    plan = replace(plan, scenario=replace(scenario, faults=faults), mishaps=mishaps, orders=orders)
+    return finish(replace(plan, standard="wild" if wild else "budget"))
 
 
 def draw_month(seed: int) -> Plan:
@@ -57,22 +75,20 @@ def draw_month(seed: int) -> Plan:
         events.append(event)
         faults += _budgeted_faults(rng, scenario, event)
         orders += _orders(rng, event.at_s - 10, event.at_s + 30, rng.choice((0, 1)), cancels=False)
-        ends_s.append(_end_s(event) + _RECOVERY_S)
-    skips = tuple((end_s, (MONTH_S - ends_s[-1]) / MONTH_EVENTS) for end_s in ends_s[1:])
+        ends_s.append(end_s(event) + _RECOVERY_S)
+    skips = tuple((at_s, (MONTH_S - ends_s[-1]) / MONTH_EVENTS) for at_s in ends_s[1:])
     scenario = replace(scenario, events=tuple(events), faults=tuple(faults))
-    return _finish(Plan(scenario, "budget", orders=tuple(orders), skips=skips))
+    return finish(Plan(scenario, "budget", orders=tuple(orders), skips=skips))
 
 
-def _end_s(event: Event) -> float:
-    return event.at_s + event.notice_s + event.deadline_s + event.hold_s
-
-
-def _finish(plan: Plan) -> Plan:
+def finish(plan: Plan) -> Plan:
     """Make it last until everything planned is over."""
     scenario = plan.scenario
     at_s = {event.id: event.at_s for event in scenario.events}
     duration_s = 1 + max(
-        *(_end_s(event) for event in scenario.events),
+        *map(end_s, scenario.events),
+        *(amend.at_s for options in plan.options.values() for amend in options.amendments),
+        *(flood.at_s + flood.for_s for flood in plan.floods),
         *(job.arrive_s or 0 for job in scenario.jobs),
         *((f.at_s or at_s.get(f.on_accept or "", 0)) + (f.for_s or 0) for f in scenario.faults),
         *(each.at_s + each.for_s + 2 * ZOMBIE_S * (each.kind == "zombie") for each in plan.mishaps),
@@ -101,9 +117,7 @@ def _event(rng: Random, scenario: Scenario, name: str, at_s: float, hold_s: floa
         hall=hall,
         take_offer=True,
     )
-    return (
-        replace(event, cancel_s=rng.uniform(at_s, _end_s(event))) if rng.random() < 0.2 else event
-    )
+    return replace(event, cancel_s=rng.uniform(at_s, end_s(event))) if rng.random() < 0.2 else event
 
 
 def _orders(
@@ -123,8 +137,8 @@ def _timed(rng: Random, event: Event, fault: Fault) -> Fault:
             None,
             event.at_s - rng.uniform(0, 0.3),
             due_s - rng.uniform(0, 2),
-            rng.uniform(event.at_s - 5, _end_s(event)),
-            _end_s(event) + rng.uniform(0, 3),
+            rng.uniform(event.at_s - 5, end_s(event)),
+            end_s(event) + rng.uniform(0, 3),
         )
     )
     return replace(fault, at_s=at_s, on_accept=event.id if at_s is None else None)
@@ -142,12 +156,14 @@ def _budgeted_faults(rng: Random, scenario: Scenario, event: Event) -> Iterator[
     for target, possible in kinds.items():
         fault = Fault(rng.choice(possible), target, at_s=0, for_s=rng.uniform(_RESTART_S, 25))
         if target == "agent":
-            fault = replace(fault, count=silent, pick=rng.choice(("hottest", "random", "racks")))
+            pick = rng.choice(("hottest", "hottest", "random", "racks", "hall"))
+            for_s = rng.choice((fault.for_s, end_s(event) - event.at_s + _RESTART_S))
+            fault = replace(fault, count=silent, pick=pick, for_s=for_s)
         if rng.random() < 0.7:
             yield _timed(rng, event, fault)
 
 
-def _wild_fault(rng: Random, scenario: Scenario, span_s: float) -> Fault:
+def _wild_fault(rng: Random, events: tuple[Event, ...], span_s: float) -> Fault:
     target: Target = rng.choice(
         ("leader", "leader", "follower", "controller", "relay", "store", "agent", "agent")
     )
@@ -156,7 +172,7 @@ def _wild_fault(rng: Random, scenario: Scenario, span_s: float) -> Fault:
     share = None if target == "leader" else rng.choice((None, None, 0.5, 1.0))
     for_s = rng.choice((rng.uniform(0, 1), rng.uniform(1, 6), rng.uniform(5, 20)))
     fault = Fault(rng.choice(kinds), target, rng.uniform(0, span_s), share=share, for_s=for_s)
-    return _timed(rng, rng.choice(scenario.events), fault) if rng.random() < 0.5 else fault
+    return _timed(rng, rng.choice(events), fault) if rng.random() < 0.5 else fault
 
 
 def _mishaps(
@@ -165,7 +181,7 @@ def _mishaps(
     """Each run has only a few kinds, so that those few meet each other often."""
     kinds: list[MishapKind] = rng.sample(get_args(MishapKind), rng.randint(1, 5))
     moments_s = [*(event.at_s for event in events), *(order.at_s for order in orders)]
-    moments_s += map(_end_s, events)
+    moments_s += map(end_s, events)
     for _ in range(rng.randint(1, 9)):
         near_s = max(0.0, rng.choice(moments_s) - rng.uniform(0, 1))
         at_s = rng.choice((near_s, rng.uniform(0, span_s)))

@@ -53,7 +53,8 @@ class Faults:
 
     def strike(self, kind: FaultKind, target: Target, names: list[str], for_s: float) -> None:
         """A fault on nodes that the caller has picked."""
-        self._hit(Fault(kind, target, at_s=self._world.t_s, for_s=for_s), names)
+        if names:
+            self._hit(Fault(kind, target, at_s=self._world.t_s, for_s=for_s), names)
 
     def _hit(self, fault: Fault, names: list[str]) -> None:
         self._write(fault, names, "begin")

@@ -1,6 +1,6 @@
 """What must be true again some time after the last fault."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
 
 from wattlease.model.views import JobView
@@ -10,16 +10,22 @@ from wattlease.sim.cluster import Cluster
 
 def copies(cluster: Cluster, clients: Clients) -> list[int]:
     """For each unfinished job's newest acknowledged checkpoint: its least-copied shard's copies."""
-    storage = cluster.storage
     # The one that a job heard of is deleted once a newer one is in the log, heard of or not.
-    numbers: defaultdict[int, set[int]] = defaultdict(set)
-    for key in storage.digests:
-        numbers[key.job].add(key.number)
+    logged = _logged_checkpoints(cluster)
     return [
-        max(len(storage.holders(job, n, ranks)) for n in {heard, *numbers[job]} if n >= heard)
+        len(cluster.storage.holders(job, max(heard, logged[job]), ranks))
         for job, (heard, ranks) in cluster.plant.unfinished().items()
         if job not in clients.cancelled
     ]
+
+
+def _logged_checkpoints(cluster: Cluster) -> Counter[int]:
+    """By job: the number of the newest that any controller has seen committed."""
+    newest = Counter[int]()
+    for controller in cluster.controllers:
+        jobs = controller.core.ledger.state.jobs if controller.alive else {}
+        newest |= Counter({n: job.checkpoint.number for n, job in jobs.items() if job.checkpoint})
+    return newest
 
 
 def ailments(cluster: Cluster, clients: Clients, jobs: list[JobView]) -> Iterator[str]:
@@ -49,7 +55,12 @@ def ailments(cluster: Cluster, clients: Clients, jobs: list[JobView]) -> Iterato
 def _job_ailments(cluster: Cluster, jobs: list[JobView]) -> Iterator[str]:
     site = cluster.site
     ranks = {server.name: server.agent.hardware.scan() for server in cluster.servers}
-    free = Counter((each.type, each.hall) for each in site.servers if ranks[each.name] is None)
+    busy = cluster.plant.unregistered()
+    free = Counter(
+        (each.type, each.hall)
+        for index, each in enumerate(site.servers)
+        if ranks[each.name] is None and index not in busy
+    )
     for job in jobs:
         if job.state in ("queued", "parked"):
             kind = site.workload_named[job.spec.workload].server_type

@@ -56,7 +56,8 @@ class Network:
         data = _encode(message)
         if self.open(sender.name, receiver) and receiver in self.processes:
             for delay_s in self._delays(sender.name, receiver):
-                self._world.after(delay_s, self.processes[receiver].deliver, sender.name, data)
+                deliver = self.processes[receiver].deliver
+                self._world.after(sender.busy_s + delay_s, deliver, sender.name, data)
 
     def _delays(self, sender: str, receiver: str) -> list[float]:
         """One for each copy that arrives."""

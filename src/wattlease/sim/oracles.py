@@ -21,6 +21,10 @@ class LogOracle:
         self._leaders: dict[int, str] = {}
         self._answered: defaultdict[int, dict[str, float]] = defaultdict(dict)
 
+    @property
+    def terms_led(self) -> int:
+        return len(self._leaders)
+
     def leads(self, name: str, term: int) -> None:
         if self._leaders.setdefault(term, name) != name:
             raise ViolationError("reads", f"{name} and {self._leaders[term]} both led term {term}")

@@ -1,6 +1,7 @@
 """One simulated run, from a plan to the verdict on its record."""
 
 import traceback
+from collections.abc import Iterator
 from hashlib import blake2s
 
 import msgspec
@@ -11,23 +12,26 @@ from wattlease.drill import record as lines
 from wattlease.drill.checks import judge
 from wattlease.drill.checks.baseline import BASELINE_S
 from wattlease.drill.checks.figures import Figures
-from wattlease.drill.checks.findings import Finding, Rule
+from wattlease.drill.checks.findings import Finding, Rule, Terms
 from wattlease.drill.genesis import Genesis
 from wattlease.drill.record import Meter, Record
 from wattlease.drill.script import terms_of
 from wattlease.model.api import SubmitJob
-from wattlease.sim import allowances, healing
+from wattlease.sim import allowances, floods, healing, offers, windows
 from wattlease.sim.clients import Clients
 from wattlease.sim.cluster import Cluster
 from wattlease.sim.disks import Disks
 from wattlease.sim.faults import Faults
+from wattlease.sim.grid import PLAIN
 from wattlease.sim.mishaps import Mishaps
 from wattlease.sim.parts import PRODUCTION, Parts
 from wattlease.sim.plan import Plan
+from wattlease.sim.site_meter import SimSiteMeter
 from wattlease.sim.world import Trace, ViolationError, World
 
 WARM_UP_S = 300
 HEAL_S = 300
+VERDICTS_S = 1.0
 READ_EVERY_S = {"drill": 0.15, "budget": 0.45, "wild": 0.45}
 
 EXCUSED: dict[str, tuple[Rule, ...]] = {
@@ -42,6 +46,7 @@ class Outcome(Struct):
     seed: int
     standard: str
     servers: int
+    kinds: tuple[str, ...]
     violations: list[Finding]
     misses: list[Finding]
     figures: Figures | None
@@ -56,6 +61,9 @@ class Run:
         self.world = World(plan.scenario.seed, trace)
         self.cluster = Cluster(self.world, Genesis(plan.scenario), parts, plan.standard != "drill")
         self._clients = Clients(self.cluster, self._on_accept)
+        if plan.site_meter:
+            SimSiteMeter(self.cluster, plan.site_meter)
+        self._first_terms = 0
         self._disowned: list[lines.InstanceStop] = []
         self.record = Record(Meter.from_rows([]), [])
 
@@ -66,6 +74,8 @@ class Run:
             self.world.run_for(self._scenario.duration_s + 0.1)
             if self._plan.standard != "drill":
                 self._heal()
+                self._clients.grid.read_verdicts()
+                self.world.run_for(VERDICTS_S)
         except ViolationError as violation:
             return self._conclude(violation.finding)
         except Exception as error:  # Whatever a core raises is a result, and must not end a sweep.
@@ -86,6 +96,7 @@ class Run:
                 doing = status.doing if status else "no status read was answered"
                 raise ViolationError("process", f"the site never became steady: {doing}")
         self.cluster.begin()
+        self._first_terms = self.cluster.log_oracle.terms_led
 
     def _schedule(self) -> None:
         plan, cluster, clients, at = self._plan, self.cluster, self._clients, self.world.at
@@ -94,7 +105,9 @@ class Run:
         mishaps = Mishaps(cluster, self._faults, disks, clients)
         self._disowned = mishaps.zombies.disowned
         for event in self._scenario.events:
-            at(event.at_s, clients.send_event, event)
+            at(event.at_s, clients.grid.begin, event, plan.options.get(event.id, PLAIN))
+        for flood in plan.floods:
+            at(flood.at_s, floods.begin, cluster, clients, flood)
         for job in cluster.genesis.arrivals:
             at(job.at_s, clients.submit, SubmitJob(job.id, job.spec))
         for fault in self._scenario.faults:
@@ -109,7 +122,7 @@ class Run:
 
     def _on_accept(self, event_id: str) -> None:
         for fault in self._scenario.faults:
-            if fault.on_accept in (event_id, event_id.removesuffix("-offer")):
+            if fault.on_accept == event_id:
                 self._faults.inject(fault)
 
     def _heal(self) -> None:
@@ -120,25 +133,53 @@ class Run:
             self.world.run_for(0.1)
             if clients.jobs is not None:
                 ailments = list(healing.ailments(self.cluster, clients, clients.jobs))
-            if not (ailments or clients.waiting or self._faults.in_force):
+            owing = any(
+                each.due_s < self.world.t_s + HEAL_S and self.world.t_s < each.end_s
+                for each in clients.grid.commitments
+            )
+            if not (ailments or owing or clients.waiting or self._faults.in_force):
                 return
         ailments = ailments or ["a request has no answer, or a fault found no leader to hit"]
         raise ViolationError("process", f"not healed after {HEAL_S} s: {'; '.join(ailments[:5])}")
+
+    def _as_judged(self) -> tuple[Record, Terms]:
+        """What the drill's checkers are given."""
+        terms, grid = terms_of(self._scenario), self._clients.grid
+        if self._plan.standard == "drill":
+            return self.record, terms
+        *history, audit = self.record.history
+        if self._plan.standard == "wild":
+            history = allowances.without_late(history, set(grid.turned_down))
+        history = allowances.with_disowned(history, self._disowned)
+        history = allowances.without_amended(history, grid.commitments)
+        # The client knows of more offers than the record shows, so `offers` checks them all.
+        expected = (replace(x, take_offer=False) for x in terms.events if x.expect != "either")
+        terms = replace(terms, reads_per_s=0.0, events=tuple(expected))
+        return Record(self.record.meter, [*history, audit]), terms
+
+    def _own_findings(self) -> Iterator[Finding]:
+        grid, site, faults = self._clients.grid, self.cluster.site, self.record.lines(lines.Fault)
+        yield from windows.check(self.record, grid.commitments, site.ratings)
+        yield from offers.check(grid.refused_offers, grid.acceptances_s, faults, site)
+        if self._plan.standard == "budget":
+            for name, problem in grid.turned_down.items():
+                yield Finding("incomplete", f"{name} got an error: {problem.message}")
+        calm = not self._plan.mishaps and all(x.target in ("agent", "store") for x in faults)
+        elections = self.cluster.log_oracle.terms_led - self._first_terms
+        if calm and self.world.zero and elections:
+            yield Finding("process", f"{elections} elections, with no controller or relay at fault")
 
     def _conclude(self, stopped_by: Finding | None) -> Outcome:
         cluster, plan = self.cluster, self._plan
         counts = healing.copies(cluster, self._clients)
         audit = lines.CopiesAudit(self.world.t_s, counts.count(0), counts.count(1))
         meter = Meter.from_rows([sample.values() for sample in cluster.samples])
+        meter.power_w()[:] += cluster.overhead_w
         self.record = Record(meter, [*lines.merge(cluster.history), audit])
-        terms, history = terms_of(self._scenario), self.record.history[:-1]
-        if plan.standard != "drill":
-            terms = replace(terms, reads_per_s=0.0)
-            late = set(self._clients.turned_down if plan.standard == "wild" else ())
-            terms, history = allowances.without_late(terms, history, late)
-            history = allowances.with_disowned(history, self._disowned)
-        judgement = judge(Record(meter, [*history, audit]), terms)
+        judgement = judge(*self._as_judged())
         findings = judgement.findings
+        if plan.standard != "drill":
+            findings = [*findings, *self._own_findings()]
         if stopped_by:
             findings = [stopped_by, *(each for each in findings if each.rule != "incomplete")]
         fingerprint = blake2s(meter.rows.tobytes(), digest_size=8)
@@ -147,6 +188,7 @@ class Run:
             self._scenario.seed,
             plan.standard,
             self._scenario.servers,
+            plan.kinds,
             [each for each in findings if each.rule not in EXCUSED[plan.standard]],
             [each for each in findings if each.rule in EXCUSED[plan.standard]],
             judgement.figures,

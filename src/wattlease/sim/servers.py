@@ -14,7 +14,7 @@ from wattlease.plant.server import PlantServer
 from wattlease.plant.shipper import PlantShipper
 from wattlease.sim.oracles import LeaseOracle
 from wattlease.sim.shipper import SimTransfer
-from wattlease.sim.world import Clock, Process
+from wattlease.sim.world import Clock, Process, ViolationError
 
 if TYPE_CHECKING:
     from wattlease.sim.cluster import Cluster
@@ -54,7 +54,7 @@ class WatchedServer(PlantServer):
     def __init__(self, server: Server, process: Process) -> None:
         cluster = server.cluster
         super().__init__(cluster.board, server.index, cluster.world.clock, server.rng, server.files)
-        self._process, self._oracle = process, server.oracle
+        self._process, self._oracle, self._server = process, server.oracle, server
 
     def _effect(self, what: str, **fields: object) -> None:
         self._process.effect()
@@ -71,6 +71,9 @@ class WatchedServer(PlantServer):
 
     def shut_down(self) -> None:
         self._effect("shut_down")
+        if self._server.index in self._server.cluster.plant.unregistered():
+            problem = f"{self._server.name} was switched off while it ran unregistered work"
+            raise ViolationError("unpausable", problem)
         super().shut_down()
 
     def launch(self, start: Start) -> None:

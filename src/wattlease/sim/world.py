@@ -112,6 +112,8 @@ class Process:
         self._held_down = 1
         self._frozen = 0
         self._inbox: deque[tuple[Action, tuple[Any, ...]]] = deque()
+        self._busy_until = 0.0
+        self._backlog: deque[tuple[int, Action, tuple[Any, ...]]] = deque()
         self._timer_at = inf
         self._ticks = (0, 0)
         self._fuse: tuple[int, Callable[[], None]] | None = None
@@ -186,10 +188,27 @@ class Process:
         """Do something in this process, unless it has died by then."""
         self.world.after(delay_s, self.call, self.life, action, *arguments)
 
+    @property
+    def busy_s(self) -> float:
+        """How long the work that it has begun will still take."""
+        return max(0.0, self._busy_until - self.world.now)
+
+    def compute(self, seconds: float) -> None:
+        """Take this long over the present step. Timers and messages wait in line meanwhile."""
+        self._busy_until = self.world.now + self.busy_s + seconds
+        self.world.after(self.busy_s + LATENESS_S[0], self._catch_up)
+
+    def _catch_up(self) -> None:
+        while self._backlog and not self.busy_s:
+            life, action, arguments = self._backlog.popleft()
+            self.call(life, action, *arguments)
+
     def call(self, life: int, action: Action, *arguments: Any) -> None:
         if self.alive and life == self.life:
             if self._frozen:
                 self._inbox.append((action, arguments))
+            elif self.world.now < self._busy_until:
+                self._backlog.append((life, action, arguments))
             else:
                 self._run(action, arguments)
 
@@ -212,7 +231,7 @@ class Process:
             return
         self._timer_at = inf
         if self.responsive:
-            self._run(self._tick_if_due, ())
+            self.call(self.life, self._tick_if_due)
 
     def _tick_if_due(self) -> None:
         if self.clock.read() < self.wake_at:

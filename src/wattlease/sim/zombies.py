@@ -3,6 +3,7 @@
 from wattlease.drill.record import InstanceStop
 from wattlease.drill.scenario import FaultKind
 from wattlease.model import api
+from wattlease.plant.hardware import WORK_VARIABLE
 from wattlease.sim.clients import Clients
 from wattlease.sim.cluster import Cluster
 from wattlease.sim.faults import Faults
@@ -40,7 +41,7 @@ class Zombies:
         rank, running = server.agent.hardware.scan(), self._cluster.genesis.running
         if rank is None or rank.job > len(running):
             return False
-        return rank.pausable and not running[rank.job - 1].spec.env
+        return rank.pausable and WORK_VARIABLE not in running[rank.job - 1].spec.env
 
     def _declare_dead(self, server: Server, for_s: float) -> None:
         rank = server.agent.hardware.scan()
