@@ -1,10 +1,13 @@
 """What random runs do that no controller could answer for, taken out before they are judged."""
 
+from collections.abc import Iterable
 from math import inf
+
+from msgspec.structs import replace
 
 from wattlease.drill.record import (
     CheckpointAck,
-    EventCancelled,
+    EventAnswer,
     EventSent,
     InstanceStop,
     Line,
@@ -18,10 +21,21 @@ def without_late(history: list[Line], late: set[str]) -> list[Line]:
     return [line for line in history if not (isinstance(line, EventSent) and line.id in late)]
 
 
-def without_amended(history: list[Line], commitments: list[Commitment]) -> list[Line]:
-    """A record has no line for an amendment, so `windows` judges these in place of its checkers."""
-    amended = (each.sent for each in commitments if each.revision)
-    return merge(history, (EventCancelled(sent.t_s, sent.id) for sent in amended))
+def as_limits(history: list[Line], commitments: Iterable[Commitment]) -> list[Line]:
+    """Show each event as a limit at its easiest target, over the window that it ended up with."""
+    named = {each.sent.id: each for each in commitments}
+
+    def shown(line: Line) -> Line:
+        if not isinstance(line, EventSent | EventAnswer) or line.id not in named:
+            return line
+        event = named[line.id]
+        limit_mw = max(target_mw for _, target_mw in event.targets)
+        if isinstance(line, EventAnswer):
+            return replace(line, target_mw=limit_mw) if event.revision else line
+        times = {"start_s": event.start_s, "deadline_s": event.deadline_s, "hold_s": event.hold_s}
+        return replace(line, **times, drop_mw=None, limit_mw=limit_mw)
+
+    return list(map(shown, history))
 
 
 def with_disowned(history: list[Line], disowned: list[InstanceStop]) -> list[Line]:

@@ -27,6 +27,8 @@ class Commitment:
     cancelled_s: float = inf
     floor_mw: float = inf
     """At its start: a level that any controller could hold, with the fault budget spent."""
+    fallen_mw: float = 0.0
+    """How far the true load fell between its booking and its start."""
     last_view: EventView | None = field(default=None, repr=False)
 
     @classmethod
@@ -41,6 +43,16 @@ class Commitment:
     @property
     def end_s(self) -> float:
         return min(self.due_s + self.hold_s, self.cancelled_s)
+
+    @property
+    def fixed(self) -> bool:
+        """Its target does not follow the load."""
+        return bool(self.revision) or self.answer.request.baseline_mw is not None
+
+    @property
+    def out_of_reach(self) -> bool:
+        """So little load was left that only the stated target is owed, and an honest verdict."""
+        return self.fallen_mw > 0 and self.targets[0][1] - self.fallen_mw < self.floor_mw
 
     def spans(self) -> list[Span]:
         until_s = [*(since_s for since_s, _ in self.targets[1:]), inf]

@@ -37,7 +37,7 @@ READ_EVERY_S = {"drill": 0.15, "budget": 0.45, "wild": 0.45}
 EXCUSED: dict[str, tuple[Rule, ...]] = {
     "drill": (),
     "budget": ("baseline",),
-    "wild": ("baseline", "deadline", "delivery", "offer"),
+    "wild": ("baseline", "deadline", "delivery", "offer", "fault"),
 }
 """Reported as misses. A few servers' meters cannot hold a baseline to 1% while one is silent."""
 
@@ -151,15 +151,18 @@ class Run:
         if self._plan.standard == "wild":
             history = allowances.without_late(history, set(grid.turned_down))
         history = allowances.with_disowned(history, self._disowned)
-        history = allowances.without_amended(history, grid.commitments)
+        history = allowances.as_limits(history, (x for x in grid.commitments if x.fixed))
+        windows.note_falls(Record(self.record.meter, history), grid.commitments, terms.servers)
+        history = allowances.as_limits(history, (x for x in grid.commitments if x.out_of_reach))
         # The client knows of more offers than the record shows, so `offers` checks them all.
-        expected = (replace(x, take_offer=False) for x in terms.events if x.expect != "either")
+        sent = {line.id for line in history if isinstance(line, lines.EventSent)}
+        expected = (replace(x, take_offer=False) for x in terms.events if x.id in sent)
         terms = replace(terms, reads_per_s=0.0, events=tuple(expected))
         return Record(self.record.meter, [*history, audit]), terms
 
     def _own_findings(self) -> Iterator[Finding]:
         grid, site, faults = self._clients.grid, self.cluster.site, self.record.lines(lines.Fault)
-        yield from windows.check(self.record, grid.commitments, site.ratings)
+        yield from windows.check(self.record.meter, grid.commitments, site.ratings)
         yield from offers.check(grid.refused_offers, grid.acceptances_s, faults, site)
         if self._plan.standard == "budget":
             for name, problem in grid.turned_down.items():
