@@ -169,8 +169,8 @@ class Run:
                 yield Finding("incomplete", f"{name} got an error: {problem.message}")
         calm = not self._plan.mishaps and all(x.target in ("agent", "store") for x in faults)
         elections = self.cluster.log_oracle.terms_led - self._first_terms
-        if calm and self.world.zero and elections:
-            yield Finding("process", f"{elections} elections, with no controller or relay at fault")
+        if self._plan.floods and calm and self.world.zero and elections:
+            yield Finding("process", f"{elections} elections, with no fault but a flood of reads")
 
     def _conclude(self, stopped_by: Finding | None) -> Outcome:
         cluster, plan = self.cluster, self._plan
