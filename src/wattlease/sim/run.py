@@ -20,6 +20,7 @@ from wattlease.model.api import SubmitJob
 from wattlease.sim import allowances, floods, healing, offers, windows
 from wattlease.sim.clients import Clients
 from wattlease.sim.cluster import Cluster
+from wattlease.sim.commitments import Commitment
 from wattlease.sim.disks import Disks
 from wattlease.sim.faults import Faults
 from wattlease.sim.grid import PLAIN
@@ -66,6 +67,10 @@ class Run:
         self._first_terms = 0
         self._disowned: list[lines.InstanceStop] = []
         self.record = Record(Meter.from_rows([]), [])
+
+    @property
+    def commitments(self) -> list[Commitment]:
+        return self._clients.grid.commitments
 
     def play(self) -> Outcome:
         try:
