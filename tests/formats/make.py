@@ -1,0 +1,246 @@
+"""Made the folder `0.1.0`. It runs only on that release, which is commit 53c26d2.
+
+    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.1.0
+
+The two JSON files in `expected` are that release's own reading of the log and the site file.
+"""
+
+import json
+import shutil
+import sys
+import tempfile
+import time
+from contextlib import closing
+from datetime import UTC, datetime, timedelta
+from hashlib import sha256
+from pathlib import Path
+
+from blake3 import blake3
+
+from tests.formats.plain import plain
+from wattlease import raft
+from wattlease.api.profile import Profile
+from wattlease.cli.setup import load_site
+from wattlease.ledger import entries as e
+from wattlease.ledger.records import FORMAT, Event, Point, State
+from wattlease.ledger.state import Ledger, encode
+from wattlease.model.api import EventRequest
+from wattlease.model.copies import Fence, Relocation
+from wattlease.model.jobs import ExitCheckpoint, JobSpec, Manifest, Shard, ShardKey
+from wattlease.model.tasks import Start
+from wattlease.runtime import backups, genesis, logdisk
+from wattlease.runtime.jobs.runner import ProcessRunner
+from wattlease.runtime.jobs.settings import JobSettings
+from wattlease.runtime.keys import ClusterKey, roles
+from wattlease.runtime.logs import Log
+from wattlease.runtime.stores.disk import Draft, ShardDisk
+from wattlease.runtime.stores.pack import pack_files
+from wattlease.runtime.tokens import Identity, Tokens
+
+CLUSTER = "test-only"
+NOON = datetime(2026, 6, 1, 12, tzinfo=UTC)
+STREAM = pack_files({"state": b"step 100"})
+SHARD = Shard(len(STREAM), blake3(STREAM).digest(), ("s0", "s1"))
+API_JOB = JobSpec("solver", ("solve", "ø"), pause="step", pause_s=2, checkpoint="api")
+EXIT_JOB = JobSpec(
+    "solver",
+    ("solve",),
+    weight=2.5,
+    pause="freeze",
+    checkpoint="exit",
+    on_exit=ExitCheckpoint(("*.restart",), ("solve", "--resume"), signal="SIGUSR1"),
+    env={"MODE": "fast"},
+)
+SITE = """\
+name = "Tromsø"
+ramp_mw_per_s = "1MW/s"
+storage_gb_per_s = "2GB/s"
+inventory = "inventory.csv"
+servers = [{ names = "n[00-19]", type = "cpu", hall = "a", rack_size = 4 }]
+controllers = [{ name = "c0", address = "127.0.0.1:7400", api = "127.0.0.1:7443" }]
+relays = [{ name = "r0", address = "127.0.0.1:7410" }, { name = "r1", address = "127.0.0.1:7411" }]
+stores = [
+    { name = "s0", address = "127.0.0.1:7420", hall = "a" },
+    { name = "s1", address = "127.0.0.1:7421", hall = "b" },
+    { name = "s2", address = "127.0.0.1:7422" },
+]
+ratings = { cap_settle_s = "2s", meter_lag_s = "500ms", cap_fail_rate = "3%" }
+timing = { lease_s = "4.6s" }
+store = { scrub_rest_s = "10min" }
+jobs = { cgroups = false }
+
+[[server_types]]
+name = "cpu"
+idle_w = "300W"
+min_cap_w = "930W"
+peak_w = "1.5kW"
+checkpoint_w = "90W"
+
+[[workloads]]
+name = "solver"
+server_type = "cpu"
+busy_w = "1.4kW"
+swing = "3%"
+swing_period_s = "4s"
+slowdown = 0.5
+"""
+INVENTORY = "Name,Type,Hall,Rack,Host\nn[20-29],cpu,b,B-1,127.0.1.[1-10]\n"
+
+
+class History:
+    """Each round adds one of everything, on ids and servers of its own."""
+
+    def __init__(self):
+        self.ledger, self.records, self.at = Ledger(State()), [], NOON
+        self._servers = (f"n{number:02}" for number in range(30))
+
+    def log(self, change, actor=""):
+        self.records.append(encode(e.Record(FORMAT, self.at, actor, change)))
+        self.ledger.apply(self.records[-1])
+
+    def add_round(self, name):
+        self._add_jobs(name)
+        self._add_events(name)
+        for sleep in ("stopping", "off", "waking"):
+            self.log(e.SleepChanged([next(self._servers)], sleep))
+        for service in ("drained", "dead"):
+            self.log(e.ServiceChanged(next(self._servers), service), "operator")
+        self.log(e.Noted("member removed", "c1"), "operator")
+
+    def _add_events(self, name):
+        for verdict, power_w in (("kept", 19_000.0), ("missed", 23_000.0)):
+            self._trace(self._answer(f"{name}-{verdict}"), range(32), power_w)
+        self._trace(self._answer(f"{name}-unknown", hall="a"), range(15), 19_000.0)
+        cancelled = self._answer(f"{name}-cancelled")
+        self.at += timedelta(seconds=20)
+        self.log(e.EventCancelled(cancelled), "grid")
+        self._trace(cancelled, range(22), 19_000.0)
+        self._answer(f"{name}-booked", start=self.at.replace(year=2099))
+        request = EventRequest(f"{name}-refused", 10, 20, limit_mw=0.001)
+        refusal = Event(request, self.at, 30_000.0, "grid", None, 12_000.0, "the lowest caps")
+        self.log(e.EventAnswered(refusal), "grid")
+        self._trace(self._answer(f"{name}-open"), range(15), 19_000.0, closed=False)
+
+    def _answer(self, name, **terms):
+        self.at += timedelta(hours=1)
+        request = EventRequest(name, 10, 20, drop_mw=0.01, **terms)
+        event = Event(request, request.start or self.at, 30_000.0, "grid", 20_000.0)
+        self.log(e.EventAnswered(event), "grid")
+        return name
+
+    def _trace(self, name, seconds, power_w, closed=True):
+        points = [Point(float(s), power_w if s > 4 else 30_000.0, 0.0, 0.8) for s in seconds]
+        self.at += timedelta(seconds=len(points))
+        self.log(e.EventWatched(name, points, {1: 6.5}, 0.5, False, closed))
+
+    def _add_jobs(self, name):
+        job = self._start(f"{name}-running", API_JOB)
+        self.log(e.JobLeaving(job.number, job.token, "moved"), "operator")
+        self.log(e.JobStaying(job.number, job.token))
+        self._save(job)
+        self.log(e.CopiesMoved([Relocation(ShardKey(job.number, 7, 0), ("s0", "s2"))]))
+        job = self._start(f"{name}-leaving", EXIT_JOB)
+        self.log(e.JobLeaving(job.number, job.token, "moved", "b"), "operator")
+        job = self._start(f"{name}-parked", API_JOB)
+        self.log(e.JobLeaving(job.number, job.token, "parked"))
+        self._save(job, held=True)
+        self.log(e.JobStopped(job.number, job.token))
+        job = self._start(f"{name}-stopping", API_JOB)
+        self.log(e.JobStopping(job.number, job.token, "crashed", "queued", "exit 1", True))
+        for end, why in (("done", "done"), ("failed", "crashed")):
+            job = self._start(f"{name}-{end}", EXIT_JOB)
+            self.log(e.JobStopping(job.number, job.token, why, end))
+            self.log(e.JobStopped(job.number, job.token))
+        self._start(f"{name}-slurm", JobSpec("solver", external=f"slurm:{len(self.records)}"))
+        self._submit(f"{name}-queued", API_JOB)
+        self.log(e.JobCancelled(self._submit(f"{name}-cancelled", API_JOB).number), "operator")
+
+    def _submit(self, name, spec):
+        self.log(e.JobSubmitted(name, spec), "operator")
+        return self.ledger.job_named[name]
+
+    def _start(self, name, spec):
+        job = self._submit(name, spec)
+        self.log(e.JobPlaced(job.number, 0, (next(self._servers),), (77,)))
+        return job
+
+    def _save(self, job, held=False):
+        self.log(e.JobCheckpointed(job.number, Manifest(7, job.token, 100.0, (SHARD,)), held))
+
+
+def make_site(out):
+    (out / "site.toml").write_text(SITE, "utf-8")
+    (out / "inventory.csv").write_text(INVENTORY, "utf-8")
+    site = load_site(out / "site.toml")
+    expect(out, "site", site)
+    return site
+
+
+def make_log(out, site):
+    """The first round is in the snapshot, and the second in the entries after it."""
+    history, folder = History(), out / "controller"
+    history.add_round("early")
+    genesis.create_logs(site, CLUSTER, {"c0": folder}, encode(history.ledger.state))
+    history.records.clear()
+    history.add_round("late")
+    standing = raft.Standing(term=2, voted_for="c0", boots={"c0": 1 << 32})
+    with closing(logdisk.LogDisk(folder)) as disk:
+        for index, data in enumerate([b"", *history.records], start=2):
+            entry = raft.Entry(index, 2, data)
+            disk.write([raft.Write(index, standing, index - 1, None, index, [entry])])
+    backups.save(backups.take(folder, history.at), out / "backup")
+    expect(out, "ledger", history.ledger.state)
+
+
+def make_store(out):
+    with closing(ShardDisk(out / "store", CLUSTER, Log("s0"))) as disk:
+        disk.save_fences([Fence(1, 1, 7), Fence(3, 3, 7)], [])
+        for job in (1, 3):
+            with closing(Draft(disk)) as draft:
+                draft.write(STREAM)
+                draft.publish(ShardKey(job, 7, 0), SHARD.digest)
+
+
+def make_agent(out):
+    """The folder of a rank that is running, without the ids of this boot and its processes."""
+    spec = JobSpec("solver", ("/bin/sh", "-c", "echo step 1; exec sleep 60"), pause="freeze")
+    with tempfile.TemporaryDirectory() as folder:
+        runner = ProcessRunner(folder, "n00", JobSettings(cgroups=False))
+        runner.launch(Start(77, 5, 3, "sleeper", spec, 0, ("127.0.0.1",), number=7))
+        runner.save(8, hold=False)
+        while not runner.log(3):
+            time.sleep(0.05)
+        shutil.copytree(folder, out / "agent")
+        while runner.scan():
+            runner.stop("done")
+    record = out / "agent" / "active" / "5"
+    record.write_text(json.dumps(json.loads(record.read_bytes()) | {"boot": "", "keeper": [0, 0]}))
+
+
+def make_keys(out, site):
+    folder = out / "test-only-keys"
+    cluster = ClusterKey(1, CLUSTER, 1, {1: b"test only: this is not a secret."})
+    cluster.save(folder / "cluster.key")
+    for name in ("c0", "r0", "s1", "n00"):
+        cluster.issue(site, roles(site)[name], name).save(folder / name / "node.key")
+    tokens = Tokens()
+    tokens._by_hash[sha256(b"wl_test-only").hexdigest()] = Identity("utility", "grid")
+    tokens.save(folder / "tokens.json")
+    Profile(("127.0.0.1:7443",), "ca.pem", token="wl_test-only").write(folder / "utility.toml")
+
+
+def expect(out, name, value):
+    (out / "expected" / f"{name}.json").write_text(json.dumps(plain(value)) + "\n")
+
+
+def main(out):
+    (out / "expected").mkdir(parents=True)
+    site = make_site(out)
+    make_log(out, site)
+    make_store(out)
+    make_agent(out)
+    make_keys(out, site)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))

@@ -1,0 +1,144 @@
+"""What release 0.1.0 stored opens whole. `make.py` made the files."""
+
+import json
+import os
+import shutil
+import subprocess
+from contextlib import closing
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.formats.plain import differences, plain
+from tests.runtime.rig import keyrings, on_loop, small_site, until
+from wattlease import raft
+from wattlease.api.profile import Profile
+from wattlease.cli.setup import load_site
+from wattlease.ledger.records import FORMAT
+from wattlease.ledger.state import decode, encode
+from wattlease.model import api
+from wattlease.model.copies import Fence
+from wattlease.model.jobs import ShardKey
+from wattlease.runtime import backups, genesis
+from wattlease.runtime.controller import Controller
+from wattlease.runtime.jobs import procfs
+from wattlease.runtime.jobs.folders import Launch
+from wattlease.runtime.jobs.runner import ProcessRunner
+from wattlease.runtime.keys import ClusterKey, load_node_keys
+from wattlease.runtime.logdisk import LogDisk
+from wattlease.runtime.logs import Log
+from wattlease.runtime.stores import pack
+from wattlease.runtime.stores.disk import ShardDisk
+from wattlease.runtime.stores.survey import holds_intact
+from wattlease.runtime.tokens import Identity, Tokens
+
+RELEASED = Path(__file__).parent / "0.1.0"
+LEDGER = json.loads((RELEASED / "expected" / "ledger.json").read_bytes())
+ROUNDS = ("early", "late")
+
+
+@pytest.fixture
+def old(tmp_path):
+    """A copy, since opening may change it, and git keeps no file private."""
+    copy = shutil.copytree(RELEASED, tmp_path / "old")
+    for path in (copy / "test-only-keys").rglob("*.*"):
+        path.chmod(0o600)
+    return copy
+
+
+def lost_from(state, but=()):
+    kept = {key: value for key, value in LEDGER.items() if key not in ("format", *but)}
+    return list(differences(kept, plain(state)))
+
+
+def test_the_site_file(old):
+    expected = json.loads((old / "expected" / "site.json").read_bytes())
+    assert list(differences(expected, plain(load_site(old / "site.toml")))) == []
+
+
+def test_the_log_and_the_next_snapshot_of_it(old):
+    genesis.claim(old / "controller", "test-only")
+    with closing(LogDisk(old / "controller")) as disk:
+        state = backups.replay(disk.load())
+    assert lost_from(state) == []
+    assert (state.format, decode(encode(state))) == (FORMAT, state)
+
+
+def test_the_backup_restores(old):
+    backup = backups.load(old / "backup")
+    stored = backups.refound(backup, raft.Member("c0", "127.0.0.1:1"), datetime.now(UTC))
+    assert backup.cluster_id == "test-only"
+    assert lost_from(decode(stored.snapshot.data), but=("last_job", "last_token")) == []
+
+
+@on_loop
+async def test_a_controller_leads_from_the_log_and_gives_the_same_answers(old):
+    free = small_site(relays=2)
+    site = load_site(old / "site.toml")
+    site = replace(site, controllers=free.controllers[:1], relays=free.relays, stores=free.stores)
+    with (
+        closing(LogDisk(old / "controller")) as disk,
+        closing(Controller(site, keyrings(site)["c0"], disk, Tokens())) as controller,
+    ):
+
+        async def ask(request):
+            return msgspec.json.decode(await controller.request(request, "grid"))
+
+        await until(lambda: controller.health().ready)
+        for name, event in LEDGER["events"].items():
+            request = msgspec.convert(event["request"], api.EventRequest)
+            again = await ask(api.SubmitEvent(request))
+            assert again["result"] == ("refused" if name.endswith("refused") else "accepted")
+        for verdict in ("kept", "missed", "unknown"):
+            views = [await ask(api.GetEvent(f"{name}-{verdict}")) for name in ROUNDS]
+            assert [view["verdict"] for view in views] == [verdict] * 2
+        jobs = (await ask(api.ListJobs()))["items"]
+        assert [job["id"] for job in jobs] == [job["id"] for job in LEDGER["jobs"].values()]
+
+
+def test_the_stores_folder(old, tmp_path):
+    with closing(ShardDisk(old / "store", "test-only", Log("s0"))) as disk:
+        assert disk.fences() == [Fence(1, 1, 7), Fence(3, 3, 7)]
+        copies = list(disk.copies())
+        assert [key for key, _ in copies] == [ShardKey(1, 7, 0), ShardKey(3, 7, 0)]
+        assert all(holds_intact(old / "store", key) for key, _ in copies)
+        with open(disk.open_copy(*copies[0]), "rb") as file, pack.open_folder(tmp_path) as folder:
+            pack.Unpacker(file.read).unpack(folder)
+    assert (tmp_path / "state").read_bytes() == b"step 100"
+
+
+def test_an_agent_adopts_the_rank_in_its_folder(old):
+    """A process of this test stands in for the rank's keeper, which outlives an upgrade."""
+    path, rank_folder = old / "agent" / "active" / "5", old / "agent" / "ranks" / "5-3"
+    environment = os.environ | {"WATTLEASE_FOLDER": str(rank_folder)}
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, env=environment) as keeper:
+        live = {"boot": procfs.boot_id(), "keeper": [keeper.pid, procfs.look(keeper.pid).started]}
+        path.write_text(json.dumps(json.loads(path.read_bytes()) | live))
+        runner = ProcessRunner(old / "agent", "n00")
+        rank = runner.scan()
+    assert (rank.token, rank.job, rank.pausable, rank.exit_code) == (5, 3, True, None)
+    assert runner.log(3) == "step 1\n"
+    launch = msgspec.json.decode((rank_folder / "private/launch.json").read_bytes(), type=Launch)
+    assert (launch.start.job_id, launch.start.number) == ("sleeper", 7)
+
+
+def test_old_keys_pair_with_newly_issued_ones(old):
+    folder, site = old / "test-only-keys", load_site(old / "site.toml")
+    cluster = ClusterKey.load(folder / "cluster.key")
+    for node, peer in [
+        (("controller", "c0"), ("relay", "r1")),
+        (("relay", "r0"), ("agent", "n01")),
+        (("store", "s1"), ("store", "s0")),
+        (("agent", "n00"), ("store", "s2")),
+    ]:
+        held = load_node_keys(folder / node[1], node[0])
+        assert held.pair(*peer, 1) == cluster.issue(site, *peer).pair(*node, 1) is not None
+
+
+def test_tokens_and_profiles(old):
+    secret = Profile.read(old / "test-only-keys" / "utility.toml").secret()
+    tokens = Tokens.load(old / "test-only-keys" / "tokens.json")
+    assert tokens.identify(secret) == Identity("utility", "grid")
