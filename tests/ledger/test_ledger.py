@@ -83,6 +83,20 @@ def test_no_order_of_entries_shares_a_server_or_takes_a_checkpoint_back(history)
     assert (restored.state, restored.job_on) == (ledger.state, ledger.job_on)
 
 
+def test_a_request_that_is_logged_twice_is_audited_once():
+    cancel, drain = e.JobCancelled(1), e.ServiceChanged("s1", "drained")
+    audit = apply(running(), cancel, cancel, drain, drain).state.audit
+    assert [line.action for line in audit] == ["job submitted", "job cancelled", "server drained"]
+
+
+@pytest.mark.parametrize(("later_s", "fallen_w"), [(0, 7.0), (60, None)])
+def test_a_drop_that_is_put_off_counts_from_the_load_at_its_new_start(later_s, fallen_w):
+    answer, start = accepted(), NOON + timedelta(seconds=later_s)
+    amended = e.EventAmended("e", 1, answer.event.request, start, 90.0, [])
+    ledger = apply(Ledger(State()), answer, e.EventRebased("e", 7.0), amended)
+    assert ledger.state.events["e"].fallen_w == fallen_w
+
+
 def test_the_first_answer_to_an_id_stands():
     ledger = apply(Ledger(State()), accepted(), accepted(target_w=None))
     assert ledger.state.events["e"].target_w == 100

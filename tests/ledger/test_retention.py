@@ -3,7 +3,14 @@
 from tests.ledger.test_ledger import NOON, accepted, apply
 from wattlease.ledger import entries as e
 from wattlease.ledger.records import FORMAT, Event, State
-from wattlease.ledger.state import KEPT_FINISHED_JOBS, KEPT_REFUSALS, Ledger, decode, encode
+from wattlease.ledger.state import (
+    KEPT_FINISHED_JOBS,
+    KEPT_FINISHED_SPEC_BYTES,
+    KEPT_REFUSALS,
+    Ledger,
+    decode,
+    encode,
+)
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec
 
@@ -60,3 +67,12 @@ def test_a_long_job_is_not_forgotten_as_it_ends():
 def test_entries_of_format_1_forget_the_jobs_that_their_writer_forgot():
     ledger = apply(outlive_short_jobs(1), e.JobSubmitted("1", JobSpec("training")))
     assert ledger.job_named["1"].number == ledger.state.last_job
+
+
+def test_large_descriptions_are_counted_while_live_and_bounded_once_finished():
+    ledger, spec = Ledger(State()), JobSpec("training", ("x" * 16_000,))
+    apply(ledger, *(e.JobSubmitted(str(number), spec) for number in range(2000)))
+    apply(ledger, *map(e.JobCancelled, range(1, 1999)))
+    assert ledger.spec_bytes == restored(ledger).spec_bytes == 2 * len(encode(spec))
+    assert 0.99 < len(encode(ledger.state)) / KEPT_FINISHED_SPEC_BYTES < 1.2
+    assert "1997" in ledger.job_named

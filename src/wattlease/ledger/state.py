@@ -5,6 +5,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from datetime import datetime
 from itertools import islice
+from math import inf
 
 import msgspec
 
@@ -15,6 +16,9 @@ from wattlease.model.copies import Relocation
 from wattlease.model.views import AuditLine, JobState
 
 KEPT_FINISHED_JOBS = 20_000
+KEPT_FINISHED_SPEC_BYTES = 16 << 20
+BATCH = 1.1
+"""Finished jobs are forgotten once they pass a limit by this factor."""
 KEPT_REFUSALS = 20_000
 """For each submitter, so that one client's flood cannot change the answer to another's retry."""
 KEPT_TRACES = 100
@@ -53,6 +57,10 @@ def _by_end(event: Event) -> tuple[datetime, str]:
     return event.end, event.request.id
 
 
+def _spec_bytes(job: Job) -> int:
+    return len(encode(job.spec))
+
+
 def _first_closed(events: Iterator[Event], count: int) -> list[Event]:
     return list(islice((event for event in events if event.closed), count))
 
@@ -68,6 +76,9 @@ class Ledger:
         self.job_counts: Counter[JobState] = Counter(job.state for job in jobs)
         if not state.finished_jobs:  # Format 1 has no such list.
             state.finished_jobs = [job.number for job in jobs if job.finished]
+        self.spec_bytes = sum(_spec_bytes(job) for job in jobs if not job.finished)
+        """The size of the unfinished jobs' descriptions."""
+        self._finished_spec_bytes = sum(_spec_bytes(job) for job in jobs if job.finished)
         self.open_events = {name: event for name, event in state.events.items() if not event.closed}
         self._accepted: list[Event] = []
         self._refused: defaultdict[str, deque[str]] = defaultdict(deque)
@@ -92,6 +103,8 @@ class Ledger:
         change = record.change
         changed: list[Job] = []
         match change:
+            case _ if record.format > 1 and self._is_repeat(change):
+                pass
             case entries.EventAnswered():
                 self._answer(change.event, record)
             case entries.EventAmended():
@@ -120,6 +133,14 @@ class Ledger:
                     if job.finished:
                         self._retire(job, record)
         return change, changed
+
+    def _is_repeat(self, change: entries.Change) -> bool:
+        """A client may send one request to two controllers, and both copies may be logged."""
+        if isinstance(change, entries.ServiceChanged):
+            return self.state.service.get(change.server) == change.service
+        if isinstance(change, entries.JobCancelled) and (job := self.state.jobs.get(change.job)):
+            return (job.state, job.then) == ("stopping", "cancelled")
+        return False
 
     def _audit(self, record: entries.Record, action: str, subject: str) -> None:
         if record.actor:
@@ -154,6 +175,8 @@ class Ledger:
         if amended.revision == event.revision + 1:
             event.first_request = event.first_request or event.request
             event.revision, event.request = amended.revision, amended.request
+            if amended.start != event.start and amended.start > record.at:
+                event.fallen_w = None
             event.start, event.target_w = amended.start, amended.target_w
             event.steps = amended.steps
             self._audit(record, "event amended", amended.id)
@@ -188,7 +211,8 @@ class Ledger:
         job.servers = submitted.servers
         self.state.jobs[job.number] = self.job_named[job.id] = job
         self.job_counts[job.state] += 1
-        if not job.spec.external:  # Its own scheduler keeps that record.
+        self.spec_bytes += _spec_bytes(job)
+        if not job.spec.external or record.format == 1:  # Its own scheduler keeps that record.
             self._audit(record, "job submitted", job.id)
         return [job]
 
@@ -236,20 +260,33 @@ class Ledger:
             job.checkpoint = None
 
     def _retire(self, job: Job, record: entries.Record) -> None:
-        """Forget the jobs that ended first, a batch at a time."""
-        finished = self.state.finished_jobs
+        finished, size = self.state.finished_jobs, _spec_bytes(job)
+        self.spec_bytes -= size
+        self._finished_spec_bytes += size
         if record.format == 1:
-            # Its writer forgot the lowest numbers, and its later entries may use their ids again.
+            # Forget what its writer forgot, since its later entries may use those ids again.
             insort(finished, job.number)
+            self._forget_jobs(most_bytes=inf)
         else:
             finished.append(job.number)
-        if len(finished) <= 1.1 * KEPT_FINISHED_JOBS:
+            self._forget_jobs(KEPT_FINISHED_SPEC_BYTES)
+
+    def _forget_jobs(self, most_bytes: float) -> None:
+        finished, count = self.state.finished_jobs, 0
+
+        def over(factor: float) -> bool:
+            too_many = len(finished) - count > factor * KEPT_FINISHED_JOBS
+            return too_many or self._finished_spec_bytes > factor * most_bytes
+
+        if not over(BATCH):
             return
-        for number in finished[:-KEPT_FINISHED_JOBS]:
-            old = self.state.jobs.pop(number)
-            self.job_counts[old.state] -= 1
+        while over(1.0):
+            old = self.state.jobs.pop(finished[count])
             del self.job_named[old.id]
-        del finished[:-KEPT_FINISHED_JOBS]
+            self.job_counts[old.state] -= 1
+            self._finished_spec_bytes -= _spec_bytes(old)
+            count += 1
+        del finished[:count]
 
     def _place(self, job: Job, placed: entries.JobPlaced, at: datetime) -> bool:
         state = self.state
