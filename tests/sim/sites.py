@@ -39,7 +39,7 @@ def cut(at_s, for_s, pick="hottest"):
 def play(scenario, standard="budget", **plan):
     """The figures of a run in which nothing broke."""
     outcome = Run(finish(Plan(scenario, standard, **plan))).play()
-    assert outcome.violations == []
+    assert not outcome.violations, outcome.violations
     return outcome.figures
 
 
