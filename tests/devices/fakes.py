@@ -135,6 +135,7 @@ class FakeNvml:
         self.instant = True
         self.persistent = True
         self.after_set = lambda: None
+        self.settable = True
         self._generation = 0
         self._started = None
 
@@ -200,6 +201,8 @@ class FakeNvml:
         board = self._board(handle)
         if not isinstance(limit_mw, int):
             raise TypeError("ctypes takes only an integer")
+        if not self.settable:
+            raise pynvml.NVMLError(pynvml.NVML_ERROR_NO_PERMISSION)
         if not 200_000 <= limit_mw <= 750_000:
             raise pynvml.NVMLError(pynvml.NVML_ERROR_INVALID_ARGUMENT)
         board.limit_mw = limit_mw
@@ -243,6 +246,9 @@ class FakeBmc:
         self.keep_alive = True
         self.redirects = {}
         self.version = 1
+        self.matches = lambda etag: etag == f'W/"{self.version}"'
+        self.writers = {}
+        """By path: what takes a change in place of the usual, and gives the status."""
         self.power_path = f"{CHASSIS}/{schema}"
         self.limit, power = _power_resource(schema)
         self.reset = {"target": RESET, "ResetType@Redfish.AllowableValues": ["On", "ForceOff"]}
@@ -285,7 +291,7 @@ class FakeBmc:
         if path not in self.resources:
             return 404, _error("no such resource")
         if method == "PATCH":
-            return self._patch(headers["If-Match"], body)
+            return self._patch(path, headers["If-Match"], body)
         return 200, self.resources[path]
 
     def _reset(self, kind):
@@ -296,9 +302,11 @@ class FakeBmc:
         self.resources[SYSTEM]["PowerState"] = "PoweringOn"
         return 204, None
 
-    def _patch(self, etag, body):
-        if etag != f'W/"{self.version}"':
+    def _patch(self, path, etag, body):
+        if not self.matches(etag):
             return 412 if etag else 428, _error("precondition")
+        if path in self.writers:
+            return self.writers[path](body), _error("so says the BMC")
         change = body.get("PowerLimitWatts") or body["PowerControl"][0]["PowerLimit"]
         watts = change.get("SetPoint", change.get("LimitInWatts"))
         if watts is not None and not (isinstance(watts, int) and 300 <= watts <= 1200):

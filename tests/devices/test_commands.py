@@ -58,9 +58,12 @@ def calibration(bmc, site_file, watch):
 
 def test_doctor_reports_and_fails_a_server_that_cannot_be_capped(bmc, site_file):
     command = [*WATTLEASE, "doctor", site_file, "--server", "n0", "--format", "json"]
+    found = dict(bmc.limit)
     findings = json.loads(subprocess.check_output(command))
+    assert bmc.limit == found
     assert {"subject": "server meter", "state": "ok", "detail": "810 W"} in findings
     bmc.limit["LimitException"] = "HardPowerOff"
+    bmc.requests.clear()
     refused = subprocess.run(command[:-2], capture_output=True, text=True)
     assert (refused.returncode, "LogEventOnly" in refused.stdout) == (1, True)
     assert {method for method, _, _ in bmc.requests} == {"GET"}

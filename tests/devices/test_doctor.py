@@ -1,5 +1,8 @@
+import pytest
+from msgspec.structs import replace
+
 from tests.devices.fakes import SYSTEM, FakeServer
-from tests.devices.sites import CHIPS, CPU, GPU, redfish_table
+from tests.devices.sites import CHIPS, CPU, GPU, bmc_devices
 from wattlease.devices import settings
 from wattlease.devices.doctor import examine, survey
 
@@ -8,9 +11,9 @@ def states(findings):
     return {finding.subject: finding.state for finding in findings}
 
 
-def examined(devices, kind=GPU):
+def examined(devices, kind=GPU, server=None):
     table = settings.read({"devices": devices | {"shutdown": ["true"]}})
-    return examine(table, kind, "n0", FakeServer().machine)
+    return examine(table, kind, "n0", (server or FakeServer()).machine)
 
 
 def test_a_sound_server_is_described_and_left_as_it_was():
@@ -41,7 +44,62 @@ def test_a_site_file_that_claims_too_much_fails():
 
 
 def test_a_switch_that_belongs_to_another_server_fails(bmc, tmp_path):
-    devices = {"types": {"cpu": {"redfish": True}}, "redfish": redfish_table(bmc, tmp_path)}
+    devices = bmc_devices(bmc, tmp_path)
     assert states(examined(devices, CPU))["power switch"] == "ok"
     bmc.resources[SYSTEM]["PowerState"] = "Off"
     assert states(examined(devices, CPU))["power switch"] == "failed"
+
+
+def failure(findings):
+    return " ".join(finding.detail for finding in findings if finding.state == "failed")
+
+
+def test_chips_are_tried_and_left_as_they_were():
+    server = FakeServer()
+    server.powercap.cpus[0].enabled = False
+    lowest_w = []
+    server.nvml.after_set = lambda: lowest_w.append(min(server.gpu_limits_w))
+    assert failure(examined(CHIPS, server=server)) == ""
+    assert (min(lowest_w), server.gpu_limits_w) == (665, [700] * 4)
+    for cpu, enabled in zip(server.powercap.cpus, (False, True), strict=True):
+        assert (cpu.limits_uw, cpu.enabled) == ([350_000_000, 420_000_000], enabled)
+
+
+def test_a_chip_that_takes_no_limit_fails():
+    locked, virtual = FakeServer(), FakeServer()
+    locked.powercap.cpus[1].locked = True
+    virtual.nvml.settable = False
+    assert "BIOS" in failure(examined(CHIPS, server=locked))
+    assert "GPU 0: Insufficient Permissions" in failure(examined(CHIPS, server=virtual))
+
+
+@pytest.mark.parametrize("bmc", ["Power", "EnvironmentMetrics"], indirect=True)
+@pytest.mark.parametrize(
+    ("status", "cause"), [(403, "403 'so says"), (405, "405"), (500, "500"), (200, "did not keep")]
+)
+def test_a_bmc_that_takes_no_limit_fails(bmc, tmp_path, status, cause):
+    bmc.writers[bmc.power_path] = lambda _: status
+    assert cause in failure(examined(bmc_devices(bmc, tmp_path), CPU))
+
+
+def test_a_bmc_that_states_no_range_must_take_the_lowest_cap(bmc, tmp_path):
+    devices = bmc_devices(bmc, tmp_path)
+    assert failure(examined(devices, CPU)) == ""
+    assert "250 is out of range" in failure(examined(devices, replace(CPU, min_cap_w=250)))
+
+
+@pytest.mark.parametrize("bmc", ["EnvironmentMetrics"], indirect=True)
+def test_a_limit_in_force_is_lowered_a_little_and_put_back(bmc, tmp_path):
+    bmc.limit.update(SetPoint=800, ControlMode="Automatic")
+    assert failure(examined(bmc_devices(bmc, tmp_path), CPU)) == ""
+    assert [body["PowerLimitWatts"]["SetPoint"] for body in bmc.sent("PATCH")] == [760, 800]
+
+
+def test_a_limit_that_is_stored_and_not_held_fails(bmc, tmp_path):
+    bmc.limit["LimitInWatts"] = 500
+    assert "810 W under a limit of 500 W" in failure(examined(bmc_devices(bmc, tmp_path), CPU))
+
+
+def test_a_reading_that_the_agent_would_reject_fails(bmc, tmp_path):
+    bmc.resources[bmc.power_path]["PowerControl"][0]["PowerConsumedWatts"] = 20
+    assert "far outside" in failure(examined(bmc_devices(bmc, tmp_path), CPU))

@@ -6,18 +6,12 @@ import pytest
 import trustme
 
 from tests.devices.fakes import CHASSIS, SYSTEM, FakeBmc
-from tests.devices.sites import redfish_table, site_with
-from wattlease.devices import settings
-from wattlease.devices.factory import open_control, open_switches
+from tests.devices.sites import control_of, redfish_table, site_with
+from wattlease.devices.factory import open_switches
 from wattlease.model.ports import DeviceError
 
 both_schemas = pytest.mark.parametrize("bmc", ["Power", "EnvironmentMetrics"], indirect=True)
 newer_schema = pytest.mark.parametrize("bmc", ["EnvironmentMetrics"], indirect=True)
-
-
-def control_of(bmc, folder, **more):
-    devices = {"types": {"cpu": {"redfish": True}}, "redfish": redfish_table(bmc, folder, **more)}
-    return open_control(settings.read({"devices": devices}), "cpu", "n0")
 
 
 def switch(bmc, folder, action):

@@ -2,22 +2,19 @@
 
 import math
 import shlex
-import signal
 from contextlib import closing
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, NoReturn
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from wattlease.cli.doctor import ServerOption, load_site, own_server
+from wattlease.cli.doctor import ServerOption, load_site, own_server, unwind_on_signals
 from wattlease.cli.options import positive
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, print_json, warn
 from wattlease.runtime import quantities
 
 if TYPE_CHECKING:
     from wattlease.devices.calibration import Calibration
-
-_ENDING_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
 
 
 def command(
@@ -42,8 +39,7 @@ def command(
     name, kind = own_server(site, server)
     control = factory.open_control(settings.read(site.sections), kind, name)
     declared_w = site.type_named[kind].min_cap_w, site.type_named[kind].peak_w
-    for number in _ENDING_SIGNALS:
-        signal.signal(number, _unwind)
+    unwind_on_signals()
     try:
         warn(f"The limits are {dict(control.limits())}, and will be restored.")
         warn(f"This takes {(1 + calibration.STEPS_PER_ROUND * rounds) * watch_s:.0f} s.")
@@ -64,13 +60,6 @@ def _words(load: str) -> list[str]:
         return shlex.split(load) or fail("--load: give a command")
     except ValueError as error:
         fail(f"--load: {error}")
-
-
-def _unwind(number: int, _frame: object) -> NoReturn:
-    """Leave through the code that restores the limits, which a second signal must not cut short."""
-    for each in _ENDING_SIGNALS:
-        signal.signal(each, signal.SIG_IGN)
-    raise SystemExit(128 + number)
 
 
 def _site_file_lines(kind: str, found: "Calibration") -> str:

@@ -1,8 +1,9 @@
 """`wattlease doctor`: what this server supports."""
 
+import signal
 import socket
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
@@ -18,6 +19,7 @@ ServerOption = Annotated[
     str | None, typer.Option(help="This server's name in the site file; by default its host name.")
 ]
 
+_ENDING_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
 _STYLES = {"ok": "green", "warning": "yellow", "absent": "dim", "failed": "bold red"}
 
 
@@ -32,7 +34,10 @@ def command(
     ] = False,
     output: FormatOption = Format.TEXT,
 ) -> None:
-    """Say how this server can be capped and metered. Changes nothing."""
+    """Say how this server can be capped and metered.
+
+    With a site file it lowers the server's limit for a moment, to see that it can, and restores it.
+    """
     import asyncio
 
     from wattlease.devices import doctor, settings
@@ -46,6 +51,7 @@ def command(
     else:
         site = load_site(site_file)
         name, kind = own_server(site, server)
+        unwind_on_signals()
         own = doctor.examine(settings.read(site.sections), site.type_named[kind], name)
         findings = [*doctor.survey(), *own]
     show(findings, output, _render)
@@ -70,6 +76,18 @@ def own_server(site: "Site", name: str | None) -> tuple[str, str]:
     if name not in site.index_of:
         fail(f"the site file has no server named {name!r}: give --server")
     return name, site.servers[site.index_of[name]].type
+
+
+def unwind_on_signals() -> None:
+    """Leave through the code that restores the limits, which a second signal must not cut short."""
+
+    def unwind(number: int, _frame: object) -> NoReturn:
+        for each in _ENDING_SIGNALS:
+            signal.signal(each, signal.SIG_IGN)
+        raise SystemExit(128 + number)
+
+    for number in _ENDING_SIGNALS:
+        signal.signal(number, unwind)
 
 
 def _render(findings: "list[Finding]") -> "Table":

@@ -1,129 +1,126 @@
 """A server capped and metered as a whole by its BMC."""
 
-from typing import Any
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from typing import TypeVar
 
-from msgspec import Struct
-
-from wattlease.devices.control import Limits
-from wattlease.devices.redfish import Bmc, Resource
+from wattlease.devices.control import PROBE_SHARE, Clock, Limits, restoring
+from wattlease.devices.redfish import Bmc, Keys, RefusedError
+from wattlease.devices.redfish_limit import Limit, bounds_w, nearest_w
+from wattlease.devices.redfish_power import PowerResources, find_power
 from wattlease.model.ports import DeviceError
 
 SAMPLE_S = 1.0
-HARMLESS_EXCEPTIONS = (None, "NoAction", "LogEventOnly")
+READ_BACK_WAITS_S = (0.0, 0.25, 0.5, 1.0)
+"""A BMC may answer a change before it shows it."""
+ROUNDING_FACTOR = 1.02
+OVERSHOOT_FACTOR = 1.1
+CORRECTION_S = 10.0
+"""Ample for a BMC to bring the draw under its limit. Cray EX states 6 s."""
 
-Keys = tuple[str | int, ...]
-
-
-class Schema(Struct, frozen=True):
-    """Where one of Redfish's two resources for a chassis keeps its reading and its limit."""
-
-    link: str
-    reading: Keys
-    control: Keys
-    limit: str
-    switch: dict[str, str]
-    """What else must be set for the limit to hold."""
-
-    def change(self, settings: Limits) -> dict[str, Any]:
-        nested: Any = dict(settings)
-        for key in reversed(self.control):
-            nested = [nested] if isinstance(key, int) else {key: nested}
-        return dict(nested)
-
-
-SCHEMAS = (
-    Schema(
-        link="Power",
-        reading=("PowerControl", 0, "PowerConsumedWatts"),
-        control=("PowerControl", 0, "PowerLimit"),
-        limit="LimitInWatts",
-        switch={},
-    ),
-    Schema(
-        link="EnvironmentMetrics",
-        reading=("PowerWatts", "Reading"),
-        control=("PowerLimitWatts",),
-        limit="SetPoint",
-        switch={"ControlMode": "Automatic"},
-    ),
-)
+Place = TypeVar("Place")
+Answer = TypeVar("Answer")
 
 
 class BmcControl:
     sample_s = SAMPLE_S
 
-    def __init__(self, bmc: Bmc) -> None:
+    def __init__(self, bmc: Bmc, clock: Clock) -> None:
         self._bmc = bmc
-        self._found: tuple[Schema, str] | None = None
+        self._clock = clock
+        self._found: PowerResources | None = None
 
     def draw_w(self) -> float:
-        schema, resource = self._read()
-        draw_w = resource.number(*schema.reading)
-        if draw_w is None:
-            raise DeviceError(f"{self._bmc.url}{resource.path} has no power reading")
-        return draw_w
+        return self._first_served(self._resources().readings, self._reading_w)
 
     def range_w(self) -> tuple[float, float] | None:
-        return _stated_range_w(*self._read())
-
-    def check_exception(self) -> None:
-        self._require_harmless(*self._read())
+        lowest_w, highest_w = bounds_w(self._first_served(self._resources().limits, Limit.read))
+        return (lowest_w, highest_w) if lowest_w > 0 and highest_w < inf else None
 
     def set_cap(self, cap_w: float) -> None:
-        schema, resource = self._read()
-        self._require_harmless(schema, resource)
-        lowest_w, highest_w = _stated_range_w(schema, resource) or (cap_w, cap_w)
-        limit_w = int(min(max(cap_w, lowest_w), highest_w))
-        wanted = {schema.limit: limit_w, **schema.switch}
+        self._first_served(self._resources().limits, partial(self._set, cap_w))
+
+    def probe(self, min_cap_w: float) -> None:
+        with restoring(self):
+            self._require_held()
+            self._first_served(self._resources().limits, partial(self._probe, min_cap_w))
+
+    def limits(self) -> Limits:
+        return {limit.path: limit.settings(limit.read()) for limit in self._resources().limits}
+
+    def restore(self, limits: Limits) -> None:
+        for limit in self._resources().limits:
+            if limit.path in limits:
+                limit.restore(limits[limit.path])
+
+    def _resources(self) -> PowerResources:
+        if self._found is None:
+            self._found = find_power(self._bmc)
+        return self._found
+
+    def _first_served(self, places: list[Place], use: Callable[[Place], Answer]) -> Answer:
+        """The place that serves goes first next time. If none does, they are looked for afresh."""
+        refusals = []
+        for index, place in enumerate(places):
+            try:
+                answer = use(place)
+            except RefusedError as error:
+                refusals.append(str(error))
+            else:
+                places.insert(0, places.pop(index))
+                return answer
+        self._found = None
+        raise DeviceError("; ".join(refusals))
+
+    def _reading_w(self, place: tuple[str, Keys]) -> float:
+        path, keys = place
+        draw_w = self._bmc.get(path).number(*keys)
+        if draw_w is None:
+            raise RefusedError(f"{self._bmc.url}{path} has no power reading")
+        if draw_w <= 0:
+            raise RefusedError(f"{self._bmc.url}{path} reads far outside a running server's range")
+        return draw_w
+
+    def _set(self, cap_w: float, limit: Limit) -> None:
+        found = limit.read_to_write()
+        limit_w = nearest_w(found, cap_w)
         # The cap is sent again every half minute, and a BMC may write each change to flash.
-        if _settings(schema, resource) != wanted:
-            self._bmc.patch(resource, schema.change(wanted))
+        if not limit.holds(found, limit_w):
+            limit.write(found, limit_w)
+            self._require_kept(limit, limit_w)
         if limit_w > cap_w:
             raise DeviceError(
                 f"asked for {cap_w:.0f} W, but the BMC's lowest limit is {limit_w} W: "
                 "run `wattlease calibrate` and correct min_cap_w"
             )
 
-    def limits(self) -> Limits:
-        return _settings(*self._read())
+    def _probe(self, min_cap_w: float, limit: Limit) -> None:
+        """Only where no range is stated does it take the lowest cap to know that it is allowed."""
+        found = limit.read_to_write()
+        (lowest_w, highest_w), now_w = bounds_w(found), limit.in_force_w(found)
+        gentle_w = PROBE_SHARE * min(now_w, highest_w) if lowest_w and highest_w < inf else 0.0
+        limit_w = nearest_w(found, min(now_w, max(min_cap_w, gentle_w)))
+        limit.write(found, limit_w)
+        self._require_kept(limit, limit_w)
 
-    def restore(self, limits: Limits) -> None:
-        schema, resource = self._read()
-        self._bmc.patch(resource, schema.change(limits))
+    def _require_kept(self, limit: Limit, limit_w: int) -> None:
+        """Redfish lets a service answer 200 to a change of which it made only a part."""
+        for wait_s in READ_BACK_WAITS_S:
+            self._clock.sleep(wait_s)
+            if limit.in_force_w(limit.read()) <= ROUNDING_FACTOR * limit_w:
+                return
+        raise RefusedError(f"{self._bmc.url}{limit.path} did not keep a limit of {limit_w} W")
 
-    def _require_harmless(self, schema: Schema, resource: Resource) -> None:
-        exception = resource.at(*schema.control, "LimitException")
-        if exception not in HARMLESS_EXCEPTIONS:
-            raise DeviceError(
-                f"{self._bmc.url} answers a limit that it cannot hold with {exception!r}, which "
-                "would kill the job: set its LimitException to LogEventOnly"
-            )
-
-    def _read(self) -> tuple[Schema, Resource]:
-        if self._found is None:
-            self._found = self._find()
-        schema, path = self._found
-        return schema, self._bmc.get(path)
-
-    def _find(self) -> tuple[Schema, str]:
-        chassis_path = self._bmc.system().link("Links", "Chassis", 0)
-        if chassis_path is None:
-            raise DeviceError(f"{self._bmc.url}: the system names no chassis")
-        chassis = self._bmc.get(chassis_path)
-        if chassis.at("Links", "ComputerSystems", 1) is not None:
-            raise DeviceError(f"{self._bmc.url}{chassis_path} is shared with other servers")
-        for schema in SCHEMAS:
-            path = chassis.link(schema.link)
-            if path is not None and self._bmc.get(path).at(*schema.control) is not None:
-                return schema, path
-        raise DeviceError(f"{self._bmc.url}{chassis_path} offers no power limit")
-
-
-def _settings(schema: Schema, resource: Resource) -> Limits:
-    return {name: resource.at(*schema.control, name) for name in (schema.limit, *schema.switch)}
-
-
-def _stated_range_w(schema: Schema, resource: Resource) -> tuple[float, float] | None:
-    lowest_w = resource.number(*schema.control, "AllowableMin")
-    highest_w = resource.number(*schema.control, "AllowableMax")
-    return None if lowest_w is None or highest_w is None else (lowest_w, highest_w)
+    def _require_held(self) -> None:
+        """Some BMCs store a limit while a switch of their own leaves it without effect."""
+        limit = self._resources().limits[0]
+        for wait_s in (0.0, CORRECTION_S):
+            self._clock.sleep(wait_s)
+            limit_w, draw_w = limit.in_force_w(limit.read()), self.draw_w()
+            if draw_w <= OVERSHOOT_FACTOR * limit_w:
+                return
+        raise DeviceError(
+            f"it draws {draw_w:.0f} W under a limit of {limit_w:.0f} W: is capping switched off "
+            "in the BMC or the BIOS?"
+        )

@@ -1,13 +1,12 @@
 """Measures a server's range and speed of response, by stepping its cap and freezing a load."""
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from statistics import fmean, pstdev
 from typing import Protocol
 
 from msgspec import Struct
 
-from wattlease.devices.control import Clock, Control, Limits
+from wattlease.devices.control import Clock, Control, Limits, restoring
 from wattlease.model.ports import DeviceError
 
 READS_PER_SAMPLE = 5
@@ -64,7 +63,7 @@ def calibrate(
     lowest_w, highest_w = control.range_w() or fallback_range_w
     bench = _Bench(control, clock, watch_s)
     caps, pauses = [], []
-    with _restoring(control):
+    with restoring(control):
         bench.step(lambda: control.set_cap(highest_w))
         # Parts that are only metered draw more under the load, which moves the range.
         lowest_w, highest_w = control.range_w() or fallback_range_w
@@ -87,19 +86,6 @@ def calibrate(
         meter_lag_s=lag_s + control.sample_s,
         meter_noise=max(step.noise_w / step.after_w for step in caps),
     )
-
-
-@contextmanager
-def _restoring(control: Control) -> Iterator[None]:
-    found = control.limits()
-    try:
-        yield
-    finally:
-        try:
-            if control.limits() != found:
-                control.restore(found)
-        except DeviceError as error:
-            raise DeviceError(f"could not restore the limits to {dict(found)}: {error}") from error
 
 
 class _Bench:

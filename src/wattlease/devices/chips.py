@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Protocol
 
-from wattlease.devices.control import Limits
+from wattlease.devices.control import PROBE_SHARE, Limited, Limits, restoring
 from wattlease.devices.split import Claim, split
 from wattlease.model.ports import DeviceError
 
@@ -25,16 +25,12 @@ class Meter(Protocol):
     def draw_w(self) -> float: ...
 
 
-class Chip(Meter, Protocol):
+class Chip(Meter, Limited, Protocol):
     def range_w(self) -> tuple[float, float]: ...
 
     def limit_w(self) -> float: ...
 
     def set_limit(self, limit_w: float) -> None: ...
-
-    def limits(self) -> Limits: ...
-
-    def restore(self, limits: Limits) -> None: ...
 
 
 Found = tuple[Sequence[Chip], Sequence[Meter]]
@@ -129,6 +125,13 @@ class ChipControl:
                 f"asked for {cap_w:.0f} W, but the chips' lowest limits and rest_w come to "
                 f"{floor_w:.0f} W: run `wattlease calibrate` and correct min_cap_w"
             )
+
+    def probe(self, min_cap_w: float) -> None:
+        for chip in self._chips():
+            lowest_w, highest_w = chip.range_w()
+            now_w = min(chip.limit_w(), highest_w)
+            with restoring(chip):
+                chip.set_limit(min(now_w, max(lowest_w, PROBE_SHARE * now_w)))
 
     def limits(self) -> Limits:
         return {name: value for chip in self._chips() for name, value in chip.limits().items()}

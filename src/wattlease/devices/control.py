@@ -1,13 +1,25 @@
 """What every way of capping a whole server offers."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any, Protocol
+
+from wattlease.model.ports import DeviceError
+
+PROBE_SHARE = 0.95
+"""Of the present limit: a step that rounding cannot hide, and that a job hardly feels."""
 
 Limits = Mapping[str, Any]
 """Every setting that a cap changes, by name, in the hardware's own units."""
 
 
-class Control(Protocol):
+class Limited(Protocol):
+    def limits(self) -> Limits: ...
+
+    def restore(self, limits: Limits) -> None: ...
+
+
+class Control(Limited, Protocol):
     """Each call may block on a driver or a network, and may raise `DeviceError`."""
 
     @property
@@ -21,9 +33,8 @@ class Control(Protocol):
     def range_w(self) -> tuple[float, float] | None:
         """The lowest and highest cap, if the hardware states them."""
 
-    def limits(self) -> Limits: ...
-
-    def restore(self, limits: Limits) -> None: ...
+    def probe(self, min_cap_w: float) -> None:
+        """Lower the limits for a moment, since only a write shows that they can be set."""
 
 
 class Clock(Protocol):
@@ -32,3 +43,16 @@ class Clock(Protocol):
     def monotonic(self) -> float: ...
 
     def sleep(self, seconds: float, /) -> None: ...
+
+
+@contextmanager
+def restoring(part: Limited) -> Iterator[None]:
+    found = part.limits()
+    try:
+        yield
+    finally:
+        try:
+            if part.limits() != found:
+                part.restore(found)
+        except DeviceError as error:
+            raise DeviceError(f"could not restore the limits to {dict(found)}: {error}") from error

@@ -1,7 +1,6 @@
-"""Looks at what a server supports. It reads, and changes nothing."""
+"""Looks at what a server supports, and leaves it as it was."""
 
 import asyncio
-import os
 import shutil
 from collections.abc import Callable, Iterator
 from contextlib import closing
@@ -10,9 +9,9 @@ from typing import Literal
 from msgspec import Struct
 
 from wattlease.devices import nvml, rapl
-from wattlease.devices.bmc_control import BmcControl
 from wattlease.devices.chips import Chip
 from wattlease.devices.factory import HERE, Machine, open_control, open_site_meter
+from wattlease.devices.power import plausible_w
 from wattlease.devices.redfish import Bmc
 from wattlease.devices.settings import RedfishSettings, Settings
 from wattlease.devices.switches import is_on
@@ -86,7 +85,7 @@ def _cpus(machine: Machine) -> Iterator[Finding]:
             yield Finding(
                 chip.name,
                 "warning",
-                "its limit is switched off, or locked by the BIOS: `wattlease calibrate` tells",
+                "its limit is switched off, or locked by the BIOS: give a site file to try it",
             )
         else:
             yield Finding(chip.name, "ok", _describe(chip))
@@ -113,14 +112,15 @@ def _describe(chip: Chip) -> str:
 
 def _whole(devices: Settings, kind: ServerType, server: str, machine: Machine) -> Iterator[Finding]:
     control = open_control(devices, kind.name, server, machine)
-    yield Finding("server meter", "ok", f"{control.draw_w():.0f} W")
-    if isinstance(control, BmcControl):
-        control.check_exception()
-    elif os.geteuid() != 0:
-        yield Finding("server cap", "warning", "this is not root, which setting a limit needs")
+    yield Finding("server meter", "ok", f"{plausible_w(control.draw_w(), kind):.0f} W")
+    control.probe(kind.min_cap_w)
     range_w = control.range_w()
     if range_w is None:
-        yield Finding("server cap", "warning", "no range is stated: run `wattlease calibrate`")
+        yield Finding(
+            "server cap",
+            "warning",
+            "it takes min_cap_w, but states no range: run `wattlease calibrate`",
+        )
     elif range_w[0] > kind.min_cap_w:
         raise DeviceError(
             f"its lowest cap is {range_w[0]:.0f} W, above min_cap_w ({kind.min_cap_w:.0f} W)"

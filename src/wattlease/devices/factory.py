@@ -72,7 +72,7 @@ def open_control(devices: Settings, kind: str, server: str, machine: Machine = H
         from wattlease.devices.bmc_control import BmcControl
         from wattlease.devices.redfish import Bmc
 
-        return BmcControl(Bmc(devices.redfish, server))
+        return BmcControl(Bmc(devices.redfish, server), machine.clock)
     banks = []
     if own.rapl != "off":
         find = partial(rapl.find_cpus, machine.powercap, machine.clock, lowest_w=own.cpu_min_w)

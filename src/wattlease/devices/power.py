@@ -135,7 +135,7 @@ class ServerPower:
     def _sample(self) -> None:
         reading: float | str
         try:
-            reading = self._plausible(self._control.draw_w())
+            reading = plausible_w(self._control.draw_w(), self._kind)
         except Exception as error:
             reading = _cause(error, self._reading)
         with self._changed:
@@ -143,14 +143,14 @@ class ServerPower:
             self._unasked_samples += 1
             self._changed.notify_all()
 
-    def _plausible(self, draw_w: float) -> float:
-        kind = self._kind
-        if not kind.idle_w / PLAUSIBLE_FACTOR <= draw_w <= kind.peak_w * PLAUSIBLE_FACTOR:
-            raise DeviceError(
-                f"the meter reads far outside the {kind.idle_w:.0f} to {kind.peak_w:.0f} W "
-                f"of a server of type {kind.name}"
-            )
-        return draw_w
+
+def plausible_w(draw_w: float, kind: ServerType) -> float:
+    if not kind.idle_w / PLAUSIBLE_FACTOR <= draw_w <= kind.peak_w * PLAUSIBLE_FACTOR:
+        raise DeviceError(
+            f"the meter reads far outside the {kind.idle_w:.0f} to {kind.peak_w:.0f} W "
+            f"of a server of type {kind.name}"
+        )
+    return draw_w
 
 
 def _cause(error: Exception, before: float | str | None) -> str:

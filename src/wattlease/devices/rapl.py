@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Protocol
@@ -23,7 +24,7 @@ FLOOR_SHARE = 0.5
 """RAPL states no lowest limit, and takes ones that it cannot hold. This share of TDP is ours."""
 
 # This leaves out `intel-rapl-mmio`, which shows the same packages a second time.
-_ZONE = re.compile(r"intel-rapl(:\d+)+")
+_ZONE = re.compile(r"intel-rapl(:[0-9a-f]+)+")
 
 
 class Files(Protocol):
@@ -44,11 +45,11 @@ class Sysfs:
         return sorted(os.listdir(os.path.join(self._root, folder)))
 
     def read(self, path: str) -> str:
-        with open(os.path.join(self._root, path)) as file:
+        with open(os.path.join(self._root, path), encoding="utf-8") as file:
             return file.read().strip()
 
     def write(self, path: str, text: str) -> None:
-        with open(os.path.join(self._root, path), "w") as file:
+        with open(os.path.join(self._root, path), "w", encoding="utf-8") as file:
             file.write(text)
 
 
@@ -75,6 +76,12 @@ class Zone:
         if draw_w > HIGHEST_W:
             raise DeviceError(f"{self.name}: the energy counter jumped ({draw_w:.0f} W)")
         return draw_w
+
+    def repeats(self, other: "Zone") -> bool:
+        """One counter, read through both in turn, gives three values in order."""
+        first_uj, own_uj, last_uj = (zone._number("energy_uj") for zone in (other, self, other))
+        wrap_uj = other._number("max_energy_range_uj") + 1
+        return (own_uj - first_uj) % wrap_uj <= (last_uj - first_uj) % wrap_uj
 
     def _count(self) -> tuple[float, int]:
         energy_uj = self._number("energy_uj")
@@ -168,6 +175,7 @@ def find_cpus(files: Files, clock: Clock, *, cap: bool, lowest_w: float | None =
     with _explained(POWERCAP):
         folders = filter(_ZONE.fullmatch, files.names(""))
         kinds = {folder: files.read(f"{folder}/name") for folder in folders}
+    kinds = _without_repeats(files, clock, kinds)
     packages = [folder for folder, kind in kinds.items() if kind.startswith("package-")]
     if not packages:
         raise DeviceError(f"{POWERCAP} shows no CPU package: is intel_rapl_msr loaded?")
@@ -175,6 +183,22 @@ def find_cpus(files: Files, clock: Clock, *, cap: bool, lowest_w: float | None =
     if cap:
         return [CappedPackage(files, folder, clock, lowest_w) for folder in packages], memory
     return [], [*(Package(files, folder, clock) for folder in packages), *memory]
+
+
+def _without_repeats(files: Files, clock: Clock, kinds: dict[str, str]) -> dict[str, str]:
+    """Each of Intel's dies has a counter. On older kernels each of AMD's shows its socket's."""
+    kept = {}
+    seen: defaultdict[tuple[str, str], list[Zone]] = defaultdict(list)
+    for folder, kind in kinds.items():
+        top = ":".join(folder.split(":")[:2])
+        socket, _, die = kinds.get(top, "").partition("-die-")
+        if die:
+            zone, alike = Zone(files, folder, clock), seen[socket, "" if folder == top else kind]
+            if any(map(zone.repeats, alike)):
+                continue
+            alike.append(zone)
+        kept[folder] = kind
+    return kept
 
 
 @contextmanager

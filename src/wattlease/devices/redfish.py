@@ -6,7 +6,9 @@ import json
 import ssl
 import time
 from functools import cache
-from typing import Any
+from http import HTTPStatus
+from math import inf
+from typing import Any, Literal, get_args
 from urllib.parse import urljoin, urlsplit
 
 from wattlease.devices.settings import RedfishSettings
@@ -15,14 +17,34 @@ from wattlease.model.ports import DeviceError
 MAX_BODY_BYTES = 1 << 20
 LOCKOUT_S = 60.0
 """How long to stay away after a refused password. Polling with it would lock the account."""
-_REDIRECTS = (301, 302, 307, 308)
+MAX_PAGES = 100
+_LARGEST = 1e15
+"""JSON can hold NaN, and integers that no float can."""
+_REDIRECTS = (301, 302, 303, 307, 308)
+_UNMET = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.PRECONDITION_REQUIRED)
+
+Keys = tuple[str | int, ...]
+Precondition = Literal["any", "none", "tag", "strong tag"]
+"""What goes in `If-Match`. No one of them suits every BMC."""
+
+
+class RefusedError(DeviceError):
+    """The BMC answered, but this resource did not serve. Another one may."""
+
+    def __init__(self, message: str, status: int | None = None) -> None:
+        super().__init__(message)
+        self.status = status
 
 
 class Resource:
     def __init__(self, path: str, body: Any, etag: str | None) -> None:
         self.path = path
-        self.etag = etag
         self._body = body
+        self.etag = etag or self.text("@odata.etag")
+
+    @property
+    def id(self) -> str:
+        return self.path.rstrip("/").rpartition("/")[2]
 
     def at(self, *keys: str | int) -> Any:
         """A nested member, or None: nearly every one is optional, and may be null."""
@@ -34,13 +56,34 @@ class Resource:
                 return None
         return value
 
+    def part(self, *keys: str | int) -> "Resource":
+        return Resource(self.path, self.at(*keys), self.etag)
+
+    def count(self, *keys: str | int) -> int:
+        items = self.at(*keys)
+        return len(items) if isinstance(items, list) else 0
+
+    def text(self, *keys: str | int) -> str | None:
+        value = self.at(*keys)
+        return value if isinstance(value, str) else None
+
     def link(self, *keys: str | int) -> str | None:
-        path = self.at(*keys, "@odata.id")
-        return path if isinstance(path, str) else None
+        return self.text(*keys, "@odata.id")
+
+    def links(self, *keys: str | int) -> list[str]:
+        return [path for index in range(self.count(*keys)) if (path := self.link(*keys, index))]
 
     def number(self, *keys: str | int) -> float | None:
         value = self.at(*keys)
-        return float(value) if type(value) in (int, float) else None
+        return float(value) if type(value) in (int, float) and abs(value) < _LARGEST else None
+
+    def numbers(self, *keys: str | int) -> list[float]:
+        found = (self.number(*keys, index) for index in range(self.count(*keys)))
+        return [value for value in found if value is not None]
+
+
+def same_path(one: str, other: str) -> bool:
+    return urlsplit(one).path.rstrip("/") == urlsplit(other).path.rstrip("/")
 
 
 class Bmc:
@@ -52,7 +95,8 @@ class Bmc:
         self.url = settings.url_of(server)
         self._connection: http.client.HTTPConnection | None = None
         self._system_path = settings.system_of(server)
-        self._refused_at = float("-inf")
+        self._refused_at = -inf
+        self._precondition: Precondition = "tag"
 
     def system(self) -> Resource:
         if self._system_path is None:
@@ -68,12 +112,34 @@ class Bmc:
         try:
             return Resource(path, json.loads(body), response.getheader("ETag"))
         except (ValueError, RecursionError) as error:
-            raise DeviceError(f"{self.url}{path} did not answer in JSON") from error
+            raise RefusedError(f"{self.url}{path} did not answer in JSON") from error
+
+    def members(self, path: str) -> list[str]:
+        """Of every page of a collection."""
+        found: list[str] = []
+        for _ in range(MAX_PAGES):
+            page = self.get(path)
+            found += page.links("Members")
+            following = page.text("Members@odata.nextLink") or page.text("@odata.nextLink")
+            if following is None:
+                return list(dict.fromkeys(found))
+            path = urljoin(page.path, following)
+        raise RefusedError(f"{self.url}{path}: the collection has over {MAX_PAGES} pages")
+
+    def systems(self) -> list[str]:
+        return self.members("/redfish/v1/Systems")
 
     def patch(self, resource: Resource, change: dict[str, Any]) -> None:
-        headers = {"If-Match": resource.etag} if resource.etag else {}
-        answer = self._request("PATCH", resource.path, change, headers)
-        self._require_success("PATCH", resource.path, *answer)
+        """Our changes rest on nothing that we read, so any precondition that passes will do.
+
+        A tag that covers live readings, as OpenBMC's does, is out of date before it is sent.
+        """
+        try:
+            self._patch(resource, change, self._precondition)
+        except RefusedError as error:
+            if error.status not in _UNMET:
+                raise
+            self._precondition = self._patch_anyhow(resource, change)
 
     def post(self, path: str, parameters: dict[str, Any]) -> None:
         self._require_success("POST", path, *self._request("POST", path, parameters))
@@ -83,15 +149,31 @@ class Bmc:
             self._connection.close()
         self._connection = None
 
+    def _patch_anyhow(self, resource: Resource, change: dict[str, Any]) -> Precondition:
+        refusals = []
+        ways: tuple[Precondition, ...] = get_args(Precondition)
+        for way in ways:
+            try:
+                self._patch(self.get(resource.path) if "tag" in way else resource, change, way)
+                return way
+            except RefusedError as error:
+                refusals.append(error)
+        raise min(refusals, key=lambda error: error.status in _UNMET)
+
+    def _patch(self, resource: Resource, change: dict[str, Any], way: Precondition) -> None:
+        tag = resource.etag or ""
+        match = {"any": "*", "none": "", "tag": tag, "strong tag": tag.removeprefix("W/")}[way]
+        answer = self._request("PATCH", resource.path, change, {"If-Match": match} if match else {})
+        self._require_success("PATCH", resource.path, *answer)
+
     def _only_system(self) -> str:
         """Guessing among several would take a neighbour's `Off` as proof that this one is dead."""
-        systems = self.get("/redfish/v1/Systems")
-        path = systems.link("Members", 0)
-        if path is None or systems.at("Members", 1) is not None:
+        systems = self.systems()
+        if len(systems) != 1:
             raise DeviceError(
                 f"{self.url} does not have exactly one system: set devices.redfish.system"
             )
-        return path
+        return systems[0]
 
     def _request(
         self,
@@ -124,21 +206,21 @@ class Bmc:
             raise
         if len(received) > MAX_BODY_BYTES:
             self.close()
-            raise DeviceError(f"{self.url}{path} answered with more than {MAX_BODY_BYTES} bytes")
+            raise RefusedError(f"{self.url}{path} answered with more than {MAX_BODY_BYTES} bytes")
         return response, received
 
     def _own_path(self, link: str) -> str:
         target = urlsplit(urljoin(self.url, link))
         if target[:2] != urlsplit(self.url)[:2]:
             raise DeviceError(f"{self.url} points to another host ({target.netloc!r})")
-        return target.path
+        return f"{target.path}?{target.query}" if target.query else target.path
 
     def _credentials(self) -> dict[str, str]:
         path = self._settings.password_file_of(self._server)
         if path is None:
             return {}
         # Read each time, so that a password can be changed without a restart.
-        with open(path) as file:
+        with open(path, encoding="utf-8") as file:
             password = file.read().rstrip("\r\n")
         pair = f"{self._settings.username}:{password}"
         return {"Authorization": f"Basic {base64.b64encode(pair.encode()).decode()}"}
@@ -157,7 +239,8 @@ class Bmc:
             self._refused_at = time.monotonic()
             raise DeviceError(f"{self.url} refused the user name or password")
         if response.status // 100 != 2:
-            raise DeviceError(f"{method} {self.url}{path}: {response.status} {_message(body)}")
+            cause = f"{method} {self.url}{path}: {response.status} {_message(body)}"
+            raise RefusedError(cause, response.status)
 
 
 @cache
