@@ -1,19 +1,24 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
+LOWEST := $(VENV)/lowest
 # Tests start whole clusters, so each worker is left two cores.
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(min(8, len(os.sched_getaffinity(0)) // 2))")
+PYTEST = pytest -q -n $(WORKERS) --dist worksteal
 
-.PHONY: demo test test-all lint clean
+.PHONY: demo test test-lowest test-all lint clean
 
 demo: $(VENV)/installed
 	$(BIN)/wattlease demo
 
 test: $(VENV)/installed-test
-	$(BIN)/pytest -q -n $(WORKERS) --dist worksteal -m "not full"
+	$(BIN)/$(PYTEST) -m "not full"
+
+test-lowest: $(LOWEST)/installed
+	$(LOWEST)/bin/$(PYTEST) -m "not full"
 
 test-all: $(VENV)/installed-all
-	$(BIN)/pytest -q -n $(WORKERS) --dist worksteal
+	$(BIN)/$(PYTEST)
 
 lint: $(VENV)/installed-lint
 	$(BIN)/ruff check .
@@ -34,6 +39,12 @@ $(VENV)/installed: pyproject.toml | $(BIN)/pip
 
 $(VENV)/installed-test: pyproject.toml | $(BIN)/pip
 	$(BIN)/pip install -q --disable-pip-version-check -e ".[test]"
+	touch $@
+
+$(LOWEST)/installed: pyproject.toml | $(BIN)/pip
+	$(PYTHON) -m venv --clear $(LOWEST)
+	grep -oE '[A-Za-z0-9._-]+>=[0-9.]+' pyproject.toml | sed 's/>=/==/' >$(LOWEST)/bounds.txt
+	$(LOWEST)/bin/pip install -q --disable-pip-version-check -c $(LOWEST)/bounds.txt -e ".[test,bench]"
 	touch $@
 
 $(VENV)/installed-lint: pyproject.toml | $(BIN)/pip

@@ -59,7 +59,7 @@ def _draw(seed: int, out: Path) -> Path:
 
     try:
         out.mkdir(parents=True, exist_ok=True)
-        (out / "scenario.toml").write_text(random_scenario_toml(seed))
+        (out / "scenario.toml").write_text(random_scenario_toml(seed), encoding="utf-8")
     except OSError as error:
         fail(str(error), Exit.FAILED)
     return out / "scenario.toml"

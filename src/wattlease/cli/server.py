@@ -14,6 +14,7 @@ from wattlease.cli import places
 from wattlease.devices.factory import open_power
 from wattlease.model.ports import DeviceError, Power
 from wattlease.model.site import Site
+from wattlease.runtime.encoding import use_utf8
 from wattlease.runtime.jobs.runner import ProcessRunner
 from wattlease.runtime.jobs.settings import job_settings
 from wattlease.runtime.keys import Keyring, load_node_keys
@@ -72,6 +73,7 @@ def guard_main() -> None:
 
 
 def _main(run: Callable[[Path, Path, Path, Path], None], description: str) -> None:
+    use_utf8()
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )

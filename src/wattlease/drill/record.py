@@ -247,7 +247,7 @@ def read_record(folder: Path) -> Record:
 
 def read_meter(path: Path) -> Meter:
     try:
-        header, *samples = path.read_text().splitlines()
+        header, *samples = path.read_text(encoding="utf-8").splitlines()
         names = header.split(",")
         halls = sum(f"hall{hall}_w" in names for hall in range(len(names)))
         wanted = meter_header(halls)

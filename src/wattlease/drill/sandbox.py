@@ -20,7 +20,7 @@ Value = TypeVar("Value")
 
 
 def small_scenario() -> Scenario:
-    return parse(files("wattlease.drill").joinpath("small.toml").read_text())
+    return parse(files("wattlease.drill").joinpath("small.toml").read_text(encoding="utf-8"))
 
 
 @asynccontextmanager

@@ -94,7 +94,8 @@ class Helper:
 
 def last_words(log: Path) -> str:
     with suppress(OSError, IndexError):
-        return f"{log.read_text(errors='replace').splitlines()[-1][:300]} (see {log})"
+        last = log.read_text(encoding="utf-8", errors="replace").splitlines()[-1]
+        return f"{last[:300]} (see {log})"
     return f"see {log}"
 
 

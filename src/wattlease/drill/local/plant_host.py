@@ -30,7 +30,7 @@ _LONGEST_LEAD_S = 15
 
 class _Recorder:
     def __init__(self, begin: orders.Begin, header: str) -> None:
-        self._meter = open(begin.meter_file, "w")  # noqa: SIM115
+        self._meter = open(begin.meter_file, "w", encoding="utf-8")  # noqa: SIM115
         self._history = open(begin.history_file, "wb")  # noqa: SIM115
         self._encoder = msgspec.json.Encoder()
         print(header, file=self._meter)

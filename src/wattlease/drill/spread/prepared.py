@@ -80,7 +80,7 @@ def prepare(scenario: Scenario, layout: Layout, agents_per_process: int, folder:
     if folder.exists() and any(folder.iterdir()):
         raise SpreadError(f"{folder} is not empty")
     credentials.create(site, folder / CREDENTIALS_FOLDER, servers=False)
-    (folder / SITE_FILE).write_text(sitefile.dumps(site))
+    (folder / SITE_FILE).write_text(sitefile.dumps(site), encoding="utf-8")
     plan = Plan(1, scenario, layout, agents_per_process, datetime.now(UTC))
     (folder / PLAN_FILE).write_bytes(msgspec.json.encode(plan))
 
