@@ -41,7 +41,7 @@ def test_jobs_whose_safe_points_are_close_are_paused_for_an_offer():
 def test_waiting_jobs_do_not_start_behind_a_booking_that_is_made_again(seed):
     jobs = JobGroup("work", 10), JobGroup("work", 5, nodes=2, pausable=False, arrive_s=11)
     booking = offer("e", 10, deadline_s=10, hold_s=5, notice_s=20)
-    options = {"e": EventOptions(resubmit=Resubmit(at_s=12, times=60, gap_s=0))}
+    options = {"e": EventOptions(resubmit=Resubmit(at_s=12, times=100, gap_s=0))}
     assert accepted(play(site(20, seed, jobs=jobs, events=(booking,)), options=options))
 
 

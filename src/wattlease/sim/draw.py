@@ -19,6 +19,8 @@ MONTH_EVENTS = 40
 _RECOVERY_S = 90
 """Left after each of a month's events, so that only quiet time is skipped."""
 _RESTART_S = 3.0
+_CROWDING = (0.4, 1.0, 2.0)
+"""Scales every variation's chance: some faults need three at once, and others a plain run."""
 ROLLING_S = 40.0
 
 
@@ -33,10 +35,11 @@ def draw_calm(seed: int, rng: Random, servers: int, without: Collection[str] = (
         for number in range(rng.choice((1, 1, 2, 3)))
     )
     plan = Plan(replace(scenario, events=events), "budget")
+    crowding = rng.choice(_CROWDING)
     for vary, share in VARIATIONS.items():
         # Each has its own chance, so that leaving one out of a replay keeps the others.
         name, own_rng = vary.__name__, Random(f"{seed} {vary.__name__}")
-        if own_rng.random() < share and name not in without:
+        if own_rng.random() < share * crowding and name not in without:
             plan = replace(vary(own_rng, plan), kinds=(*plan.kinds, name))
     return plan
 
@@ -157,7 +160,8 @@ def _budgeted_faults(rng: Random, scenario: Scenario, event: Event) -> Iterator[
         fault = Fault(rng.choice(possible), target, at_s=0, for_s=rng.uniform(_RESTART_S, 25))
         if target == "agent":
             pick = rng.choice(("hottest", "hottest", "random", "racks", "hall"))
-            for_s = rng.choice((fault.for_s, end_s(event) - event.at_s + _RESTART_S))
+            whole_s = end_s(event) - event.at_s + _RESTART_S
+            for_s = rng.choice((fault.for_s, whole_s, whole_s))
             fault = replace(fault, count=silent, pick=pick, for_s=for_s)
         if rng.random() < 0.7:
             yield _timed(rng, event, fault)

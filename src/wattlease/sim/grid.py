@@ -14,7 +14,7 @@ from wattlease.drill.record import EventAnswer, EventCancelled, EventSent
 from wattlease.drill.scenario import Event
 from wattlease.model import api
 from wattlease.model.api import Outcome, Problem, Request
-from wattlease.model.views import Amendment, EventView, Offer, Preview
+from wattlease.model.views import Amendment, EventView, JobView, Offer, Page, Preview
 from wattlease.sim.cluster import Cluster
 from wattlease.sim.commitments import Commitment
 from wattlease.sim.offers import Quote, RefusedOffer
@@ -25,7 +25,7 @@ View = TypeVar("View")
 Ask = Callable[[Request, Callable[[Outcome], None]], None]
 
 PLAIN = EventOptions()
-RESUBMIT_EVERY_S = (0.03, 0.3)
+RESUBMIT_EVERY_S = (0.03, 0.2)
 LEAST_NOTICE_S = 0.5
 """Less than this before its start, a request could arrive after it."""
 
@@ -40,6 +40,8 @@ class Dealing:
     offers_left: int
     amendments: list[Amend]
     resubmitted: int = 0
+    waiting: int = 0
+    """How many jobs were queued before the last resubmission."""
 
 
 class Grid:
@@ -156,7 +158,8 @@ class Grid:
             self._amend_next(dealing, commitment)
         if resubmit and dealing.resubmitted < resubmit.times:
             at_s = max(resubmit.at_s, world.t_s + self._rng.uniform(*RESUBMIT_EVERY_S))
-            world.at(at_s, self._resubmit, dealing, commitment, resubmit)
+            then = partial(self._resubmit, dealing, commitment, resubmit)
+            world.at(at_s, self._ask, api.ListJobs(limit=1, state="queued"), then)
 
     def _note_floor(self, commitment: Commitment) -> None:
         commitment.floor_mw = self._cluster.sure_floor_w(commitment.sent.hall) / 1e6
@@ -174,7 +177,11 @@ class Grid:
             self._cluster.record(EventCancelled(t_s, name))
             self._ask(api.CancelEvent(name), answered)
 
-    def _resubmit(self, dealing: Dealing, commitment: Commitment, plan: Resubmit) -> None:
+    def _resubmit(
+        self, dealing: Dealing, commitment: Commitment, plan: Resubmit, queue: Outcome
+    ) -> None:
+        """Once a waiting job has started, the booking is left to stand."""
+
         def submit() -> None:
             dealing.resubmitted += 1
             request = replace(
@@ -187,7 +194,8 @@ class Grid:
             )
             self._submit(dealing, request)
 
-        if self._world.t_s < commitment.start_s:
+        waited, dealing.waiting = dealing.waiting, view_of(queue, Page[JobView]).total
+        if dealing.waiting >= waited and self._world.t_s < commitment.start_s:
             self._cancel(commitment, partial(self._world.after, plan.gap_s, submit))
 
     def _amend_next(self, dealing: Dealing, commitment: Commitment) -> None:

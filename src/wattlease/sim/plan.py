@@ -62,7 +62,7 @@ class Amend(Struct, frozen=True, omit_defaults=True):
 
 
 class Resubmit(Struct, frozen=True):
-    """The grid cancels its event and asks for the same limit again, while that is accepted."""
+    """The grid cancels its event and asks for the same limit again, while jobs wait behind it."""
 
     at_s: float
     times: int

@@ -77,7 +77,7 @@ def parking(rng: Random, plan: Plan) -> Plan:
     """A deadline long enough to park jobs, and storage that may not save them all in time."""
     jobs = [replace(job, checkpoint_every_s=rng.choice((300, 1800))) for job in plan.scenario.jobs]
     total_gb = sum(job.checkpoint_gb for job in jobs)
-    site = replace(plan.scenario.site, storage_gb_per_s=total_gb / rng.choice((2, 8, 25, 70)))
+    site = replace(plan.scenario.site, storage_gb_per_s=total_gb / rng.choice((1, 4, 25, 70)))
     plan = replace(plan, scenario=replace(plan.scenario, site=site, jobs=tuple(jobs)))
     event = _pick(rng, plan)
     long = replace(event, deadline_s=rng.choice((rng.uniform(30, 50), rng.uniform(50, 100))))
@@ -95,7 +95,7 @@ def tight_ramp(rng: Random, plan: Plan) -> Plan:
 
 def steps(rng: Random, plan: Plan) -> Plan:
     """Jobs that checkpoint, and mostly also pause, only at safe points."""
-    share, longest_s = rng.choice((0.2, 0.5, 1.0)), rng.choice((1, 5, 30, 120))
+    share, longest_s = rng.choice((0.2, 0.5, 1.0)), rng.choice((1, 5, 30, 120, 120))
 
     def stepping(job: JobGroup) -> JobGroup:
         pause = rng.choice(("step", "step", "step", "freeze")) if job.pausable else None
@@ -163,7 +163,7 @@ def resubmission(rng: Random, plan: Plan) -> Plan:
     booked = replace(event, notice_s=max(event.notice_s, rng.uniform(10, 25)))
     plan = _swap(plan, event, _dropping(plan, booked, TOO_MUCH))
     gap_s = rng.choice((0.0, 0.0, rng.uniform(0, 0.05), rng.uniform(0, 1)))
-    again = Resubmit(event.at_s + rng.uniform(2, 4), rng.randint(1, 15), gap_s)
+    again = Resubmit(event.at_s + rng.uniform(2, 4), rng.choice((1, 10, 40)), gap_s)
     return _with_options(plan, event, resubmit=again)
 
 
@@ -278,7 +278,7 @@ VARIATIONS: dict[Callable[[Random, Plan], Plan], float] = {
     quotes: 0.2,
     grid_baseline: 0.1,
     amendments: 0.2,
-    equal_deadlines: 0.15,
+    equal_deadlines: 0.2,
     site_meter: 0.12,
     flood: 0.08,
     far_booking: 0.08,
