@@ -5,7 +5,6 @@ import ssl
 import threading
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from types import SimpleNamespace
 
 import msgspec
 
@@ -14,6 +13,7 @@ from wattlease.api.limits import LIMITS
 from wattlease.api.profile import Profile
 from wattlease.api.routes import ROUTE_OF
 from wattlease.api.server import serve
+from wattlease.control.host import Health
 from wattlease.model import api, views
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Controller, Site
@@ -119,8 +119,9 @@ class FakeController:
         self.asked = []
         self.answer = canned
         self.leader = "c0"
+        self.fault = None
 
-    async def request(self, request, actor):
+    async def request(self, request, actor, role):
         # As when it is forwarded to the leader.
         request = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=api.Request)
         self.asked.append((request, actor))
@@ -131,8 +132,8 @@ class FakeController:
 
     def health(self):
         role = "leader" if self.leader == self.name else "follower"
-        ready = self.leader is not None
-        return SimpleNamespace(role=role, leader=self.leader, term=3, ready=ready, commit_index=9)
+        ready = self.leader is not None and self.fault is None
+        return Health(role, self.leader, 3, ready, 9, fault=self.fault)
 
     def counts(self):
         return {"garbled": 2}

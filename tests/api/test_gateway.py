@@ -12,7 +12,7 @@ class SlowController:
         self.reads = 0
         self.may_answer = asyncio.Event()
 
-    async def request(self, request, actor):
+    async def request(self, request, actor, role):
         self.reads += 1
         seen = self.status
         await self.may_answer.wait()

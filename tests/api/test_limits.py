@@ -1,5 +1,5 @@
 import asyncio
-from contextlib import ExitStack, closing
+from contextlib import closing
 from http.client import HTTPSConnection
 from itertools import pairwise
 
@@ -41,10 +41,7 @@ def test_requests_under_way_are_bounded():
 
 def test_a_whole_campus_of_jobs_fits_in_one_burst():
     allowance = Allowance("change", LIMITS["change"], lambda: 0.0)
-    with ExitStack() as under_way:
-        for _ in range(40_000):
-            under_way.enter_context(allowance.spend())
-        assert granted(allowance, 1) == 1
+    assert granted(allowance, 40_000) == 40_000
 
 
 def test_a_crowd_passes_a_few_in_each_turn_of_the_loop():
@@ -68,11 +65,12 @@ def test_a_flood_of_reads_locks_out_neither_events_nor_other_tokens(tmp_path):
         Client(cluster.profile("read")) as other,
     ):
         for _ in range(3):
-            grid.status()
+            grid.racks()
         with pytest.raises(ApiError, match="too many read requests"):
-            grid.status()
+            grid.racks()
         assert grid.submit_event(EventRequest("e", 10, 60, drop_mw=6)).result == "accepted"
-        assert other.status().leader == "c0"
+        assert grid.status().leader == "c0"
+        assert other.racks()
 
 
 @pytest.mark.full

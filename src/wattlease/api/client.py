@@ -158,9 +158,10 @@ class AsyncClient:
         *,
         pause: Literal["freeze", "never"] = "never",
         time_limit_s: float | None = None,
+        shares: bool = False,
     ) -> views.Reservation:
         """Never sent twice, since each grant spends ramp budget."""
-        request = api.ReserveStart(workload, servers, pause, time_limit_s)
+        request = api.ReserveStart(workload, servers, pause, time_limit_s, shares)
         return await self._view(request, views.Reservation)
 
     async def report_occupancy(self, occupied: Sequence[api.Occupied]) -> views.Holds:

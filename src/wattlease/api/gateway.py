@@ -1,7 +1,6 @@
 """Stands between HTTP and the cluster: who is asking, whether they may, and how often."""
 
 import asyncio
-from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
 from typing import Protocol
@@ -9,11 +8,15 @@ from typing import Protocol
 from aiohttp import web
 
 from wattlease.api.errors import ApiError
-from wattlease.api.limits import Allowance, Limit, Turnstile
-from wattlease.api.routes import ROUTE_OF, Lane, Route
-from wattlease.model.api import GetStatus, Outcome, Problem, Request
+from wattlease.api.limits import Limit, Line
+from wattlease.api.routes import ROUTE_OF, Route
+from wattlease.model.api import GetStatus, Outcome, Problem, Request, Role
+from wattlease.model.lanes import Lane
 from wattlease.model.site import Site
 from wattlease.runtime.tokens import Identity, Tokens
+
+LEAST_ROLE: Role = "grid"
+"""For an answer that several callers share."""
 
 
 class Health(Protocol):
@@ -29,6 +32,8 @@ class Health(Protocol):
     def ready(self) -> bool: ...
     @property
     def commit_index(self) -> int: ...
+    @property
+    def fault(self) -> str | None: ...
 
 
 class Controller(Protocol):
@@ -40,7 +45,7 @@ class Controller(Protocol):
     def site(self) -> Site: ...
     @property
     def tokens(self) -> Tokens: ...
-    async def request(self, request: Request, actor: str) -> Outcome: ...
+    async def request(self, request: Request, actor: str, role: Role) -> Outcome: ...
     def health(self) -> Health: ...
     def counts(self) -> Mapping[str, int]:
         """How often the transport has dropped something, by cause."""
@@ -53,8 +58,8 @@ class Gateway:
         self._controller = controller
         self._limits = limits
         self._clock = clock
-        self._allowances: dict[tuple[str, Lane], Allowance] = {}
-        self._turnstiles: dict[tuple[str, Lane], Turnstile] = defaultdict(Turnstile)
+        self._lines: dict[tuple[str, Lane], Line] = {}
+        self._reading_status = asyncio.Lock()
         self._next_status: asyncio.Task[Outcome] | None = None
 
     def caller(self, http: web.Request) -> Identity:
@@ -79,10 +84,9 @@ class Gateway:
             needed = " or ".join(route.roles)
             raise ApiError("forbidden", f"this needs the role {needed}; yours is {caller.role}")
         key = (caller.name, route.lane)
-        if key not in self._allowances:
-            self._allowances[key] = Allowance(route.lane, self._limits[route.lane], self._clock)
-        with self._allowances[key].spend():
-            await self._turnstiles[key].enter()
+        if key not in self._lines:
+            self._lines[key] = Line(route.lane, self._limits[route.lane], self._clock)
+        async with self._lines[key].place():
             yield caller
 
     async def forward(self, request: Request, caller: Identity) -> bytes:
@@ -90,15 +94,16 @@ class Gateway:
             self._next_status = self._next_status or asyncio.create_task(self._read_status(caller))
             outcome = await asyncio.shield(self._next_status)
         else:
-            outcome = await self._controller.request(request, caller.name)
+            outcome = await self._controller.request(request, caller.name, caller.role)
         if isinstance(outcome, Problem):
             raise ApiError(outcome.code, outcome.message)
         return outcome
 
     async def _read_status(self, caller: Identity) -> Outcome:
-        """One read for all who asked in this turn of the loop. Who asks later must not share it."""
-        self._next_status = None
-        return await self._controller.request(GetStatus(), caller.name)
+        """One read for all who asked during the last. Who asks later must not share it."""
+        async with self._reading_status:
+            self._next_status = None
+            return await self._controller.request(GetStatus(), caller.name, LEAST_ROLE)
 
 
 GATEWAY = web.AppKey("gateway", Gateway)

@@ -1,19 +1,24 @@
 """Size and rate limits. They protect the event loop that the API shares with the log."""
 
 import asyncio
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 
 from wattlease.api.errors import ApiError
-from wattlease.api.routes import Lane
+from wattlease.model.lanes import Lane
+from wattlease.model.site import Site
 
 MAX_BODY_BYTES = 256 * 1024
+OCCUPIED_BYTES = 80
+"""For each server in an occupancy report, besides its name: enough for a group of its own."""
 BODY_TIMEOUT_S = 10.0
 STRANGER_S = 10.0
 """A connection that has shown no known token is closed after one to two of these."""
-PER_TURN = 16
-"""How many requests of one lane may start in one turn of the event loop."""
+PER_TURN = 4
+"""How many of one token's requests in one lane may start, or end, in one turn of the loop."""
+LINE_S = 2.0
+"""How long a request waits for a place among those in flight. It outlasts an election."""
 
 
 @dataclass(frozen=True)
@@ -23,14 +28,24 @@ class Limit:
     per_s: float
     burst: int
     under_way: int
+    in_flight: int = 32
+    """Of those under way, how many are past the gateway. The others wait, and cost nothing."""
 
 
 LIMITS: Mapping[Lane, Limit] = {
-    "event": Limit(per_s=200, burst=1_000, under_way=500),
-    "preview": Limit(per_s=20, burst=50, under_way=20),
-    "read": Limit(per_s=10_000, burst=20_000, under_way=2_000),
-    "change": Limit(per_s=5_000, burst=100_000, under_way=50_000),
+    # No event waits here, since the leader takes the most urgent first.
+    "event": Limit(per_s=20, burst=2_000, under_way=500, in_flight=500),
+    "occupancy": Limit(per_s=5, burst=20, under_way=4, in_flight=1),
+    "status": Limit(per_s=2_000, burst=20_000, under_way=2_000),
+    "change": Limit(per_s=500, burst=100_000, under_way=2_000),
+    "preview": Limit(per_s=20, burst=50, under_way=20, in_flight=4),
+    "read": Limit(per_s=2_000, burst=20_000, under_way=2_000, in_flight=16),
 }
+
+
+def occupancy_bytes(site: Site) -> int:
+    """The largest body of an occupancy report, which may name every server."""
+    return MAX_BODY_BYTES + sum(len(it.name.encode()) + OCCUPIED_BYTES for it in site.servers)
 
 
 class Allowance:
@@ -77,3 +92,34 @@ class Turnstile:
     async def enter(self) -> None:
         await self._places.acquire()
         asyncio.get_running_loop().call_soon(self._places.release)
+
+
+class Line:
+    """All that one token's requests in one lane pass through."""
+
+    def __init__(self, lane: Lane, limit: Limit, clock: Callable[[], float]) -> None:
+        self._lane = lane
+        self._allowance = Allowance(lane, limit, clock)
+        self._places = asyncio.Semaphore(limit.in_flight)
+        self._entrance, self._exit = Turnstile(), Turnstile()
+
+    @asynccontextmanager
+    async def place(self) -> AsyncIterator[None]:
+        with self._allowance.spend():
+            await self._wait_for_place()
+            try:
+                await self._entrance.enter()
+                yield
+            finally:
+                self._places.release()
+                # Answers arrive together, and rendering and writing them costs the most.
+                await self._exit.enter()
+
+    async def _wait_for_place(self) -> None:
+        try:
+            async with asyncio.timeout(LINE_S):
+                await self._places.acquire()
+        except TimeoutError:
+            await self._exit.enter()
+            message = f"this token has more {self._lane} requests than the leader has time for"
+            raise ApiError("unavailable", message) from None

@@ -70,7 +70,10 @@ def parse(
     except (msgspec.DecodeError, UnicodeError) as error:
         raise ApiError("invalid", _explain(error, route)) from error
     fields |= {route.body_field: rest} if route.body_field else structs.asdict(rest)
-    return route.request(**fields)
+    try:
+        return route.request(**fields)
+    except ValueError as error:
+        raise ApiError("invalid", str(error)) from error
 
 
 def _rest(route: Route, query: list[tuple[str, str]], body: bytes) -> Struct:
@@ -79,15 +82,16 @@ def _rest(route: Route, query: list[tuple[str, str]], body: bytes) -> Struct:
     if query:
         raise ApiError("invalid", "this request takes its fields in a JSON body, not in the query")
     rest = msgspec.json.decode(body or b"{}", type=rest_type(route))
-    if isinstance(rest, api.EventRequest):
-        _check_event(rest, body)
+    if route.lane in ("event", "preview"):
+        _check_terms(rest, body or b"{}")
     return rest
 
 
-def _check_event(event: api.EventRequest, body: bytes) -> None:
+def _check_terms(terms: Struct, body: bytes) -> None:
     # msgspec lets the last of two equal keys win, and a promise must not rest on such a guess.
     json.loads(body, object_pairs_hook=_without_repeats)
-    if event.start is not None and event.start.year not in YEARS:
+    start = getattr(terms, "start", None)
+    if start is not None and start.year not in YEARS:
         raise ApiError("invalid", f"`start` must lie in the years {YEARS[0]} to {YEARS[-1]}")
 
 

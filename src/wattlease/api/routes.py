@@ -3,24 +3,19 @@
 import re
 from dataclasses import KW_ONLY, dataclass
 from functools import cached_property
-from typing import Any, Literal
+from typing import Any
 
 from wattlease.model import api, views
+from wattlease.model.lanes import HANDLING, Lane, Resend
 from wattlease.model.views import Page
 from wattlease.runtime.tokens import TokenRole
 
 LEADER_HEADER = "Wattlease-Leader"
 """In every answer to a known token: the leader's API address, if this controller knows it."""
 
-Lane = Literal["event", "preview", "read", "change"]
-"""Requests in one lane share limits, and never wait for those in another."""
-
-Resend = Literal["freely", "after_failure", "never"]
-"""`freely`: a copy that arrives late changes nothing, so several may be under way at once."""
-
 EVERYONE: tuple[TokenRole, ...] = ("read", "grid", "operator")
 STAFF: tuple[TokenRole, ...] = ("read", "operator")
-"""The grid is an outside party: it has no need to see jobs' commands or who did what."""
+"""The grid is an outside party: it has no need to see jobs, or who did what."""
 GRID: tuple[TokenRole, ...] = ("grid", "operator")
 OPERATOR: tuple[TokenRole, ...] = ("operator",)
 
@@ -35,10 +30,16 @@ class Route:
     summary: str
     _: KW_ONLY
     roles: tuple[TokenRole, ...] = OPERATOR
-    lane: Lane = "read"
-    resend: Resend = "freely"
     body_field: str | None = None
     """Set if the whole body is one field of the request."""
+
+    @property
+    def lane(self) -> Lane:
+        return HANDLING[self.request].lane
+
+    @property
+    def resend(self) -> Resend:
+        return HANDLING[self.request].resend
 
     @cached_property
     def method(self) -> str:
@@ -64,7 +65,6 @@ ROUTES = (
         views.EventView,
         "Ask for a drop or a limit. A refusal is also a 200: see `result`",
         roles=GRID,
-        lane="event",
         body_field="event",
     ),
     Route(
@@ -73,7 +73,6 @@ ROUTES = (
         views.Amendment,
         "Extend, shorten, move or deepen an event. If that is refused, the event stays as it was",
         roles=GRID,
-        lane="event",
     ),
     Route(
         "POST /v1/events/{id}/cancel",
@@ -81,7 +80,6 @@ ROUTES = (
         views.EventView,
         "End an event early",
         roles=GRID,
-        lane="event",
     ),
     Route(
         "POST /v1/previews",
@@ -89,7 +87,6 @@ ROUTES = (
         views.Preview,
         "Whether an event would be accepted, and at what cost. Changes nothing",
         roles=EVERYONE,
-        lane="preview",
         body_field="event",
     ),
     Route(
@@ -117,49 +114,40 @@ ROUTES = (
         roles=EVERYONE,
     ),
     Route("GET /v1/racks", api.GetRacks, list[views.RackView], "Racks by state", roles=EVERYONE),
-    Route("POST /v1/jobs", api.SubmitJob, views.JobView, "Queue a job", lane="change"),
+    Route("POST /v1/jobs", api.SubmitJob, views.JobView, "Queue a job"),
     Route("GET /v1/jobs", api.ListJobs, Page[views.JobView], "Jobs", roles=STAFF),
     Route("GET /v1/jobs/{id}", api.GetJob, views.JobView, "One job", roles=STAFF),
     Route("GET /v1/jobs/{id}/log", api.GetLog, views.JobLog, "The end of one rank's output"),
-    Route("POST /v1/jobs/{id}/cancel", api.CancelJob, views.JobView, "End a job", lane="change"),
+    Route("POST /v1/jobs/{id}/cancel", api.CancelJob, views.JobView, "End a job"),
     Route(
         "POST /v1/jobs/{id}/finish",
         api.FinishJob,
         views.JobView,
         "Record that another scheduler's job is over",
-        lane="change",
     ),
     Route(
         "POST /v1/jobs/{id}/checkpoint",
         api.CheckpointJob,
         views.JobView,
         "Queue a checkpoint",
-        lane="change",
-        resend="after_failure",
     ),
     Route(
         "POST /v1/jobs/{id}/move",
         api.MoveJob,
         views.JobView,
         "Checkpoint a job and restart it on other servers",
-        lane="change",
-        resend="after_failure",
     ),
     Route(
         "POST /v1/reservations",
         api.ReserveStart,
         views.Reservation,
         "Reserve power for a job that another scheduler is about to start",
-        lane="change",
-        resend="never",
     ),
     Route(
         "POST /v1/occupancy",
         api.ReportOccupancy,
         views.Holds,
         "Say which servers another scheduler has busy, and learn when it must reserve its starts",
-        lane="change",
-        resend="never",
     ),
     Route("GET /v1/nodes", api.ListNodes, Page[views.NodeView], "Servers", roles=STAFF),
     Route(
@@ -167,32 +155,24 @@ ROUTES = (
         api.DrainNode,
         views.NodeView,
         "Take a server out of service, or with `drain: false` put it back",
-        lane="change",
-        resend="after_failure",
     ),
     Route(
         "POST /v1/nodes/{name}/declare-dead",
         api.DeclareDead,
         views.NodeView,
         "Vouch that a silent server runs nothing, so that its job may restart elsewhere",
-        lane="change",
-        resend="after_failure",
     ),
     Route(
         "POST /v1/members",
         api.AddMember,
         list[views.ControllerView],
         "Add a controller",
-        lane="change",
-        resend="after_failure",
     ),
     Route(
         "DELETE /v1/members/{name}",
         api.RemoveMember,
         list[views.ControllerView],
         "Remove a controller",
-        lane="change",
-        resend="after_failure",
     ),
     Route(
         "GET /v1/audit",

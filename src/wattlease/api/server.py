@@ -23,10 +23,12 @@ from wattlease.api.limits import (
     STRANGER_S,
     Limit,
     Turnstile,
+    occupancy_bytes,
 )
 from wattlease.api.metrics import Metrics
 from wattlease.api.parsing import parse
-from wattlease.api.routes import LEADER_HEADER, ROUTES, Lane, Route
+from wattlease.api.routes import LEADER_HEADER, ROUTES, Route
+from wattlease.model.lanes import Lane
 from wattlease.runtime import addresses
 
 _log = logging.getLogger(__name__)
@@ -69,7 +71,9 @@ def build_app(controller: Controller, limits: Mapping[Lane, Limit]) -> web.Appli
     for route in ROUTES:
         # aiohttp's own pattern for a path segment leaves out braces, which an id may hold.
         path = re.sub(r"\{(\w+)\}", r"{\1:[^/]+}", route.path)
-        app.router.add_route(route.method, path, partial(_answer, route))
+        large = route.lane == "occupancy"
+        most_bytes = occupancy_bytes(controller.site) if large else MAX_BODY_BYTES
+        app.router.add_route(route.method, path, partial(_answer, route, most_bytes))
     app.router.add_get("/v1/whoami", _whoami)
     app.router.add_get("/liveness", _liveness)
     app.router.add_get("/readiness", partial(_readiness, controller.health))
@@ -131,21 +135,21 @@ def _render(http: web.Request, error: Exception) -> web.Response:
     return response
 
 
-async def _answer(route: Route, http: web.Request) -> web.Response:
+async def _answer(route: Route, most_bytes: int, http: web.Request) -> web.Response:
     gateway = http.app[GATEWAY]
     async with gateway.admit(http, route) as caller:
-        body = await _read_body(http) if route.has_body else b""
+        body = await _read_body(http, most_bytes) if route.has_body else b""
         request = parse(route, http.match_info, http.query.items(), body)
         return _ready_json(await gateway.forward(request, caller))
 
 
-async def _read_body(http: web.Request) -> bytes:
-    too_large = f"a body may hold {MAX_BODY_BYTES} bytes at most"
-    if (http.content_length or 0) > MAX_BODY_BYTES:
+async def _read_body(http: web.Request, most_bytes: int) -> bytes:
+    too_large = f"a body may hold {most_bytes} bytes at most"
+    if (http.content_length or 0) > most_bytes:
         raise ApiError("over_limit", too_large)
     try:
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await http.read()
+            return await http.clone(client_max_size=most_bytes).read()
     except web.HTTPRequestEntityTooLarge as error:
         raise ApiError("over_limit", too_large) from error
     except (OSError, web.RequestPayloadError) as error:
@@ -164,7 +168,8 @@ async def _liveness(_: web.Request) -> web.Response:
 async def _readiness(health: Callable[[], Health], _: web.Request) -> web.Response:
     now = health()
     if not now.ready:
-        raise ApiError("unavailable", f"not ready: this controller is {now.role}")
+        why = now.fault or f"this controller is {now.role}"
+        raise ApiError("unavailable", f"not ready: {why}")
     return _json({"ready": True, "role": now.role})
 
 

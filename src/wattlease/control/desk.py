@@ -1,6 +1,8 @@
 """Takes each client's request, once a quorum has confirmed that this leader still leads."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from itertools import islice
 from traceback import format_exc
 
 import msgspec
@@ -8,16 +10,18 @@ import numpy as np
 
 from wattlease.control.event_views import event_view
 from wattlease.control.leader import Leader
+from wattlease.control.membership import change_members
 from wattlease.control.office import Reply
+from wattlease.control.privacy import visible
 from wattlease.control.status import Reports
 from wattlease.control.traces import Traces
 from wattlease.control.views import STATES
 from wattlease.ledger import entries
 from wattlease.ledger.records import Event
 from wattlease.model import api, views
-from wattlease.model.api import Problem, ProblemError
+from wattlease.model.api import Caller, Problem, ProblemError
 from wattlease.model.timing import LeaseTime
-from wattlease.raft import BusyError, Member, Node
+from wattlease.raft import Node
 
 REQUEST_CRASHED = "request crashed"
 STATUS_FRESH_S = 0.1
@@ -34,18 +38,26 @@ class Desk:
         self._traces = Traces(leader.office, leader.watch)
         self._status = -1, 0.0, b""
 
-    def handle(self, request: api.Request, actor: str, reply: Reply, now: LeaseTime) -> None:
+    def handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
+        with self._errors_answered(request, reply):
+            self._handle(request, caller, reply, now)
+
+    @contextmanager
+    def _errors_answered(self, request: api.Request, reply: Reply) -> Iterator[None]:
         try:
-            self._handle(request, actor, reply, now)
+            yield
         except ProblemError as error:
             reply(error.problem)
         except Exception:
             # A client would send the same request to each successor, and so cap the whole site.
-            self._office.host.log(REQUEST_CRASHED, request=repr(request), error=format_exc())
+            # Only its kind is logged, since a job's description may hold secrets.
+            kind = type(request).__name__
+            self._office.host.log(REQUEST_CRASHED, request=kind, error=format_exc())
             reply(Problem("unavailable", "the request hit a fault in the controller: see its log"))
 
-    def _handle(self, request: api.Request, actor: str, reply: Reply, now: LeaseTime) -> None:
+    def _handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         leader, office, jobs = self._leader, self._office, self._leader.jobs
+        actor = caller.name
         match request:
             case api.GetStatus():
                 reply(self._status_json(now))
@@ -60,10 +72,8 @@ class Desk:
                 change, view = self._change(request, now)
 
                 def answer() -> None:
-                    try:
-                        reply(encode(view()))
-                    except ProblemError as error:
-                        reply(error.problem)
+                    with self._errors_answered(request, reply):
+                        reply(encode(visible(view(), caller.role)))
 
                 if change is None:
                     answer()
@@ -102,7 +112,8 @@ class Desk:
                 change = self._service(request, server, now)
                 return change, lambda: self._reports.servers(now).node(server)
             case api.AddMember() | api.RemoveMember():
-                return self._membership(request, now), lambda: self._controllers(now)
+                noted = change_members(request, self._node, office.inventory.site, now)
+                return noted, lambda: self._controllers(now)
         return None, lambda: self._read(request, now)
 
     def _read(self, request: api.Request, now: LeaseTime) -> object:
@@ -113,10 +124,7 @@ class Desk:
             case api.GetEvent():
                 return event_view(self._event(request.id), office, now)
             case api.ListEvents():
-                every = reversed(office.ledger.state.events.items())
-                events = [event for name, event in every if name.startswith(request.prefix)]
-                chosen = events[request.offset : request.offset + request.limit]
-                return views.Page([event_view(event, office, now) for event in chosen], len(events))
+                return self._events(request, now)
             case api.GetTrace():
                 return self._traces.trace(self._event(request.id), now)
             case api.GetOffer():
@@ -136,10 +144,9 @@ class Desk:
             case api.ListNodes():
                 return self._nodes(request, now)
             case api.ListAudit():
-                lines = office.ledger.state.audit[::-1]
-                return views.Page(
-                    lines[request.offset : request.offset + request.limit], len(lines)
-                )
+                lines = office.ledger.state.audit
+                chosen = islice(reversed(lines), request.offset, request.offset + request.limit)
+                return views.Page(list(chosen), len(lines))
         raise ProblemError("invalid", f"{type(request).__name__} is not a read")
 
     def _status_json(self, now: LeaseTime) -> bytes:
@@ -156,6 +163,13 @@ class Desk:
                 raise ProblemError("unavailable", f"event {name!r} is being decided")
             raise ProblemError("not_found", f"there is no event {name!r}")
         return event
+
+    def _events(self, request: api.ListEvents, now: LeaseTime) -> views.Page[views.EventView]:
+        events = self._office.ledger.state.events
+        if request.prefix:
+            events = {name: it for name, it in events.items() if name.startswith(request.prefix)}
+        chosen = islice(reversed(events.values()), request.offset, request.offset + request.limit)
+        return views.Page([event_view(event, self._office, now) for event in chosen], len(events))
 
     def _server(self, name: str) -> int:
         if (server := self._office.inventory.site.index_of.get(name)) is None:
@@ -181,24 +195,6 @@ class Desk:
         found = np.flatnonzero(wanted)
         chosen = found[request.offset : request.offset + request.limit].tolist()
         return views.Page([servers.node(server) for server in chosen], len(found))
-
-    def _membership(
-        self, request: api.AddMember | api.RemoveMember, now: LeaseTime
-    ) -> entries.Change:
-        """Start the change. The client asks again until it is done, and then it is noted."""
-        node, adding = self._node, isinstance(request, api.AddMember)
-        if adding == any(member.name == request.name for member in node.members):
-            return entries.Noted("member added" if adding else "member removed", request.name)
-        try:
-            if isinstance(request, api.RemoveMember):
-                node.remove_member(request.name, now)
-            elif node.joining is None or node.joining.name != request.name:
-                node.add_member(Member(request.name, request.address), now)
-        except ValueError as error:
-            raise ProblemError("invalid", str(error)) from None
-        except BusyError as error:
-            raise ProblemError("unavailable", str(error)) from None
-        raise ProblemError("unavailable", f"the change for {request.name} is under way")
 
     def _controllers(self, now: LeaseTime) -> list[views.ControllerView]:
         node, patience_s = self._node, 2 * self._office.inventory.site.timing.election_s

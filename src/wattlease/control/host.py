@@ -37,3 +37,5 @@ class Health(Struct, frozen=True):
     commit_index: int
     waiting_for: tuple[str, ...] = ()
     """While recovering: the members that have not answered."""
+    fault: str | None = None
+    """Why it cannot lead, if its site file does not fit the ledger."""

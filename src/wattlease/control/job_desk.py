@@ -1,7 +1,8 @@
 """Answering requests about jobs."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
+from itertools import islice
 
 import msgspec
 import numpy as np
@@ -13,6 +14,7 @@ from wattlease.control.office import Office, Reply
 from wattlease.control.picture import Picture
 from wattlease.control.room import Room
 from wattlease.control.saves import Saves
+from wattlease.control.views import caps_in_force_w
 from wattlease.ledger import entries
 from wattlease.ledger.records import Job
 from wattlease.model import api, views
@@ -21,6 +23,7 @@ from wattlease.model.leases import Phase
 from wattlease.model.tasks import Log, ReadLog
 
 MAX_LOG_READS = 100
+FULL_SPEED = 0.999
 
 
 class JobDesk:
@@ -36,6 +39,8 @@ class JobDesk:
         self._saves = saves
         self._seen = seen
         self._log_reads: dict[int, Callable[[str], None]] = {}
+        self._binding_in: Picture | None = None
+        self._binding: dict[int, str | None] = {}
 
     def find(self, name: str) -> Job:
         if (job := self._office.ledger.job_named.get(name)) is None:
@@ -54,6 +59,9 @@ class JobDesk:
         finished = counts["done"] + counts["failed"] + counts["cancelled"]
         if len(ledger.job_named) - finished >= api.MAX_LIVE_JOBS:
             raise ProblemError("over_limit", f"{api.MAX_LIVE_JOBS} jobs are already unfinished")
+        if ledger.spec_bytes >= api.MAX_LIVE_SPEC_BYTES:
+            most = f"{api.MAX_LIVE_SPEC_BYTES >> 20} MiB"
+            raise ProblemError("over_limit", f"the unfinished jobs' descriptions fill {most}")
         return entries.JobSubmitted(request.id, request.spec, request.servers)
 
     def submitted(self, request: api.SubmitJob) -> views.JobView:
@@ -106,24 +114,29 @@ class JobDesk:
             answer(log.text)
 
     def page(self, request: api.ListJobs) -> views.Page[views.JobView]:
-        roster = self._office.roster
-        jobs = list(self._office.ledger.state.jobs.values())
+        jobs: Collection[Job] = self._office.ledger.state.jobs.values()
         if request.affected:
-            picture, speeds = self._seen()
-            heads = picture.gangs.heads
-            cost = roster.weight[heads] * picture.gangs.size * (1 - speeds)
-            rows = np.flatnonzero(speeds < 0.999)
-            numbers = roster.number[heads[rows[np.argsort(-cost[rows])]]].tolist()
-            slowed = set(numbers)
-            away = [job for job in roster.waiting.values() if job.state == "parked"]
-            away += [job for job in roster.departing.values() if job.number not in slowed]
-            jobs = [*filter(None, map(self._office.ledger.state.jobs.get, numbers)), *away]
+            jobs = self._costliest()
         if request.state == "stranded":
-            jobs = [job for job in roster.departing.values() if self.stranded_on(job)]
+            jobs = [job for job in self._office.roster.departing.values() if self.stranded_on(job)]
         elif request.state is not None:
             jobs = [job for job in jobs if job.state == request.state]
-        chosen = jobs[request.offset : request.offset + request.limit]
+        chosen = islice(jobs, request.offset, request.offset + request.limit)
         return views.Page([self.view(job) for job in chosen], len(jobs))
+
+    def _costliest(self) -> list[Job]:
+        """The jobs that are held back, by the value that each loses in a second."""
+        roster, jobs = self._office.roster, self._office.ledger.state.jobs
+        picture, speeds = self._seen()
+        rows = np.flatnonzero(speeds < FULL_SPEED)
+        heads = picture.gangs.heads[rows]
+        costs = roster.weight[heads] * picture.gangs.size[rows] * (1 - speeds[rows])
+        cost_of = dict(zip(roster.number[heads].tolist(), costs.tolist(), strict=True))
+        parked = (job for job in roster.waiting.values() if job.state == "parked")
+        for job in (*parked, *roster.departing.values()):
+            cost_of.setdefault(job.number, job.spec.weight * job.spec.servers)
+        numbers = sorted(cost_of, key=cost_of.__getitem__, reverse=True)
+        return [jobs[number] for number in numbers if number in jobs]
 
     def stranded_on(self, job: Job) -> list[str]:
         silent, names = self._seen()[0].silent, self._office.inventory.names
@@ -161,17 +174,16 @@ class JobDesk:
     def _describe(self, job: Job, view: views.JobView) -> None:
         office = self._office
         picture, speeds = self._seen()
-        servers = office.roster.servers_of[job.number]
+        servers = np.array(office.roster.servers_of[job.number])
         head = servers[0]
         hall = int(office.inventory.hall[head])
         view.hall = office.inventory.site.halls[hall]
-        view.cap_w = float(picture.cap_w[servers].min())
+        view.cap_w = float(caps_in_force_w(picture, servers).min())
         view.draw_kw = float(picture.estimate_w[servers].sum()) / 1e3
-        view.speed = float(np.append(speeds, 0.0)[picture.gangs.row[head]])
-        near = [x for x in office.limits.values() if x.covers(hall) and x.start <= picture.now + 60]
-        cause = "waiting its turn to ramp back"
-        if near:
-            cause = f"to keep event {min(near, key=lambda limit: limit.target_w).id}"
+        row = picture.gangs.row[head]
+        view.speed = float(speeds[row]) if row < len(speeds) else 0.0
+        near = self._binding_event(hall, picture)
+        cause = f"to keep event {near}" if near else "waiting its turn to ramp back"
         if silent := np.flatnonzero(picture.silent[servers]).tolist():
             cause = f"{job.servers[silent[0]]} is silent, and caps itself"
         if stranded := self.stranded_on(job):
@@ -187,8 +199,19 @@ class JobDesk:
             view.why = job.note or f"to be {job.why}"
         elif not (picture.current & (picture.phase > Phase.READY))[servers].all():
             view.action, view.why = "starting", cause if near or silent else "being launched"
-        elif view.speed < 0.999 and (picture.phase[servers] < Phase.DONE).all():
+        elif view.speed < FULL_SPEED and (picture.phase[servers] < Phase.DONE).all():
             view.action, view.why = "capped" if view.speed > 0 else "paused", cause
+
+    def _binding_event(self, hall: int, picture: Picture) -> str | None:
+        """Of the events for which a hall's jobs are held back, the one with the lowest target."""
+        if picture is not self._binding_in:
+            self._binding_in, self._binding = picture, {}
+        if hall not in self._binding:
+            office = self._office
+            covering = (limit for limit in office.limits.values() if limit.covers(hall))
+            acting = [limit for limit in covering if office.is_acting(limit.id, picture.now)]
+            self._binding[hall] = min(acting, key=lambda x: x.target_w).id if acting else None
+        return self._binding[hall]
 
     def _check_saves(self, job: Job) -> None:
         if job.state != "running":

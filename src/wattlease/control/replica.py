@@ -1,8 +1,6 @@
 """One controller: the log, the ledger built from it, and a leader whenever it is elected."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
-from functools import partial
 from random import Random
 
 from wattlease import raft
@@ -15,32 +13,21 @@ from wattlease.control.host import Health, Host
 from wattlease.control.inventory import Inventory
 from wattlease.control.leader import Leader
 from wattlease.control.office import Reply
+from wattlease.control.proposals import Proposals
+from wattlease.control.requests import Requests, Route
 from wattlease.control.roster import Roster
 from wattlease.ledger import entries, state
-from wattlease.ledger.records import FORMAT, State
-from wattlease.model.api import Outcome, Problem, Request
+from wattlease.ledger.records import State
+from wattlease.model.api import Caller, Request, Role
 from wattlease.model.copies import Fetched, Synced
+from wattlease.model.lanes import Lane
 from wattlease.model.leases import Digest
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 
-PATIENCE_S = 1.5
-"""A request waits this long, which covers an election, before it fails as unavailable."""
-FORWARD_AGAIN_S = 0.25
-MAX_WAITING = 20_000
 COMPACT_BYTES = 4 << 20
-
-
-@dataclass
-class Waiting:
-    request: Request
-    actor: str
-    reply: Reply
-    give_up_at: LeaseTime
-    forwarded: bool
-    """It came from another controller, and goes no further."""
-    sent_to: tuple[str, int] | None = None
-    sent_at: LeaseTime = LONG_AGO
+UNFIT_DELAY_S = 2.0
+"""A controller that cannot lead stands this much later: it may hold entries that others need."""
 
 
 class Replica:
@@ -66,13 +53,14 @@ class Replica:
         self._roster = Roster(self._inventory, self.ledger_type(State()))
         self._history = History(self._inventory.halls)
         self._clock = Clock(host.calendar(), now)
-        self._chime_at = self._sweep_at = now
+        self._chime_at = now
         self.leader: Leader | None = None
         self._desk: Desk | None = None
-        self._on_commit: dict[int, Callable[[], None]] = {}
-        self._waiting: dict[int, Waiting] = {}
-        self._number = rng.getrandbits(62)
-        self._route: tuple[str, int] | None = None
+        self._proposals = Proposals(self.node, self._clock, host)
+        self._requests = Requests(self.node, self._clock, host.send, rng.getrandbits(62))
+        self._served: Lane | None = None
+        self._served_at = LONG_AGO
+        self._fault: str | None = None
         self._snapshot_bytes = self._logged_bytes = 0
         self._announced = "", 0
         self._advance(now)
@@ -87,35 +75,40 @@ class Replica:
 
     @property
     def wake_at(self) -> LeaseTime:
-        leader_at = self.leader.wake_at if self.leader else NEVER
-        sweep_at = self._sweep_at if self._waiting else NEVER
-        return min(self.node.wake_at, self._chime_at, leader_at, sweep_at)
+        leader_at = (
+            min(self.leader.wake_at, self._requests.backlog.wake_at) if self.leader else NEVER
+        )
+        return min(self._node_wake_at, self._chime_at, leader_at, self._requests.wake_at)
+
+    @property
+    def _node_wake_at(self) -> LeaseTime:
+        unfit = self._fault is not None and self.node.role == "follower"
+        return self.node.wake_at + UNFIT_DELAY_S * unfit
 
     def health(self, now: LeaseTime) -> Health:
-        node = self.node
-        ready = node.role != "recovering" and self._route is not None
+        node, fault = self.node, self._fault
+        ready = node.role != "recovering" and self._requests.route is not None and not fault
+        waiting_for = tuple(node.waiting_for)
         return Health(
-            node.role, node.leader, node.term, ready, node.commit_index, tuple(node.waiting_for)
+            node.role, node.leader, node.term, ready, node.commit_index, waiting_for, fault
         )
 
     def tick(self, now: LeaseTime) -> None:
-        self._now = now
-        self.node.tick(now)
+        self._now, self._served = now, None
+        if self._fault is None or now >= self._node_wake_at:
+            self.node.tick(now)
         self._advance(now)
         if now >= self._chime_at:
-            self._chime_at = now + CHIME_S
-            calendar = self._host.calendar()
-            self._clock.adjust(calendar, {member.name for member in self.node.members}, now)
-            self._tell_peers(wire.Chime(calendar.timestamp()))
-            if self.leader and self.leader.cut_off(now):
-                self._host.log("resigning: most relays are out of reach")
-                self.node.resign(now)
-                self._advance(now)
-        if self.leader and now >= self.leader.wake_at:
-            self.leader.tick(now)
-        if self._waiting and now >= self._sweep_at:
-            self._sweep(now)
+            self._chime(now)
+        self._requests.tick(now)
+        self._work(now)
         self._advance(now)
+
+    def ticked(self, now: LeaseTime) -> None:
+        """When `tick` returned. A lane pays for the time that its requests took."""
+        if self._served is not None:
+            self._requests.backlog.charge(self._served, now - self._served_at, self._served_at)
+            self._served = None
 
     def receive(self, sender: str, message: wire.ToController, now: LeaseTime) -> None:
         self._now = now
@@ -126,13 +119,8 @@ class Replica:
             case Synced() | Fetched():
                 if self.leader:
                     self.leader.office.keeper.receive(sender, message, now)
-            case wire.Ask():
-                reply = partial(self._answer_peer, sender, message.number)
-                self._take(
-                    Waiting(message.request, message.actor, reply, now + PATIENCE_S, True), now
-                )
-            case wire.Answer():
-                self._finish(message.number, message.problem or message.body)
+            case wire.Ask() | wire.Answer() | wire.Piece():
+                self._requests.receive(sender, message, now)
             case wire.Chime():
                 self._clock.hear(sender, message.calendar_s, now)
             case Pulse():
@@ -142,9 +130,12 @@ class Replica:
                 self.node.receive(sender, message, now)
         self._advance(now)
 
-    def request(self, request: Request, actor: str, reply: Reply, now: LeaseTime) -> None:
+    def request(
+        self, request: Request, actor: str, reply: Reply, now: LeaseTime, role: Role = "read"
+    ) -> None:
+        """`role` decides only what the answer shows."""
         self._now = now
-        self._take(Waiting(request, actor, reply, now + PATIENCE_S, False), now)
+        self._requests.take(request, Caller(actor, role), reply, now)
         self._advance(now)
 
     def written(self, write_id: int, now: LeaseTime) -> None:
@@ -163,45 +154,40 @@ class Replica:
         if self.leader:
             self.leader.site_meter(power_w, now)
 
-    def _take(self, waiting: Waiting, now: LeaseTime) -> None:
-        if len(self._waiting) >= MAX_WAITING:
-            waiting.reply(Problem("unavailable", "too many requests are waiting"))
+    def _chime(self, now: LeaseTime) -> None:
+        self._chime_at = now + CHIME_S
+        calendar = self._host.calendar()
+        self._clock.adjust(calendar, {member.name for member in self.node.members}, now)
+        self._tell_peers(wire.Chime(calendar.timestamp()))
+        if self.leader is None:
+            self._check_site()
+        elif self.leader.cut_off(now):
+            self._host.log("resigning: most relays are out of reach")
+            self.node.resign(now)
+            self._advance(now)
+
+    def _check_site(self) -> None:
+        known, self._fault = self._fault, None
+        try:
+            self._roster.check()
+        except ValueError as error:
+            self._fault = str(error)
+            if self._fault != known:
+                self._host.log("cannot lead", why=self._fault)
+
+    def _work(self, now: LeaseTime) -> None:
+        """One piece of work, so that the log and the links get a turn before the next."""
+        if self.leader is None or self._desk is None:
             return
-        self._number += 1
-        self._waiting[self._number] = waiting
-        self._dispatch(self._number, waiting, now)
-
-    def _dispatch(self, number: int, waiting: Waiting, now: LeaseTime) -> None:
-        route = self._route
-        if route is None:
-            return
-        if route[0] == self._name:
-            if waiting.sent_to != route:
-                self.node.read(number, now)
-        elif not waiting.forwarded:
-            self._host.send(route[0], wire.Ask(number, waiting.actor, waiting.request))
-        waiting.sent_to, waiting.sent_at = route, now
-
-    def _sweep(self, now: LeaseTime) -> None:
-        self._sweep_at = now + FORWARD_AGAIN_S / 4
-        for number, waiting in list(self._waiting.items()):
-            if now >= waiting.give_up_at:
-                why = "the leader has not answered" if self._route else "there is no leader"
-                self._finish(
-                    number, Problem("unavailable", f"{why}: is a quorum of controllers up?")
-                )
-            elif waiting.sent_to != self._route or now - waiting.sent_at > FORWARD_AGAIN_S:
-                self._dispatch(number, waiting, now)
-
-    def _finish(self, number: int, outcome: Outcome) -> None:
-        if waiting := self._waiting.pop(number, None):
-            waiting.reply(outcome)
-
-    def _answer_peer(self, peer: str, number: int, outcome: Outcome) -> None:
-        if isinstance(outcome, bytes):
-            self._host.send(peer, wire.Answer(number, outcome, None))
-        else:
-            self._host.send(peer, wire.Answer(number, b"", outcome))
+        lane = self._requests.backlog.next_lane(now)
+        # The grid goes first, but never twice running while the power loop waits.
+        if now >= self.leader.wake_at and (
+            lane != "event" or self.leader.wake_at <= self._served_at
+        ):
+            self.leader.tick(now)
+        elif lane is not None:
+            self._served, self._served_at = lane, now
+            self._requests.serve(lane, self._desk.handle, now)
 
     def _tell_peers(self, message: wire.Chime | Pulse) -> None:
         for member in self.node.members:
@@ -209,12 +195,7 @@ class Replica:
                 self._host.send(member.name, message)
 
     def _append(self, change: entries.Change, actor: str, applied: Callable[[], None]) -> bool:
-        record = entries.Record(FORMAT, self._clock.calendar(self._now), actor, change)
-        try:
-            self._on_commit[self.node.propose(state.encode(record), self._now)] = applied
-        except (raft.BusyError, raft.NotLeaderError):
-            return False
-        return True
+        return self._proposals.append(change, actor, applied, self._now)
 
     def _advance(self, now: LeaseTime) -> None:
         """Carry out the log's effects, until they cause no more."""
@@ -226,7 +207,7 @@ class Replica:
                 self._host.send(to, message)
             if self.leader and (self.node.role != "leader" or self.node.term != self.leader.term):
                 self.leader = self._desk = None
-                self._on_commit.clear()
+                self._proposals.clear()
             if effects.restore is not None:
                 self._restore(effects.restore)
             for entry in effects.committed:
@@ -235,12 +216,10 @@ class Replica:
             if effects.committed and self._logged_bytes > compact_bytes:
                 self._compact(effects.committed[-1].index)
             rerouted = self._follow_role(now)
-            for number in effects.reads:
-                if self._desk and (waiting := self._waiting.get(number)):
-                    self._desk.handle(
-                        waiting.request, waiting.actor, partial(self._finish, number), now
-                    )
-            if not (effects.committed or effects.reads or rerouted):
+            for number in effects.reads if self.leader else ():
+                self._requests.confirmed(number, now)
+            if not (effects.committed or rerouted):
+                self._requests.backlog.log_full = self._proposals.full
                 return
 
     def _restore(self, snapshot: bytes) -> None:
@@ -265,32 +244,38 @@ class Replica:
             self._roster.servers_changed([change.server])
         if self.leader:
             self.leader.applied(change, jobs, now)
-        if applied := self._on_commit.pop(entry.index, None):
-            applied()
+        self._proposals.applied(entry.index)
 
     def _follow_role(self, now: LeaseTime) -> bool:
-        """Take office if elected. True if requests now go somewhere new."""
+        """Take office if elected. True if that may have caused more effects."""
         node = self.node
         if (node.role, node.term) != self._announced:
             self._announced = node.role, node.term
             self._host.log("role", role=node.role, term=node.term)
         if self.leader is None and node.established:
-            self.leader = self.leader_type(
-                node,
-                self._roster,
-                self._history,
-                self._clock,
-                self._host,
-                self._rng,
-                self._append,
-                lambda: self._tell_peers(self._history.pulse(node.term)),
-                now,
-            )
-            self._desk = Desk(self.leader, node, self._name)
+            self._check_site()
+            if self._fault:
+                node.resign(now)
+                return True
+            self._take_office(now)
         serving = node.leader != self._name or (self.leader is not None and self.leader.ready)
-        route = (node.leader, node.term) if node.leader and serving else None
-        if route == self._route:
+        route = Route(node.leader, node.term) if node.leader and serving else None
+        if route == self._requests.route:
             return False
-        self._route = route
-        self._sweep(now)
+        self._requests.follow(route, now)
         return True
+
+    def _take_office(self, now: LeaseTime) -> None:
+        node = self.node
+        self.leader = self.leader_type(
+            node,
+            self._roster,
+            self._history,
+            self._clock,
+            self._host,
+            self._rng,
+            self._append,
+            lambda: self._tell_peers(self._history.pulse(node.term)),
+            now,
+        )
+        self._desk = Desk(self.leader, node, self._name)

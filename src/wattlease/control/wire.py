@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from wattlease import raft
 from wattlease.control.history import Pulse
-from wattlease.model.api import Problem, Request
+from wattlease.model.api import Problem, Request, Role
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
 
@@ -15,6 +15,11 @@ class Ask(Struct, frozen=True, array_like=True, tag="c.ask"):
     number: int
     actor: str
     request: Request
+    role: Role = "read"
+    boot: int = 0
+    """Random for each start of the sender."""
+    oldest: int = 0
+    """The sender waits for no request with a lower number."""
 
 
 class Answer(Struct, frozen=True, array_like=True, tag="c.answer"):
@@ -23,10 +28,21 @@ class Answer(Struct, frozen=True, array_like=True, tag="c.answer"):
     problem: Problem | None
 
 
+class Piece(Struct, frozen=True, array_like=True, tag="c.piece"):
+    """Part of a large answer's body."""
+
+    number: int
+    boot: int
+    index: int
+    count: int
+    data: bytes
+
+
 class Chime(Struct, frozen=True, array_like=True, tag="c.chime"):
     """The sender's calendar, in seconds since 1970."""
 
     calendar_s: float
 
 
-ToController = raft.Message | Ask | Answer | Chime | Pulse | Digest | FromStore
+Forwarding = Ask | Answer | Piece
+ToController = raft.Message | Forwarding | Chime | Pulse | Digest | FromStore

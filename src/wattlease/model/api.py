@@ -1,7 +1,7 @@
 """What clients ask of the cluster. Each request names the view, in `views`, that answers it."""
 
 from datetime import datetime
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 
@@ -11,6 +11,8 @@ MAX_PAGE = 1000
 MAX_NOTICE_S = 366 * 86_400
 MAX_LIVE_EVENTS = 2000
 MAX_LIVE_JOBS = 200_000
+MAX_LIVE_SPEC_BYTES = 32 << 20
+"""With the number of jobs, this bounds how long a snapshot holds up the heartbeats."""
 
 Megawatts = Annotated[float, Meta(gt=0, le=1e5)]
 DeadlineSeconds = Annotated[float, Meta(gt=0, le=86_400)]
@@ -18,8 +20,15 @@ HoldSeconds = Annotated[float, Meta(gt=0, le=7 * 86_400)]
 Instant = Annotated[datetime, Meta(tz=True)]
 Limit = Annotated[int, Meta(ge=1, le=MAX_PAGE)]
 
+Role = Literal["read", "grid", "operator"]
 
-class EventRequest(Struct, frozen=True, forbid_unknown_fields=True):
+
+class Caller(NamedTuple):
+    name: str
+    role: Role
+
+
+class EventRequest(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
     """Be at the target `deadline_s` after `start`, then stay there for `hold_s`."""
 
     id: Name
@@ -187,6 +196,8 @@ class ReserveStart(_Request, frozen=True):
     pause: Literal["freeze", "never"] = "never"
     """`freeze` only if it is sure to be registered so. One that may share a server is not."""
     time_limit_s: Annotated[float, Meta(gt=0)] | None = None
+    shares: bool = False
+    """It may land on a server that runs another job, which could then no longer be frozen."""
 
 
 class Occupied(Struct, frozen=True, forbid_unknown_fields=True):

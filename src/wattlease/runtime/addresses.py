@@ -1,19 +1,13 @@
-"""`HOST:PORT` addresses."""
+"""Looking `HOST:PORT` addresses up."""
 
-import re
 import socket
 from typing import Any
 
+from wattlease.model.addresses import split
+
+__all__ = ["SocketAddress", "resolve", "split"]
+
 SocketAddress = tuple[Any, ...]
-
-_ADDRESS = re.compile(r"(?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9_.-]+)):([0-9]{1,5})")
-
-
-def split(address: str) -> tuple[str, int]:
-    match = _ADDRESS.fullmatch(address)
-    if match is None or not 0 < int(match[3]) < 65536:
-        raise ValueError(f"{address!r} is not an address like 10.0.0.1:7400 or [fd00::1]:7400")
-    return match[1] or match[2], int(match[3])
 
 
 def resolve(address: str) -> tuple[socket.AddressFamily, SocketAddress]:

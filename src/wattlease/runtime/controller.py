@@ -7,7 +7,7 @@ import sys
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import closing
 from datetime import UTC, datetime
-from functools import reduce
+from functools import partial, reduce
 from operator import or_
 from pathlib import Path
 from random import Random
@@ -37,7 +37,7 @@ from wattlease.runtime.logwriter import LogWriter
 from wattlease.runtime.remit import Remit
 from wattlease.runtime.service import Ticker, run_service, start_task, stop_daemon
 from wattlease.runtime.switching import Switchboard
-from wattlease.runtime.tokens import Tokens
+from wattlease.runtime.tokens import TokenRole, Tokens
 
 MEMBERS_S = 0.25
 THREAD_TURN_S = 0.0005
@@ -72,10 +72,18 @@ class Controller:
         self._open = True
         self._remit = Remit(site)
         self._replica = Replica(site, self.name, stored, self, Random(), clock.now())
-        self._ticker = Ticker(self._replica, self._fail)
+        self._ticker = Ticker(self, self._fail)
         self._follow_members()
 
-    async def request(self, request: Request, actor: str) -> Outcome:
+    @property
+    def wake_at(self) -> float:
+        return self._replica.wake_at
+
+    def tick(self, now: float) -> None:
+        self._replica.tick(now)
+        self._replica.ticked(clock.now())
+
+    async def request(self, request: Request, actor: str, role: TokenRole = "read") -> Outcome:
         if not self._open:
             return _STOPPING
         try:
@@ -86,7 +94,8 @@ class Controller:
         answer: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         self._asking.add(answer)
         try:
-            self._step(self._replica.request, request, actor, lambda it: _settle(answer, it))
+            take = partial(self._replica.request, role=role)
+            self._step(take, request, actor, partial(_settle, answer))
             return await answer
         finally:
             self._asking.discard(answer)

@@ -112,7 +112,12 @@ class Links:
         return _Connection(self, None)
 
     async def _keep_dialling(self, peer: Peer, address: str) -> None:
-        host, port = addresses.split(address)
+        try:
+            host, port = addresses.split(address)
+        except ValueError as error:
+            # It may come from the log, and then a restart would meet it again.
+            self._log("dial_failed", peer=peer.name, why=str(error))
+            return
         while True:
             if self._delay_s(peer.name) is not None:
                 await self._dial_once(_Connection(self, peer), host, port)
@@ -123,7 +128,7 @@ class Links:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 await self._loop.create_connection(lambda: connection, host, port)
             await connection.wants_successor.wait()
-        except OSError as error:
+        except (OSError, UnicodeError) as error:
             self._log.rarely("dial_failed", host=host, port=port, why=str(error) or "timed out")
         finally:
             if not connection.wants_successor.is_set():

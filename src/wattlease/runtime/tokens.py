@@ -8,9 +8,10 @@ from typing import Literal, Self
 import msgspec
 from msgspec import Struct
 
+from wattlease.model.api import Role
 from wattlease.runtime.files import CredentialError, read_private, write_private
 
-TokenRole = Literal["read", "grid", "operator"]
+TokenRole = Role
 
 
 class Identity(Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,0 +1,109 @@
+"""Which requests the leader runs next. Each lane gets a bounded share of its time."""
+
+from collections.abc import Iterator
+from itertools import islice, takewhile
+from typing import NamedTuple
+
+from wattlease.control.arrays import LONG_AGO, NEVER
+from wattlease.model.lanes import Lane
+from wattlease.model.timing import LeaseTime
+
+
+class Budget(NamedTuple):
+    share: float
+    """Of the leader's time."""
+    window_s: float
+    """A lane that has been idle this long may spend its share of that time at once."""
+
+
+BUDGETS: dict[Lane, Budget] = {
+    "event": Budget(0.30, 3.0),
+    "occupancy": Budget(0.05, 3.0),
+    "status": Budget(0.10, 0.5),
+    "change": Budget(0.15, 0.5),
+    "preview": Budget(0.05, 1.0),
+    "read": Budget(0.10, 0.5),
+}
+"""In order of priority."""
+
+BATCH = 16
+"""Light requests in one step."""
+STEP_S = 300e-6
+REQUEST_S = 100e-6
+"""This and `STEP_S` stand for what follows a step: the commit, and passing answers back."""
+ANSWER_BYTES_PER_S = 200e6
+"""What it costs to seal and send an answer. With the shares, it bounds the links' load."""
+
+
+class Ticket(NamedTuple):
+    due: LeaseTime
+    """A caller's requests run in this order."""
+    number: int
+    light: bool
+
+
+class _Queue:
+    """One lane: its callers take turns."""
+
+    def __init__(self, budget: Budget) -> None:
+        self.callers: dict[str, dict[int, Ticket]] = {}
+        self.open_at = LONG_AGO
+        self._budget = budget
+
+    def charge(self, cost_s: float, now: LeaseTime) -> None:
+        share, window_s = self._budget
+        self.open_at = max(self.open_at, now - window_s) + cost_s / share
+
+    def take(self) -> list[int]:
+        actor = next(iter(self.callers))
+        tickets = self.callers[actor] = self.callers.pop(actor)
+        ordered = sorted(tickets.values())
+        batch = list(islice(takewhile(lambda ticket: ticket.light, ordered), BATCH)) or ordered[:1]
+        for ticket in batch:
+            self.discard(actor, ticket.number)
+        return [ticket.number for ticket in batch]
+
+    def discard(self, actor: str, number: int) -> None:
+        tickets = self.callers.get(actor)
+        if tickets and tickets.pop(number, None) and not tickets:
+            del self.callers[actor]
+
+
+class Backlog:
+    """Requests that a quorum has confirmed, and that wait for the leader's time."""
+
+    def __init__(self) -> None:
+        self._queues = {lane: _Queue(budget) for lane, budget in BUDGETS.items()}
+        self.log_full = False
+        """Holds back the `change` lane, so that little lies in the log ahead of an acceptance."""
+
+    @property
+    def wake_at(self) -> LeaseTime:
+        return min((queue.open_at for _, queue in self._waiting()), default=NEVER)
+
+    def add(self, lane: Lane, actor: str, ticket: Ticket) -> None:
+        self._queues[lane].callers.setdefault(actor, {})[ticket.number] = ticket
+
+    def discard(self, lane: Lane, actor: str, number: int) -> None:
+        self._queues[lane].discard(actor, number)
+
+    def clear(self) -> None:
+        for queue in self._queues.values():
+            queue.callers.clear()
+
+    def next_lane(self, now: LeaseTime) -> Lane | None:
+        return next((lane for lane, queue in self._waiting() if queue.open_at <= now), None)
+
+    def take(self, lane: Lane, now: LeaseTime) -> list[int]:
+        """The requests of one step: one, or several light ones."""
+        numbers = self._queues[lane].take()
+        self.charge(lane, STEP_S + REQUEST_S * len(numbers), now)
+        return numbers
+
+    def charge(self, lane: Lane, cost_s: float, now: LeaseTime) -> None:
+        self._queues[lane].charge(cost_s, now)
+
+    def _waiting(self) -> Iterator[tuple[Lane, _Queue]]:
+        for lane, queue in self._queues.items():
+            if queue.callers and not (lane == "change" and self.log_full):
+                yield lane, queue

@@ -1,0 +1,88 @@
+"""The leader's entries between being appended and being applied."""
+
+from collections.abc import Callable
+from traceback import format_exc
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from wattlease import raft
+from wattlease.control.clock import Clock
+from wattlease.control.desk import REQUEST_CRASHED
+from wattlease.control.host import Host
+from wattlease.ledger import entries, state
+from wattlease.ledger.records import FORMAT
+from wattlease.model.timing import LeaseTime
+
+CLIENT_BYTES = 256 << 10
+"""Clients' changes wait while this much of them is uncommitted."""
+ENTRY_BYTES = raft.Limits().entry_bytes
+
+
+class _Proposal(NamedTuple):
+    applied: Callable[[], None]
+    client_bytes: int
+    """0 for the leader's own decisions."""
+
+
+class Proposals:
+    def __init__(self, node: raft.Node, clock: Clock, host: Host) -> None:
+        self._node, self._clock, self._host = node, clock, host
+        self._by_index: dict[int, _Proposal] = {}
+        self._client_bytes = 0
+
+    @property
+    def full(self) -> bool:
+        return self._client_bytes >= CLIENT_BYTES
+
+    def append(
+        self, change: entries.Change, actor: str, applied: Callable[[], None], now: LeaseTime
+    ) -> bool:
+        data = state.encode(entries.Record(FORMAT, self._clock.calendar(now), actor, change))
+        if len(data) > ENTRY_BYTES:
+            return self._append_in_halves(change, actor, applied, now)
+        try:
+            index = self._node.propose(data, now)
+        except (raft.BusyError, raft.NotLeaderError):
+            return False
+        proposal = self._by_index[index] = _Proposal(applied, len(data) if actor else 0)
+        self._client_bytes += proposal.client_bytes
+        return True
+
+    def applied(self, index: int) -> None:
+        if (proposal := self._by_index.pop(index, None)) is None:
+            return
+        self._client_bytes -= proposal.client_bytes
+        try:
+            proposal.applied()
+        except Exception:
+            if not proposal.client_bytes:
+                raise
+            # The ledger is whole. Only a client's answer is lost, and it will ask again.
+            self._host.log(REQUEST_CRASHED, index=index, error=format_exc())
+
+    def clear(self) -> None:
+        self._by_index.clear()
+        self._client_bytes = 0
+
+    def _append_in_halves(
+        self, change: entries.Change, actor: str, applied: Callable[[], None], now: LeaseTime
+    ) -> bool:
+        if (halves := _halves(change)) is None:
+            self._host.log("entry too large to log", kind=type(change).__name__)
+            return False
+        first, second = halves
+        return self.append(first, actor, lambda: None, now) and self.append(
+            second, actor, applied, now
+        )
+
+
+def _halves(change: entries.Change) -> tuple[entries.Change, entries.Change] | None:
+    """Two entries with the same effect, if it lists things that do not depend on each other."""
+    match change:
+        case entries.SleepChanged(servers=[_, _, *_] as names):
+            return replace(change, servers=names[::2]), replace(change, servers=names[1::2])
+        case entries.CopiesMoved(relocations=[_, _, *_] as moves):
+            middle = len(moves) // 2
+            return entries.CopiesMoved(moves[:middle]), entries.CopiesMoved(moves[middle:])
+    return None

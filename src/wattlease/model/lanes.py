@@ -1,0 +1,49 @@
+"""How each kind of request is queued, and whether it may be sent twice."""
+
+from typing import Literal, NamedTuple
+
+from wattlease.model import api
+
+Lane = Literal["event", "occupancy", "status", "change", "preview", "read"]
+"""Requests in one lane share limits, and never wait in line behind those of another."""
+
+Resend = Literal["freely", "after_failure", "never"]
+"""`freely`: a copy that arrives late changes nothing, so several may be under way at once."""
+
+
+class Handling(NamedTuple):
+    lane: Lane
+    resend: Resend = "freely"
+    light: bool = False
+    """Its cost does not grow with the site or the ledger, so several can run in one step."""
+
+
+HANDLING: dict[type[api.Request], Handling] = {
+    api.SubmitEvent: Handling("event"),
+    api.AmendEvent: Handling("event"),
+    api.CancelEvent: Handling("event"),
+    api.ReportOccupancy: Handling("occupancy", "never"),
+    api.GetStatus: Handling("status"),
+    api.GetOffer: Handling("status"),
+    api.GetEvent: Handling("status", light=True),
+    api.SubmitJob: Handling("change", light=True),
+    api.CancelJob: Handling("change", light=True),
+    api.FinishJob: Handling("change", light=True),
+    api.CheckpointJob: Handling("change", "after_failure"),
+    api.MoveJob: Handling("change", "after_failure"),
+    api.ReserveStart: Handling("change", "never"),
+    api.DrainNode: Handling("change", "after_failure"),
+    api.DeclareDead: Handling("change", "after_failure"),
+    api.AddMember: Handling("change", "after_failure"),
+    api.RemoveMember: Handling("change", "after_failure"),
+    api.PreviewEvent: Handling("preview"),
+    api.ListEvents: Handling("read"),
+    api.GetTrace: Handling("read"),
+    api.GetPower: Handling("read"),
+    api.GetRacks: Handling("read"),
+    api.GetJob: Handling("read", light=True),
+    api.ListJobs: Handling("read"),
+    api.GetLog: Handling("read", light=True),
+    api.ListNodes: Handling("read"),
+    api.ListAudit: Handling("read"),
+}

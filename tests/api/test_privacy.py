@@ -1,0 +1,72 @@
+"""No route that a role may use shows it what it must not see."""
+
+import msgspec
+import pytest
+
+from tests.api.simulated import Simulated
+from wattlease.api.routes import ROUTES
+from wattlease.model import api
+from wattlease.model.jobs import ExitCheckpoint, JobSpec
+
+SECRET, JOB, WEIGHT = "hunter2-hunter2", "project-x", 0.7310585
+SPEC = JobSpec(
+    "work",
+    ("train", "--epochs", "1", f"--key={SECRET}"),
+    weight=WEIGHT,
+    pause="freeze",
+    env={"KEY": SECRET, "PIN": "9zq", "DEBUG": "1"},
+)
+QUEUED = JobSpec(
+    "work",
+    servers=4,
+    checkpoint="exit",
+    on_exit=ExitCheckpoint(("state",), ("resume", SECRET), signal="TERM"),
+    env={"KEY": SECRET},
+)
+TOO_MUCH = api.EventRequest("too-much", 60, 60, drop_mw=1000)
+ARGUMENTS = {
+    api.SubmitEvent: (TOO_MUCH,),
+    api.PreviewEvent: (api.EventRequest("p", 60, 60, drop_mw=0.001),),
+    api.AmendEvent: ("e", 1, None, 1000.0),
+    api.GetJob: (JOB,),
+    **dict.fromkeys((api.GetEvent, api.GetTrace, api.CancelEvent), ("e",)),
+}
+
+
+@pytest.fixture(scope="module")
+def site():
+    site = Simulated()
+    site.ask(api.SubmitJob(JOB, SPEC))
+    site.ask(api.SubmitJob("queued", QUEUED))
+    site.world.run_for(20)
+    drop_mw = site.ask(api.SubmitEvent(api.EventRequest("probe", 5, 5, 1000)))["feasible_mw"]
+    assert site.ask(api.SubmitEvent(api.EventRequest("e", 5, 5, drop_mw)))["result"] == "accepted"
+    site.world.run_for(60)
+    return site
+
+
+def all_seen_by(site, role):
+    routes = (route for route in ROUTES if role in route.roles)
+    requests = [route.request(*ARGUMENTS.get(route.request, ())) for route in routes]
+    answers = [site.ask(it, to, role) for it in requests for to in (site.leader, site.follower)]
+    return msgspec.json.encode(answers).decode()
+
+
+def test_a_read_token_sees_no_value_of_an_environment_variable(site):
+    seen = all_seen_by(site, "read")
+    assert SECRET not in seen
+    assert "9zq" not in seen
+    spec = site.ask(api.GetJob(JOB), role="read")["spec"]
+    assert spec["env"].keys() == SPEC.env.keys()
+    assert spec["command"][:3] == ["train", "--epochs", "1"]
+
+
+def test_the_operator_sees_them(site):
+    assert site.ask(api.GetJob(JOB), site.follower)["spec"]["env"] == SPEC.env
+
+
+def test_a_grid_token_sees_no_job_and_no_weight(site):
+    costs = site.ask(api.GetTrace("e"), role="read")["costs"]
+    assert {cost["id"]: cost["weight"] for cost in costs}[JOB] == WEIGHT
+    seen = all_seen_by(site, "grid")
+    assert [text for text in (JOB, "job-1", str(WEIGHT), SECRET) if text in seen] == []
