@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 
 from wattlease.control.clock import Clock
-from wattlease.control.history import History
+from wattlease.control.history import History, Second
 
 NOON = datetime(2027, 1, 1, 12, tzinfo=UTC)
 
 
 def feed(history, from_s, to_s, *hall_w):
     for at_s in np.arange(from_s, to_s, 0.2):
-        history.add(at_s, np.array([*hall_w, sum(hall_w)]), np.zeros(3), 1.0)
+        history.add(Second(at_s, [*hall_w, sum(hall_w)], [0.0] * 3, 1.0))
 
 
 def test_the_baseline_is_each_scopes_last_ten_free_seconds():

@@ -6,7 +6,7 @@ import hashlib
 import io
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from functools import cache
 from importlib.resources import files
 from pathlib import Path
@@ -15,13 +15,17 @@ import jinja2
 import msgspec
 import numpy as np
 
-from wattlease.api.report_figures import GAP_SPANS, Series, measure, window_s
+from wattlease.ledger.figures import GAP_SPANS, Part, Series, Terms, measure
 from wattlease.model.site import TARGET_SLACK
-from wattlease.model.views import JobCost, Trace
+from wattlease.model.views import LIVE_STATES, EventView, JobCost, Sample, Target, Trace
 
 FORMAT = 1
 LISTED_JOBS = 100
 PLOTTED_SPANS = 2000
+SAMPLE_COLUMNS = (
+    *("at", "t_s", "in_window", "power_mw", "measured_mw", "estimated_mw", "work_share"),
+    *("owed_mw", "shared_mw"),
+)
 
 _FORMULA = re.compile(r"\s*[=+\-@\uff1d\uff0b\uff0d\uff20]|[\t\r\n]")
 
@@ -30,8 +34,9 @@ class Report:
     def __init__(self, trace: Trace, source: str | None = None) -> None:
         """`source` names the meter, if the samples are not the cluster's own."""
         self.trace = trace
-        self.series = Series.of(trace)
-        self.figures = measure(trace.event, self.series)
+        self.series = _series(trace)
+        self.targets = _targets(trace.event)
+        self.figures = trace.figures or measure(_terms(trace.event, self.targets), self.series)
         self.own = source is None
         self.source = source or (
             "the site meter" if trace.site_meter else "the sum of the servers' own meters"
@@ -45,6 +50,7 @@ class Report:
         style = "\n".join(map(_asset, ("vendor/uPlot.min.css", "base.css")))
         return _template().render(
             report=self,
+            trace=self.trace,
             event=self.trace.event,
             figures=self.figures,
             listed=self.costs[:LISTED_JOBS],
@@ -56,7 +62,12 @@ class Report:
         )
 
     def figures_csv(self) -> str:
-        event = self.trace.event
+        trace, event = self.trace, self.trace.event
+        figures = msgspec.structs.asdict(self.figures)
+        # Format 1 gains columns only at its end.
+        added = {name: figures.pop(name) for name in ("counted_from_mw", "owed_mw", "shared_mwh")}
+        departed = {each.why: each.jobs for each in trace.departures}
+        periods = trace.baseline_periods
         facts = {
             "format": FORMAT,
             "id": event.id,
@@ -68,25 +79,24 @@ class Report:
             "due": event.due,
             "end": event.end,
             "feasible_mw": event.feasible_mw,
-            **msgspec.structs.asdict(self.figures),
+            **figures,
             "source": self.source,
-            "complete": self.trace.complete,
+            "complete": trace.complete,
+            **added,
+            "site": trace.site,
+            "revision": event.revision,
+            "cancelled_at": event.cancelled_at,
+            "baseline_by": "site" if event.request.baseline_mw is None else "grid",
+            "baseline_since": periods[0].since if periods else None,
+            "baseline_until": periods[-1].until if periods else None,
+            "jobs_moved": departed.get("moved", 0),
+            "jobs_parked": departed.get("parked", 0),
         }
         return _csv(list(facts), [list(facts.values())])
 
     def samples_csv(self) -> str:
-        event, series = self.trace.event, self.series
-        due_s, end_s = window_s(event)
-        columns = (series.t_s, series.power_mw, series.estimated_mw, series.work_share)
-        rows = (
-            (
-                *(event.start + timedelta(seconds=t_s), t_s, due_s <= t_s <= end_s),
-                *(power_mw, power_mw - estimated_mw, estimated_mw, work_share),
-            )
-            for t_s, power_mw, estimated_mw, work_share in np.column_stack(columns).tolist()
-        )
-        header = ("at", "t_s", "in_window", "power_mw", "measured_mw", "estimated_mw", "work_share")
-        return _csv(header, rows)
+        samples = sorted(self.trace.samples, key=lambda sample: sample.at)
+        return _csv(SAMPLE_COLUMNS, map(self._sample_row, samples))
 
     def jobs_csv(self) -> str:
         rows = (
@@ -100,6 +110,15 @@ class Report:
         for path, render in zip(paths, PARTS.values(), strict=True):
             path.write_bytes(render(self).encode())
         return paths
+
+    def _sample_row(self, sample: Sample) -> tuple[object, ...]:
+        at, power_mw, estimated_mw = sample.at, sample.power_mw, sample.estimated_mw
+        owed_mw = next((x.target_mw for x in self.targets if x.since <= at <= x.until), None)
+        return (
+            *(at, (at - self.trace.event.start).total_seconds(), owed_mw is not None),
+            *(power_mw, power_mw - estimated_mw, estimated_mw, sample.work_share),
+            *(owed_mw, sample.shared_mw),
+        )
 
     def _plot(self) -> dict[str, object]:
         series, event = self.series, self.trace.event
@@ -129,6 +148,31 @@ def file_name(event_id: str, part: str) -> str:
     if stem != event_id:
         stem += "-" + hashlib.blake2s(event_id.encode(), digest_size=4).hexdigest()
     return f"{stem}-{part}"
+
+
+def _series(trace: Trace) -> Series:
+    start = trace.event.start
+    return Series.of(
+        ((x.at - start).total_seconds(), x.power_mw, x.estimated_mw, x.work_share, x.shared_mw)
+        for x in trace.samples
+    )
+
+
+def _targets(event: EventView) -> list[Target]:
+    """A view that lists no targets has had one throughout, if its window opened."""
+    if event.targets or event.target_mw is None or event.verdict == "none":
+        return event.targets
+    return [Target(event.due, event.end, event.target_mw - event.fallen_mw)]
+
+
+def _terms(event: EventView, targets: list[Target]) -> Terms:
+    return Terms(
+        event.baseline_mw,
+        event.target_mw,
+        counted_from_mw=event.baseline_mw - event.fallen_mw,
+        parts=[Part.of(event.start, each.since, each.until, each.target_mw) for each in targets],
+        still_open=event.state in LIVE_STATES,
+    )
 
 
 def _lost_value(cost: JobCost) -> float:

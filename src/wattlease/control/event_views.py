@@ -30,6 +30,7 @@ def event_view(event: Event, office: Office, now: LeaseTime) -> views.EventView:
             for since, until, owed_w in (event.spans() if accepted else ())
         ],
         unwatched=event.unwatched,
+        fell_short=event.fell_short,
         cancelled_at=event.cancelled_at,
     )
 
@@ -49,9 +50,8 @@ def _event_state(event: Event, office: Office, now: LeaseTime) -> views.EventSta
 def _verdict(event: Event) -> views.Verdict:
     if event.target_w is None or event.end <= event.due:
         return "none"
-    if event.missed:
+    if event.missed or event.fell_short:
         return "missed"
-    seen_s = event.points[-1].offset_s if event.points else 0.0
-    if not event.closed and seen_s < (event.end - event.start).total_seconds():
+    if not (event.judged or event.closed):
         return "pending"
     return "unknown" if event.unwatched else "kept"

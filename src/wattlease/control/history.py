@@ -1,12 +1,16 @@
 """Recent power, and the baseline: each scope's mean over its last ten free seconds."""
 
 from collections import deque
-from itertools import islice
+from datetime import UTC, datetime
+from itertools import islice, takewhile
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple, replace
 
 from wattlease.control.arrays import NEVER, Floats, Mask
+from wattlease.ledger.arithmetic import RECOVERED_SHARE
+from wattlease.model.views import Period
 
 BASELINE_S = 10.0
 KEPT_SECONDS = 900
@@ -14,18 +18,42 @@ REPEATED_SECONDS = 5
 KEPT_SPANS = 1000
 SPARE_S = 2.0
 """A request may have been sent this long before a successor takes it."""
+JOINED_S = 0.01
 
 Span = tuple[float, float, float]
 """A calendar time, how many seconds before it a reading covers, and the reading."""
 
 
 class Second(Struct, frozen=True, array_like=True):
-    """About a second of readings. Each list has the halls, and then the site."""
+    """One reading, or the mean of a second's. Each list has the halls, and then the site."""
 
     calendar_s: float
     power_w: list[float]
     estimated_w: list[float]
     work_share: float
+    least_w: list[float] = []
+    most_w: list[float] = []
+    """With `least_w`: the bounds that readings put on the power. Infinite if too little is read."""
+    full_work_s: float | None = None
+    """The first calendar time in it at which jobs were as good as at full speed."""
+
+
+class MeterTrust(Struct, frozen=True, array_like=True):
+    """What a leader has made of the site meter."""
+
+    overhead_w: float = 0.0
+    unread_s: float | None = None
+    """How long ago a reading was last believed, if one ever was."""
+    contradiction: str | None = None
+    period_s: float = 1.0
+    """Between readings."""
+
+
+class Contact(Struct, frozen=True, array_like=True):
+    """When most servers were last heard from, and what each hall then drew."""
+
+    calendar_s: float
+    power_w: list[float]
 
 
 class Pulse(Struct, frozen=True, array_like=True, tag="c.pulse"):
@@ -35,6 +63,8 @@ class Pulse(Struct, frozen=True, array_like=True, tag="c.pulse"):
     seconds: list[Second]
     free: list[list[Span]]
     held: list[bool]
+    meter: MeterTrust = MeterTrust()
+    contact: Contact | None = None
 
 
 class History:
@@ -43,49 +73,61 @@ class History:
     def __init__(self, halls: int) -> None:
         self.seconds: deque[Second] = deque(maxlen=KEPT_SECONDS)
         self.held: Mask = np.zeros(halls, bool)
+        self.meter = MeterTrust()
+        self.contact: Contact | None = None
         self._free = [deque[Span](maxlen=KEPT_SPANS) for _ in range(halls + 1)]
         self._last: tuple[float, Floats] | None = None
-        self._part: list[tuple[float, Floats, Floats, float]] = []
+        self._part: list[Second] = []
         self._term = 0
 
     def baseline_w(self, scope: int, before_s: float = NEVER) -> float | None:
         """Over the last free seconds before a calendar time."""
-        free = self._free[scope]
-        if not free:
+        if not self._free[scope]:
             return None
-        ends_s, spans_s, power_w = np.array(_last(free, before_s)[::-1]).T
+        _, spans_s, power_w = self._counted(scope, before_s)
+        spans_s[-1] += (
+            BASELINE_S - spans_s.sum()
+        )  # What came before is taken to be like the oldest.
+        return float((spans_s * power_w).sum() / BASELINE_S)
+
+    def baseline_periods(self, scope: int, before_s: float = NEVER) -> list[Period]:
+        """Which seconds those are, oldest first: more than one run if an event lies between."""
+        if not self._free[scope]:
+            return []
+        counted = np.array(self._counted(scope, before_s))[:, ::-1]
+        ends_s, spans_s, _ = counted = counted[:, counted[1] > 0]
+        breaks = np.flatnonzero(np.diff(ends_s) > spans_s[1:] + JOINED_S) + 1
+        return [_period(*run) for run in np.split(counted, breaks, axis=1) if run.size]
+
+    def _counted(self, scope: int, before_s: float) -> tuple[Floats, Floats, Floats]:
+        """Newest first: where each reading ends, how much of it a baseline takes, and its power."""
+        ends_s, spans_s, power_w = np.array(_last(self._free[scope], before_s)[::-1]).T
         spans_s = np.clip(before_s - (ends_s - spans_s), 0, spans_s)
         reach_s = np.minimum(np.cumsum(spans_s), BASELINE_S)
-        weights = np.diff(reach_s, prepend=0.0)
-        weights[-1] += BASELINE_S - reach_s[-1]  # What came before is taken to be like the oldest.
-        return float((weights * power_w).sum() / BASELINE_S)
-
-    @property
-    def overhead_w(self) -> float:
-        """What the site meter last showed beyond the halls."""
-        power_w = self.seconds[-1].power_w if self.seconds else [0.0]
-        return power_w[-1] - sum(power_w[:-1])
+        return np.minimum(ends_s, before_s), np.diff(reach_s, prepend=0.0), power_w
 
     @property
     def last_s(self) -> float:
         return self._last[0] if self._last else -NEVER
 
-    def add(self, calendar_s: float, power_w: Floats, estimated_w: Floats, work: float) -> bool:
+    @property
+    def work_share(self) -> float:
+        return self.seconds[-1].work_share if self.seconds else 1.0
+
+    def add(self, reading: Second) -> bool:
         """Take a reading of every scope. True if it completes a second."""
+        calendar_s, power_w = reading.calendar_s, np.array(reading.power_w)
         last_s, last_w = self._last or (calendar_s - 0.1, power_w)
         self._last = calendar_s, power_w
         span_s = float(np.clip(calendar_s - last_s, 1e-3, BASELINE_S))
         mean_w = power_w if span_s == BASELINE_S else (last_w + power_w) / 2
         for scope in np.flatnonzero(self._is_free()):
             self._free[scope].append((calendar_s, span_s, float(mean_w[scope])))
-        whole = bool(self._part) and int(calendar_s) != int(self._part[0][0])
+        whole = bool(self._part) and int(calendar_s) != int(self._part[0].calendar_s)
         if whole:
-            at_s, mean_w, part_w, share = (
-                np.mean(x, axis=0) for x in zip(*self._part, strict=True)
-            )
-            self.seconds.append(Second(float(at_s), mean_w.tolist(), part_w.tolist(), float(share)))
+            self.seconds.append(_mean(self._part))
             self._part = []
-        self._part.append((calendar_s, power_w, estimated_w, work))
+        self._part.append(reading)
         return whole
 
     def correct(self, overcount_j: Floats) -> None:
@@ -102,21 +144,38 @@ class History:
     def recent(self, count: int) -> list[Second]:
         return list(islice(reversed(self.seconds), max(count, 0)))[::-1]
 
+    def since(self, calendar_s: float) -> list[Second]:
+        later = takewhile(lambda second: second.calendar_s > calendar_s, reversed(self.seconds))
+        return list(later)[::-1]
+
     def pulse(self, term: int) -> Pulse:
         self._term = term
         free = [_last(each, NEVER) for each in self._free]
-        return Pulse(term, self.recent(REPEATED_SECONDS), free, self.held.tolist())
+        seconds = self.recent(REPEATED_SECONDS)
+        return Pulse(term, seconds, free, self.held.tolist(), self.meter, self.contact)
 
     def follow(self, pulse: Pulse) -> None:
         if pulse.term < self._term or len(pulse.held) != len(self.held):
             return
         self._term, self._part = pulse.term, []
         self._free = [deque(each, KEPT_SPANS) for each in pulse.free]
-        self.held = np.array(pulse.held)
+        self.held, self.meter, self.contact = np.array(pulse.held), pulse.meter, pulse.contact
         for second in pulse.seconds:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
                 self.seconds.append(second)
                 self._last = second.calendar_s + 0.5, np.array(second.power_w)
+
+
+def _mean(readings: list[Second]) -> Second:
+    columns = zip(*(astuple(reading)[:-1] for reading in readings), strict=True)
+    mean = Second(*(np.mean(column, axis=0).tolist() for column in columns))
+    full = (each.calendar_s for each in readings if each.work_share >= RECOVERED_SHARE)
+    return replace(mean, full_work_s=next(full, None))
+
+
+def _period(ends_s: Floats, spans_s: Floats, power_w: Floats) -> Period:
+    since, until = (datetime.fromtimestamp(s, UTC) for s in (ends_s[0] - spans_s[0], ends_s[-1]))
+    return Period(since, until, float(np.average(power_w, weights=spans_s)) / 1e6)
 
 
 def _last(spans: deque[Span], before_s: float) -> list[Span]:

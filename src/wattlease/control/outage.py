@@ -1,10 +1,13 @@
-"""Filling in the seconds that no leader saw, from what the relays tallied."""
+"""Filling in the seconds that no leader saw, from the relays' tallies or the leases' terms."""
 
 import numpy as np
 
+from wattlease.control.arrays import NEVER, Floats
+from wattlease.control.history import BASELINE_S, History, Second
 from wattlease.control.limits import lead_s
 from wattlease.control.office import Office
 from wattlease.model.leases import Tally
+from wattlease.model.site import SILENT_SHARE
 from wattlease.model.timing import LeaseTime
 
 STEP_S = 0.5
@@ -53,4 +56,33 @@ class Outage:
         for at, at_w in zip(times.tolist(), power_w, strict=True):
             for begin, scope in begins:
                 history.held[scope if scope >= 0 else slice(None)] |= at >= begin
-            history.add(clock.seconds(at), at_w, at_w, 1.0)
+            # A tally does not say how much of it is fresh, so it can show a miss but no more.
+            least_w = np.append(at_w[:-1], at_w[:-1].sum()) * (1 - SILENT_SHARE)
+            _add(history, clock.seconds(at), at_w, least_w)
+
+
+def run_down_w(office: Office, capped_w: Floats, now: LeaseTime) -> Floats:
+    """Each scope's power for a leader that has heard nobody, as its predecessor's leases run out.
+
+    The time since the last reading is filled in the same way.
+    """
+    history, site, now_s = office.history, office.inventory.site, office.clock.seconds(now)
+    if (contact := history.contact) is None:
+        return capped_w
+    lapsed_s = contact.calendar_s + site.timing.lease_s
+    course_s = lapsed_s - site.timing.spread_s, lapsed_s + site.ratings.cap_settle_s
+
+    def power_w(at_s: float) -> Floats:
+        done = float(np.interp(at_s, course_s, (0, 1)))
+        return capped_w * done + np.array(contact.power_w) * (1 - done)
+
+    overhead_w = np.append(np.zeros(office.inventory.halls), office.site_meter.overhead_w)
+    first_s = max(history.last_s, now_s - BASELINE_S) + STEP_S
+    for at_s in np.arange(first_s, now_s, STEP_S).tolist():
+        _add(history, at_s, power_w(at_s) + overhead_w, np.zeros_like(capped_w))
+    return power_w(now_s)
+
+
+def _add(history: History, calendar_s: float, power_w: Floats, least_w: Floats) -> None:
+    watts, most_w = power_w.tolist(), [NEVER] * len(power_w)
+    history.add(Second(calendar_s, watts, watts, history.work_share, least_w.tolist(), most_w))

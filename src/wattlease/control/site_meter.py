@@ -1,35 +1,148 @@
-"""What the site's own meter shows beyond the servers' meters."""
+"""The site's own meter, which is believed only while the servers' meters bear it out."""
 
-from wattlease.control.arrays import LONG_AGO
-from wattlease.control.history import History
-from wattlease.control.inventory import Inventory
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, NEVER
+from wattlease.control.history import History, MeterTrust, Second
+from wattlease.control.inventory import WHOLE_SITE, Inventory
 from wattlease.control.picture import Picture
 from wattlease.model.timing import LeaseTime
 
 GAIN = 0.1
-FRESH_S = 5.0
+STEADY_SHARE = 0.8
+"""The overhead is trimmed only while this share of servers have settled readings."""
+TIMED_READINGS = 5
+LATE_S = 2.0
+"""A reading stands for its polling period and this much more."""
+STALE_S = 9.0
+"""Promises rest on the last known overhead until a reading is this late: past any failover."""
+LAG_S = 3.0
+"""The most by which the meter is taken to lag the servers' meters."""
+PROBATION_S = 10.0
+METER_ERROR = 0.015
+OVERHEAD_OF_LOAD = 0.5
+OVERHEAD_OF_PEAK = 0.25
+"""Cooling and losses come to no more than these shares of the servers' load and peak, added."""
+MOVED = 0.02
+"""A meter that works shows a change in the load of this share."""
 UNREAD = "the site meter has not been read, so the site's power is unknown"
+
+
+class Servers(NamedTuple):
+    """What the servers' own meters said of the site at one moment."""
+
+    at: LeaseTime
+    least_w: float
+    power_w: float
+    most_w: float
 
 
 class SiteMeter:
     def __init__(self, inventory: Inventory, history: History) -> None:
-        self._fitted = inventory.site_metered
-        # Requests are judged before this leader has read the site meter, if it ever can.
-        self.overhead_w = history.overhead_w if self._fitted else 0.0
-        self._read_at = LONG_AGO
+        self._fitted, self._history = inventory.site_metered, history
+        self._ratings = inventory.site.ratings
+        self._peak_w = inventory.total(inventory.peak_w, WHOLE_SITE)
+        self._period_s = MeterTrust().period_s
+        self._read_at: deque[LeaseTime] = deque(maxlen=TIMED_READINGS)
+        self._servers: deque[Servers] = deque()
+        self.overhead_w = 0.0
+        self._beyond_w = 0.0
+        """The same by the last reading alone."""
+        self._believed_at: LeaseTime | None = None
+        self._contradiction: str | None = None
+        self._contradicted_at = LONG_AGO
+        self._unchanged: tuple[float, float] | None = None
+        """The last reading, and the servers' power when the meter first gave it."""
+
+    def take_over(self, now: LeaseTime) -> None:
+        """Requests are judged before this leader has read the meter, if it ever can."""
+        trust = self._history.meter if self._fitted else MeterTrust()
+        self.overhead_w = self._beyond_w = trust.overhead_w
+        self._period_s = trust.period_s
+        self._believed_at = None if trust.unread_s is None else now - trust.unread_s
+        if trust.contradiction:
+            self._contradiction, self._contradicted_at = trust.contradiction, now
 
     def fault(self, now: LeaseTime) -> str | None:
         """Why the whole site's power is unknown, so that nothing can be promised of it."""
-        return UNREAD if self._fitted and not self.overhead_w else None
+        if not self._fitted or self._contradiction:
+            return self._contradiction
+        if self._believed_at is None:
+            return UNREAD
+        if now - self._believed_at > self._period_s + STALE_S:
+            return f"the site meter has given no usable reading for {now - self._believed_at:.0f} s"
+        return None
 
     def fresh(self, now: LeaseTime) -> bool:
-        return now - self._read_at < FRESH_S
+        believed_at = self._believed_at
+        recent = believed_at is not None and now - believed_at < self._period_s + LATE_S
+        return recent and not self._contradiction
+
+    def compare_with(self, least_w: float, power_w: float, most_w: float, now: LeaseTime) -> None:
+        if not self._fitted:
+            return
+        self._servers.append(Servers(now, float(least_w), float(power_w), float(most_w)))
+        while self._servers[0].at < now - LAG_S:
+            self._servers.popleft()
+        unread_s = None if self._believed_at is None else now - self._believed_at
+        self._history.meter = MeterTrust(
+            self.overhead_w, unread_s, self._contradiction, self._period_s
+        )
 
     def read(self, power_w: float, picture: Picture, now: LeaseTime) -> None:
-        """Trim to the meter, except while power is moving and the two lag differently."""
-        beyond_w = power_w - float(picture.estimate_w.sum(dtype=float))
-        if not self.overhead_w:
+        if not self._servers:
+            return
+        self._read_at.append(now)
+        self._period_s = min(np.diff(self._read_at).tolist(), default=self._period_s)
+        at, _, servers_w, _ = zip(*self._servers, strict=True)
+        then_w = float(np.interp(now - self._ratings.meter_lag_s, at, servers_w))
+        if self._unchanged is None or self._unchanged[0] != power_w:
+            self._unchanged = power_w, then_w
+        moved_w = [abs(each_w - self._unchanged[1]) / max(power_w, 1.0) for each_w in servers_w]
+        if contradiction := self._implausible(power_w, frozen=min(moved_w) > MOVED):
+            self._contradiction, self._contradicted_at = contradiction, now
+        elif now - self._contradicted_at > PROBATION_S and self._is_new(then_w, power_w):
+            self._believe(power_w - then_w, picture, now)
+
+    def correct(self, sample: Second, now: LeaseTime) -> None:
+        """Put the meter's word for the site in place of the servers' sum."""
+        if not self._fitted:
+            return
+        if not self.fresh(now):
+            sample.power_w[WHOLE_SITE] += self.overhead_w
+            sample.estimated_w[WHOLE_SITE] += max(self.overhead_w, 0.0)
+            sample.most_w[WHOLE_SITE] = NEVER
+            return
+        servers_w = [each.power_w for each in self._servers]
+        power_w = sample.power_w[WHOLE_SITE] = servers_w[-1] + self._beyond_w
+        # While the load moves, the meter's lag hides up to that much.
+        least_w = power_w - (max(servers_w) - min(servers_w))
+        sample.least_w[WHOLE_SITE] = min(max(least_w, sample.least_w[WHOLE_SITE]), power_w)
+        sample.estimated_w[WHOLE_SITE], sample.most_w[WHOLE_SITE] = 0.0, power_w
+
+    def _is_new(self, servers_w: float, power_w: float) -> bool:
+        """A value that is repeated while the load moves says nothing of the present."""
+        return self._unchanged is None or abs(servers_w - self._unchanged[1]) < MOVED * power_w
+
+    def _implausible(self, power_w: float, frozen: bool) -> str | None:
+        least_w = min(each.least_w for each in self._servers)
+        most_w = max(each.most_w for each in self._servers)
+        lowest_w = least_w * (1 - METER_ERROR - self._ratings.meter_bias)
+        highest_w = most_w * (1 + OVERHEAD_OF_LOAD) + OVERHEAD_OF_PEAK * self._peak_w
+        reads = f"the site meter reads {power_w / 1e3:,.1f} kW"
+        servers = f"the servers' own meters show {self._servers[-1].power_w / 1e3:,.1f} kW"
+        if frozen:
+            return f"{reads} whatever the load does, while {servers}"
+        if not lowest_w <= power_w <= highest_w:
+            return f"{reads}, but {servers}: check its register, scale_w and other_load_w"
+        return None
+
+    def _believe(self, beyond_w: float, picture: Picture, now: LeaseTime) -> None:
+        if self.fault(now):
             self.overhead_w = beyond_w
-        elif picture.verified.mean() > 0.8:
+        elif picture.metered.mean() > STEADY_SHARE:
             self.overhead_w += GAIN * (beyond_w - self.overhead_w)
-        self._read_at = now
+        self._beyond_w, self._believed_at, self._contradiction = beyond_w, now, None

@@ -5,7 +5,8 @@ from datetime import UTC, datetime, timedelta
 from wattlease.control.event_views import event_view
 from wattlease.control.office import Office
 from wattlease.control.watch import Watch
-from wattlease.ledger.records import Event
+from wattlease.ledger.figures import figures_of
+from wattlease.ledger.records import Event, Point
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
@@ -28,23 +29,41 @@ class Traces:
         ]
 
     def trace(self, event: Event, now: LeaseTime) -> views.Trace:
-        office, points = self._office, event.points
+        office, recorder = self._office, self._watch.recorder
+        view, points = event_view(event, office, now), event.points
         if not event.closed:
-            scope = office.inventory.scope(event.request.hall)
-            points = [*points, *self._watch.points(event, scope)]
-        samples = [
-            views.Sample(
-                event.start + timedelta(seconds=point.offset_s),
-                point.power_w / 1e6,
-                point.estimated_w / 1e6,
-                point.work_share,
-            )
-            for point in points
-        ]
-        costs = [
+            points = [*points, *recorder.points(event)]
+        figures = event.figures or figures_of(event, points, view.state in views.LIVE_STATES)
+        if not event.closed and (recovery_s := recorder.recovery_s(event)) is not None:
+            figures.recovery_s = recovery_s
+        # Format 1 dropped an old event's figures with its samples.
+        lost = bool(view.targets) and not points and event.figures is None
+        return views.Trace(
+            view,
+            [_sample(event, point) for point in points],
+            self._costs(event),
+            complete=event.closed and not lost,
+            site_meter=event.site_meter,
+            site=office.inventory.site.name,
+            figures=figures,
+            baseline_periods=event.baseline_periods,
+            start_periods=event.start_load.periods if event.start_load else [],
+            departures=event.departures,
+        )
+
+    def _costs(self, event: Event) -> list[views.JobCost]:
+        return [
             views.JobCost(job.id, job.spec.servers, job.spec.weight, lost_s)
             for number, lost_s in event.lost_s.items()
-            if (job := office.ledger.state.jobs.get(number))
+            if (job := self._office.ledger.state.jobs.get(number))
         ]
-        view = event_view(event, office, now)
-        return views.Trace(view, samples, costs, event.closed, event.site_meter)
+
+
+def _sample(event: Event, point: Point) -> views.Sample:
+    return views.Sample(
+        event.origin + timedelta(seconds=point.offset_s),
+        point.power_w / 1e6,
+        point.estimated_w / 1e6,
+        point.work_share,
+        point.shared_w / 1e6,
+    )

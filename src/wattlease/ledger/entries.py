@@ -4,11 +4,11 @@ from datetime import datetime
 
 from msgspec import Struct
 
-from wattlease.ledger.records import Event, Point, Service, Sleep, Step
+from wattlease.ledger.records import Event, Point, Service, Sleep, StartLoad, Step
 from wattlease.model.api import EventRequest
 from wattlease.model.copies import Relocation
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
-from wattlease.model.views import JobState
+from wattlease.model.views import Departures, JobState
 
 
 class _Entry(Struct, frozen=True, tag=True):
@@ -47,6 +47,12 @@ class EventWatched(_Entry, frozen=True):
     """How far a sample can lag the truth."""
     site_meter: bool
     closed: bool
+    origin: datetime | None = None
+    """What the points' offsets count from."""
+    start_load: StartLoad | None = None
+    departures: list[Departures] = []
+    """Since the last entry."""
+    recovery_s: float | None = None
 
 
 class JobSubmitted(_Entry, frozen=True):

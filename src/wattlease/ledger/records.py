@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
-from wattlease.model.views import AuditLine, JobState
+from wattlease.model.views import AuditLine, Departures, Figures, JobState, Period
 
 FORMAT = 2
 
@@ -19,10 +19,31 @@ class Point(Struct, frozen=True, array_like=True, gc=False):
     """One sample of an event's scope."""
 
     offset_s: float
-    """From the event's start."""
+    """From the event's `origin`."""
     power_w: float
     estimated_w: float
     work_share: float
+    least_w: float | None = None
+    most_w: float | None = None
+    """With `least_w`: the bounds that readings put on the power. Format 1 has neither."""
+    shared_w: float = 0.0
+    """The part of the drop that overlapping events claim."""
+
+
+class Evidence(Struct):
+    """What the samples so far say of an open window."""
+
+    shown_until_s: float
+    """The offset of the last sample whose readings showed the target met."""
+    shown_s: float = 0.0
+    excess_j: float = 0.0
+    """The energy drawn beyond the target, by the best estimate."""
+    least_excess_j: float = 0.0
+
+
+class StartLoad(Struct, frozen=True):
+    start: datetime
+    periods: list[Period]
 
 
 class Step(Struct, frozen=True, array_like=True):
@@ -58,6 +79,25 @@ class Event(Struct):
     first_request: EventRequest | None = None
     """Once amended. `request` and `target_w` are then the newest terms."""
     steps: list[Step] = []
+    baseline_periods: list[Period] = []
+    start_load: StartLoad | None = None
+    departures: list[Departures] = []
+    traced_from: datetime | None = None
+    """Its start when its trace began, which an amendment cannot move."""
+    evidence: Evidence | None = None
+    fell_short: bool = False
+    judged: bool = False
+    """The window is over, and its verdict is final."""
+    recovery_s: float | None = None
+    figures: Figures | None = None
+    """Set as its trace is dropped."""
+
+    @property
+    def origin(self) -> datetime:
+        return self.traced_from or self.start
+
+    def offset_s(self, at: datetime) -> float:
+        return (at - self.origin).total_seconds()
 
     @property
     def owed_w(self) -> float:

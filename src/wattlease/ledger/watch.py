@@ -1,51 +1,76 @@
-"""An event's trace, and the verdict that follows from it."""
+"""Adding to an event's trace, and keeping it within bounds."""
 
+from itertools import groupby
 from math import ceil, log2
+from statistics import fmean
+
+from msgspec.structs import replace
 
 from wattlease.ledger.entries import EventWatched
+from wattlease.ledger.figures import figures_of
 from wattlease.ledger.records import Event, Point
-from wattlease.model.site import TARGET_SLACK
+from wattlease.ledger.verdicts import UNWATCHED_S, Judge
+from wattlease.model.views import Departures
 
 MAX_POINTS = 8000
 WHOLE_S = 300.0
-UNWATCHED_S = 5.0
 
 
 def add_points(event: Event, watched: EventWatched) -> None:
-    limit_w = (event.target_w or 0.0) * (1 + TARGET_SLACK)
-    opens_s = event.request.deadline_s
-    closes_s = (event.end - event.start).total_seconds()
-
-    def leaves_gap(from_s: float, to_s: float) -> bool:
-        return min(to_s, closes_s) - max(from_s, opens_s) > UNWATCHED_S
-
-    last_s = event.points[-1].offset_s if event.points else float("-inf")
+    event.traced_from = event.traced_from or watched.origin
+    judge = Judge(event, watched.blur_s)
     for point in watched.points:
-        if point.offset_s <= last_s:
-            continue
-        event.unwatched |= leaves_gap(last_s, point.offset_s)
-        if opens_s + watched.blur_s <= point.offset_s <= closes_s and point.power_w > limit_w:
-            # An excess that is only an estimate proves nothing either way.
-            measured = point.power_w - point.estimated_w > limit_w
-            event.missed |= measured
-            event.unwatched |= not measured
-        event.points.append(point)
-        last_s = point.offset_s
+        if not event.points or point.offset_s > event.points[-1].offset_s:
+            judge.take(point)
+            # The bounds have had their say, and would only swell the snapshot.
+            event.points.append(replace(point, least_w=None, most_w=None))
+    if watched.closed:
+        judge.conclude()
     if len(event.points) > MAX_POINTS:
-        event.points = _thinned(event.points, opens_s, closes_s)
+        event.points = _thinned(event.points, event.offset_s(event.due), event.offset_s(event.end))
     for job, lost_s in watched.lost_s.items():
         event.lost_s[job] = event.lost_s.get(job, 0.0) + lost_s
+    event.departures = summed([*event.departures, *watched.departures])
+    event.start_load = watched.start_load or event.start_load
+    if event.recovery_s is None:
+        event.recovery_s = watched.recovery_s
     event.site_meter |= watched.site_meter
     event.closed = watched.closed
-    event.unwatched |= watched.closed and leaves_gap(last_s, closes_s)
+
+
+def drop_trace(event: Event) -> None:
+    """Keep an old event's figures in place of its samples and its jobs' costs."""
+    event.figures = figures_of(event, event.points, still_open=False)
+    event.points, event.lost_s = [], {}
+
+
+def summed(departures: list[Departures]) -> list[Departures]:
+    """One total for each way of leaving, from a list in order of time."""
+    totals: dict[str, Departures] = {}
+    for each in departures:
+        if total := totals.get(each.why):
+            jobs, servers = total.jobs + each.jobs, total.servers + each.servers
+            each = Departures(each.why, jobs, servers, total.first, each.last)
+        totals[each.why] = each
+    return list(totals.values())
 
 
 def _thinned(points: list[Point], opens_s: float, closes_s: float) -> list[Point]:
-    """Space the middle of a long trace evenly. The shed, the worst point and the newest stay."""
+    """Average a long trace over even steps. The shed, the worst point and the newest stay."""
+    first_s, newest = points[0].offset_s, points[-1]
     # A power of two, so that each thinning's grid lies on the last one's.
-    step_s = 2 ** ceil(log2((points[-1].offset_s - points[0].offset_s) / (MAX_POINTS / 2)))
-    kept = {point.offset_s // step_s: point for point in points}
-    shed = [point for point in points if abs(point.offset_s - opens_s) < WHOLE_S]
+    step_s = 2 ** ceil(log2((newest.offset_s - first_s) / (MAX_POINTS / 2)))
     window = [point for point in points if opens_s + UNWATCHED_S <= point.offset_s <= closes_s]
-    worst = max(window, key=lambda point: point.power_w, default=points[0])
-    return sorted({*kept.values(), *shed, worst}, key=lambda point: point.offset_s)
+    worst = max(window, key=lambda point: point.power_w, default=newest)
+    thinned = []
+    for _, group in groupby(points, key=lambda point: point.offset_s // step_s):
+        step = list(group)
+        whole = abs(step[0].offset_s - opens_s) < WHOLE_S + step_s or worst in step
+        thinned += step if whole or step[-1] is newest else [_mean(step)]
+    return thinned
+
+
+def _mean(points: list[Point]) -> Point:
+    rows = ((x.offset_s, x.power_w, x.estimated_w, x.work_share, x.shared_w) for x in points)
+    offset_s, power_w, estimated_w, work_share, shared_w = map(fmean, zip(*rows, strict=True))
+    return Point(offset_s, power_w, estimated_w, work_share, shared_w=shared_w)

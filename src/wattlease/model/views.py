@@ -12,6 +12,7 @@ OFFER_DEADLINES_S = (1.0, 2.0, 10.0, 60.0, 600.0)
 
 Item = TypeVar("Item")
 EventState = Literal["refused", "booked", "shedding", "holding", "ended", "cancelled"]
+LIVE_STATES: tuple[EventState, ...] = ("booked", "shedding", "holding")
 JobState = Literal[
     "queued", "running", "leaving", "stopping", "parked", "done", "failed", "cancelled"
 ]
@@ -105,6 +106,55 @@ class Sample(Struct):
     """The part of `power_mw` that stands for servers with no fresh reading."""
     work_share: float
     """The site's rate of work over what it would be with nothing held back."""
+    shared_mw: float = 0.0
+    """In a trace: the part of the drop that overlapping events claim."""
+
+
+class Period(Struct, frozen=True):
+    """A scope's mean power over a stretch of time in which no event held it down."""
+
+    since: datetime
+    until: datetime
+    power_mw: float
+
+
+class Departures(Struct, frozen=True):
+    """The jobs that left an event's scope in one way, while it was being prepared or held."""
+
+    why: Literal["moved", "parked"]
+    jobs: int
+    servers: int
+    first: datetime
+    last: datetime
+
+
+class Figures(Struct):
+    """Shares are fractions of 1. A figure is None where the samples do not give it."""
+
+    baseline_mw: float
+    target_mw: float | None
+    time_to_target_s: float | None = None
+    mean_mw: float | None = None
+    delivery: float | None = None
+    delivered_mwh: float | None = None
+    worst_excess_mw: float | None = None
+    """The most by which a sample in the window was over what was owed. Negative if none was."""
+    ramp_mw_per_s: float | None = None
+    work_lost: float | None = None
+    recovery_s: float | None = None
+    estimated_share: float | None = None
+    """Of the energy in the window."""
+    most_estimated_mw: float | None = None
+    window_s: float = 0.0
+    """So far, if the event is still open."""
+    unsampled_s: float = 0.0
+    """Of the window. No energy is claimed for it."""
+    counted_from_mw: float | None = None
+    """What delivery and energy count from: the baseline, less any fall in load before the start."""
+    owed_mw: float | None = None
+    """The mean, over the window, of the power that was owed."""
+    shared_mwh: float | None = None
+    """Energy that overlapping events claim. It is left out of `delivered_mwh`."""
 
 
 class JobCost(Struct):
@@ -120,10 +170,19 @@ class Trace(Struct):
 
     event: EventView
     samples: list[Sample]
+    """Empty for an old event, whose `figures` remain."""
     costs: list[JobCost]
     complete: bool
+    """The figures cover the whole event."""
     site_meter: bool
     """Whether the samples come from a site meter rather than from the servers' own."""
+    site: str = ""
+    figures: Figures | None = None
+    baseline_periods: list[Period] = []
+    """When the baseline was measured. Empty if it is the grid's own, or was not recorded."""
+    start_periods: list[Period] = []
+    """The same for the load at the event's start."""
+    departures: list[Departures] = []
 
 
 class ServerCounts(Struct):
@@ -229,7 +288,7 @@ class JobView(Struct):
     token: int
     servers: list[str]
     hall: str | None
-    action: Literal["none", "capped", "paused", "starting", "saving", "stranded"]
+    action: Literal["none", "capped", "pausing", "paused", "starting", "saving", "stranded"]
     why: str
     """Why it is held back, waits or ended, and for a stranded job what the operator can do."""
     cap_w: float | None

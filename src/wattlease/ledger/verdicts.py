@@ -1,0 +1,77 @@
+"""Judging a window by its samples. Only readings can show a promise kept, or missed."""
+
+from math import inf
+
+from wattlease.ledger.records import Event, Evidence, Point
+from wattlease.model.site import TARGET_SLACK
+
+UNWATCHED_S = 5.0
+"""A gap no longer than this is bridged: it covers a failover, in which nothing can be raised."""
+LEAST_SHOWN = 0.5
+"""Readings must show the target met for this share of a window, however short it is."""
+READING_AGE_S = 1.0
+"""A sample's readings are about this old."""
+SAMPLE_S = 1.0
+
+
+class Judge:
+    """Takes an event's samples in order, and keeps its findings in the event."""
+
+    def __init__(self, event: Event, blur_s: float) -> None:
+        self._event = event
+        self._blur_s = blur_s
+        self._spans = [
+            (event.offset_s(since), event.offset_s(until), owed_w)
+            for since, until, owed_w in event.spans()
+        ]
+        self._opens_s, self._closes_s = event.offset_s(event.due), event.offset_s(event.end)
+        # Samples that format 1 took have been judged already.
+        seen_s = event.points[-1].offset_s if event.points else -inf
+        self._evidence = event.evidence or Evidence(seen_s, max(seen_s - self._opens_s, 0.0))
+        event.evidence = None if event.judged else self._evidence
+
+    def take(self, point: Point) -> None:
+        if self._event.judged or not self._spans or point.offset_s < self._opens_s:
+            return
+        self._note_gap(point.offset_s)
+        if point.offset_s > self._closes_s + READING_AGE_S:
+            self.conclude()
+            return
+        since_s, _, owed_w = next(
+            (span for span in self._spans if point.offset_s <= span[1]), self._spans[-1]
+        )
+        least_w, most_w = _bounds_w(point)
+        if since_s + self._blur_s <= point.offset_s <= self._closes_s:
+            self._weigh(point.power_w, least_w, owed_w)
+        of_the_window = point.offset_s >= self._opens_s + READING_AGE_S
+        if of_the_window and most_w <= owed_w * (1 + TARGET_SLACK):
+            self._evidence.shown_until_s = point.offset_s
+            self._evidence.shown_s += SAMPLE_S
+
+    def conclude(self) -> None:
+        event, evidence = self._event, self._evidence
+        if self._spans and not event.judged:
+            self._note_gap(self._closes_s)
+            event.fell_short = evidence.least_excess_j > 0
+            event.unwatched |= evidence.excess_j > 0 and not event.fell_short
+            event.unwatched |= evidence.shown_s < LEAST_SHOWN * (self._closes_s - self._opens_s)
+        event.judged, event.evidence = True, None
+
+    def _weigh(self, power_w: float, least_w: float, owed_w: float) -> None:
+        limit_w = owed_w * (1 + TARGET_SLACK)
+        self._event.missed |= least_w > limit_w
+        # An excess that is only an estimate proves nothing either way.
+        self._event.unwatched |= least_w <= limit_w < power_w
+        self._evidence.excess_j += (power_w - owed_w) * SAMPLE_S
+        self._evidence.least_excess_j += (least_w - owed_w) * SAMPLE_S
+
+    def _note_gap(self, until_s: float) -> None:
+        since_s = max(self._evidence.shown_until_s, self._opens_s)
+        self._event.unwatched |= min(until_s, self._closes_s) - since_s > UNWATCHED_S
+
+
+def _bounds_w(point: Point) -> tuple[float, float]:
+    if point.least_w is not None and point.most_w is not None:
+        return point.least_w, point.most_w
+    read_w = point.power_w - point.estimated_w
+    return read_w, point.power_w if read_w > point.estimated_w else inf
