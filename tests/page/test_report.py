@@ -90,6 +90,8 @@ def test_samples_are_split_into_measured_and_estimated():
         "measured_mw": "30.1",
         "estimated_mw": "1.6",
         "work_share": "0.96",
+        "owed_mw": "32",
+        "shared_mw": "0",
     }
 
 

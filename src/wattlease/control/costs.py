@@ -1,6 +1,7 @@
 """What events cost jobs: progress lost, moves and parks."""
 
 from collections import Counter
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,8 @@ from wattlease.control.office import Office
 from wattlease.ledger.records import Job
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import Departures
+
+MOST_IN_AN_ENTRY = 50_000
 
 
 class Costs:
@@ -28,9 +31,13 @@ class Costs:
         self._running_s += lost_s
 
     def take(self) -> dict[int, float]:
+        """As many as one log entry may hold. The rest stay for the next."""
         self._fold()
-        lost_s, self._lost_s = self._lost_s, Counter()
-        return dict(lost_s)
+        return {job: self._lost_s.pop(job) for job in list(islice(self._lost_s, MOST_IN_AN_ENTRY))}
+
+    @property
+    def all_taken(self) -> bool:
+        return not self._lost_s
 
     def _fold(self) -> None:
         some = (self._running_s > 0) & (self._numbers > 0)

@@ -149,7 +149,7 @@ class TraceRecorder:
     def _log(self, event: Event, calendar: datetime, now: LeaseTime) -> None:
         recording, closed = self._recordings[event.request.id], self._is_over(event, calendar)
         recording.logged_at, lost_s = now, {}
-        if closed or now - recording.costed_at >= COSTS_EVERY_S:
+        if closed or now - recording.costed_at >= COSTS_EVERY_S or not recording.costs.all_taken:
             recording.costed_at, lost_s = now, recording.costs.take()
         departures, recording.departures = summed(recording.departures), []
         watched = EventWatched(
@@ -158,7 +158,7 @@ class TraceRecorder:
             lost_s,
             blur_s=SAMPLE_S / 2,
             site_meter=recording.scope == WHOLE_SITE and self._office.site_meter.fresh(now),
-            closed=closed,
+            closed=closed and recording.costs.all_taken,
             origin=event.origin,
             start_load=self._start_load(event, recording.scope, calendar),
             departures=departures,

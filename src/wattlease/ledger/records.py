@@ -53,7 +53,7 @@ class Step(Struct, frozen=True, array_like=True):
     owed_w: float
 
 
-class Event(Struct):
+class Event(Struct, gc=False):
     """An answered request. It is a commitment if `target_w` is set."""
 
     request: EventRequest
@@ -128,7 +128,7 @@ class Event(Struct):
         return end if self.cancelled_at is None else min(end, self.cancelled_at)
 
 
-class Job(Struct):
+class Job(Struct, gc=False):
     id: str
     number: int
     spec: JobSpec
@@ -154,6 +154,8 @@ class Job(Struct):
     note: str = ""
     started_at: datetime | None = None
     """When its instance was placed."""
+    lent_s: float = 0.0
+    """The progress that events have cost this instance, which its time limit does not count."""
 
     @property
     def placed(self) -> bool:

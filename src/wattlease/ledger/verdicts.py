@@ -2,6 +2,7 @@
 
 from math import inf
 
+from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.records import Event, Evidence, Point
 from wattlease.model.site import TARGET_SLACK
 
@@ -17,9 +18,11 @@ SAMPLE_S = 1.0
 class Judge:
     """Takes an event's samples in order, and keeps its findings in the event."""
 
-    def __init__(self, event: Event, blur_s: float) -> None:
+    def __init__(self, event: Event, watched: EventWatched) -> None:
         self._event = event
-        self._blur_s = blur_s
+        self._blur_s = watched.blur_s
+        self._bounded = watched.origin is not None
+        """False for an entry of format 1, whose verdict has been given and must not change."""
         self._spans = [
             (event.offset_s(since), event.offset_s(until), owed_w)
             for since, until, owed_w in event.spans()
@@ -40,11 +43,11 @@ class Judge:
         since_s, _, owed_w = next(
             (span for span in self._spans if point.offset_s <= span[1]), self._spans[-1]
         )
-        least_w, most_w = _bounds_w(point)
+        least_w = point.power_w - point.estimated_w if point.least_w is None else point.least_w
         if since_s + self._blur_s <= point.offset_s <= self._closes_s:
             self._weigh(point.power_w, least_w, owed_w)
         of_the_window = point.offset_s >= self._opens_s + READING_AGE_S
-        if of_the_window and most_w <= owed_w * (1 + TARGET_SLACK):
+        if point.most_w is None or (of_the_window and point.most_w <= owed_w * (1 + TARGET_SLACK)):
             self._evidence.shown_until_s = point.offset_s
             self._evidence.shown_s += SAMPLE_S
 
@@ -52,6 +55,7 @@ class Judge:
         event, evidence = self._event, self._evidence
         if self._spans and not event.judged:
             self._note_gap(self._closes_s)
+        if self._spans and not event.judged and self._bounded:
             event.fell_short = evidence.least_excess_j > 0
             event.unwatched |= evidence.excess_j > 0 and not event.fell_short
             event.unwatched |= evidence.shown_s < LEAST_SHOWN * (self._closes_s - self._opens_s)
@@ -68,10 +72,3 @@ class Judge:
     def _note_gap(self, until_s: float) -> None:
         since_s = max(self._evidence.shown_until_s, self._opens_s)
         self._event.unwatched |= min(until_s, self._closes_s) - since_s > UNWATCHED_S
-
-
-def _bounds_w(point: Point) -> tuple[float, float]:
-    if point.least_w is not None and point.most_w is not None:
-        return point.least_w, point.most_w
-    read_w = point.power_w - point.estimated_w
-    return read_w, point.power_w if read_w > point.estimated_w else inf

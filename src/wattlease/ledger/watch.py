@@ -18,7 +18,7 @@ WHOLE_S = 300.0
 
 def add_points(event: Event, watched: EventWatched) -> None:
     event.traced_from = event.traced_from or watched.origin
-    judge = Judge(event, watched.blur_s)
+    judge = Judge(event, watched)
     for point in watched.points:
         if not event.points or point.offset_s > event.points[-1].offset_s:
             judge.take(point)

@@ -97,6 +97,8 @@ class Offer(Struct):
     hall: str | None
     baseline_mw: float
     firm: list[Firm]
+    hold_s: float = 3600.0
+    """The longest hold for which these stand. A preview answers for any other."""
 
 
 class Sample(Struct):
@@ -338,7 +340,7 @@ class NodeView(Struct):
     """The age of its last report."""
 
 
-class AuditLine(Struct):
+class AuditLine(Struct, gc=False):
     at: datetime
     actor: str
     action: str
