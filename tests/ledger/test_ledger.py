@@ -141,7 +141,10 @@ def test_a_year_of_events_keeps_every_answer_in_bounded_space():
         if number in (KEPT_TRACES, 479):
             sizes.append(len(encode(ledger.state)))
     assert len(ledger.state.events) == 480
-    assert sizes[1] < 1.02 * sizes[0] < 15e6
+    assert all(event.points or event.figures for event in ledger.state.events.values())
+    bytes_an_old_event = (sizes[1] - sizes[0]) / (479 - KEPT_TRACES)
+    assert bytes_an_old_event < 1000
+    assert sizes[1] < 15e6
 
 
 def test_another_format_is_refused_by_name():
