@@ -258,6 +258,8 @@ class Agent:
             flags | extra_flags,
             self._lapses & 0xFFFF,
             replies,
+            self._gauge.peak_w,
+            self._gauge.watched_s,
         )
         self._send(relay, report)
 

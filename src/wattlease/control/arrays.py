@@ -27,10 +27,12 @@ def fitting(amounts: Floats, room: float) -> int:
     return int(np.searchsorted(np.cumsum(amounts), max(room, 0.0), side="right"))
 
 
-def largest_sum(values: Floats, count: int) -> float:
-    if count <= 0:
-        return 0.0
+def largest(values: Floats, count: int) -> Floats:
+    """The `count` largest of those values that are positive, in no order."""
     positive = values[values > 0]
-    if count < len(positive):
-        positive = np.sort(positive)[-count:]
-    return float(positive.sum())
+    surplus = len(positive) - max(count, 0)
+    return np.sort(positive)[surplus:] if surplus > 0 else positive
+
+
+def largest_sum(values: Floats, count: int) -> float:
+    return float(largest(values, count).sum(dtype=np.float64))

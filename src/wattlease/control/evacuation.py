@@ -1,25 +1,26 @@
 """Choosing jobs to checkpoint and then move or park, and servers to switch off."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 
 import numpy as np
 
-from wattlease.control.admission import PARK_FINISH_S
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask, enough, fitting
+from wattlease.control.arrays import Floats, Ints, Mask, fitting
+from wattlease.control.governor import Errand
 from wattlease.control.inventory import WHOLE_SITE
-from wattlease.control.limits import Levels, Limit, lead_s, levels
+from wattlease.control.limits import Levels, Limit, levels
 from wattlease.control.office import Office
+from wattlease.control.parking import MOST_LEAVING, PROMPT_S
 from wattlease.control.picture import Picture
 from wattlease.control.planner import Market
 from wattlease.control.room import Room
+from wattlease.control.schedule import PARK_FINISH_S, Need, Schedule
 from wattlease.ledger.entries import JobLeaving
 from wattlease.ledger.records import Job
 from wattlease.model.jobs import StopReason
 
 BACKLOG_S = 3.0
 """Checkpoints for leaving jobs may add up to this many seconds of the storage's bandwidth."""
-MOST_LEAVING = 1000
-SPARE_S = 30.0
 EARLIEST_S = 120.0
 """Moves and parks that only save work begin no longer than this before an event is due."""
 HALT_S = 5.0
@@ -28,51 +29,114 @@ WINDOW_SHARE = 0.02
 """Inside a window a paused job must run to checkpoint, so few are parked at a time."""
 
 
+def _tightest(limits: Iterable[Limit]) -> list[Limit]:
+    """Of each scope's limits that are next due or in force, the lowest."""
+    chosen: dict[int, Limit] = {}
+    for limit in limits:
+        known = chosen.setdefault(limit.scope, limit)
+        if limit.due < known.end and limit.target_w < known.target_w:
+            chosen[limit.scope] = limit
+    return list(chosen.values())
+
+
 class Evacuation:
     def __init__(self, office: Office) -> None:
         self._office = office
-        site = office.inventory.site
-        self._lead_s = lead_s(site.timing, site.ratings)
+        self._acting = office.commitments.acting
         self._room_gb = 0.0
         self._leaving = 0
         self.sleepy: Mask = np.zeros(office.inventory.count, bool)
         """The servers to switch off whenever they are empty."""
-        self.acting: set[str] = set()
-        """The events for which jobs have left or servers slept."""
+        self._spared, self._next_up = np.zeros((2, office.inventory.count), bool)
+
+    @property
+    def parking(self) -> bool:
+        """Whether jobs are being parked for a promise, so that the storage is theirs."""
+        return bool(self._next_up.any())
+
+    def errand(self, starved: bool) -> Errand:
+        roster = self._office.roster
+        return Errand(self._spared, self._next_up | roster.leaving, starved and self.parking)
+
+    def spare(self, schedule: Schedule) -> None:
+        """Keep running the jobs that will have to be parked before they could all resume."""
+        inventory, now = self._office.inventory, schedule.now
+        ends = [x.end for x in self._office.commitments.near if x.due - schedule.lead_s <= now]
+        self._spared[:] = False
+        if ends and len(schedule.limits) > 1:
+            full_w = inventory.total(inventory.peak_w - inventory.idle_w, WHOLE_SITE)
+            until = max(ends) + full_w / schedule.outlook.rates.ramp_w_per_s
+            for slot in schedule.slots:
+                if slot.need.count and slot.since < until and now < slot.until:
+                    self._spared |= inventory.within(slot.need.limit.scope)
+            self._spared &= self._office.roster.parkable
 
     def tick(self, picture: Picture, resting: Mask) -> None:
         office = self._office
-        self.sleepy[:] = False
-        self.acting &= office.limits.keys()
+        self.sleepy[:] = self._next_up[:] = False
         drained = office.roster.withdrawn & office.roster.movable
-        if not office.limits and not drained.any():
+        if not office.commitments.near and not drained.any():
             return
-        room = Room(office, picture)
-        if not room.near and not drained.any():
-            return
-        room.keep_for_moves()
-        roster, gangs = office.roster, picture.gangs
-        leaving = [job for job in roster.departing.values() if job.state == "leaving"]
-        self._leaving = len(leaving)
+        roster, gangs, schedule = office.roster, picture.gangs, office.schedule(picture)
+        self.spare(schedule)
+        # A job that is cut off or slow to answer is not using the storage.
+        leaving = roster.leaving & ~gangs.servers(gangs.tally(picture.silent) > 0)
+        leaving_heads = gangs.heads[leaving[gangs.heads]]
+        self._leaving = len(leaving_heads)
         self._room_gb = BACKLOG_S * office.inventory.site.storage_gb_per_s
-        self._room_gb -= sum(job.spec.checkpoint_gb for job in leaving)
+        self._room_gb -= float(roster.checkpoint_gb[leaving_heads].sum())
         unfit = ~(picture.controlled & picture.current) | roster.leaving | roster.stopping | resting
         able = roster.movable[gangs.heads] & (gangs.tally(unfit) == 0)
         able &= sum(office.keeper.up(picture.now).values()) >= 2
-        for limit in sorted(room.near, key=lambda limit: limit.due):
-            inside = able & picture.jobs_within(limit.scope)
-            if not self._park_as_promised(limit, picture, inside):
-                self._save_work(limit, picture, room, inside)
+        for slot in schedule.slots:
+            limit = slot.need.limit
+            if limit.id in self._acting and picture.now < slot.free_from:
+                continue
+            if limit.id in self._acting or picture.now >= slot.begins_at:
+                self._park_as_promised(slot.need, picture, able, leaving)
+        if self.parking:
+            return
+        room = Room(office, picture)
+        room.keep_for_moves()
+        promised = {slot.need.limit.id for slot in schedule.slots}
+        for limit in _tightest(x for x in room.near if x.due - picture.now <= EARLIEST_S):
+            if limit.id not in promised:
+                self._save_work(limit, picture, room, able & picture.jobs_within(limit.scope))
         for job in self._jobs(picture, np.flatnonzero(able & (gangs.tally(drained) > 0))):
             self._move(job, room, list(range(office.inventory.halls)))
+
+    def _park_as_promised(self, need: Need, picture: Picture, able: Mask, leaving: Mask) -> None:
+        """Ask the jobs that the schedule names, as fast as the storage takes them."""
+        office, limit, gangs = self._office, need.limit, picture.gangs
+        if not office.inventory.may_sleep:
+            return
+        self._acting.add(limit.id)
+        self.sleepy |= office.inventory.within(limit.scope)
+        if picture.now > limit.due and limit.id not in office.governor.over:
+            return
+        # The schedule may count jobs that are only about to be placed.
+        rows = gangs.row[need.heads]
+        rows = rows[rows < gangs.count]
+        named = np.zeros(gangs.count, bool)
+        named[rows[able[rows] | leaving[gangs.heads[rows]]]] = True
+        self._next_up |= gangs.servers(named)
+        rows = rows[able[rows]]
+        slow_ones = False
+        for row, job in zip(rows.tolist(), self._jobs(picture, rows), strict=False):
+            slow = office.roster.save_s[gangs.heads[row]] > PROMPT_S
+            if self._has_room(job, whatever_its_size=slow and slow_ones):
+                slow_ones |= slow
+                able[row] = False
+                self._leave(job, "parked")
 
     def _jobs(self, picture: Picture, rows: Ints) -> list[Job]:
         heads = picture.gangs.heads[rows[:MOST_LEAVING]].tolist()
         return [job for head in heads if (job := self._office.roster.job_on(head))]
 
-    def _has_room(self, job: Job) -> bool:
-        busy = job.number in self._office.deciding
-        return self._room_gb > 0 and self._leaving < MOST_LEAVING and not busy
+    def _has_room(self, job: Job, whatever_its_size: bool = False) -> bool:
+        if job.number in self._office.deciding or self._leaving >= MOST_LEAVING:
+            return False
+        return whatever_its_size or self._room_gb > 0
 
     def _leave(self, job: Job, why: StopReason, hall: str | None = None) -> None:
         self._room_gb -= job.spec.checkpoint_gb
@@ -82,7 +146,7 @@ class Evacuation:
     def _park(self, limit: Limit, picture: Picture, rows: Ints) -> None:
         for job in self._jobs(picture, rows):
             if self._has_room(job):
-                self.acting.add(limit.id)
+                self._acting.add(limit.id)
                 self._leave(job, "parked")
 
     def _move(self, job: Job, room: Room, halls: list[int]) -> bool:
@@ -95,14 +159,16 @@ class Evacuation:
     def _sleep_w(self) -> Floats:
         return self._office.inventory.idle_w - self._office.inventory.off_w
 
-    def foresee(self, wanted: Levels, picture: Picture) -> tuple[Mask, Mask, float]:
+    def foresee(
+        self, wanted: Levels, picture: Picture, need: Need | None
+    ) -> tuple[Mask, Mask, float]:
         """For a preview: the jobs that would be moved and parked, and the idle watts freed."""
         office, limit, gangs = self._office, wanted.limit, picture.gangs
         able = office.roster.movable[gangs.heads] & picture.jobs_within(limit.scope)
         moved, parked = np.zeros((2, gangs.count), bool)
-        short_w = -office.admission(picture).headroom_w(limit, parking_in_s=NEVER)
-        if short_w > 0:
-            parked[self._needed(limit, picture, able, short_w)] = True
+        if need:
+            rows = gangs.row[need.heads]
+            parked[rows[rows < gangs.count]] = True
             asleep = ~picture.has_job & ~office.roster.asleep
         else:
             moves, parks, sleepy = self._worthwhile(wanted, picture, able)
@@ -112,42 +178,14 @@ class Evacuation:
         freed_w = self._sleep_w() * (asleep | gangs.servers(parked))
         return moved, parked, office.inventory.total(freed_w, limit.scope)
 
-    def _park_as_promised(self, limit: Limit, picture: Picture, able: Mask) -> bool:
-        """Park as many jobs as the commitment needs beyond pauses. False if it needs none."""
-        office, admission = self._office, self._office.admission(picture)
-        if picture.now > limit.due and not office.governor.over_limit:
-            return False
-        short_w = -admission.headroom_w(limit, parking_in_s=NEVER)
-        if short_w <= 0 or not office.inventory.may_sleep:
-            return False
-        # Parking costs work from when it begins, so it waits while it could still be done twice.
-        wait_s = SPARE_S + admission.parking_s(limit.due, limit.id) / 2
-        if limit.id in self.acting or admission.headroom_w(limit, wait_s) < 0:
-            self.acting.add(limit.id)
-            self.sleepy |= office.inventory.within(limit.scope)
-            self._park(limit, picture, self._needed(limit, picture, able, short_w))
-        return True
-
-    def _needed(self, limit: Limit, picture: Picture, able: Mask, short_w: float) -> Ints:
-        """The jobs that free the missing watts for the fewest gigabytes."""
-        inventory, roster, gangs = self._office.inventory, self._office.roster, picture.gangs
-        going = ~picture.has_job | roster.leaving | roster.stopping
-        going &= (picture.responsive | roster.asleep) & ~roster.confirmed_off
-        going &= ~self._office.fleet.unswitched
-        short_w -= inventory.total(self._sleep_w() * going, limit.scope)
-        gain_w, rows = gangs.sum(self._sleep_w()), np.flatnonzero(able)
-        heads = gangs.heads[rows]
-        rows = rows[np.lexsort((roster.weight[heads], roster.checkpoint_gb[heads] / gain_w[rows]))]
-        return rows[: enough(gain_w[rows], short_w)]
-
     def _save_work(self, limit: Limit, picture: Picture, room: Room, able: Mask) -> None:
-        if limit.due - picture.now > EARLIEST_S:
-            return
         wanted = levels(limit, picture)
         moves, parks, sleepy = self._worthwhile(wanted, picture, able)
         self.sleepy |= sleepy
+        if (sleepy & ~picture.has_job).any():
+            self._acting.add(limit.id)
         if self._moves(wanted, picture, room, moves, logged=True):
-            self.acting.add(limit.id)
+            self._acting.add(limit.id)
         elif len(parks) and not (len(moves) and self._office.roster.departing):
             self._park(limit, picture, self._few(limit, picture, parks))
 
@@ -223,10 +261,12 @@ class Evacuation:
     def _few(self, limit: Limit, picture: Picture, rows: Ints) -> Ints:
         """Once shedding has begun, only other jobs giving way lets a paused one checkpoint."""
         office, gangs = self._office, picture.gangs
-        if picture.now < limit.due - self._lead_s:
+        if picture.now < limit.due - office.lead_s:
             return rows
         running_w = gangs.sum(office.inventory.min_cap_w - office.inventory.idle_w)
-        headroom_w = office.admission(picture).headroom_w(limit, parking_in_s=NEVER)
+        headroom_w = (
+            limit.target_w - office.schedule(picture).outlook.floor(limit.scope, True).power_w
+        )
         room_w = min(WINDOW_SHARE * limit.target_w, headroom_w)
         room_w -= float(running_w[office.roster.leaving[gangs.heads]].sum())
         rows = rows[running_w[rows] <= room_w]

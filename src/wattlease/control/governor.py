@@ -1,11 +1,13 @@
 """One cycle of power control: plan, lower what must fall, raise what the limits and ramp allow."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet import Fleet
 from wattlease.control.inventory import WHOLE_SITE, Inventory
-from wattlease.control.limits import Levels, Limit, levels
+from wattlease.control.limits import Levels, Limit, binding, levels
 from wattlease.control.picture import Picture
 from wattlease.control.planner import Market, Plan
 from wattlease.control.raising import Raises, wanted_raises
@@ -29,6 +31,22 @@ def _hidden_w(picture: Picture, raises: Raises, scope: int) -> Floats:
     return hidden_w
 
 
+def _full_swings_w(picture: Picture) -> Floats:
+    draws, gangs = picture.draws, picture.gangs
+    return gangs.size * (draws.high_w - draws.low_w)[gangs.heads] / 2
+
+
+class Errand(NamedTuple):
+    """What parking needs of the governor, by server."""
+
+    spared: Mask
+    """Its job may have to run in order to be parked."""
+    next_up: Mask
+    """Its job is being parked now, so its resume has the ramp before any other rise."""
+    starved: bool
+    """Checkpoints are waiting for the ramp."""
+
+
 class Governor:
     def __init__(self, inventory: Inventory, fleet: Fleet, ramp: Ramp, now: LeaseTime) -> None:
         self._inventory = inventory
@@ -41,15 +59,18 @@ class Governor:
         """By server: the rises that are wanted and not yet ordered or not yet acknowledged."""
         self.waiting = True
         self.raised_at = now
-        self.over_limit = False
+        self.over: set[str] = set()
+        """The events that may be over their targets, inside their windows."""
         self.doing = "taking over"
 
-    def cycle(self, picture: Picture, limits: list[Limit], may_raise: bool) -> None:
+    def cycle(
+        self, picture: Picture, limits: list[Limit], parking: Errand, may_raise: bool
+    ) -> None:
         now, gangs = picture.now, picture.gangs
-        wanted = [levels(limit, picture) for limit in limits]
+        wanted = [levels(limit, picture) for limit in binding(limits, now)]
         shed = Shed(picture)
         if wanted:
-            market = Market(picture, min(each.at for each in wanted))
+            market = Market(picture, min(each.at for each in wanted), spared=parking.spared)
             plan = market.solve(*self.aims_w(wanted))
             self._probe(picture, plan, shed)
             for each in wanted:
@@ -63,7 +84,7 @@ class Governor:
         ]
         halls = range(self._inventory.halls)
         fine = np.array([hall for hall in halls if any(x.covers(hall) for x in under_aim)], int)
-        raises = wanted_raises(picture, self._fleet, plan, fine)
+        raises = wanted_raises(picture, self._fleet, plan, fine, parking.next_up)
         for each in wanted:
             self._lower(shed, market, plan, each, wanted, raises)
         lowered = self._order_lowerings(picture, shed, plan)
@@ -72,11 +93,16 @@ class Governor:
         self.waiting_w[raises.servers] = raises.level_w
         self.waiting = bool(len(raises.servers))
         raises = self._within_limits(raises, picture, shed, wanted)
-        full_swings_w = gangs.size * (picture.draws.high_w - picture.draws.low_w)[gangs.heads] / 2
-        self._ramp.leave_room(full_swings_w, picture.job_period_s)
+        self._ramp.leave_room(_full_swings_w(picture), picture.job_period_s)
+        resuming = (parking.next_up & ~picture.run)[raises.servers]
+        if parking.starved or resuming.any():
+            raises = raises[resuming]
         if may_raise and len(raises.servers):
             self._raise(raises, now)
         self._cycled_at = now
+
+    def sure_ramp_w(self, picture: Picture) -> float:
+        return self._ramp.sure_w_per_s(_full_swings_w(picture), picture.job_period_s)
 
     def aims_w(self, wanted: list[Levels]) -> tuple[Floats, float]:
         """The lowest aim for each hall, and for the site."""
@@ -112,6 +138,7 @@ class Governor:
             ~(picture.controlled & picture.measured) | picture.draws.capless
         )
         able = (unfit == 0) & (plan.hall_price[picture.job_hall] > 0) & ~plan.paused
+        able &= ~picture.roster.full_speed[picture.gangs.heads]
         probes = picture.profiles.probes(picture.roster, able, picture.now)
         if probes.any():
             plan.cap_w[probes] = self._inventory.min_cap_w[picture.gangs.heads[probes]]
@@ -162,7 +189,7 @@ class Governor:
         bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
         loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
         # An order to pause must not outlast its job, or it would freeze an adopted one.
-        vacated = ~picture.has_job & ~fleet.run
+        vacated = (picture.roster.number == 0) & ~fleet.run
         quiet = np.flatnonzero(loose | vacated)
         cap_w = np.minimum(bound_w[quiet], shed.cap_w[quiet])
         fleet.order(quiet, cap_w, fleet.run[quiet] | vacated[quiet], now, urgent=False)
@@ -171,7 +198,7 @@ class Governor:
     def _within_limits(
         self, raises: Raises, picture: Picture, shed: Shed, wanted: list[Levels]
     ) -> Raises:
-        self._spare_w, self.over_limit = {}, False
+        self._spare_w, self.over = {}, set()
         for each in wanted:
             limit, scope = each.limit, each.limit.scope
             bound_w = picture.bound_w(each.at, scope)
@@ -180,7 +207,8 @@ class Governor:
                 under_w = each.aim_w - held_w - picture.offset_w(scope)
                 elapsed_s = picture.now - max(self._cycled_at, limit.due)
                 limit.credit_j += (under_w - each.owed_w) * elapsed_s
-                self.over_limit |= bound_w > each.ceiling_w
+                if bound_w > each.top_w or shed.settled_w(each) > limit.target_w:
+                    self.over.add(limit.id)
             spare_w = each.ceiling_w - each.band_w - bound_w
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
             room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)

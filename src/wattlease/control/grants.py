@@ -39,7 +39,7 @@ class Grants:
         inventory: Inventory,
         fleet: Fleet,
         send: Callable[[str, Grant], None],
-        quorum_sent_at: Callable[[], LeaseTime],
+        vouched_at: Callable[[], LeaseTime],
         now: LeaseTime,
     ) -> None:
         self._inventory = inventory
@@ -48,7 +48,8 @@ class Grants:
         self._send = send
         # A large site's relays answer later, and to back them all up would double its traffic.
         self._patience_s = max(SECOND_RELAY_S, 3 * inventory.site.news_s)
-        self._quorum_sent_at = quorum_sent_at
+        self._vouched_at = vouched_at
+        """The last time at which this leader surely led, and was enforcing what is due."""
         self.links = [Link(relay.name, now) for relay in inventory.site.relays]
         self._index_of = {link.name: index for index, link in enumerate(self.links)}
         self._backed = np.zeros(inventory.count, bool)
@@ -147,7 +148,7 @@ class Grants:
         grant = Grant(self._fleet.term)
         if now - link.heard_at < timing.lease_s:
             quoted_at = link.stamp + link.offset_s
-            end = self._quorum_sent_at() + timing.lease_s * (1 - timing.drift)
+            end = self._vouched_at() + timing.lease_s * (1 - timing.drift)
             table = self._table(index, quoted_at) if link.behind_since <= now else None
             grant = Grant(
                 grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks

@@ -106,11 +106,14 @@ class Instances:
     def _end_broken(self, picture: Picture) -> None:
         office, gangs = self._office, picture.gangs
         roster, names = office.roster, office.inventory.names
-        live = picture.has_job & ~roster.stopping
+        live = (roster.number > 0) & ~roster.stopping
         for server, job in self._jobs_on(live & (self._gone_token == roster.token)):
             self._break(job, f"{names[server]} lost power")
         for server, job in self._jobs_on(live & roster.dead):
             self._break(job, f"{names[server]} was declared dead")
+        for _, job in self._jobs_on(live & (roster.ends_s < office.clock.seconds(picture.now))):
+            note = "it ran past its time limit"
+            office.decide(job.number, JobStopping(job.number, job.token, "done", "failed", note))
         reporting = live & picture.current & picture.responsive
         for server, job in self._jobs_on(reporting & (picture.phase == Phase.FAILED)):
             self._break(job, f"its rank on {names[server]} failed: see its log", failed=True)
@@ -136,7 +139,8 @@ class Instances:
     def _start(self, picture: Picture) -> None:
         office, now = self._office, picture.now
         roster, readings = office.roster, office.fleet.readings
-        absent = picture.has_job & picture.responsive & ~roster.stopping & (readings["token"] == 0)
+        absent = (roster.number > 0) & picture.responsive & ~roster.stopping
+        absent &= readings["token"] == 0
         self._absent_since[~absent] = NEVER
         starts: list[tuple[int, Start]] = []
         for server in self._due(absent, now).tolist():

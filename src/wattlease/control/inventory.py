@@ -44,6 +44,9 @@ class Inventory:
         }
         self.may_sleep = has_switches and "slurm" not in site.sections
         """Another scheduler would go on giving work to servers that we had switched off."""
+        slurm = site.sections.get("slurm")
+        self.scheduler_poll_s: float | None = None if slurm is None else slurm.get("poll_s", 1.0)
+        """How often another scheduler's adapter reports, if the site has one."""
         self.site_metered = "site_meter" in site.sections.get("devices", {})
         self._everywhere = np.ones(self.count, bool)
 

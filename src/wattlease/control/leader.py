@@ -1,10 +1,13 @@
 """The leader's round: look at the fleet, govern power, then see to jobs and the record."""
 
 from collections.abc import Callable
+from functools import partial
 from random import Random
 
 from wattlease.control.arrays import LONG_AGO, Floats
+from wattlease.control.arrivals import Arrivals
 from wattlease.control.clock import Clock
+from wattlease.control.commitments import Commitments
 from wattlease.control.copies import Keeper
 from wattlease.control.evacuation import Evacuation
 from wattlease.control.events import Events
@@ -72,7 +75,7 @@ class Leader:
         self._timing = inventory.site.timing
         self.term = node.term
         fleet = Fleet(inventory, node.term, now)
-        grants = Grants(inventory, fleet, host.send, lambda: node.quorum_sent_at, now)
+        grants = Grants(inventory, fleet, host.send, self._vouched_at, now)
         governor = Governor(inventory, fleet, self.make_ramp(roster, now), now)
         keeper = Keeper(
             inventory.site, ledger.state, node.term, host.send, self._relocate, rng, now
@@ -91,21 +94,23 @@ class Leader:
             governor,
             keeper,
             SiteMeter(inventory, history),
+            Commitments(inventory, ledger, clock, now),
+            Arrivals(roster, now),
         )
-        self._observer = Observer(inventory, roster, fleet, grants)
+        self._observer = Observer(inventory, roster, fleet, grants, clock)
         self.events = Events(office)
         self.watch = Watch(office, now)
         self._outage = Outage(office)
         self._instances = Instances(office)
         self._saves = Saves(office)
         self._placement = Placement(office, now)
-        self._scheduler = OtherScheduler(office)
+        self.scheduler = OtherScheduler(office)
         self.evacuation = Evacuation(office)
         self.sleep = Sleep(office, self._instances.switched_off)
         self.jobs = JobDesk(office, self._instances, self._saves, self.seen)
         self._round_s = max(ROUND_S, S_PER_SERVER * inventory.count)
         self._round_at = self._chase_at = self._look_at = now
-        self._evacuated_at = LONG_AGO
+        self._evacuated_at = self._governed_at = LONG_AGO
         self._answered = 0, now
         self._picture: Picture | None = None
         self._speeds: tuple[Picture, Floats] | None = None
@@ -115,7 +120,6 @@ class Leader:
         """Enough servers have answered this term for requests to be judged."""
         self.settled = False
         """Those that have not answered by now are silent."""
-        self.events.refresh(now)
 
     def make_ramp(self, roster: Roster, now: LeaseTime) -> Ramp:
         return Ramp(roster.inventory.site, now)
@@ -133,6 +137,13 @@ class Leader:
         """Only just after a quorum has answered: a successor assumes no raise later than that."""
         return self.settled and now - self._node.quorum_sent_at < self._timing.election_s
 
+    def _vouched_at(self) -> LeaseTime:
+        """A lease says that the commitments are being enforced, so a stalled round renews none."""
+        quorum_at = self._node.quorum_sent_at
+        if not self.office.commitments.begun(quorum_at):
+            return quorum_at
+        return min(quorum_at, self._governed_at + 2 * self._round_s)
+
     def cut_off(self, now: LeaseTime) -> bool:
         """Whether it has lost most relays, so that another controller might do better."""
         links, fleet = self.office.grants.links, self.office.fleet
@@ -144,12 +155,13 @@ class Leader:
         office = self.office
         if now >= self._round_at:
             self._round_at = now + self._round_s
-            office.keeper.tick(now, yielding=self._saves.urgent(now))
+            office.commitments.advance(now)
+            office.keeper.tick(now, yielding=self.evacuation.parking or self._saves.urgent(now))
             if self.settled:
                 self._round(now)
             elif self.ready and office.fleet.since + ROLL_CALL_S <= now:
                 self.settled, self._round_at = True, now
-            elif self.events.awaiting_servers:
+            elif self.ready and office.commitments.begun(now):
                 self.govern(self.look(now))
         elif self._hurried and now >= self._look_at:
             self._look_at = now + LOOK_S + self._round_s * office.inventory.count / 1e6
@@ -184,34 +196,41 @@ class Leader:
 
     def govern(self, picture: Picture) -> None:
         office, now = self.office, picture.now
-        self.events.schedule(picture)
-        begun = self.events.begun(now)
+        commitments = office.commitments
+        self.events.time_shedding(picture)
+        begun = commitments.begun(now)
         doing = office.governor.doing
-        office.governor.cycle(picture, begun, self.may_raise(now))
+        errand = self.evacuation.errand(self._saves.starved)
+        office.governor.cycle(picture, begun, errand, self.may_raise(now))
+        self._governed_at = now
         office.grants.flush(now)
-        acting = [office.limits[name] for name in self.evacuation.acting & office.limits.keys()]
+        acting = [limit for name in commitments.acting for limit in commitments.of(name)]
         if self.watch.hold(begun + acting, picture):
             self._tell_followers()
         if office.governor.doing.split()[0] != doing.split()[0]:
             office.host.log("governing", doing=office.governor.doing)
 
     def submit(self, request: api.EventRequest, actor: str, reply: Reply, now: LeaseTime) -> None:
-        if self.events.answer_again(request, reply, now):
-            return
+        if not self.events.answer_again(request, reply, now):
+            self._answer(partial(self.events.submit, request, actor, reply), now)
+
+    def amend(self, request: api.AmendEvent, actor: str, reply: Reply, now: LeaseTime) -> None:
+        self._answer(partial(self.events.amend, request, actor, reply), now)
+
+    def _answer(self, judge: Callable[[Picture], None], now: LeaseTime) -> None:
         picture = self.look(now)
         if self.settled:
             self.sample(picture)
-        self.events.submit(request, actor, reply, picture)
+        judge(picture)
+        self.evacuation.spare(self.office.schedule(picture))
         self.govern(picture)
 
-    def amend(self, request: api.AmendEvent, actor: str, reply: Reply, now: LeaseTime) -> None:
-        raise api.ProblemError("invalid", "events cannot be amended yet")
-
     def reserve(self, request: api.ReserveStart, now: LeaseTime) -> views.Reservation:
-        return self._scheduler.reserve(request, self.recent(now), self.may_raise(now))
+        return self.scheduler.reserve(request, self.recent(now), self.may_raise(now))
 
     def report_occupancy(self, request: api.ReportOccupancy, now: LeaseTime) -> views.Holds:
-        raise api.ProblemError("invalid", "occupancy cannot be reported yet")
+        self._observer.occupancy.hear(request, now)
+        return self.scheduler.holds(self.look(now))
 
     def on_digest(self, relay: str, digest: Digest, now: LeaseTime) -> None:
         office = self.office
@@ -238,9 +257,17 @@ class Leader:
                 self._instances.stop(job, now)
             else:
                 self._instances.forget(job)
-        if isinstance(change, entries.EventAnswered | entries.EventCancelled):
-            self.news += 1
-            self.events.refresh(now)
+        match change:
+            case entries.JobPlaced():
+                self.office.arrivals.applied(change.job)
+            case entries.EventAnswered():
+                self._event_changed(change.event.request.id, now)
+            case entries.EventAmended() | entries.EventRebased() | entries.EventCancelled():
+                self._event_changed(change.id, now)
+
+    def _event_changed(self, name: str, now: LeaseTime) -> None:
+        self.news += 1
+        self.office.commitments.changed(name, now)
 
     def site_meter(self, power_w: float, now: LeaseTime) -> None:
         if self._picture is not None and self.settled:
@@ -257,15 +284,17 @@ class Leader:
         self.ready = share >= 0.99 - SILENT_SHARE or lull or now > fleet.since + 2 * ROLL_CALL_S
         if self.ready:
             self._outage.fill(self.office.site_meter.overhead_w, now)
+            self._round_at = now
 
     def _round(self, now: LeaseTime) -> None:
-        self.events.refresh(now)
         picture = self.look(now)
+        self.events.follow_load(picture)
         self.events.settle(picture)
         self.govern(picture)
         self._instances.tick(picture)
-        self._saves.tick(picture, limited=bool(self.events.begun(now)))
-        self._placement.tick(picture)
+        limited = bool(self.office.commitments.begun(now))
+        self._saves.tick(picture, limited, self.evacuation.parking)
+        self._placement.tick(picture, storage_taken=self.evacuation.parking)
         if now - self._evacuated_at >= EVACUATE_S:
             self._evacuated_at = now
             self.evacuation.tick(picture, self._saves.resting(now))

@@ -2,11 +2,14 @@
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
+from wattlease.control.clock import Clock
+from wattlease.control.descent import Draws, cap_course
 from wattlease.control.fleet import Fleet
 from wattlease.control.grants import Grants
 from wattlease.control.inventory import Inventory
-from wattlease.control.picture import Draws, Picture, cap_course
+from wattlease.control.occupancy import Occupancy
+from wattlease.control.picture import Picture
 from wattlease.control.profiles import Profiles
 from wattlease.control.roster import Gangs, Roster
 from wattlease.model import leases
@@ -22,7 +25,11 @@ TRIM = 0.02
 
 
 class Observer:
-    def __init__(self, inventory: Inventory, roster: Roster, fleet: Fleet, grants: Grants) -> None:
+    def __init__(
+        self, inventory: Inventory, roster: Roster, fleet: Fleet, grants: Grants, clock: Clock
+    ) -> None:
+        self._clock = clock
+        self.occupancy = Occupancy(roster, fleet)
         self._inventory = inventory
         self._roster = roster
         self._fleet = fleet
@@ -40,6 +47,7 @@ class Observer:
         self._error_w = np.zeros(count, np.float32)
         self._error_samples = np.zeros(count, np.float32)
         self._sampled_at = np.full(count, LONG_AGO)
+        self._paused_by = np.full(count, NEVER)
         self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
 
     def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> Picture:
@@ -56,13 +64,17 @@ class Observer:
             & (heard > now - timing.silent_s)
             & (fleet.owed_since > now - 1.2 * timing.reach_s)
         )
+        roster.set_unregistered(self.occupancy.unregistered(off, now))
         has_job = roster.head >= 0
         current = has_job & (readings["token"] == roster.token)
         known = heard > LONG_AGO
+        pausing = (flags & leases.PAUSING != 0) & current & ~off
+        paused_by = np.where(pausing, np.minimum(self._paused_by, heard + roster.pause_s), NEVER)
+        self._paused_by = paused_by
         # A pause that takes longer than its job declared has to be made up for elsewhere.
-        pausing = flags & leases.PAUSING != 0
-        overdue = pausing & ~self._running & (self._changed_at + timing.renew_s < now)
-        running = np.where(known, flags & leases.RUN != 0, has_job) & ~off
+        overdue = paused_by + timing.renew_s < np.where(responsive, now, heard)
+        running = np.where(known, flags & leases.RUN != 0, has_job) | pausing | roster.unregistered
+        running &= ~off
         # An old report of an instance that has since been proved stopped.
         running &= responsive | has_job | roster.dead
         seen_cap_w = np.where(known, readings["cap_w"], inventory.peak_w)
@@ -77,7 +89,7 @@ class Observer:
         )
         draws = Draws(rest_w, low_w, high_w, capless, blind)
         level_w = draws.level_w(seen_cap_w, running)
-        self._note_changes(seen_cap_w, running, pausing, level_w, heard, now)
+        self._note_changes(seen_cap_w, running, level_w, heard, now)
         settle_s = np.where(running, ratings.cap_settle_s, ratings.pause_settle_s)
         verified = heard > self._changed_at + settle_s + ratings.meter_lag_s + 1e-3
 
@@ -95,7 +107,11 @@ class Observer:
         top_w[copying] = np.maximum(top_w[copying], np.minimum(copying_w, top_cap_w[copying]))
         claimable = fleet.raise_from != 0
         silent = ~responsive & ~off & ~roster.asleep
-        metered = (verified | self._trimmed) & responsive & ~blind
+        metered = (verified | self._trimmed | roster.unregistered) & responsive & ~blind
+        steady = metered & verified & ~capless & (phase != Phase.SAVING)
+        error_w = self._errors(level_w, steady & ~roster.unregistered, responsive, heard)
+        booting = roster.waking & ~fleet.dark
+        lost = off & ~roster.asleep
         return Picture(
             now=now,
             inventory=inventory,
@@ -112,21 +128,25 @@ class Observer:
             phase=phase,
             current=current,
             running=running,
+            paused_by=np.where(overdue | rising | doubted, NEVER, paused_by),
             cap_w=np.where(claimable, fleet.cap_w, np.minimum(fleet.cap_w, seen_cap_w)),
-            run=(fleet.run | ~roster.pausable) & (running | claimable),
+            run=(fleet.run | ~roster.pausable) & ((running & ~pausing) | claimable),
             top_w=top_w,
+            top_cap_w=top_cap_w,
             top_run=top_run,
             was_w=self._was_w,
             changed_at=self._changed_at,
             verified=verified,
             lapse_at=self._grants.quiet_since(now) + timing.lease_s + timing.guard_s,
-            error_w=self._errors(
-                level_w, metered & verified & ~capless & (phase != Phase.SAVING), responsive, heard
-            ),
+            error_w=error_w,
+            idle_errors_w=inventory.by_hall(self._error_w * (responsive & ~running)),
             overhead_w=overhead_w,
             meter_fault=meter_fault,
             estimate_w=self._estimate(draws, level_w, running, metered, silent, heard, now),
             metered=metered,
+            switchable=~((fleet.unswitched & responsive) | booting | lost) & inventory.may_sleep,
+            ends_at=np.minimum(roster.ends_s - self._clock.seconds(0), self.occupancy.ends_at),
+            scheduler_silent=self.occupancy.scheduler_silent(now),
         )
 
     def take_overcount_j(self) -> Floats:
@@ -164,7 +184,7 @@ class Observer:
         roster, inventory = self._roster, self._inventory
         gangs, learned = roster.gangs, self._learned
         if learned is None or learned[1] is not gangs or now - learned[0] > RELEARN_S:
-            want_w = self.profiles.want_w(roster, self._fleet.readings["want_w"] * measured)
+            want_w = self.profiles.want_w(roster, self._fleet.readings, measured)
             swing = self.profiles.swing[roster.workload[gangs.heads]]
             # What runs on a server with no job in the ledger is unknown, and counts at the peak.
             low_w, high_w = (
@@ -180,7 +200,6 @@ class Observer:
         self,
         cap_w: Floats,
         running: Mask,
-        pausing: Mask,
         level_w: Floats,
         heard: Floats,
         now: LeaseTime,
@@ -196,7 +215,6 @@ class Observer:
             first, np.where(falling, draw_w, level_w[changed]), self._last_w[changed]
         )
         self._changed_at[changed] = np.where(first & ~falling, LONG_AGO, heard[changed])
-        self._changed_at[changed] += pausing[changed] * self._roster.pause_s[changed]
         # An agent finds that its job has ended only when it next looks, half a renewal late.
         ended = changed[
             self._running[changed] & (self._fleet.readings["phase"][changed] >= Phase.DONE)

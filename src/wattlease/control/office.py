@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
+from functools import cached_property
 from random import Random
 
-from wattlease.control.admission import Admission
 from wattlease.control.arrays import NEVER, Mask
+from wattlease.control.arrivals import Arrivals
 from wattlease.control.clock import Clock
+from wattlease.control.commitments import Commitments
 from wattlease.control.copies import Keeper
 from wattlease.control.fleet import Fleet
 from wattlease.control.governor import Governor
@@ -15,8 +17,11 @@ from wattlease.control.history import History
 from wattlease.control.host import Host
 from wattlease.control.inventory import Inventory
 from wattlease.control.limits import Limit, lead_s
+from wattlease.control.outlook import Outlook
+from wattlease.control.parking import Rates
 from wattlease.control.picture import Picture
 from wattlease.control.roster import Roster
+from wattlease.control.schedule import Schedule
 from wattlease.control.site_meter import SiteMeter
 from wattlease.ledger.entries import Change
 from wattlease.ledger.state import Ledger
@@ -24,6 +29,7 @@ from wattlease.model.api import Outcome
 from wattlease.model.timing import LeaseTime
 
 WAKE_PATIENCE_S = 60.0
+USABLE_BANDWIDTH = 0.7
 
 Reply = Callable[[Outcome], None]
 Append = Callable[[Change, str, Callable[[], None]], bool]
@@ -45,9 +51,19 @@ class Office:
     governor: Governor
     keeper: Keeper
     site_meter: SiteMeter
-    limits: dict[str, Limit] = field(default_factory=dict)
-    """Every commitment whose window has not ended, and every acceptance in the making."""
+    commitments: Commitments
+    arrivals: Arrivals
     deciding: set[Hashable] = field(default_factory=set)
+    _outlook: tuple[int, Outlook] | None = None
+    _schedule: tuple[int, Schedule] | None = None
+
+    @cached_property
+    def lead_s(self) -> float:
+        return lead_s(self.inventory.site.timing, self.inventory.site.ratings)
+
+    @property
+    def limits(self) -> dict[str, Limit]:
+        return self.commitments.newest
 
     def decide(self, subject: Hashable, change: Change) -> None:
         """Log a decision, unless one about the same subject is still on its way."""
@@ -62,23 +78,49 @@ class Office:
         return self.roster.asleep & (now - self.fleet.waking_since < patience_s)
 
     def is_acting(self, name: str, now: LeaseTime) -> bool:
-        """Whether jobs are being held back, moved or parked for a live event."""
-        site, limit = self.inventory.site, self.limits.get(name)
-        near = limit is not None and limit.due - lead_s(site.timing, site.ratings) <= now
-        return limit is not None and near and not limit.early
+        return self.commitments.is_acting(name, now)
 
-    def admission(self, picture: Picture) -> Admission:
-        stores_up = sum(self.keeper.up(picture.now).values())
-        return Admission(picture, list(self.limits.values()), stores_up)
+    def schedule(self, picture: Picture) -> Schedule:
+        """The schedule for everything that has been promised or let in, logged yet or not."""
+        arrivals, commitments = self.arrivals, self.commitments
+        version, outlook = self._outlook or (-1, None)
+        if outlook is None or outlook.picture is not picture or version != arrivals.version:
+            outlook = Outlook(
+                picture, self._rates(picture), arrivals.let_in(picture), arrivals.returning
+            )
+            self._outlook = arrivals.version, outlook
+        version, schedule = self._schedule or (-1, None)
+        if schedule is None or schedule.outlook is not outlook or version != commitments.version:
+            moving = (job for job in self.roster.departing.values() if job.why == "moved")
+            moving_gb = sum(job.spec.checkpoint_gb for job in moving if job.state == "leaving")
+            busy_s = moving_gb / self.inventory.site.storage_gb_per_s
+            schedule = Schedule(outlook, commitments.limits, frozenset(commitments.acting), busy_s)
+            self._schedule = commitments.version, schedule
+        return schedule
+
+    def offering(self, picture: Picture) -> Schedule:
+        """The schedule for an offer, which must outlast the starts that are about to be logged."""
+        schedule, announced = self.schedule(picture), self.arrivals.announced
+        self.arrivals.offered(picture.now)
+        return schedule.under(schedule.outlook.beside(announced)) if announced else schedule
 
     def baseline_w(self, picture: Picture, scope: int, before_s: float = NEVER) -> float:
         """With no free second on record, an open event's own, or else the jobs' full draw."""
         if (baseline_w := self.history.baseline_w(scope, before_s)) is not None:
             return baseline_w
-        for limit in self.limits.values():
+        for limit in self.commitments.near:
             if limit.scope == scope and limit.start <= picture.now:
                 return limit.baseline_w
         now_w = picture.estimate_w
         if self.history.held.any():
             now_w = picture.draws.level_w(self.inventory.peak_w, picture.has_job)
         return self.inventory.total(now_w, scope) + picture.overhead_w * (scope < 0)
+
+    def _rates(self, picture: Picture) -> Rates:
+        site = self.inventory.site
+        # One store may be lost, or already is, and a checkpoint needs two.
+        stores = min(sum(self.keeper.up(picture.now).values()), len(site.stores) - 1)
+        share = stores / len(site.stores) if stores >= 2 else 0.0
+        return Rates(
+            site.storage_gb_per_s * share * USABLE_BANDWIDTH, self.governor.sure_ramp_w(picture)
+        )

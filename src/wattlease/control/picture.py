@@ -6,51 +6,18 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.descent import (
+    Draws,
+    cap_course,
+    failure_margin_w,
+    meter_margin_w,
+    pause_course,
+    swing_margin_w,
+)
 from wattlease.control.inventory import WHOLE_SITE, Inventory
 from wattlease.control.profiles import Profiles
 from wattlease.control.roster import Gangs, Roster
 from wattlease.model.timing import LeaseTime, Ratings
-
-SIGMAS = 4.0
-"""Random effects are covered to this many standard deviations."""
-
-
-def cap_course(ratings: Ratings, elapsed_s: Floats | float) -> tuple[Floats, Floats]:
-    """The share of a cap's drop that is still to come, and the chance that it has not taken."""
-    left = 1 - np.clip(elapsed_s / max(ratings.cap_settle_s, 1e-3), 0, 1)
-    retried = np.clip((elapsed_s - ratings.cap_check_s) / max(ratings.cap_settle_s, 1e-3), 0, 1)
-    ignored = ratings.cap_fail_rate * (1 - retried * (1 - ratings.cap_fail_rate))
-    failed = np.minimum(ratings.cap_stuck_share + ignored, 1.0)
-    return left + (1 - left) * failed, failed
-
-
-def pause_course(ratings: Ratings, elapsed_s: Floats) -> Floats:
-    """The share of a pause's drop that is still to come."""
-    return 1 - np.clip((elapsed_s + 1e-4) / (ratings.pause_settle_s + 1e-6), 0, 1)
-
-
-def failure_margin_w(drop_w: Floats, failed: Floats) -> float:
-    """Cover for more caps failing than their rated share, which matters on a small site."""
-    variance = float((drop_w * drop_w * (failed * (1 - failed))).sum(dtype=np.float64))
-    return min(SIGMAS * float(np.sqrt(variance)), float(drop_w.sum(dtype=np.float64)))
-
-
-@dataclass
-class Draws:
-    """What each server draws under a given cap."""
-
-    rest_w: Floats
-    low_w: Floats
-    high_w: Floats
-    capless: Mask
-    """Its cap is not working, by its own meter."""
-    blind: Mask
-    """It cannot be metered or controlled, so it offers nothing."""
-
-    def level_w(self, cap_w: Floats, run: Mask) -> Floats:
-        cap_w = np.where(self.capless, self.high_w, cap_w)
-        busy_w = (np.minimum(self.low_w, cap_w) + np.minimum(self.high_w, cap_w)) / 2
-        return np.where(run | self.blind, busy_w, self.rest_w)
 
 
 @dataclass
@@ -72,11 +39,14 @@ class Picture:
     current: Mask
     """It reports the instance that the ledger puts there."""
     running: Mask
+    paused_by: Floats
+    """While it runs on to a safe point: when it will have got there."""
     cap_w: Floats
     """With `run`: its state once the orders already given have landed."""
     run: Mask
     top_w: Floats
     """The highest level that it has reported or may have been granted."""
+    top_cap_w: Floats
     top_run: Mask
     was_w: Floats
     """Its level before its last change, which began at `changed_at`."""
@@ -86,6 +56,8 @@ class Picture:
     lapse_at: Floats
     error_w: Floats
     """By hall: what the meters show beyond these levels."""
+    idle_errors_w: Floats
+    """The part of that on servers that run nothing, which no order will change."""
     overhead_w: float
     """What the site meter shows beyond the servers."""
     meter_fault: str | None
@@ -93,6 +65,11 @@ class Picture:
     """The best guess at each server's draw now."""
     metered: Mask
     """That guess is a reading."""
+    switchable: Mask
+    """It could be shut down, and turned on again."""
+    ends_at: Floats
+    """When a time limit ends what runs there."""
+    scheduler_silent: bool
 
     @property
     def ratings(self) -> Ratings:
@@ -120,6 +97,10 @@ class Picture:
             return float(self.error_w.sum()) + self.overhead_w
         return float(self.error_w[scope])
 
+    def idle_error_w(self, scope: int) -> float:
+        errors_w = self.idle_errors_w
+        return max(float(errors_w.sum() if scope == WHOLE_SITE else errors_w[scope]), 0.0)
+
     def held(self, at: LeaseTime, scope: int) -> tuple[Floats, float]:
         """The most that each server draws at `at` by acknowledged orders alone, and a margin."""
         held_w = self.top_w.copy()
@@ -133,9 +114,16 @@ class Picture:
         held_w[falling] += drop_w * left
         drop_w *= self.inventory.within(scope)[falling]
         margin_w = failure_margin_w(drop_w, failed)
+        stopping = np.flatnonzero(self.paused_by < at)
+        idle_w, left = (
+            self.inventory.idle_w[stopping],
+            pause_course(self.ratings, at - self.paused_by[stopping]),
+        )
+        paused_w = idle_w + (self.draws.high_w[stopping] - idle_w) * left
+        held_w[stopping] = np.minimum(held_w[stopping], paused_w)
         if self.silent.any():
             silent = np.flatnonzero(self.silent)
-            drop_w = np.maximum(held_w[silent] - self._leaseless_w[silent], 0)
+            drop_w = np.maximum(held_w[silent] - self.leaseless_w[silent], 0)
             left, failed = cap_course(self.ratings, at - self.lapse_at[silent])
             held_w[silent] -= drop_w * (1 - left)
             drop_w *= (1 - left) * self.inventory.within(scope)[silent]
@@ -146,25 +134,26 @@ class Picture:
         held_w, margin_w = self.held(at, scope)
         return self.inventory.total(held_w, scope) + margin_w + self.offset_w(scope)
 
-    def if_cut_w(self, from_w: Floats, left_s: float) -> Floats:
-        """Where each server is after `left_s` if it hears nothing from now on."""
-        timing = self.inventory.site.timing
-        left, _ = cap_course(self.ratings, left_s - timing.lease_s - timing.guard_s)
-        return from_w - np.maximum(from_w - self._leaseless_w, 0) * np.float32(1 - left)
-
     @cached_property
-    def _leaseless_w(self) -> Floats:
+    def leaseless_w(self) -> Floats:
         return self.draws.level_w(self.inventory.safe_cap_w, self.top_run)
 
-    def swings_w(self, cap_w: Floats, run: Mask) -> Floats:
-        """How far each job swings either side of its level."""
-        draws = self.draws
-        cap_w = np.where(draws.capless, draws.high_w, cap_w)
-        return self.gangs.sum(run * (np.clip(cap_w, draws.low_w, draws.high_w) - draws.low_w)) / 2
+    @cached_property
+    def least_cap_w(self) -> Floats:
+        """The lowest cap that its job may be given."""
+        return np.where(self.roster.full_speed, self.inventory.peak_w, self.inventory.min_cap_w)
 
     @cached_property
     def job_swing_w(self) -> Floats:
-        return self.swings_w(self.cap_w, self.run)
+        """How far each job swings either side of its level, once its orders have landed."""
+        lapsed = self.lapse_at + self.ratings.cap_settle_s < self.now
+        unheard_w = np.where(
+            lapsed, np.minimum(self.top_cap_w, self.inventory.safe_cap_w), self.top_cap_w
+        )
+        cap_w = np.where(self.silent, unheard_w, self.cap_w)
+        return self.gangs.sum(
+            self.draws.swing_w(cap_w, np.where(self.silent, self.top_run, self.run))
+        )
 
     @cached_property
     def job_hall(self) -> Ints:
@@ -178,9 +167,7 @@ class Picture:
         return self.inventory.within(scope)[self.gangs.heads]
 
     def swing_margin_w(self, swings_w: Floats, scope: int) -> float:
-        chosen_w = swings_w[self.jobs_within(scope)]
-        return min(float(chosen_w.sum()), SIGMAS * float(np.sqrt((chosen_w * chosen_w).sum())))
+        return swing_margin_w(swings_w[self.jobs_within(scope)])
 
     def meter_margin_w(self, level_w: Floats, scope: int) -> float:
-        deviation = np.hypot(self.ratings.meter_bias / np.sqrt(3), self.ratings.meter_noise / 3)
-        return float(3 * deviation * np.sqrt(self.inventory.total(level_w * level_w, scope)))
+        return meter_margin_w(self.ratings, level_w * self.inventory.within(scope))

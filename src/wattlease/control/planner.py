@@ -17,6 +17,8 @@ STICKINESS = 0.05
 WORTH_AN_ORDER = 0.015
 """A change under this share of a job's draw is a trim: made only for the aim's sake, and seldom."""
 BISECTIONS = 22
+LAST_RESORT = 10.0
+"""On the log of a price, this outweighs any difference between jobs."""
 FREE = -1e3
 """The log of the price where there is no limit."""
 
@@ -33,20 +35,26 @@ class Plan:
 
 
 class Market:
-    """The jobs, as the planner sees them at `at`, and as if those `gone` had left."""
+    """The jobs, as the planner sees them at `at`, and as if those `gone` had left.
 
-    def __init__(self, picture: Picture, at: LeaseTime, gone: Mask | None = None) -> None:
+    Jobs on `spared` servers must run in order to be parked, so they are the last to be paused.
+    """
+
+    def __init__(
+        self, picture: Picture, at: LeaseTime, gone: Mask | None = None, spared: Mask | None = None
+    ) -> None:
         inventory, roster, gangs = picture.inventory, picture.roster, picture.gangs
         heads, draws = gangs.heads, picture.draws
         self._halls = inventory.halls
         self._hall = picture.job_hall
         self._idle_w = inventory.idle_w[heads]
         self._min_cap_w, self._peak_w = inventory.min_cap_w[heads], inventory.peak_w[heads]
+        self._full_speed = roster.full_speed[heads]
         self._low_w, self._high_w = draws.low_w[heads], draws.high_w[heads]
         self._span_w = picture.job_want_w - self._idle_w
         self._slowdown = picture.profiles.slowdown[roster.workload[heads]]
         self.value = roster.weight[heads] * gangs.size
-        self._least = self._share_at(self._min_cap_w)
+        self._least = self._share_at(picture.least_cap_w[heads])
         # A gang runs at its slowest server's speed, so what a silent one loses, all may give up.
         lapsing = picture.silent & (picture.lapse_at < at + 2 * inventory.site.timing.renew_s)
         self._most = np.where(
@@ -74,8 +82,9 @@ class Market:
         was_paused = gangs.tally(picture.controlled & ~picture.run) > 0
         tie_break = (heads * 0.6180339887 % 1) * 0.01
         self.pause_price = np.log(np.maximum(*worth)) - STICKINESS * was_paused + tie_break
-        self.pause_price[stalled] -= 10
-        self.pause_price[roster.leaving[heads]] += 10  # It cannot checkpoint while paused.
+        self.pause_price[stalled] -= LAST_RESORT
+        self.spared = roster.leaving[heads] | (False if spared is None else spared[heads])
+        self.pause_price[self.spared] += LAST_RESORT
         self.pause_price[~roster.pausable[heads]] = NEVER
 
     def _share_at(self, cap_w: Floats) -> Floats:
@@ -105,7 +114,7 @@ class Market:
         limited = np.isfinite(hall_aim_w)[self._hall] | np.isfinite(site_aim_w)
         # Under a limit even a job at full speed is capped at its usual peak, in case it wants more.
         free_w = np.where(limited, np.ceil(self._high_w), NEVER)
-        cap_w = np.where(limited & (share < 1), np.ceil(cap_w), free_w)
+        cap_w = np.where(limited & (share < 1) & ~self._full_speed, np.ceil(cap_w), free_w)
         cap_w = np.clip(np.where(paused, 0, cap_w), self._min_cap_w, self._peak_w)
         speed = np.where(paused, 0.0, share**self._slowdown)
         return Plan(cap_w, paused, speed, np.where(price > FREE, np.exp(price), 0.0))

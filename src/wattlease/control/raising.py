@@ -31,14 +31,20 @@ class Raises:
         return Raises(*(getattr(self, name)[chosen] for name in self.__dataclass_fields__))
 
 
-def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) -> Raises:
-    """The next step toward the plan for each server that is below it and can be raised."""
+def wanted_raises(
+    picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints, first: Mask
+) -> Raises:
+    """The next step toward the plan for each server that is below it and can be raised.
+
+    Paused servers among `first` go before all others.
+    """
     inventory, gangs, draws = picture.inventory, picture.gangs, picture.draws
     goal_w = gangs.spread(plan.cap_w)
     below = ~picture.run | (goal_w > picture.cap_w + 1)
     below &= picture.responsive & picture.current & (picture.flags & leases.LEASED != 0)
     below &= ~gangs.servers(plan.paused) & ~picture.roster.stopping & (fleet.rise_cap_w == 0)
-    below &= (picture.phase >= Phase.READY) & (picture.phase <= Phase.HELD)
+    launched = (picture.phase >= Phase.READY) & (picture.phase <= Phase.HELD)
+    below &= launched | picture.roster.unregistered
     # Raising a cap that does not work would only hide that it does not.
     below &= ~(draws.capless & picture.run & (plan.hall_price[inventory.hall] > 0))
     # A job resumed while its cap is still falling would overshoot the level that it is charged.
@@ -72,7 +78,7 @@ def wanted_raises(picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints) 
     share = np.maximum((level_w(from_w) - idle_w) / (picture.job_want_w[row] - idle_w), 1e-3)
     slowdown = picture.profiles.slowdown[picture.roster.workload[at]]
     worth = picture.roster.weight[at] * share ** (slowdown - 1) / (high_w - idle_w)
-    worth *= np.where(resumes, 1, slowdown) * np.where(picture.roster.leaving[at], 1e6, 1)
+    worth *= np.where(resumes, 1, slowdown) * np.where(first[at] & resumes, 1e6, 1)
     # A gang gains nothing until all its servers have risen, so they go together.
     job_worth = np.zeros(gangs.count)
     np.maximum.at(job_worth, row, worth)

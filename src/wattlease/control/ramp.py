@@ -17,6 +17,8 @@ SLOT_S = 0.025
 SECOND = round(1 / SLOT_S)
 USABLE = 0.95
 """The rest covers what estimates miss."""
+SUSTAINED = 0.5
+"""Rises come in whole servers and whole rounds, which can waste up to the rest of the budget."""
 LEAST = 0.2
 """Jobs come back at this share of the limit even if their own swings could fill it."""
 
@@ -66,13 +68,21 @@ class Ramp:
 
     def leave_room(self, swings_w: Floats, period_s: Floats) -> None:
         """Keep clear what the jobs' own swings can add in a second."""
+        self.budget_w, self._late_budget_w = self._budgets_w(swings_w, period_s)
+
+    def sure_w_per_s(self, swings_w: Floats, period_s: Floats) -> float:
+        """The pace that rises keep up over many seconds."""
+        budget_w, late_budget_w = self._budgets_w(swings_w, period_s)
+        return SUSTAINED * min(budget_w, late_budget_w * SECOND / self._past)
+
+    def _budgets_w(self, swings_w: Floats, period_s: Floats) -> tuple[float, float]:
         steps_w = 2 * swings_w
         sigma_w = float(np.sqrt((steps_w * steps_w * np.minimum(2 / period_s, 1)).sum()))
         most_w = float(steps_w.sum())
         usable_w, least_w = min(USABLE * self._limit_w, self._sure_w), LEAST * self._limit_w
-        self.budget_w = max(usable_w - min(4 * sigma_w, most_w), least_w)
+        budget_w = max(usable_w - min(4 * sigma_w, most_w), least_w)
         # Raises that all land as late as they may, during a wild swing, take two rare things.
-        self._late_budget_w = max(self._limit_w - min(2 * sigma_w, most_w), self.budget_w)
+        return budget_w, max(self._limit_w - min(2 * sigma_w, most_w), budget_w)
 
     def take(self, quick_w: Floats, slow_w: Floats, now: LeaseTime) -> int:
         """Spend the budget on as many of these rises as fit, from the front."""

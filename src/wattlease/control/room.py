@@ -1,11 +1,16 @@
-"""Where jobs can go: free servers, and how much more each commitment can bear."""
+"""Where jobs can go: the free servers, and whether every commitment can bear a start."""
 
 from collections import Counter
-from functools import cached_property
+from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
-from wattlease.control.admission import PARK_HORIZON_S
+from wattlease.control.arrays import Mask
+from wattlease.control.arrivals import ends_at
+from wattlease.control.inventory import WHOLE_SITE
+from wattlease.control.limits import Limit
+from wattlease.control.load import Arrival
 from wattlease.control.office import Office
 from wattlease.control.picture import Picture
 from wattlease.ledger.records import Job
@@ -21,75 +26,82 @@ class Room:
         inventory, roster = office.inventory, office.roster
         free = picture.responsive & ~picture.has_job & (office.fleet.readings["token"] == 0)
         free &= ~roster.asleep & ~roster.withdrawn & (picture.flags & leases.LEASED != 0)
-        if office.limits:
+        if office.commitments:
             free &= picture.flags & leases.BLIND == 0
         self._free: dict[tuple[int, int], list[int]] = {}
         for server in np.flatnonzero(free).tolist():
             key = int(inventory.hall[server]), int(inventory.type[server])
             self._free.setdefault(key, []).append(server)
         self._promised: Counter[tuple[int, int]] = Counter()
-        self.near = [x for x in office.limits.values() if x.due - picture.now < PARK_HORIZON_S]
+        self._schedule = office.schedule(picture)
+        self.near = [x for x in office.commitments.near if self._schedule.is_near(x)]
+        self._limited = {limit.scope for limit in self.near}
 
     @property
     def empty(self) -> bool:
         return not any(self._free.values())
 
-    @cached_property
-    def _headroom_w(self) -> dict[str, float]:
-        admission = self._office.admission(self._picture)
-        return {name: admission.headroom_w(limit) for name, limit in self._office.limits.items()}
-
     def limited(self, hall: int) -> bool:
-        return any(limit.covers(hall) for limit in self.near)
+        return not self._limited.isdisjoint((hall, WHOLE_SITE))
 
     def spare(self, workload: str, hall: int) -> int:
-        key = hall, self._type(workload)
+        key = hall, self.type_of(workload)
         return len(self._free.get(key, ())) - self._promised[key]
 
     def keep_for_moves(self) -> None:
         """Set aside the servers that jobs already on the move are heading for."""
         roster, halls = self._office.roster, self._office.inventory.hall_index
-        for job in (*roster.departing.values(), *roster.waiting.values()):
-            if job.hall in halls:
+        for job in (*roster.departing.values(), *roster.interrupted.values()):
+            if job.hall in halls and job.spec.workload in self._office.inventory.workload_index:
                 self.keep(job, halls[job.hall])
 
     def keep(self, job: Job, hall: int) -> None:
-        self._promised[hall, self._type(job.spec.workload)] += job.spec.servers
-
-    def bears(self, workload: str, servers: int, hall: int | None) -> bool:
-        """Charge a start to each commitment over its hall (None: any), if all can bear it."""
-        site = self._office.inventory.site
-        kind = site.server_types[self._type(workload)]
-        # At worst each new server is cut off at its safe cap, where it could have been off.
-        needed_w = servers * (kind.leaseless_cap_w - kind.off_w)
-        over = [name for name, x in self._office.limits.items() if hall is None or x.covers(hall)]
-        if any(self._headroom_w[name] < needed_w for name in over):
-            return False
-        for name in over:
-            self._headroom_w[name] -= needed_w
-        return True
+        self._promised[hall, self.type_of(job.spec.workload)] += job.spec.servers
 
     def promise(self, job: Job, halls: list[int]) -> int | None:
-        """The first of these halls that can take the job."""
-        spec = job.spec
+        """For a move: the first of these halls that has the servers and can bear the job."""
+        left = np.zeros(self._office.inventory.count, bool)
+        left[self._office.roster.servers_of[job.number]] = True
         for hall in halls:
-            fits = self.spare(spec.workload, hall) >= spec.servers
-            if fits and self.bears(spec.workload, spec.servers, hall):
+            if self.spare(job.spec.workload, hall) < job.spec.servers:
+                continue
+            key = hall, self.type_of(job.spec.workload)
+            there = self._free[key][self._promised[key] :][: job.spec.servers]
+            if not self.objection([self.arrival(job, there)], gone=left):
                 self.keep(job, hall)
                 return hall
         return None
 
-    def take(self, job: Job, hall: int) -> list[int]:
-        """The servers for a job that was promised this hall."""
-        key, count = (hall, self._type(job.spec.workload)), job.spec.servers
-        self._promised[key] -= count
-        free = self._free[key]
-        if job.why == "moved":
-            names, left = self._office.inventory.names, set(job.servers)
-            free.sort(key=lambda server: names[server] in left)
-        servers, self._free[key] = free[:count], free[count:]
-        return servers
+    def take(self, job: Job, halls: list[int]) -> Arrival | None:
+        """Servers for a job, in the first of these halls that has enough."""
+        count = job.spec.servers
+        for hall in halls:
+            if self.spare(job.spec.workload, hall) >= count:
+                key = hall, self.type_of(job.spec.workload)
+                free = self._free[key]
+                if job.why == "moved":
+                    names, left = self._office.inventory.names, set(job.servers)
+                    free.sort(key=lambda server: names[server] in left)
+                servers, self._free[key] = free[:count], free[count:]
+                return self.arrival(job, servers)
+        return None
 
-    def _type(self, workload: str) -> int:
+    def arrival(self, job: Job, servers: list[int]) -> Arrival:
+        return Arrival(job.spec, servers, ends_at(job.spec.time_limit_s, self._picture.now))
+
+    def objection(
+        self, arrivals: Sequence[Arrival], gone: Mask | None = None, returning: bool = True
+    ) -> Limit | None:
+        """A commitment that could not bear these jobs. `returning` keeps room for waiting ones."""
+        schedule = self._schedule
+        if not schedule.limits:
+            return None
+        outlook = schedule.outlook
+        if not returning:
+            outlook = replace(outlook, returning=list)
+            schedule = schedule.under(outlook)
+        return schedule.eroded_in(schedule.under(outlook.beside(arrivals, gone)))
+
+    def type_of(self, workload: str) -> int:
         inventory = self._office.inventory
         return inventory.type_index[inventory.site.workload_named[workload].server_type]

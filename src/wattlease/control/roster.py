@@ -7,6 +7,7 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
 from wattlease.control.inventory import Inventory
+from wattlease.control.traits import Traits, traits_of
 from wattlease.ledger.records import Job
 from wattlease.ledger.state import Ledger
 
@@ -15,6 +16,7 @@ class Gangs:
     """The placed jobs, numbered from 0. One more row, the last, stands for no job."""
 
     def __init__(self, head: Ints) -> None:
+        self.head = head.copy()
         self.heads = np.flatnonzero(head == np.arange(len(head)))
         self.count = len(self.heads)
         rows = np.full(len(head) + 1, self.count)
@@ -48,10 +50,17 @@ class Roster:
         self.token = np.zeros(count, np.uint32)
         self.workload = np.zeros(count, int)
         self.weight = np.zeros(count)
+        self.full_speed = np.zeros(count, bool)
         self.pausable = np.zeros(count, bool)
         self.movable = np.zeros(count, bool)
+        self.parkable = np.zeros(count, bool)
         self.pause_s = np.zeros(count, np.float32)
+        self.save_s = np.zeros(count)
         self.checkpoint_gb = np.zeros(count)
+        self.ends_s = np.full(count, NEVER)
+        """When its time limit ends it, on the calendar."""
+        self.unregistered = np.zeros(count, bool)
+        """It is busy with no job of the ledger's, and stands as a job of its own, numbered 0."""
         self.checkpoint_every_s = np.zeros(count)
         self.checkpoint_due = np.full(count, NEVER)
         self.unparked = np.zeros(count, bool)
@@ -63,6 +72,10 @@ class Roster:
         self.withdrawn = np.zeros(count, bool)
         self.dead = np.zeros(count, bool)
         self.waiting: dict[int, Job] = {}
+        self.interrupted: dict[int, Job] = {}
+        """Those of the waiting that have run before."""
+        self.adopting: dict[int, Job] = {}
+        """Those of the waiting that another scheduler has started."""
         self.departing: dict[int, Job] = {}
         self._misfits: dict[int, str] = {}
         """Placed jobs that name what the site file lacks. A later entry may yet end them."""
@@ -90,11 +103,14 @@ class Roster:
             )
 
     def job_changed(self, job: Job) -> None:
-        for jobs, states in (
-            (self.waiting, ("queued", "parked")),
-            (self.departing, ("leaving", "stopping")),
+        waits = job.state in ("queued", "parked")
+        for jobs, belongs in (
+            (self.waiting, waits),
+            (self.interrupted, waits and job.token and not job.spec.external),
+            (self.adopting, waits and job.spec.external),
+            (self.departing, job.state in ("leaving", "stopping")),
         ):
-            if job.state in states:
+            if belongs:
                 jobs[job.number] = job
             else:
                 jobs.pop(job.number, None)
@@ -106,9 +122,19 @@ class Roster:
             return
         self.leaving[servers] = job.state == "leaving"
         self.stopping[servers] = job.state == "stopping"
+        if job.spec.time_limit_s and job.started_at and not job.spec.external:
+            self.ends_s[servers] = job.started_at.timestamp() + job.spec.time_limit_s + job.lent_s
         if job.spec.checkpoint != "none" and job.checkpoint_at is not None:
             due = job.checkpoint_at.timestamp() + job.spec.checkpoint_every_s
             self.checkpoint_due[servers[0]] = due
+
+    def set_unregistered(self, busy: Mask) -> None:
+        changed = np.flatnonzero(busy != self.unregistered)
+        if len(changed):
+            self.unregistered = busy.copy()
+            self.head[changed] = np.where(busy[changed], changed, -1)
+            self.workload[changed] = len(self.inventory.site.workloads)
+            self._describe(changed, Traits())
 
     def servers_changed(self, names: Iterable[str]) -> None:
         state, index_of = self.ledger.state, self.inventory.site.index_of
@@ -132,20 +158,20 @@ class Roster:
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.number[at], self.token[at] = servers[0], job.number, job.token
         self.unparked[at] = job.why == "parked"
-        self.workload[at], self.weight[at] = workload, spec.weight
-        self.pausable[at] = spec.pause != "never"
-        self.movable[at] = spec.pause != "never" and spec.checkpoint != "none" and not spec.external
-        self.pause_s[at] = spec.pause_s if spec.pause == "step" else 0.0
-        self.checkpoint_gb[at] = spec.checkpoint_gb
+        self.workload[at], self.unregistered[at] = workload, False
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
-        self.__dict__.pop("gangs", None)
+        self._describe(at, traits_of(spec, inventory.site))
         return servers
 
     def _vacate(self, job: Job) -> None:
         if (servers := self.servers_of.pop(job.number, None)) is None:
             return
-        self.head[servers], self.checkpoint_due[servers] = -1, NEVER
-        self.number[servers] = self.token[servers] = self.weight[servers] = 0
-        for flags in (self.pausable, self.movable, self.leaving, self.stopping):
-            flags[servers] = False
+        at = servers[0] if len(servers) == 1 else np.array(servers)
+        self.head[at], self.checkpoint_due[at], self.ends_s[at] = -1, NEVER, NEVER
+        self.number[at] = self.token[at] = self.leaving[at] = self.stopping[at] = 0
+        self._describe(at, Traits())
+
+    def _describe(self, at: int | Ints, traits: Traits) -> None:
+        for name, value in zip(Traits._fields, traits, strict=True):
+            getattr(self, name)[at] = value
         self.__dict__.pop("gangs", None)

@@ -53,6 +53,8 @@ class Saves:
         self._released_at = np.full(count, LONG_AGO)
         self._requested_token = np.zeros(count, np.uint32)
         self._attempting = np.zeros(count, bool)
+        self.starved = False
+        """A leaving job is waiting for the power to write its checkpoint."""
 
     def request(self, job: Job) -> None:
         self._requested_token[self._office.roster.servers_of[job.number][0]] = job.token
@@ -69,15 +71,21 @@ class Saves:
         """The servers whose job's last attempt failed a moment ago."""
         return self._not_before > now
 
-    def tick(self, picture: Picture, limited: bool) -> None:
+    def tick(self, picture: Picture, limited: bool, parking: bool) -> None:
+        """While `parking`, the storage belongs to the jobs that are leaving."""
         now = picture.now
         able = picture.responsive & picture.current & picture.running & picture.run
         able &= (picture.phase >= Phase.RUNNING) & (picture.phase <= Phase.HELD)
         unfit = picture.gangs.servers(picture.gangs.tally(~able) > 0)
         for attempt in list(self.attempts.values()):
-            self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
+            if not (attempt.hold or attempt.whole_at) and (
+                parking or attempt.job.state == "leaving"
+            ):
+                self._give_up(attempt, "a job that is leaving goes first", now, rest_s=0.0)
+            else:
+                self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
         self._begin_for_leaving(picture, unfit)
-        if not self.urgent(now):
+        if not (parking or self.urgent(now)):
             self._begin_routine(picture, unfit, limited)
         self._ask(picture)
         self._release_forgotten(picture)
@@ -149,12 +157,15 @@ class Saves:
             for server in attempt.servers
             if server not in attempt.asked
         ]
+        self.starved = False
         if not unasked:
             return
         servers = np.array([server for _, server in unasked])
         under_cap_w = np.maximum(picture.cap_w[servers] - picture.draws.low_w[servers], 0)
         extra_w = np.minimum(office.inventory.checkpoint_w[servers], under_cap_w)
-        for attempt, server in unasked[: office.governor.claim(servers, extra_w, now)]:
+        count = office.governor.claim(servers, extra_w, now)
+        self.starved = any(attempt.hold for attempt, _ in unasked[count:])
+        for attempt, server in unasked[:count]:
             save = Save(attempt.token, attempt.number, attempt.hold, office.keeper.choose(now))
             attempt.asked[server], attempt.asked_at = save, now
             office.grants.give(server, save)
@@ -169,7 +180,9 @@ class Saves:
             self._log(attempt, now)
         elif unfit:
             self._give_up(attempt, "a rank is paused or silent", now)
-        elif now - attempt.began > PATIENCE_S + self._transfer_s(job):
+        elif now - attempt.began > PATIENCE_S + self._office.roster.save_s[
+            attempt.servers[0]
+        ] + self._transfer_s(job):
             self._give_up(attempt, "it took too long", now)
         elif now - attempt.asked_at > ASK_AGAIN_S:
             attempt.asked_at = now
@@ -201,11 +214,11 @@ class Saves:
         if attempt.job.state != "stopping":  # Then the order to stop carries the news.
             self._release(attempt.job, attempt.servers, attempt.number)
 
-    def _give_up(self, attempt: Attempt, why: str, now: LeaseTime) -> None:
+    def _give_up(self, attempt: Attempt, why: str, now: LeaseTime, rest_s: float = RETRY_S) -> None:
         job = attempt.job
         self._office.host.log("checkpoint given up", job=job.id, why=why)
         self._end(attempt)
-        self._not_before[attempt.servers] = now + RETRY_S
+        self._not_before[attempt.servers] = now + rest_s
         self._release(job, attempt.servers, attempt.number)
 
     def _end(self, attempt: Attempt) -> None:

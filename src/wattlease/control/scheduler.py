@@ -1,32 +1,62 @@
 """Another scheduler's starts, which must pass the same test as our own."""
 
+from dataclasses import replace
+from datetime import datetime
+
+from wattlease.control.arrivals import GRANTED_S
 from wattlease.control.job_checks import server_type
 from wattlease.control.office import Office
 from wattlease.control.picture import Picture
-from wattlease.control.room import Room
+from wattlease.control.schedule import RECOVERY_S, Schedule
 from wattlease.model import api, views
-
-RESERVED_S = 5.0
+from wattlease.model.timing import LeaseTime
 
 
 class OtherScheduler:
     def __init__(self, office: Office) -> None:
         self._office = office
-        self._granted: list[tuple[float, api.ReserveStart]] = []
 
     def reserve(
         self, request: api.ReserveStart, picture: Picture, may_raise: bool
     ) -> views.Reservation:
-        office = self._office
-        site = office.inventory.site
-        kind = server_type(request.workload, site)
-        # A start that was granted takes a moment to appear in the ledger.
-        self._granted = [each for each in self._granted if picture.now < each[0]]
-        room, unseen = Room(office, picture), [each for _, each in self._granted]
-        if not all(room.bears(each.workload, each.servers, None) for each in (*unseen, request)):
-            return views.Reservation(False, "a commitment could not bear it")
-        rise_w = request.servers * (kind.min_cap_w - kind.idle_w)
-        if not may_raise or not office.governor.claim_anywhere(rise_w, picture.now, RESERVED_S):
-            return views.Reservation(False, "there is no room under the limit or the ramp just now")
-        self._granted.append((picture.now + RESERVED_S, request))
+        office, now = self._office, picture.now
+        kind = server_type(request.workload, office.inventory.site)
+        schedule = office.schedule(picture)
+        with_it = replace(schedule.outlook, arrivals=office.arrivals.let_in(picture, request))
+        if eroded := schedule.eroded_in(schedule.under(with_it)):
+            return views.Reservation(False, f"event {eroded.id!r} could not bear it")
+        # Outside an event the scheduler starts jobs as it likes, so the ramp is no reason to wait.
+        if office.history.held.any() or office.commitments.begun(now):
+            rise_w = request.servers * (kind.min_cap_w - kind.idle_w)
+            if not may_raise or not office.governor.claim_anywhere(rise_w, now, GRANTED_S):
+                return views.Reservation(False, "there is no room under the limit or the ramp now")
+        office.arrivals.granted(request, now)
         return views.Reservation(True, "start it now")
+
+    def holds(self, picture: Picture) -> views.Holds:
+        calendar = self._office.clock.calendar
+        spans: list[list[datetime]] = []
+        for since, until in self.spans(picture):
+            spans.append([calendar(since), calendar(until)])
+        return views.Holds(calendar(picture.now), [views.Hold(*span) for span in spans])
+
+    def spans(self, picture: Picture) -> list[tuple[LeaseTime, LeaseTime]]:
+        """When jobs may run only if they were let in: merged, and in order."""
+        now, merged = picture.now, list[tuple[LeaseTime, LeaseTime]]()
+        spans = [(now, now + RECOVERY_S)] if self._office.history.held.any() else []
+        for since, until in sorted([*spans, *_guarded(self._office.schedule(picture))]):
+            if merged and since <= merged[-1][1]:
+                merged[-1] = merged[-1][0], max(merged[-1][1], until)
+            else:
+                merged.append((since, until))
+        return merged
+
+
+def _guarded(schedule: Schedule) -> list[tuple[LeaseTime, LeaseTime]]:
+    """A commitment that is far off needs no hold if it could bear any job on every server."""
+    return [
+        (max(last_end, schedule.now), limit.end + RECOVERY_S)
+        for limit, last_end in schedule.last_ends()
+        if schedule.is_near(limit)
+        or schedule.outlook.floor(limit.scope, False, crowded=True).power_w > limit.target_w
+    ]

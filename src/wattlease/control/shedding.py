@@ -1,10 +1,13 @@
 """Choosing what to lower, so that each limit is met in time even if the fault budget is spent."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
+from wattlease.control.descent import Descent
 from wattlease.control.limits import Levels, quick_s
-from wattlease.control.picture import Picture, cap_course, failure_margin_w, pause_course
+from wattlease.control.picture import Picture
 from wattlease.control.planner import WORTH_AN_ORDER, Market, Plan
 
 LEAST_REACH_S = 0.05
@@ -61,64 +64,83 @@ class Shed:
         return self._worst(levels)[0] - levels.ceiling_w
 
     def bridge(self, market: Market, levels: Levels) -> None:
-        """Pause the jobs that are worth least a watt until the worst case is under the ceiling."""
-        picture, gangs, scope = self._picture, self._picture.gangs, levels.limit.scope
+        """Get the worst case under the ceiling by the quickest means, the least harmful first."""
+        picture = self._picture
+        inside = picture.inventory.within(levels.limit.scope)
+        pausable = picture.roster.pausable & inside
+        spared = picture.gangs.servers(market.spared)
+        descent = self._descent(levels)
+        paused_w = descent.paused_w(picture.inventory.idle_w, picture.roster.pause_s)
+        least_w = picture.draws.level_w(picture.least_cap_w, picture.top_run)
+        capped_w = descent.capped_w(picture.top_w, np.maximum(picture.top_w - least_w, 0))
+        for servers, lowest_w, lower in (
+            (pausable & ~spared, paused_w, self._pause),
+            (inside, capped_w, self._cap),
+            (pausable & spared, paused_w, self._pause),
+        ):
+            if self._lower_cheapest(market, levels, servers, lowest_w, lower):
+                return
+        # The promise outranks a job's wish for full speed.
+        self._pause(inside)
+
+    def _lower_cheapest(
+        self,
+        market: Market,
+        levels: Levels,
+        servers: Mask,
+        lowest_w: Floats,
+        lower: Callable[[Mask], None],
+    ) -> bool:
+        """Lower the jobs that are worth least a watt. True if that was enough."""
+        picture, gangs = self._picture, self._picture.gangs
         last_w, eagerness = NEVER, 1.0
+        untried = servers & picture.controlled
         for _ in range(ROUNDS):
             worst_w, reached_w = self._worst(levels)
             if (excess_w := worst_w - levels.ceiling_w) <= 0:
-                return
-            # Until more servers are paused than may fall silent, pausing more gains nothing.
+                return True
+            # Until more servers are lowered than may fall silent, lowering more gains nothing.
             eagerness = 2 * eagerness if excess_w > 0.7 * last_w else 1.1
             last_w = excess_w
-            can_pause = picture.controlled & picture.roster.pausable & self.run
-            can_pause &= picture.inventory.within(scope)
-            saved_w = gangs.sum((reached_w - self._paused_w(levels, reached_w)) * can_pause)
-            useful = np.flatnonzero(saved_w > 0)
+            saved_w = gangs.sum(np.maximum(reached_w - lowest_w, 0) * untried)
+            useful = np.flatnonzero(saved_w > 1e-3)
             if not len(useful):
                 break
             useful = useful[np.argsort((market.value[useful] / saved_w[useful]), kind="stable")]
             needed_w = (excess_w + levels.band_w) * eagerness
             jobs = np.zeros(gangs.count, bool)
             jobs[useful[: enough(saved_w[useful], needed_w)]] = True
-            self._to_floor(gangs.servers(jobs))
-        if self.excess_w(levels) > 0:
-            self._to_floor(picture.inventory.within(scope))
+            lower(chosen := gangs.servers(jobs))
+            untried &= ~chosen
+        return False
 
-    def _to_floor(self, servers: Mask) -> None:
+    def _pause(self, servers: Mask) -> None:
         self.run &= ~(servers & self._picture.roster.pausable)
         np.copyto(self.cap_w, self._picture.inventory.min_cap_w, where=servers)
 
-    def _times_s(self, levels: Levels) -> tuple[float, float]:
-        """The time left, and the part of it allowed for an order to arrive."""
-        site = self._picture.inventory.site
-        pause_s = min(site.ratings.pause_settle_s, LONGEST_GRACE_S)
-        left_s = max(levels.at - self._picture.now, LEAST_REACH_S + pause_s)
-        return left_s, min(site.timing.reach_s, left_s - pause_s)
+    def _cap(self, servers: Mask) -> None:
+        np.minimum(self.cap_w, self._picture.least_cap_w, out=self.cap_w, where=servers)
 
-    def _paused_w(self, levels: Levels, from_w: Floats) -> Floats:
-        """Where a pause that is ordered now has brought each server by then."""
-        picture, (left_s, reach_s) = self._picture, self._times_s(levels)
-        left = pause_course(picture.ratings, left_s - reach_s - picture.roster.pause_s)
-        idle_w = picture.inventory.idle_w
-        return np.minimum(from_w, idle_w + (picture.draws.high_w - idle_w) * left)
+    def _descent(self, levels: Levels) -> Descent:
+        picture, site = self._picture, self._picture.inventory.site
+        pause_s = min(site.ratings.pause_settle_s, LONGEST_GRACE_S)
+        left_s = max(levels.at - picture.now, LEAST_REACH_S + pause_s)
+        return Descent(site, picture.draws, left_s, min(site.timing.reach_s, left_s - pause_s))
 
     def _worst(self, levels: Levels) -> tuple[float, Floats]:
         """The scope's worst case, and each server's level if its order arrives."""
-        picture, scope = self._picture, levels.limit.scope
+        picture, scope, descent = self._picture, levels.limit.scope, self._descent(levels)
         inventory = picture.inventory
-        left_s, reach_s = self._times_s(levels)
-        held_w, margin_w = picture.held(picture.now + left_s, scope)
+        held_w, margin_w = picture.held(picture.now + descent.left_s, scope)
         ordered = picture.responsive & inventory.within(scope)
         drop_w = np.maximum(picture.top_w - picture.draws.level_w(self.cap_w, picture.top_run), 0)
-        drop_w *= ordered
-        left, failed = cap_course(picture.ratings, left_s - reach_s)
-        paused = ordered & ~self.run & ~picture.draws.blind & picture.top_run
-        capped_w = held_w - drop_w * np.float32(1 - left)
-        reached_w = np.where(paused, self._paused_w(levels, capped_w), capped_w)
-        drop_w *= reached_w == capped_w
-        lost_w = (picture.if_cut_w(held_w, left_s) - reached_w) * ordered
+        drop_w *= ordered & (held_w >= picture.top_w)
+        capped_w = descent.capped_w(held_w, drop_w)
+        paused_w = descent.paused_w(inventory.idle_w, picture.roster.pause_s)
+        paused = ordered & ~self.run & ~picture.draws.blind & (paused_w < capped_w)
+        reached_w = np.where(paused, paused_w, capped_w)
+        lost_w = (descent.cut_w(held_w, picture.leaseless_w) - reached_w) * ordered
         may_fall_silent = inventory.silent_budget - int(picture.silent.sum())
-        margin_w = float(np.hypot(margin_w, failure_margin_w(drop_w * float(1 - left), failed)))
+        margin_w = float(np.hypot(margin_w, descent.margin_w(drop_w * ~paused, drop_w[:0])))
         total_w = inventory.total(reached_w, scope) + largest_sum(lost_w, may_fall_silent)
         return total_w + margin_w + picture.offset_w(scope), reached_w

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 import numpy as np
 
-from wattlease.control.admission import PARK_HORIZON_S
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
 from wattlease.control.office import Office
 from wattlease.control.picture import Picture
@@ -17,6 +16,8 @@ from wattlease.model.timing import LeaseTime
 ASK_AGAIN_S = 2.0
 MOST_READS = 200
 """Switch reads in flight."""
+TRY_EVERY_S = 300.0
+TRIES_A_ROUND = 10
 BOOT_SHARE = 0.005
 """The share of the site that may be turned on in one round."""
 MOST_A_ROUND = 2000
@@ -41,9 +42,9 @@ class Sleep:
         empty = picture.responsive & ~picture.has_job & (fleet.readings["token"] == 0)
         stopping = roster.asleep & ~roster.confirmed_off & ~roster.waking
         needed = np.zeros(office.inventory.count, bool)
-        for limit in office.limits.values():
-            if limit.due - now < PARK_HORIZON_S:
-                needed |= office.inventory.within(limit.scope)
+        schedule = office.schedule(picture)
+        for scope in {x.scope for x in office.commitments.near if schedule.is_near(x)}:
+            needed |= office.inventory.within(scope)
         fleet.waking_since = np.where(roster.waking, np.minimum(fleet.waking_since, now), NEVER)
         # An order to shut down can still arrive for as long as a lease lasts.
         awake = roster.waking & picture.responsive
@@ -93,9 +94,14 @@ class Sleep:
         office.fleet.dark &= ~picture.responsive
         overdue = office.fleet.readings["heard"] < now - 1.5 * office.inventory.site.timing.renew_s
         unsure = overdue | ~picture.responsive | office.roster.asleep
-        unsure &= ~office.roster.confirmed_off
+        unsure = (unsure | office.fleet.unswitched) & ~office.roster.confirmed_off
         servers = np.flatnonzero(unsure & (self._read_at < now - ASK_AGAIN_S))
         servers = servers[np.argsort(self._read_at[servers], kind="stable")]
+        if office.inventory.may_sleep:
+            # Offers count on switches, so each is tried now and then.
+            untried = np.flatnonzero(~unsure & (self._read_at < now - TRY_EVERY_S))
+            untried = untried[np.argsort(self._read_at[untried], kind="stable")[:TRIES_A_ROUND]]
+            servers = np.append(servers, untried)
         for server in servers[: max(MOST_READS - len(self._reading), 0)].tolist():
             if server not in self._reading:
                 self._read_at[server] = now

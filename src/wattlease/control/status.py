@@ -1,26 +1,27 @@
-"""Reports on the whole site: status, the standing offer, previews and traces."""
+"""The site at a glance."""
 
-from itertools import islice
+from heapq import nsmallest
 
-import numpy as np
 from msgspec.structs import astuple
 
-from wattlease.control.admission import PARK_HORIZON_S
 from wattlease.control.arrays import NEVER
 from wattlease.control.event_views import event_view
+from wattlease.control.floors import watts
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.leader import Leader
-from wattlease.control.limits import lead_s, levels
+from wattlease.control.limits import Limit
+from wattlease.control.offers import Offers
 from wattlease.control.picture import Picture
-from wattlease.control.planner import Market
+from wattlease.control.schedule import Slot
 from wattlease.control.views import ServerViews
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
 RECENT_IDS = 1000
 RECENT_EVENTS = 10
+LISTED_EVENTS = 200
 FRESH_S = 1.0
-"""Offers and risks are worked out at most this often, however many clients ask."""
+"""Risks are worked out at most this often, however many clients ask."""
 
 
 class Reports:
@@ -28,8 +29,10 @@ class Reports:
         self._leader = leader
         self._office = leader.office
         self._servers: ServerViews | None = None
-        self._offers: dict[str | None, tuple[LeaseTime, views.Offer]] = {}
-        self._headroom = -NEVER, NEVER
+        self._offers = Offers(leader)
+        self._forecast_at, self._forecast_version = -NEVER, -1
+        self._risks: list[views.Risk] = []
+        self._holding = False
 
     def servers(self, now: LeaseTime) -> ServerViews:
         picture = self._leader.recent(now)
@@ -38,17 +41,10 @@ class Reports:
         return self._servers
 
     def offer(self, hall: str | None, now: LeaseTime) -> views.Offer:
-        office = self._office
-        scope = office.inventory.scope(hall)
-        if hall not in self._offers or now - self._offers[hall][0] > FRESH_S:
-            picture = self._leader.recent(now)
-            admission, baseline_w = office.admission(picture), office.baseline_w(picture, scope)
-            firm = []
-            for deadline_s in views.OFFER_DEADLINES_S:
-                firm_w, limited_by = admission.offer(scope, deadline_s, baseline_w)
-                firm.append(views.Firm(deadline_s, firm_w / 1e6, limited_by))
-            self._offers[hall] = now, views.Offer(hall, baseline_w / 1e6, firm)
-        return self._offers[hall][1]
+        return self._offers.standing(hall, now)
+
+    def preview(self, request: api.EventRequest, now: LeaseTime) -> views.Preview:
+        return self._offers.preview(request, now)
 
     def status(self, controllers: list[views.ControllerView], now: LeaseTime) -> views.Status:
         office, leader = self._office, self._leader
@@ -58,11 +54,8 @@ class Reports:
         hall_w = inventory.by_hall(picture.estimate_w).tolist()
         counts = servers.counts(inventory.hall, inventory.halls)
         single, lost = office.keeper.counts()
-        closed = (event for event in reversed(ledger.state.events.values()) if event.closed)
-        recent = list(islice(closed, RECENT_EVENTS))
-        kept = (
-            x for x in reversed(ledger.state.events.values()) if x.closed and x.target_w is not None
-        )
+        live = nsmallest(LISTED_EVENTS, ledger.open_events.values(), key=lambda event: event.start)
+        risks, holding = self._forecast(picture)
         calm_at = governor.raised_at + site.ratings.cap_settle_s + site.timing.raise_s
         return views.Status(
             site=site.name,
@@ -75,8 +68,8 @@ class Reports:
             baseline_mw=office.baseline_w(picture, WHOLE_SITE) / 1e6,
             target_mw=self._target_mw(WHOLE_SITE, now),
             steady=leader.settled and not governor.waiting and now > calm_at,
-            at_risk=governor.over_limit or self._least_headroom_w(picture) < 0,
-            holding_starts=self._holding_starts(picture),
+            at_risk=bool(risks),
+            holding_starts=holding,
             doing=governor.doing,
             work_share=leader.watch.work_share,
             servers=views.ServerCounts(*map(sum, zip(*map(astuple, counts), strict=True))),
@@ -94,66 +87,46 @@ class Reports:
             controllers=controllers,
             relays=[views.PeerView(x.name, office.grants.up(x, now)) for x in office.grants.links],
             stores=[views.PeerView(*pair) for pair in office.keeper.up(now).items()],
-            accepted_ids=[*ledger.open_events, *(x.request.id for x in islice(kept, RECENT_IDS))],
-            events=[event_view(x, office, now) for x in (*ledger.open_events.values(), *recent)],
+            accepted_ids=ledger.accepted_ids(RECENT_IDS),
+            events=[
+                event_view(x, office, now) for x in (*live, *ledger.newest_closed(RECENT_EVENTS))
+            ],
+            risks=risks,
+            unregistered_servers=int(office.roster.unregistered.sum()),
+            scheduler_silent=picture.scheduler_silent,
             site_meter_fault=picture.meter_fault,
         )
 
-    def preview(self, request: api.EventRequest, now: LeaseTime) -> views.Preview:
-        office, picture = self._office, self._leader.look(now)
-        event, limit = self._leader.events.judge(request, "", picture)
-        feasible_w, reason = event.feasible_w or 0.0, event.reason or ""
-        view = views.Preview(
-            False,
-            event.baseline_w / 1e6,
-            limit.target_w / 1e6,
-            feasible_w / 1e6,
-            reason,
-            0,
-            0,
-            0,
-            0,
-            0.0,
-        )
-        if event.target_w is None:
-            return view
-        admission = office.admission(picture)
-        feasible_w, view.reason = admission.offer(limit.scope, limit.due - now, event.baseline_w)
-        view.accepted = True
-        view.feasible_mw = max(feasible_w, event.baseline_w - limit.target_w) / 1e6
-        others = [x for x in office.limits.values() if x.due < limit.end and limit.due < x.end]
-        wanted = [levels(each, picture) for each in (limit, *others)]
-        moved, parked, freed_w = self._leader.evacuation.foresee(wanted[0], picture)
-        wanted[0].aim_w += freed_w
-        market = Market(picture, wanted[0].at, gone=moved | parked)
-        plan = market.solve(*office.governor.aims_w(wanted))
-        speed = np.where(moved, 1.0, np.where(parked, 0.0, plan.speed))
-        view.jobs_moved, view.jobs_parked = int(moved.sum()), int(parked.sum())
-        view.jobs_paused = int(((speed == 0) & ~parked).sum())
-        view.jobs_capped = int(((speed > 0) & (speed < 1)).sum())
-        view.work_lost = float((market.value * (1 - speed)).sum() / max(market.value.sum(), 1e-9))
-        return view
-
-    def _holding_starts(self, picture: Picture) -> bool:
-        office, inventory = self._office, picture.inventory
-        near = any(limit.due - picture.now < PARK_HORIZON_S for limit in office.limits.values())
-        # A far booking holds starts only if filling every empty server could break it.
-        could_start_w = inventory.total(
-            (inventory.safe_cap_w - inventory.off_w) * ~picture.has_job, WHOLE_SITE
-        )
-        tight = self._least_headroom_w(picture) < could_start_w
-        return near or tight or bool(office.history.held.any())
-
     def _target_mw(self, scope: int, now: LeaseTime) -> float | None:
-        limits = self._office.limits.values()
+        limits = self._office.commitments.begun(now)
         return min(
             (x.target_w / 1e6 for x in limits if x.scope == scope and x.due <= now), default=None
         )
 
-    def _least_headroom_w(self, picture: Picture) -> float:
-        if picture.now - self._headroom[0] > FRESH_S:
-            site, admission = picture.inventory.site, self._office.admission(picture)
-            begins_s = lead_s(site.timing, site.ratings)
-            booked = [x for x in self._office.limits.values() if x.due - picture.now > begins_s]
-            self._headroom = picture.now, min(map(admission.headroom_w, booked), default=NEVER)
-        return self._headroom[1]
+    def _forecast(self, picture: Picture) -> tuple[list[views.Risk], bool]:
+        """The commitments that the schedule cannot vouch for, and whether any start needs leave."""
+        office, version = self._office, self._office.commitments.version
+        if picture.now - self._forecast_at > FRESH_S or version != self._forecast_version:
+            self._forecast_at, self._forecast_version = picture.now, version
+            slots = office.schedule(picture).slots
+            self._risks = [
+                self._risk(slot.need.limit, _why_unsure(slot))
+                for slot in slots
+                if not slot.holds and slot.need.limit.due - office.lead_s > picture.now
+            ][:LISTED_EVENTS]
+            self._holding = bool(self._leader.scheduler.spans(picture))
+        over = [
+            self._risk(office.limits[name], "power may be over its target now")
+            for name in sorted(office.governor.over & office.limits.keys())
+        ]
+        return [*over, *self._risks], self._holding
+
+    def _risk(self, limit: Limit, why: str) -> views.Risk:
+        hall = None if limit.scope == WHOLE_SITE else self._office.inventory.site.halls[limit.scope]
+        return views.Risk(limit.id, hall, why)
+
+
+def _why_unsure(slot: Slot) -> str:
+    if slot.need.short_w > 0:
+        return f"with the fault budget spent, it would be {watts(slot.need.short_w)} short"
+    return f"with the fault budget spent, parking would end {slot.late_s:.0f} s late"

@@ -12,7 +12,7 @@ Argument = Annotated[str, Meta(pattern=r"^[^\x00]*\Z")]
 StopReason = Literal["done", "moved", "parked", "crashed", "fenced"]
 
 
-class ExitCheckpoint(Struct, frozen=True, forbid_unknown_fields=True):
+class ExitCheckpoint(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     """For an unmodified program: when told, it writes `files` and exits; `resume` continues it."""
 
     files: Annotated[tuple[Name, ...], Meta(min_length=1)]
@@ -22,7 +22,7 @@ class ExitCheckpoint(Struct, frozen=True, forbid_unknown_fields=True):
     stop_file: Name | None = None
 
 
-class JobSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class JobSpec(Struct, frozen=True, gc=False, forbid_unknown_fields=True, omit_defaults=True):
     workload: Name
     command: tuple[Argument, ...] = ()
     servers: Annotated[int, Meta(ge=1, le=MAX_GANG)] = 1
@@ -39,7 +39,12 @@ class JobSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     external: Name | None = None
     """Another scheduler's name for a job that it started and placed, such as `slurm:1234`."""
     time_limit_s: Annotated[float, Meta(ge=1, le=1e9)] | None = None
-    """The most work that it does, in seconds at full speed. Events after that do not delay it."""
+    """An instance is stopped after this long, so it may start before a booking.
+
+    What events cost it is added.
+    """
+    full_speed: bool = False
+    """It must not be slowed at all, so offers count it at its full draw. It is never paused."""
 
 
 class ShardKey(Struct, frozen=True, order=True, array_like=True, gc=False):

@@ -9,6 +9,9 @@ from msgspec import Struct
 
 from wattlease.model.tasks import Reply, Task
 
+MEAN_SAMPLES = 30
+"""`Report.want_w` is the mean of about this many readings, one for each renewal."""
+
 
 class Phase(IntEnum):
     """What a server's job is doing."""
@@ -69,6 +72,10 @@ class Report(Struct, array_like=True, gc=False):
     flags: int
     lapses: int
     replies: tuple[Reply, ...] = ()
+    peak_w: float = 0.0
+    """The most that the job has drawn for a few seconds, when no cap held it down."""
+    watched_s: float = 0.0
+    """The longest time for which it was seen so without a break."""
 
 
 class Lease(Struct, array_like=True, gc=False):
@@ -102,6 +109,8 @@ READING_FIELDS = [
     ("cap_w", "<f4"),
     ("draw_w", "<f4"),
     ("want_w", "<f4"),
+    ("peak_w", "<f4"),
+    ("watched_s", "<f4"),
     ("speed", "<f4"),
     ("token", "<u4"),
     ("phase", "u1"),

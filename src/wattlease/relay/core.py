@@ -26,7 +26,7 @@ from wattlease.relay.tallies import Tallies
 
 READING = np.dtype(READING_FIELDS)
 ORDER = np.dtype(ORDER_FIELDS)
-_PACK_READING = struct.Struct("<IdQIIIIffffIBBH").pack
+_PACK_READING = struct.Struct("<IdQIIIIffffffIBBH").pack
 _UNPACK_ORDER = struct.Struct("<IfIf?").unpack_from
 
 PUSH_BATCH = 64
@@ -139,10 +139,8 @@ class Relay:
 
     def _record(self, slot: int, server: int, report: Report, now: LeaseTime) -> bool:
         """Keep a report, unless its numbers could not have come from a working agent."""
-        cap_w, draw_w, want_w = report.cap_w, report.draw_w, report.want_w
-        if cap_w < 0 or draw_w < 0 or want_w < 0:
-            return False
-        if not cap_w + draw_w + want_w + abs(report.speed) < 1e9:
+        sizes = report.cap_w, report.draw_w, report.want_w, report.peak_w, report.watched_s
+        if min(sizes) < 0 or not sum(sizes) + abs(report.speed) < 1e9:
             return False
         try:
             row = _PACK_READING(
@@ -153,9 +151,7 @@ class Relay:
                 report.term,
                 report.sequence,
                 report.version,
-                cap_w,
-                draw_w,
-                want_w,
+                *sizes,
                 report.speed,
                 report.token,
                 report.phase,
