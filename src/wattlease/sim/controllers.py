@@ -81,6 +81,7 @@ class ControllerProcess(Process):
 
     def tick(self) -> None:
         self.core.tick(self.clock.read())
+        self.core.ticked(self.clock.read() + self.busy_s)
 
     def receive(self, sender: str, data: bytes) -> None:
         message = _decode(data)

@@ -110,6 +110,8 @@ class Mishaps:
         """The leader wakes to find requests waiting, and may not see its successor first."""
         if leader := self._cluster.leader():
             self._faults.strike("pause", "leader", [leader.name], for_s)
+            late = [(each.name, leader.name) for each in self._cluster.controllers]
+            self._block(late, for_s + 0.05)
 
     def _amnesia(self, for_s: float) -> None:
         """A bare quorum commits. One of it loses that, and meets only those who never had it."""
