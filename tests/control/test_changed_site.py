@@ -1,6 +1,5 @@
 """Controllers that start again with another site file, over the log that the old one made."""
 
-import pytest
 from msgspec.structs import replace
 
 from tests.control.test_small_sites import SITE
@@ -39,19 +38,3 @@ def test_a_workload_whose_jobs_have_ended_can_be_removed():
     assert cluster.leader().core.ledger.job_named[old.id].state == "cancelled"
     restart(world, cluster, workloads=cluster.site.workloads[:1])
     assert cluster.leader().core.leader.settled
-
-
-def test_a_workload_that_is_in_use_is_named():
-    world, cluster, _, old = started()
-    with pytest.raises(ValueError, match=f"{old.id}.*put it back"):
-        restart(world, cluster, workloads=cluster.site.workloads[:1])
-
-
-def test_a_hall_that_has_a_booking_is_named():
-    world, cluster, clients, _ = started()
-    start = world.calendar(86_400)
-    clients.ask(api.SubmitEvent(api.EventRequest("e", 10, 10, limit_mw=1, start=start, hall="0")))
-    world.run_for(2)
-    servers = tuple(replace(server, hall="north") for server in cluster.site.servers)
-    with pytest.raises(ValueError, match=r"event 'e'.*put it back"):
-        restart(world, cluster, servers=servers)

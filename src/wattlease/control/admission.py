@@ -26,24 +26,24 @@ class Firm(NamedTuple):
 
 
 class Admission:
-    """For one request. `floating` means a booked drop, which is owed from the load at its start."""
+    """For one request. A drop that is `booked` is owed from the load at its start."""
 
-    def __init__(self, schedule: Schedule, asked: Limit, floating: bool = False) -> None:
+    def __init__(self, schedule: Schedule, asked: Limit, booked: bool = False) -> None:
         self._schedule = schedule
         self._outlook = schedule.outlook
         self._picture = picture = schedule.outlook.picture
         self._site = picture.inventory.site
         self._asked = asked
         self._left_s = asked.due - picture.now
-        self._wander_w = self._baseline_swing_w() if floating else 0.0
+        self._wander_w = self._baseline_swing_w() if booked else 0.0
 
-    def accepts(self) -> bool:
+    def accepts(self, drop: bool) -> bool:
         picture, asked, left_s = self._picture, self._asked, self._left_s
         reach_s = max(left_s - self._site.ratings.pause_settle_s, QUICKEST_REACH_S)
         # An urgent event forbids raising from now on, so what is already shed stays shed.
         urgent = left_s <= self._schedule.lead_s and not picture.scheduler_silent
         held_w = picture.held(asked.due, asked.scope)[0] if urgent else None
-        target_w = asked.target_w - self._wander_w
+        target_w = asked.target_w - self._wander_w * drop
         return not self._objection(replace(asked, target_w=target_w), left_s, reach_s, 0.0, held_w)
 
     def need(self) -> Need | None:

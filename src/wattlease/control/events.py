@@ -106,6 +106,8 @@ class Events:
         baseline_w = (request.baseline_mw or 0) * 1e6
         baseline_w = baseline_w or office.baseline_w(picture, scope, start.timestamp())
         event = Event(request, start, baseline_w, actor)
+        if not request.baseline_mw:
+            event.baseline_periods = office.history.baseline_periods(scope, start.timestamp())
         self._check_times(event, now)
         event.target_w = (request.limit_mw or 0) * 1e6 or baseline_w - (request.drop_mw or 0) * 1e6
         if request.baseline_mw or start <= calendar + timedelta(seconds=RECHECK_S):
@@ -180,8 +182,11 @@ class Events:
         if event.revision or limit.id in self._pending:
             earlier = [x for x in self._commitments.parts(event)[:-1] if x.end > schedule.now]
             schedule = schedule.of([*(x for x in schedule.limits if x.id != limit.id), *earlier])
-        floating = event.fallen_w is None and event.request.drop_mw is not None
-        return Admission(schedule, limit, floating)
+        return Admission(schedule, limit, booked=event.fallen_w is None)
+
+    def _fits(self, event: Event, limit: Limit, picture: Picture) -> bool:
+        admission = self.admission(event, limit, self._office.schedule(picture))
+        return admission.accepts(drop=event.request.drop_mw is not None)
 
     def _admit(self, event: Event, limit: Limit, picture: Picture) -> None:
         now = picture.now
@@ -192,7 +197,7 @@ class Events:
             if just_elected:
                 raise ProblemError("unavailable", fault)
             self._refuse(event, 0.0, fault)
-        elif not self.admission(event, limit, self._office.schedule(picture)).accepts():
+        elif not self._fits(event, limit, picture):
             if picture.scheduler_silent and just_elected:
                 raise ProblemError("unavailable", "the scheduler's adapter has not reported yet")
             self._refuse_with_offer(event, limit, picture)
@@ -213,7 +218,7 @@ class Events:
 
     def _still_feasible(self, limit: Limit, pending: Pending, picture: Picture) -> bool:
         afresh = replace(limit, due=picture.now + limit.due - pending.since)
-        return self.admission(pending.event, afresh, self._office.schedule(picture)).accepts()
+        return self._fits(pending.event, afresh, picture)
 
     def _check_times(self, event: Event, now: LeaseTime, late: bool = True) -> None:
         calendar = self._office.clock.calendar(now)

@@ -306,7 +306,7 @@ class Leader:
         self.office.history.correct(self._observer.take_overcount_j())
         if self.watch.sample(picture):
             self._observer.learn(picture)
-            self.watch.trace(*self.seen())
+            self.watch.trace(picture)
             self._tell_followers()
 
     def _relocate(self, relocations: list[Relocation]) -> None:

@@ -109,7 +109,8 @@ class Observer:
         silent = ~responsive & ~off & ~roster.asleep
         metered = (verified | self._trimmed | roster.unregistered) & responsive & ~blind
         steady = metered & verified & ~capless & (phase != Phase.SAVING)
-        error_w = self._errors(level_w, steady & ~roster.unregistered, responsive, heard)
+        swing_w = draws.swing_w(seen_cap_w, running)
+        error_w = self._errors(level_w, swing_w, steady & ~roster.unregistered, responsive, heard)
         booting = roster.waking & ~fleet.dark
         lost = off & ~roster.asleep
         return Picture(
@@ -230,13 +231,17 @@ class Observer:
         self._error_w[changed[~trimmed]] = self._error_samples[changed[~trimmed]] = 0
         self._error_samples[changed] //= 2
 
-    def _errors(self, level_w: Floats, steady: Mask, responsive: Mask, heard: Floats) -> Floats:
+    def _errors(
+        self, level_w: Floats, swing_w: Floats, steady: Mask, responsive: Mask, heard: Floats
+    ) -> Floats:
         fresh = np.flatnonzero(steady & (heard > self._sampled_at + self._site.timing.renew_s / 2))
         self._sampled_at[fresh] = heard[fresh]
         self._error_samples[fresh] = samples = np.minimum(
             self._error_samples[fresh] + 1, ERROR_SAMPLES
         )
         seen_w = self._fleet.readings["draw_w"][fresh] - level_w[fresh]
+        # Swings have their own cover, so a reading is held against the nearer of the two phases.
+        seen_w -= np.sign(seen_w) * swing_w[fresh]
         self._error_w[fresh] += (seen_w - self._error_w[fresh]) / samples
         error_w = self._inventory.by_hall(self._error_w * responsive)
         return np.maximum(error_w, -TRUSTED_SHORTFALL * self._inventory.by_hall(level_w))
