@@ -132,7 +132,7 @@ class History:
 
     def correct(self, overcount_j: Floats) -> None:
         """Take energy, by hall, back out of the newest free reading."""
-        by_scope_j = np.append(overcount_j, overcount_j.sum())
+        by_scope_j = with_site(overcount_j)
         for scope in np.flatnonzero(self._is_free() & (by_scope_j > 0)):
             if free := self._free[scope]:
                 end_s, span_s, power_w = free[-1]
@@ -164,6 +164,10 @@ class History:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
                 self.seconds.append(second)
                 self._last = second.calendar_s + 0.5, np.array(second.power_w)
+
+
+def with_site(by_hall: Floats) -> Floats:
+    return np.append(by_hall, by_hall.sum())
 
 
 def _mean(readings: list[Second]) -> Second:

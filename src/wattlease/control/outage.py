@@ -3,11 +3,11 @@
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats
-from wattlease.control.history import BASELINE_S, History, Second
+from wattlease.control.history import BASELINE_S, History, Second, with_site
+from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.limits import lead_s
 from wattlease.control.office import Office
 from wattlease.model.leases import Tally
-from wattlease.model.site import SILENT_SHARE
 from wattlease.model.timing import LeaseTime
 
 STEP_S = 0.5
@@ -47,18 +47,29 @@ class Outage:
         power_w[:, -1] = overhead_w
         for (_, hall), (at, part_w) in zip(parts, known, strict=True):
             power_w[:, [hall, -1]] += np.interp(times, at, part_w)[:, None]
+        held_from = self._held_from()
+        for at, at_w in zip(times.tolist(), power_w - self._switched_off_w(), strict=True):
+            history.held |= at >= held_from
+            _add(history, clock.seconds(at), at_w, np.zeros_like(at_w))
+
+    def _switched_off_w(self) -> Floats:
+        """A tally goes on counting the last draw of a server that has been switched off."""
+        inventory, readings = self._office.inventory, self._office.fleet.readings
+        tallied_w = np.minimum(readings["draw_w"], inventory.safe_cap_w)
+        above_off_w = np.maximum(tallied_w - inventory.off_w, 0)
+        return with_site(inventory.by_hall(above_off_w * self._office.roster.confirmed_off))
+
+    def _held_from(self) -> Floats:
+        """For each hall, when an open event first held it down."""
+        office, inventory = self._office, self._office.inventory
         lead = lead_s(inventory.site.timing, inventory.site.ratings)
-        begins = [
-            (clock.lease_time(event.due) - lead, inventory.scope(event.request.hall))
-            for event in office.ledger.open_events.values()
-            if event.cancelled_at is None or (event.due - event.end).total_seconds() < lead
-        ]
-        for at, at_w in zip(times.tolist(), power_w, strict=True):
-            for begin, scope in begins:
-                history.held[scope if scope >= 0 else slice(None)] |= at >= begin
-            # A tally does not say how much of it is fresh, so it can show a miss but no more.
-            least_w = np.append(at_w[:-1], at_w[:-1].sum()) * (1 - SILENT_SHARE)
-            _add(history, clock.seconds(at), at_w, least_w)
+        held_from = np.full(inventory.halls, NEVER)
+        for event in office.ledger.open_events.values():
+            if event.cancelled_at is None or (event.due - event.end).total_seconds() < lead:
+                scope = inventory.scope(event.request.hall)
+                halls = held_from[slice(None) if scope == WHOLE_SITE else slice(scope, scope + 1)]
+                np.minimum(halls, office.clock.lease_time(event.due) - lead, out=halls)
+        return held_from
 
 
 def run_down_w(office: Office, capped_w: Floats, now: LeaseTime) -> Floats:

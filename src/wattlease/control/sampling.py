@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.history import Contact, Second
+from wattlease.control.history import Contact, Second, with_site
 from wattlease.control.office import Office
 from wattlease.control.outage import run_down_w
 from wattlease.control.picture import Picture
@@ -50,8 +50,7 @@ class Sampler:
         return sample
 
     def _by_scope(self, values: Floats | Mask) -> Floats:
-        by_hall = self._inventory.by_hall(values)
-        return np.append(by_hall, by_hall.sum())
+        return with_site(self._inventory.by_hall(values))
 
     def _bounds(self, picture: Picture) -> Bounds:
         estimate_w = picture.estimate_w

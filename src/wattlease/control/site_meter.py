@@ -11,9 +11,9 @@ from wattlease.control.inventory import WHOLE_SITE, Inventory
 from wattlease.control.picture import Picture
 from wattlease.model.timing import LeaseTime
 
-GAIN = 0.1
-STEADY_SHARE = 0.8
-"""The overhead is trimmed only while this share of servers have settled readings."""
+AVERAGED_READINGS = 5
+CHANGING_SHARE = 0.2
+"""The overhead is trimmed only while fewer servers than this are changing their draw."""
 TIMED_READINGS = 5
 LATE_S = 2.0
 """A reading stands for its polling period and this much more."""
@@ -51,6 +51,7 @@ class SiteMeter:
         self.overhead_w = 0.0
         self._beyond_w = 0.0
         """The same by the last reading alone."""
+        self._averaged = AVERAGED_READINGS
         self._believed_at: LeaseTime | None = None
         self._contradiction: str | None = None
         self._contradicted_at = LONG_AGO
@@ -142,7 +143,8 @@ class SiteMeter:
 
     def _believe(self, beyond_w: float, picture: Picture, now: LeaseTime) -> None:
         if self.fault(now):
-            self.overhead_w = beyond_w
-        elif picture.metered.mean() > STEADY_SHARE:
-            self.overhead_w += GAIN * (beyond_w - self.overhead_w)
+            self.overhead_w, self._averaged = beyond_w, 0
+        if (picture.responsive & ~picture.metered).mean() < CHANGING_SHARE:
+            self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
+            self.overhead_w += (beyond_w - self.overhead_w) / self._averaged
         self._beyond_w, self._believed_at, self._contradiction = beyond_w, now, None

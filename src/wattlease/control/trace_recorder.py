@@ -137,7 +137,7 @@ class TraceRecorder:
 
     def _is_over(self, event: Event, calendar: datetime) -> bool:
         name, after_s = event.request.id, (calendar - event.end).total_seconds()
-        if after_s <= JUDGED_AFTER_S or name in self._office.limits:
+        if after_s <= JUDGED_AFTER_S or name in self._office.commitments:
             return False
         held, scope = self._office.history.held, self._recordings[name].scope
         back = not (held.any() if scope == WHOLE_SITE else held[scope])

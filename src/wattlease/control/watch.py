@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats
+from wattlease.control.arrays import LONG_AGO
 from wattlease.control.limits import Limit
 from wattlease.control.office import Office
 from wattlease.control.picture import Picture
@@ -64,6 +64,6 @@ class Watch:
             self.recorder.note(progress, now)
         return history.add(self._sampler.take(picture, self.work_share))
 
-    def trace(self, picture: Picture, speeds: Floats | None = None) -> None:
+    def trace(self, picture: Picture) -> None:
         """Once a second: log what the open events have seen."""
         self.recorder.tick(picture.now)

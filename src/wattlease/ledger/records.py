@@ -107,9 +107,12 @@ class Event(Struct, gc=False):
 
     def spans(self) -> list[tuple[datetime, datetime, float]]:
         """The window's parts: from when and until when, and the power owed."""
-        spans, since = [], self.due
+        spans: list[tuple[datetime, datetime, float]] = []
+        since = self.due
         for step in (*self.steps, Step(self.end, self.owed_w)):
             if (until := min(step.until, self.end)) > since:
+                if spans and spans[-1][2] == step.owed_w:
+                    since = spans.pop()[0]
                 spans.append((since, until, step.owed_w))
                 since = until
         return spans

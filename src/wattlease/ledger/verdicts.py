@@ -40,12 +40,15 @@ class Judge:
         if point.offset_s > self._closes_s + READING_AGE_S:
             self.conclude()
             return
-        since_s, _, owed_w = next(
+        since_s, until_s, owed_w = next(
             (span for span in self._spans if point.offset_s <= span[1]), self._spans[-1]
         )
         least_w = point.power_w - point.estimated_w if point.least_w is None else point.least_w
         if since_s + self._blur_s <= point.offset_s <= self._closes_s:
-            self._weigh(point.power_w, least_w, owed_w)
+            self._event.missed |= least_w > owed_w * (1 + TARGET_SLACK)
+            # Power is let up at once, so a sample that outlasts its target casts no doubt.
+            if point.offset_s + self._blur_s * self._bounded <= until_s:
+                self._weigh(point.power_w, least_w, owed_w)
         of_the_window = point.offset_s >= self._opens_s + READING_AGE_S
         if point.most_w is None or (of_the_window and point.most_w <= owed_w * (1 + TARGET_SLACK)):
             self._evidence.shown_until_s = point.offset_s
@@ -58,12 +61,12 @@ class Judge:
         if self._spans and not event.judged and self._bounded:
             event.fell_short = evidence.least_excess_j > 0
             event.unwatched |= evidence.excess_j > 0 and not event.fell_short
-            event.unwatched |= evidence.shown_s < LEAST_SHOWN * (self._closes_s - self._opens_s)
+            readable_s = max(self._closes_s - self._opens_s - READING_AGE_S, 0.0)
+            event.unwatched |= evidence.shown_s <= LEAST_SHOWN * readable_s
         event.judged, event.evidence = True, None
 
     def _weigh(self, power_w: float, least_w: float, owed_w: float) -> None:
         limit_w = owed_w * (1 + TARGET_SLACK)
-        self._event.missed |= least_w > limit_w
         # An excess that is only an estimate proves nothing either way.
         self._event.unwatched |= least_w <= limit_w < power_w
         self._evidence.excess_j += (power_w - owed_w) * SAMPLE_S
