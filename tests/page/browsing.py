@@ -49,3 +49,11 @@ def asked(cluster, kind):
 
 def submitted(cluster):
     return [request.event for request in asked(cluster, api.SubmitEvent)]
+
+
+def amend(page, **fields):
+    if not page.is_visible("#amend"):
+        page.get_by_role("button", name="Amend", exact=True).click()
+    for name, value in fields.items():
+        page.fill(f"[name=new-{name}]", value)
+    page.click("#amend-send")

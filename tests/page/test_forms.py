@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.api.fakes import NO_LEADER, NOON, canned, event_view
 from tests.page.browsing import (
+    amend,
     asked,
     event,
     script,
@@ -217,14 +218,6 @@ def test_a_submission_that_never_arrived_can_be_sent_again_after_a_reload(page, 
     wait_for(page, OUTCOME, "Accepted")
     assert set(submitted(cluster)) == {made.request for made in book.events.values()}
     assert not page.is_visible("#unanswered")
-
-
-def amend(page, **fields):
-    if not page.is_visible("#amend"):
-        page.get_by_role("button", name="Amend", exact=True).click()
-    for name, value in fields.items():
-        page.fill(f"[name=new-{name}]", value)
-    page.click("#amend-send")
 
 
 def test_an_open_event_is_extended_shortened_and_deepened(page, cluster):
