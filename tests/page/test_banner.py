@@ -139,7 +139,7 @@ def test_the_offer_names_its_scope_and_baseline(page, cluster):
     cluster.answer(answer)
     visit(page, cluster)
     wait_for(page, "#offer-panel", "for the whole site, from its baseline of 38.00 MW")
-    assert "40.00 MW" in wait_for(page, "#power-panel", "Baseline of “peak”")
+    assert "40.00 MW" in wait_for(page, "#power-panel", "Event's baseline")
     page.select_option("#scope", "south")
     offer = wait_for(page, "#offer-panel", "for hall south, from its baseline of 12.00 MW")
     assert "4.99 MW\t7.01 MW" in offer

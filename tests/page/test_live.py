@@ -175,6 +175,8 @@ def test_parking_for_an_event_is_called_shedding(page, tmp_path):
         visit_a_follower(page, box)
         assert box.client.submit_event(EventRequest("deep", 80, 60, 0.2)).result == "accepted"
         wait_for(page, "#jobs", "parked")
+        page.reload()
+        wait_for(page, "#detail", "is due in")
         assert (text_of(page, "#headline"), tone(page)) == ("Shedding", "busy")
 
 

@@ -2,7 +2,7 @@
 import { Feed, get } from "./api.js";
 import { PowerChart } from "./chart.js";
 import { byId, setText } from "./dom.js";
-import { bindingEvent, isOpen, neverOpened, owedMw, quoted } from "./terms.js";
+import { bindingEvent, isOpen, neverOpened, owedMw } from "./terms.js";
 import { percent, power, seconds } from "./units.js";
 
 const KEPT_S = 900;
@@ -62,9 +62,9 @@ export class PowerPanel {
     setText("now-mw", power(power_mw));
     setText("target-mw", power(binding ? owedMw(binding, atS) : target_mw));
     setText("target-title", binding && !isOpen(binding, atS) ? "Target, not yet due" : "Target");
-    setText("baseline-title", binding ? `Baseline of ${quoted(binding.id)}` : "Baseline");
+    setText("baseline-title", binding ? "Event's baseline" : "Baseline");
     setText("baseline-mw", power(baseline));
-    setText("estimated-mw", power((hall ? samples.at(-1) : status)?.estimated_mw));
+    setText("estimated-mw", power(samples.at(-1)?.estimated_mw));
     setText("work-title", status.unregistered_servers || status.scheduler_silent ? "Known jobs' rate of work" : "Site's rate of work");
     setText("work-share", percent(status.work_share));
     setText("doing", status.doing && `The leader's last step: ${status.doing}`);

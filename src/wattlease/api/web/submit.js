@@ -38,6 +38,7 @@ export class SubmitForm {
   #following = null;
   #sending = false;
   #round = 0;
+  #lostRound = null;
   #status = null;
 
   // `onChange` is null for a token that may not submit.
@@ -72,7 +73,7 @@ export class SubmitForm {
     const [{ name }, request] = [this.#fields, this.unanswered.request];
     if (request) Object.assign(name, { value: request.id, readOnly: true });
     else this.#release();
-    this.unanswered.show(this.#status);
+    this.unanswered.show(this.#status).then((found) => found && this.#round === this.#lostRound && this.#say("idle"));
   }
 
   #release() {
@@ -162,9 +163,8 @@ export class SubmitForm {
 
   #fail(request, earlier, error) {
     if (error.undecided) {
-      this.#say("bad", "No answer: it may have been accepted.", explain(error, this.#fields));
+      this.#lostRound = this.#say("bad", "No answer: it may have been accepted.", explain(error, this.#fields));
       this.#allow(request);
-      this.#following = request.id;
       return;
     }
     // This copy changed nothing, which says nothing of an earlier one.

@@ -1,5 +1,5 @@
 // An event's terms, and the cluster's answers about them, in words.
-import { duration, instant, power, seconds, spansOf } from "./units.js";
+import { duration, instant, moment, power, seconds, spansOf } from "./units.js";
 
 // Isolated, so that a name's own direction marks cannot reorder the words around it.
 const isolated = (name) => `\u2068${name}\u2069`;
@@ -47,8 +47,7 @@ export function requestTerms(request) {
 }
 
 export function eventTerms(event) {
-  const [opens, closes] = [event.due, event.end].map(instant);
-  const timing = `starting ${instant(event.start)}. The window runs from ${opens} to ${closes}`;
+  const timing = `starting ${instant(event.start)}. The window runs from ${moment(event.due)} to ${moment(event.end)}`;
   return `For ${scopeName(event.request.hall)}: ${amount(event.request)}, ${timing}.`;
 }
 

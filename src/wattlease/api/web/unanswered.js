@@ -45,6 +45,7 @@ export class Unanswered {
     byId("unanswered").hidden = true;
   }
 
+  // Gives the event, once it is found.
   async show(status) {
     const [record, stored] = [this.#record, this.stored];
     const event = record && status && (await findEvent(record.request.id, status).catch(() => null));
@@ -64,5 +65,6 @@ export class Unanswered {
       const safe = "The form keeps that id, so nothing can count twice.";
       setOutcome("unanswered-outcome", "warn", `No answer came for ${quoted(request.id)}. ${fate}`, requestTerms(request), safe);
     }
+    return event;
   }
 }
