@@ -57,7 +57,6 @@ function windowCell(event) {
 }
 
 function verdictCell(event) {
-  if (event.result === "refused") return cell(chip("idle", "refused"), note(eventRefusal(event)));
   const verdict = event.verdict === "pending" && event.unwatched ? "unknown" : event.verdict;
   const why = event.fell_short ? note("the mean was over the target") : null;
   if (verdict in VERDICT_TONES) return cell(chip(VERDICT_TONES[verdict], verdict), note(event.state), why);
@@ -65,7 +64,6 @@ function verdictCell(event) {
 }
 
 function actionsCell(event, actions) {
-  if (event.result === "refused") return cell();
   const changes = Object.entries(isLive(event) ? actions : {});
   const tables = CSV_TABLES.map((name) => linkButton(name, () => save(event, `${name}.csv`)));
   return element(
@@ -77,9 +75,13 @@ function actionsCell(event, actions) {
   );
 }
 
+const refusalCell = (event) =>
+  Object.assign(cell(chip("idle", "refused"), note(`At the time: ${eventRefusal(event)}`)), { colSpan: 2 });
+
 function eventRow(event, actions) {
   const name = cell(named(event.id), note("by ", named(event.submitted_by)));
-  return row(name, termsCell(event), windowCell(event), verdictCell(event), actionsCell(event, actions));
+  const rest = event.result === "refused" ? [refusalCell(event)] : [verdictCell(event), actionsCell(event, actions)];
+  return row(name, termsCell(event), windowCell(event), ...rest);
 }
 
 // `actions` are what this token may do to a live event, by the name of the button.

@@ -81,6 +81,7 @@ class Page {
     this.#showVerdict(this.verdict);
     setText("served-by", `served by ${this.context.controller}; the leader is ${status.leader}`);
     this.#offerHalls(status.halls.map(({ name }) => [`Hall ${name}`, name]));
+    if (!document.hidden) this.power.show(status, this.offer.value, seconds(status.at));
     showAlerts(status);
     showHalls(status);
     showEvents(status.events, this.actions);
