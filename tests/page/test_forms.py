@@ -263,7 +263,7 @@ def test_an_amendment_that_is_refused_lost_or_overtaken_says_so(page, cluster):
     script(cluster, GetStatus=status_with(theirs), AmendEvent=api.Problem("conflict", "overtaken"))
     wait_for(page, "#amend-terms", "drop by 9.00 MW")
     amend(page)
-    wait_for(page, "#amend-outcome", "Not amended")
+    assert "terms have changed" in wait_for(page, "#amend-outcome", "Not amended")
     assert {request.revision for request in asked(cluster, api.AmendEvent)} == {1}
 
 

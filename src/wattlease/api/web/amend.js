@@ -20,6 +20,7 @@ export class AmendDialog {
   // As it was when the fields were filled: its revision keeps us from undoing another's amendment.
   #event = null;
   #open = false;
+  #overtaken = false;
 
   constructor(bounds, onChange) {
     Object.assign(this, { bounds, onChange });
@@ -53,6 +54,7 @@ export class AmendDialog {
 
   #describe(event) {
     this.#open = event.state === "holding";
+    this.#overtaken = event.revision !== this.#event.revision;
     setText("amend-id", event.id);
     const terms = `${eventTerms(event)} A drop counts from ${power(event.baseline_mw)}.`;
     setText("amend-terms", isLive(event) ? terms : answerAbout(event)[1]);
@@ -88,7 +90,9 @@ export class AmendDialog {
     } catch (error) {
       byId("amend-controls").disabled = false;
       const again = "No answer: it may have been amended. It is safe to try again.";
-      this.#fail(event, "bad", error.undecided ? again : "Not amended.", explain(error, this.#fields));
+      const overtaken = error.code === "conflict" && this.#overtaken;
+      const why = overtaken ? "Its terms have changed since this was opened. Open it again." : explain(error, this.#fields);
+      this.#fail(event, "bad", error.undecided ? again : "Not amended.", why);
     } finally {
       byId("amend-controls").disabled = false;
       this.onChange();
