@@ -63,10 +63,11 @@ def test_an_excess_is_remembered_before_the_log_has_it_and_after_a_reload(page, 
 def test_after_an_outage_the_banner_waits_for_the_logs_word(page, cluster):
     show(page, cluster, status_with(PEAK))
     wait_for(page, "#headline", "Promise being kept")
-    cluster.answer(lambda _: None)
+    page.route("**/v1/status", lambda route: route.abort("timedout"))
     assert "c0, which serves this page, answers" in wait_for(page, "#verdict", "No fresh data")
     assert "leader" not in text_of(page, "#served-by")
     script(cluster, GetStatus=status_with(PEAK, at=PEAK.due + MINUTE))
+    page.unroute("**/v1/status")
     wait_for(page, "#headline", "checking the time with no data")
     script(cluster, GetStatus=status_with(PEAK, at=PEAK.due + 2 * MINUTE))
     wait_for(page, "#headline", "Promise being kept")
