@@ -274,6 +274,9 @@ def test_the_cgroup_mount_point_comes_from_the_mount_table():
     first = "cgroup /sys/fs/cgroup/cpu cgroup rw,cpu 0 0\n"
     table = first + "cgroup2 /mnt/odd\\040place cgroup2 rw 0 0\n"
     assert cgroup_parent(table, "1:cpu:/x\n0::/\n") == Path("/mnt/odd place")
+    assert cgroup_parent(table, "0::/a.slice/b.service\n") == Path(
+        "/mnt/odd place/a.slice/b.service"
+    )
     assert cgroup_parent(first, "1:cpu:/x\n") is None
 
 

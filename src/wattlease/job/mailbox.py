@@ -79,3 +79,9 @@ def replace_file(path: Path, content: bytes, *, mode: int = 0o644, durable: bool
             file.flush()
             os.fsync(file.fileno())
     draft.replace(path)
+    if durable:
+        folder = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)

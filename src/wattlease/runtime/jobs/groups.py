@@ -102,16 +102,15 @@ class Cgroup(Group):
     @classmethod
     def create(cls, name: str) -> "Cgroup | None":
         """None where no cgroup v2 with a freezer is writable."""
-        parent = cgroup_parent(
-            Path("/proc/self/mounts").read_text(), Path("/proc/self/cgroup").read_text()
-        )
+        tables = (Path("/proc/self", table).read_bytes() for table in ("mounts", "cgroup"))
+        parent = cgroup_parent(*map(os.fsdecode, tables))
         if parent is None:
             return None
         group = cls(parent / name)
         try:
             group.job.mkdir(parents=True, exist_ok=True)
             group.keeper.mkdir(exist_ok=True)
-            (group.job / "cgroup.freeze").write_text("0")
+            (group.job / "cgroup.freeze").write_bytes(b"0")
         except OSError:
             group.remove()
             return None
@@ -144,12 +143,12 @@ class Cgroup(Group):
 
     def _set_frozen(self, value: str) -> None:
         with _unless_removed():
-            (self.job / "cgroup.freeze").write_text(value)
+            (self.job / "cgroup.freeze").write_text(value, "ascii")
 
     @staticmethod
     def _read(path: Path) -> str:
         with _unless_removed():
-            return path.read_text()
+            return path.read_text("ascii")
         return ""
 
 
@@ -164,13 +163,11 @@ def _unless_removed() -> Iterator[None]:
 
 
 def cgroup_parent(mount_table: str, membership: str) -> Path | None:
-    """Root's jobs go at the top, out of the agent's service. Others need a delegated cgroup."""
+    """The agent's own cgroup, which its unit delegates to it."""
     mounts = [line.split() for line in mount_table.splitlines()]
     points = [point for _, point, kind, *_ in mounts if kind == "cgroup2"]
     if not points:
         return None
     top = Path(re.sub(r"\\([0-7]{3})", lambda escape: chr(int(escape[1], 8)), points[-1]))
-    if os.geteuid() == 0:
-        return top
     own = re.search(r"^0::/(.*)$", membership, re.MULTILINE)
     return top / own[1] if own else None

@@ -72,7 +72,7 @@ def _become_job(folder: RankFolder, launch: Launch, output: int) -> NoReturn:
 
 def _confine(folder: RankFolder, launch: Launch) -> None:
     if launch.cgroup is not None:
-        (Cgroup(Path(launch.cgroup)).job / "cgroup.procs").write_text("0")
+        (Cgroup(Path(launch.cgroup)).job / "cgroup.procs").write_bytes(b"0")
     # A pause or a stop that came before this process existed has signalled nobody.
     while launch.start.spec.pause == "freeze" and folder.paused.exists():
         time.sleep(0.05)
@@ -93,7 +93,7 @@ def _shed_inheritance() -> None:
     os.umask(0o022)
     os.nice(max(0, -os.nice(0)))
     oom_score = Path("/proc/self/oom_score_adj")
-    oom_score.write_text(str(max(0, int(oom_score.read_text()))))
+    oom_score.write_bytes(b"%d" % max(0, int(oom_score.read_bytes())))
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
         signal.signal(number, signal.SIG_DFL)
