@@ -18,6 +18,7 @@ class Process(NamedTuple):
     started: int
     """Clock ticks after boot. With the pid it names one process, though pids are used again."""
     parent: int
+    session: int
     state: str
     name: str
 
@@ -34,7 +35,7 @@ def look(pid: int) -> Process | None:
     if not fields or (fields[0] in b"ZX" and int(fields[17]) <= 1):
         return None
     name = head.partition(b"(")[2].decode(errors="replace")
-    return Process(pid, int(fields[19]), int(fields[1]), fields[0].decode(), name)
+    return Process(pid, int(fields[19]), int(fields[1]), int(fields[3]), fields[0].decode(), name)
 
 
 def look_again(pid: int, started: int) -> Process | None:
@@ -60,6 +61,23 @@ def descendants(roots: Iterable[int], table: list[Process]) -> list[Process]:
 
 def has_variable(pid: int, name: str, value: str) -> bool:
     return os.fsencode(f"{name}={value}") in _read(f"/proc/{pid}/environ").split(b"\0")
+
+
+def cgroups(pid: int) -> list[str]:
+    """One `HIERARCHY:CONTROLLERS:PATH` for each hierarchy."""
+    return os.fsdecode(_read(f"/proc/{pid}/cgroup")).splitlines()
+
+
+def socket_paths(pid: int) -> list[str]:
+    """Where the process's Unix sockets are bound."""
+    held = set()
+    with suppress(OSError):
+        for handle in os.listdir(f"/proc/{pid}/fd"):
+            with suppress(OSError):
+                held.add(os.readlink(f"/proc/{pid}/fd/{handle}"))
+    lines = os.fsdecode(_read(f"/proc/{pid}/net/unix")).splitlines()
+    rows = (line.split(maxsplit=7) for line in lines)
+    return [row[7] for row in rows if row[7:] and f"socket:[{row[6]}]" in held]
 
 
 def title(pid: int) -> str:

@@ -98,7 +98,7 @@ class ProcessRunner:
             if spec.external is None:
                 self._spawn(start, folder, record)
             else:
-                SlurmJob(spec.external, self._server)
+                SlurmJob(spec.external, self._server, folder.note)
                 self._write(msgspec.structs.replace(record, external=spec.external))
         except (OSError, ValueError) as error:
             folder.note(f"cannot start the job: {error}")
@@ -185,7 +185,7 @@ class ProcessRunner:
         if record.boot != self._boot:
             return Family((0, 0), folder.folder)  # Pids and start times mean nothing now.
         if record.external is not None:
-            return SlurmJob(record.external, self._server)
+            return SlurmJob(record.external, self._server, folder.note)
         if record.cgroup is not None:
             return Cgroup(Path(record.cgroup))
         return Family(record.keeper, folder.folder)
@@ -227,7 +227,7 @@ class ProcessRunner:
             raise ChildProcessError("its keeper ended at once")
         with keeper.stdin as go:
             if cgroup is not None:
-                (cgroup.keeper / "cgroup.procs").write_text(str(keeper.pid))
+                (cgroup.keeper / "cgroup.procs").write_text(str(keeper.pid), "ascii")
             identity = (found.pid, found.started)
             self._write(msgspec.structs.replace(record, cgroup=path, keeper=identity))
             go.write(b"1")
