@@ -24,7 +24,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A commitment of {{ $labels.site }} is at risk"
-          action: "Look for silent and stuck servers in `wattlease status`, and warn the grid."
+          action: "`wattlease status` names each event and why. Mend that, or warn the grid."
 
       - alert: WattleaseEventMissed
         expr: max by (site) (wattlease_events_missed) > 0
@@ -32,6 +32,30 @@ groups:
         annotations:
           summary: "{{ $labels.site }} passed the limit of an event that is still running"
           action: "`wattlease event report ID` shows when, and by how much."
+
+      - alert: WattleaseSchedulerSilent
+        expr: max by (site) (wattlease_scheduler_silent) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The Slurm adapter of {{ $labels.site }} is not reporting"
+          action: "Start wattlease-slurm, or slurmctld. Until then no job is registered or lent time."
+
+      - alert: WattleaseUnregisteredLoad
+        expr: max by (site) (wattlease_unregistered_servers) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} servers in {{ $labels.site }} draw power for no known job"
+          action: "Only caps can move that load. Look for work outside the scheduler, and in the adapter's log."
+
+      - alert: WattleaseSiteMeterFault
+        expr: max by (site) (wattlease_site_meter_fault) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The site meter of {{ $labels.site }} is not believed"
+          action: "`wattlease status` says why. Check the meter and its entry in the site file."
 
       # The sum falls when an agent restarts, which increase() would take for a counter's reset.
       - alert: WattleaseLeasesLapsed

@@ -100,6 +100,7 @@ class Metrics:
 
 def _add_site(scrape: _Scrape, status: Status) -> None:
     _add_power(scrape, status)
+    _add_doubts(scrape, status)
     for name, text, value in (
         ("at_risk", "Whether a commitment is at risk.", status.at_risk),
         ("work_ratio", "The rate of work over that with nothing held back.", status.work_share),
@@ -123,6 +124,17 @@ def _add_site(scrape: _Scrape, status: Status) -> None:
         ("store", {node.name: node.up for node in status.stores}),
     ):
         scrape.by("name", f"{kind}_up", f"Whether the leader hears from a {kind}.", up)
+
+
+def _add_doubts(scrape: _Scrape, status: Status) -> None:
+    for name, text, value in (
+        ("scheduler_silent", "Whether a scheduler's adapter is silent.", status.scheduler_silent),
+        ("unregistered_servers", "Busy servers with no known job.", status.unregistered_servers),
+        ("site_meter_fault", "Whether the site meter is doubted.", bool(status.site_meter_fault)),
+    ):
+        scrape.gauge(name, text, value)
+    risks = dict.fromkeys((risk.id for risk in status.risks), 1)
+    scrape.by("event", "event_at_risk", "1 for each commitment that could be missed.", risks)
 
 
 def _add_power(scrape: _Scrape, status: Status) -> None:

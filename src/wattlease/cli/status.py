@@ -31,6 +31,7 @@ if TYPE_CHECKING:
     from wattlease.api.blocking import Client
     from wattlease.model.views import PeerView, ServerCounts, Status
 
+RISKS_SHOWN = 5
 WATCH_S = 1.0
 STALE_S = 2.0
 """Long enough for a controller without a leader to say so."""
@@ -113,8 +114,16 @@ def render(status: "Status") -> "RenderableType":
 
 
 def _alarms(status: "Status") -> Iterator[str]:
-    if status.at_risk:
+    for risk in status.risks[:RISKS_SHOWN]:
+        yield f"Event {risk.id}{f' in {risk.hall}' if risk.hall else ''} is at risk: {risk.why}"
+    if more := len(status.risks[RISKS_SHOWN:]):
+        yield f"More events at risk: {more}."
+    if status.at_risk and not status.risks:
         yield "A commitment is at risk."
+    if status.scheduler_silent:
+        yield "The Slurm adapter is not reporting: new jobs are not registered or lent time."
+    if status.site_meter_fault:
+        yield f"The site meter is not believed: {status.site_meter_fault}"
     if status.stranded_jobs:
         yield f"Stranded jobs: {status.stranded_jobs}. See `wattlease job list --state stranded`."
     if status.lost_copies:
@@ -134,6 +143,7 @@ def _summary(status: "Status") -> "RenderableType":
         ("work", f"{status.work_share:.1%} of the full rate"),
         ("doing", status.doing),
         ("servers", _servers(status.servers)),
+        ("unregistered", _unregistered(status.unregistered_servers)),
         ("jobs", counts(status.jobs)),
         ("controllers", f"{controllers}; {status.leader} leads in term {status.term}"),
         ("relays", _peers(status.relays)),
@@ -145,6 +155,10 @@ def _servers(servers: "ServerCounts") -> str:
     from msgspec.structs import asdict
 
     return counts(asdict(servers))
+
+
+def _unregistered(servers: int) -> str | None:
+    return f"{servers} of the servers draw power for no known job" if servers else None
 
 
 def _peers(peers: "list[PeerView]") -> str:
