@@ -32,7 +32,7 @@ MinJobAge=3600
 
 
 class RealSlurm:
-    def __init__(self, folder: Path, nodes: list[str]) -> None:
+    def __init__(self, folder: Path, nodes: list[str], *settings: str) -> None:
         if {name for _, name in socket.if_nameindex()} & {"near", "far"} != {"near", "far"}:
             raise RuntimeError("start Slurm only in the namespaces that test_real_slurm.py makes")
         self.folder = folder
@@ -41,7 +41,8 @@ class RealSlurm:
             (folder / node).mkdir()
             address = f"NodeHostname=localhost NodeAddr=127.0.0.1 Port={17_000 + index}"
             lines.append(f"NodeName={node} {address} CPUs=2")
-        lines.append("PartitionName=batch Nodes=ALL Default=YES State=UP\n")
+        lines.append("PartitionName=batch Nodes=ALL Default=YES State=UP")
+        lines += [*settings, ""]
         (folder / "state").mkdir()
         (folder / "slurm.conf").write_text("\n".join(lines))
         (folder / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
@@ -54,7 +55,9 @@ class RealSlurm:
         self.run("slurmctld")
         for node in nodes:
             self.run("slurmd", "-N", node)
-        eventually(lambda: self.run("sinfo", "-hN", "-o%t").split() == ["idle"] * len(nodes))
+        eventually(
+            lambda: self.run("sinfo", "-hN", "-pbatch", "-o%t").split() == ["idle"] * len(nodes)
+        )
 
     def run(self, *command: str) -> str:
         return subprocess.check_output(command, cwd=self.folder, text=True)

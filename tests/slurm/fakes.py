@@ -1,17 +1,28 @@
 """A Slurm and a cluster in memory, on a clock that the test moves."""
 
+import math
+from collections import Counter
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from wattlease.adapters.slurm.adapter import Adapter
-from wattlease.adapters.slurm.ports import Hold, QueueEntry, SlurmError, SlurmNode
+from wattlease.adapters.slurm.holds import is_hold
+from wattlease.adapters.slurm.ports import (
+    Policy,
+    QueueEntry,
+    SlurmError,
+    SlurmNode,
+    SlurmReservation,
+    Step,
+)
 from wattlease.adapters.slurm.rules import slurm_settings
 from wattlease.api.errors import ApiError
 from wattlease.model.site import Server, ServerType, Site, Workload
-from wattlease.model.views import Page, Reservation
+from wattlease.model.views import Hold, Holds, Page, Reservation
 
+DAY_S = 86_400
 EPOCH = 1_800_000_000.0
 
 
@@ -32,42 +43,78 @@ def site_with(table: dict) -> Site:
 
 
 class FakeSlurm:
+    """Five nodes of two CPUs. Like backfill with no plan, it starts whatever fits."""
+
     def __init__(self) -> None:
         self.now = EPOCH
         self.jobs: dict[str, QueueEntry] = {}
-        self.hold: Hold | None = None
+        self.step_list: list[Step] = []
+        self.reserved: dict[str, SlurmReservation] = {}
+        self.settings = Policy()
         self.timed_out: list[str] = []
         self.unstartable: set[str] = set()
+        self.unchangeable: set[str] = set()
         self.down = False
 
     def add(self, id: int, *nodes: str, **fields) -> None:
         entry = QueueEntry(str(id), str(id), "RUNNING" if nodes else "PENDING", nodes=nodes)
-        usual = {"started_at": self.now, "partitions": ("batch",)}
+        usual = {"started_at": self.now, "partitions": ("batch",), "exclusive": True}
         self.jobs[entry.id] = replace(entry, **usual | fields)
+
+    def book(self, name: str, nodes: str, in_s: float, for_s: float, *flags: str) -> None:
+        span = self.now + in_s, self.now + in_s + for_s
+        self.reserved[name] = SlurmReservation(
+            name, frozenset(nodes.split()), *span, frozenset(flags)
+        )
 
     def change(self, id: str, **fields) -> None:
         self.jobs[id] = replace(self.jobs[id], **fields)
 
     def schedule(self) -> None:
         for job in list(self.jobs.values()):
-            free = tuple(node.name for node in self._nodes() if node.free)[: job.node_count]
-            if job.state != "PENDING":
-                if job.limit_min and self.now > job.started_at + 60 * job.limit_min:
-                    self.timed_out.append(self.jobs.pop(job.id).id)
-            elif len(free) == job.node_count and self._may_start(job):
-                self.change(job.id, state="RUNNING", nodes=free, started_at=self.now)
+            if job.state != "PENDING" and self._is_overdue(job):
+                doomed = [each.id for each in self.jobs.values() if each.whole == job.whole]
+                self.timed_out += [self.jobs.pop(id).id for id in doomed]
+        for job in sorted(
+            self.pending(False), key=lambda job: (not job.reservation, -job.priority)
+        ):
+            nodes = tuple(node.name for node in self._nodes() if self._may_use(job, node))
+            ready = job.reason == "None" and job.id not in self.unstartable
+            if ready and len(nodes) >= job.node_count:
+                nodes = nodes[: job.node_count]
+                self.change(job.id, state="RUNNING", nodes=nodes, started_at=self.now)
 
-    def _may_start(self, job: QueueEntry) -> bool:
-        held = self.held and job.reservation != self.hold.name
-        return not held and job.reason == "None" and job.id not in self.unstartable
+    def _is_overdue(self, job: QueueEntry) -> bool:
+        ends = [job.started_at + job.limit_s]
+        ends += [it.started_at + 60 * it.limit_min for it in self.step_list if it.job == job.id]
+        own = self.reserved.get(job.reservation)
+        return self.now > min(*ends, own.ends_at if own and "FLEX" not in own.flags else math.inf)
+
+    def _may_use(self, job: QueueEntry, node: SlurmNode) -> bool:
+        if node.idle_cpus < (node.cpus if job.exclusive else 1) or node.name in job.excluded:
+            return False
+        own = self.reserved.get(job.reservation)
+        if own and "OVERLAP" in own.flags:
+            return True
+        others = (
+            each for each in self.reserved.values() if each != own and node.name in each.nodes
+        )
+        crossed = any(each.overlaps(self.now, self.now + job.limit_s) for each in others)
+        return not crossed and (own is None or node.name in own.nodes)
+
+    @property
+    def holds(self) -> list[SlurmReservation]:
+        return [it for it in self.reserved.values() if is_hold(it) and it.ends_at > self.now]
 
     @property
     def held(self) -> bool:
-        return self.hold is not None and self.now < self.hold.ends_at
+        return any(hold.starts_at <= self.now for hold in self.holds)
 
     def _nodes(self) -> list[SlurmNode]:
-        busy = {node for job in self.jobs.values() for node in job.nodes}
-        return [SlurmNode(f"g{n}", "batch", f"g{n}" not in busy) for n in range(1, 6)]
+        used = Counter()
+        for job in self.jobs.values():
+            used.update(dict.fromkeys(job.nodes, 2 if job.exclusive else 1))
+        return [SlurmNode(f"g{n}", "batch", True, 2, 2 - used[f"g{n}"]) for n in range(1, 6)]
 
     def _answer(self, value):
         if self.down:
@@ -75,28 +122,42 @@ class FakeSlurm:
         return value
 
     def placed(self):
-        return self._answer([job for job in self.jobs.values() if job.state != "PENDING"])
+        jobs = [job for job in self.jobs.values() if job.state != "PENDING"]
+        return self._answer([replace(job, ends_at=job.started_at + job.limit_s) for job in jobs])
 
-    def pending(self):
-        return self._answer([job for job in self.jobs.values() if job.state == "PENDING"])
+    def pending(self, asked=True):
+        jobs = [job for job in self.jobs.values() if job.state == "PENDING"]
+        return self._answer(jobs) if asked else jobs
+
+    def steps(self):
+        return self._answer([step for step in self.step_list if step.job in self.jobs])
 
     def nodes(self):
         return self._answer(self._nodes())
 
-    def holds(self):
-        return self._answer([self.hold] if self.held else [])
+    def reservations(self):
+        return self._answer(list(self.reserved.values()))
 
-    def begin_hold(self, nodes, for_s):
-        self.hold = Hold(f"wattlease-{self.now}", self.now + for_s)
+    def policy(self):
+        return self._answer(self.settings)
 
-    def end_hold(self, hold, after_s):
-        self.hold = Hold(hold.name, self.now + after_s)
+    def reserve(self, name, nodes, starts_at, ends_at):
+        flags = frozenset({"FLEX", "OVERLAP"})
+        self.reserved[name] = SlurmReservation(name, frozenset(nodes), starts_at, ends_at, flags)
 
-    def admit(self, job, hold):
-        self.change(job.id, reservation=hold.name if hold else "")
+    def move_end(self, reservation, ends_at):
+        self.reserved[reservation.name] = replace(reservation, ends_at=ends_at)
 
-    def set_limit(self, job, limit_min, admin_comment):
-        self.change(job.id, limit_min=limit_min, admin_comment=admin_comment)
+    def lift(self, reservation):
+        del self.reserved[reservation.name]
+
+    def change_job(self, job, change):
+        if job.id in self.unchangeable:
+            raise SlurmError("Access/permission denied")
+        self.change(job.id, **{key: new for key, new in asdict(change).items() if new is not None})
+
+    def limit_step(self, step, limit_min):
+        self.step_list[self.step_list.index(step)] = replace(step, limit_min=limit_min)
 
 
 class FakeCluster:
@@ -105,33 +166,54 @@ class FakeCluster:
     def __init__(self, slurm: FakeSlurm) -> None:
         self._slurm = slurm
         self.views: dict[str, SimpleNamespace] = {}
-        self.window = (0.0, 0.0)
+        self.windows: list[tuple[float, float]] = []
+        self.capped: set[str] = set()
         self.grants = 0
+        self.most_servers = 5
+        self.asked: list[tuple] = []
         self.reserved: list[tuple[str, int]] = []
+        self.occupied: list[dict[str, float | None]] = []
         self.down = False
         self.lose_answers = False
         self.shown_as = "running"
 
     def begin_event(self, for_s: float) -> None:
-        self.window = (self._slurm.now, self._slurm.now + for_s)
+        self.windows = [(self._slurm.now, self._slurm.now + for_s)]
+
+    def book(self, in_s: float, for_s: float) -> None:
+        self.windows.append((self._slurm.now + in_s, self._slurm.now + in_s + for_s))
 
     @property
     def live(self) -> list[SimpleNamespace]:
         return [view for view in self.views.values() if view.state == "running"]
 
-    def _reach(self) -> bool:
-        """Whether the event is on, in which case every job that may be paused is."""
+    def _reach(self) -> None:
+        """While an event is on, every job that may be paused is."""
         if self.down:
             raise ApiError("unavailable", "no controller answers")
-        holding = self._slurm.now < self.window[1]
+        holding = any(since <= self._slurm.now < until for since, until in self.windows)
         for view in self.views.values():
-            view.action = "paused" if holding and view.spec.pause == "freeze" else "none"
-        return holding
+            view.action = "capped" if self.capped.intersection(view.servers) else "none"
+            if holding and view.spec.pause == "freeze":
+                view.action = "paused"
+
+    def _spans(self):
+        self._reach()
+        live = sorted(window for window in self.windows if window[1] > self._slurm.now)
+        return _date(self._slurm.now), [tuple(map(_date, window)) for window in live]
 
     def status(self):
-        at, start, end = (datetime.fromtimestamp(t, UTC) for t in (self._slurm.now, *self.window))
-        event = SimpleNamespace(state="holding" if self._reach() else "ended", start=start, end=end)
-        return SimpleNamespace(at=at, holding_starts=self._reach(), events=[event])
+        at, spans = self._spans()
+        events = [
+            SimpleNamespace(state="holding" if start <= at else "booked", start=start, end=end)
+            for start, end in spans
+        ]
+        return SimpleNamespace(at=at, events=events)
+
+    def report_occupancy(self, occupied):
+        at, spans = self._spans()
+        self.occupied.append({name: each.left_s for each in occupied for name in each.servers})
+        return Holds(at, [Hold(*span) for span in spans])
 
     def jobs(self, *, state=None, affected=False, offset=0, limit=100):
         self._reach()
@@ -147,22 +229,27 @@ class FakeCluster:
         if self.lose_answers:
             raise ApiError("unavailable", "the leader died")
 
-    def cancel_job(self, id):
+    def finish_job(self, id):
         self._reach()
-        self.views[id].state = "cancelled"
+        self.views[id].state = "done"
 
-    def reserve_start(self, workload, servers):
-        if self.grants == 0:
+    def reserve_start(self, workload, servers, **terms):
+        self.asked.append((servers, *terms.values()))
+        if self.grants == 0 or servers > self.most_servers:
             return Reservation(False, "no room")
         self.grants -= 1
         self.reserved.append((workload, servers))
         return Reservation(True, "")
 
 
+def _date(unix_s: float) -> datetime:
+    return datetime.fromtimestamp(unix_s, UTC)
+
+
 class World:
-    def __init__(self, **table) -> None:
+    def __init__(self, slurm=None, **table) -> None:
         self.site = site_with(table)
-        self.slurm = FakeSlurm()
+        self.slurm = slurm or FakeSlurm()
         self.cluster = FakeCluster(self.slurm)
         self.logged: list[str] = []
         self.restart()

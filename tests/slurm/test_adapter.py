@@ -1,14 +1,7 @@
 import pytest
 
 from tests.slurm.fakes import World
-from wattlease.adapters.slurm.commands import parse_queue
-from wattlease.adapters.slurm.ports import SlurmError
-from wattlease.adapters.slurm.starts import LINGER_S
-
-
-@pytest.fixture
-def world() -> World:
-    return World(default={"pause": "freeze"})
+from wattlease.adapters.slurm.holds import LINGER_S
 
 
 def test_jobs_are_registered_once_and_let_go_when_they_end(world):
@@ -50,7 +43,8 @@ def test_nothing_is_let_go_because_slurm_is_silent(world):
     world.run()
     world.slurm.down = True
     world.run(20)
-    assert len(world.registered()) == 1 and world.logged.count("step_failed") == 2
+    assert len(world.registered()) == 1 and world.logged.count("step_failed") == 1
+    assert len(world.cluster.occupied) == 1
 
 
 def test_a_job_is_split_by_hall_and_type_and_foreign_nodes_are_left_out(world):
@@ -208,15 +202,3 @@ def test_limits_keep_ahead_while_no_controller_answers(world):
     world.cluster.down = False
     world.run()
     assert world.slurm.jobs["1"].limit_min == 62 and world.slurm.timed_out == ["2"]
-
-
-def test_a_comment_cannot_forge_a_row_of_the_queue():
-    forged = "x|\n9|9|RUNNING|None|g5|"
-    cells = ["7", "3_1", "RUNNING", "None", "g[1-2]", "2", "1-02:03:00", "17", "5", "(null)", "p,q"]
-    [job] = parse_queue("~~".join([*cells, "low", forged, "(null)", "\n"]), "~~")
-    assert (job.id, job.handle, job.nodes, job.limit_min) == ("7", "3_1", ("g1", "g2"), 1563)
-    assert (job.comment, job.admin_comment, job.partitions) == (forged, "", ("p", "q"))
-    assert parse_queue("", "~~") == []
-    for garbled in ("7~~3~~\n", "slurm_load_jobs error\n"):
-        with pytest.raises(SlurmError):
-            parse_queue(garbled, "~~")

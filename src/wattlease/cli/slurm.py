@@ -7,7 +7,7 @@ from wattlease.cli.terminal import Exit, fail
 
 
 def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) -> None:
-    """Register Slurm's jobs and hold its starts during events, until SIGTERM.
+    """Register Slurm's jobs and hold the starts that could meet an event, until SIGTERM.
 
     Run one for a site, as a Slurm administrator, with an operator token.
     """
@@ -39,6 +39,7 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
     with connect(config) as client:
         adapter = Adapter(site, settings, slurm, client, log)
         while not stop.is_set():
+            next_at = time.monotonic() + settings.poll_s
             adapter.step(time.time())
-            stop.wait(settings.poll_s)
+            stop.wait(next_at - time.monotonic())
     log("stopped")

@@ -2,39 +2,26 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import NamedTuple
 
+from wattlease.adapters.slurm.gate import Gate
+from wattlease.adapters.slurm.grants import Grants
+from wattlease.adapters.slurm.holds import Span
 from wattlease.adapters.slurm.limits import Limits
-from wattlease.adapters.slurm.ports import Cluster, Log, QueueEntry, Slurm, SlurmError
-from wattlease.adapters.slurm.registry import Registry, slurm_id, slurm_jobs
+from wattlease.adapters.slurm.loans import Outlook
+from wattlease.adapters.slurm.ports import Cluster, Log, Policy, QueueEntry, Slurm, SlurmError
+from wattlease.adapters.slurm.registry import Registry, slurm_jobs
 from wattlease.adapters.slurm.rules import Rules, SlurmSettings
+from wattlease.adapters.slurm.slowing import Slowing, outlook_of
 from wattlease.adapters.slurm.starts import Starts
+from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError
 from wattlease.model.site import Site
 from wattlease.model.views import Status
 
-SOON_S = 900.0
-"""A booked event that starts within this counts as a reason for the present hold."""
 OUTAGE_S = 30.0
 """With the cluster silent for this long, every job counts as held back: leases have lapsed."""
+POLICY_S = 60.0
 REPEAT_S = 30.0
-
-
-class Outlook(NamedTuple):
-    """Whether starts are held, and the span of the events behind that, on our own clock."""
-
-    holding: bool
-    since: float
-    until: float
-
-    @classmethod
-    def of(cls, status: Status, now: float) -> "Outlook":
-        times = [now]
-        for event in status.events if status.holding_starts else ():
-            start, end = (now + (at - status.at).total_seconds() for at in (event.start, event.end))
-            if event.state in ("booked", "shedding", "holding") and start < now + SOON_S:
-                times += [start, end]
-        return cls(status.holding_starts, min(times), max(times))
 
 
 class Adapter:
@@ -43,52 +30,85 @@ class Adapter:
     ) -> None:
         rules = Rules(site, settings)
         self._site = site
+        self._gap_s = settings.poll_s + OUTAGE_S
         self._slurm = slurm
         self._cluster = cluster
         self._log = log
         self._registry = Registry(site, rules, cluster, log)
-        self._starts = Starts(site, rules, slurm, cluster, log)
+        self._gate = Gate(slurm, log)
+        self._starts = Starts(site, slurm, self._gate, Grants(site, rules, cluster), log)
         self._limits = Limits(slurm, log)
-        self._heard_at: float | None = None
+        self._slowing = Slowing()
+        self._policy: tuple[float, Policy] | None = None
+        self._watched: Span | None = None
+        """The latest stretch in which we have kept hearing from both sides."""
         self._complained_at: dict[str, float] = {}
 
     def step(self, now: float) -> None:
-        """`now` is in Unix seconds, as Slurm's times are."""
-        outlook = None
+        """`now` is in Unix seconds, as Slurm's times are.
+
+        With Slurm silent nothing is reported, so that the cluster stops counting on us.
+        """
+        with self._trying("read_slurm", now):
+            self._follow(self._look(now))
+
+    def _look(self, now: float) -> SlurmView:
+        slurm = self._slurm
+        if self._policy is None or not 0 <= now - self._policy[0] < POLICY_S:
+            self._policy = now, slurm.policy()
+        return SlurmView(now, slurm.placed(), slurm.steps(), slurm.reservations(), self._policy[1])
+
+    def _follow(self, view: SlurmView) -> None:
+        now = view.now
+        status = holds = None
+        self._gate.send_home(view)
+        with self._trying("hold_starts", now):
+            holds = self._starts.hold(self._report(view), view)
         with self._trying("read_status", now):
-            outlook = Outlook.of(self._cluster.status(), now)
-        if outlook or self._heard_at is None:
-            self._heard_at = now
-        if outlook is None:
-            with self._trying("extend_limits", now):
-                self._lend_blindly(self._heard_at, now)
+            status = self._cluster.status()
+        with self._trying("extend_limits", now):
+            if status is None:
+                self._lend_blindly(view)
+            elif self._lend(view, status):
+                self._report(view)  # A hundred loans take long enough to be taken for silence.
+        if status is None:
             return
-        if outlook.holding:
-            with self._trying("hold_starts", now):
-                self._starts.hold(outlook.until, now)
-        with self._trying("read_queue", now):
-            jobs = self._slurm.placed()
-            with self._trying("extend_limits", now):
-                self._lend(jobs, outlook, now)
-            with self._trying("register_jobs", now):
-                self._registry.update(jobs, outlook.holding, now)
-        with self._trying("release_starts", now):
-            self._starts.release(outlook.holding, now)
+        with self._trying("register_jobs", now):
+            self._registry.update(view.jobs, self._limits.spared(view), self._starts.in_event, now)
+        if holds is not None:
+            with self._trying("admit_jobs", now):
+                self._starts.admit(holds, self._registry.freezable, view)
 
-    def _lend(self, jobs: list[QueueEntry], outlook: Outlook, now: float) -> None:
-        # A cap outside an event is the site's ordinary state, and no reason for more time.
-        actions = ("paused", "capped") if outlook.holding else ("paused",)
-        views = slurm_jobs(self._cluster, affected=True)
-        held_back = {slurm_id(view.spec) for view in views if view.action in actions}
-        _, since, until = outlook
-        begun = since < now
-        self._limits.update(jobs, held_back, since=since, until=until, settle=not begun, now=now)
+    def _report(self, view: SlurmView) -> list[Span]:
+        answer = self._cluster.report_occupancy(view.occupancy(self._site.index_of))
+        return [
+            Span(*(view.now + (at - answer.at).total_seconds() for at in (hold.since, hold.until)))
+            for hold in answer.holds
+        ]
 
-    def _lend_blindly(self, heard_at: float, now: float) -> None:
-        jobs = self._slurm.placed()
-        ours = {job.id for job in jobs if any(node in self._site.index_of for node in job.nodes)}
-        held_back = ours if now - heard_at > OUTAGE_S else set()
-        self._limits.update(jobs, held_back, since=heard_at, until=now, settle=False, now=now)
+    def _lend(self, view: SlurmView, status: Status) -> bool:
+        now, watched = view.now, self._watched
+        affected = slurm_jobs(self._cluster, affected=True)
+        unbroken = watched is not None and now - watched.until <= self._gap_s
+        self._watched = Span(watched.since if watched and unbroken else now, now)
+        outlook = outlook_of(status, self._watched.since, now)
+        in_event = outlook.in_force is not None
+        # An event caps the servers of jobs that the cluster has not been told of.
+        unknown = self._registry.unregistered(view.free_at) if in_event else set()
+        slowed = self._slowing.slowed(view, affected, unknown, in_event)
+        return self._limits.update(view, self._on_site(view), slowed, outlook)
+
+    def _lend_blindly(self, view: SlurmView) -> None:
+        now, jobs = view.now, self._on_site(view)
+        self._watched = watched = self._watched or Span(now, now)
+        if now - watched.until > OUTAGE_S:
+            slowed = dict.fromkeys((job.id for job in jobs), watched.until)
+            self._limits.update(view, jobs, slowed, Outlook(now, None, [], now))
+
+    def _on_site(self, view: SlurmView) -> list[QueueEntry]:
+        servers = self._site.index_of.keys()
+        ids = view.with_components([job for job in view.jobs if not servers.isdisjoint(job.nodes)])
+        return [job for job in view.jobs if job.id in ids]
 
     @contextmanager
     def _trying(self, step: str, now: float) -> Iterator[None]:

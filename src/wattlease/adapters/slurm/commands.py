@@ -1,117 +1,136 @@
 """Slurm, through its own commands, which find the cluster by SLURM_CONF or their defaults."""
 
 import os
-import re
 import secrets
 import subprocess
 import tempfile
-from collections.abc import Collection
+import time
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager
 
-from wattlease.adapters.slurm.ports import Hold, QueueEntry, SlurmError, SlurmNode
-from wattlease.runtime.sitefile.hosts import expand
+from msgspec.structs import replace
+
+from wattlease.adapters.slurm import parsing
+from wattlease.adapters.slurm.ports import (
+    JobChange,
+    Policy,
+    QueueEntry,
+    SlurmError,
+    SlurmNode,
+    SlurmReservation,
+    Step,
+)
 
 TIMEOUT_S = 20.0
-HOLD_PREFIX = "wattlease-"
 # FLEX is what keeps Slurm from killing the jobs that we admitted when the reservation ends.
-HOLD_FLAGS = "IGNORE_JOBS,OVERLAP,FLEX,NO_HOLD_JOBS_AFTER_END"
+OUR_FLAGS = "IGNORE_JOBS,OVERLAP,FLEX,NO_HOLD_JOBS_AFTER_END"
+# squeue does not count a job as RUNNING while it has one of the last three flags.
+PLACED = "RUNNING,SUSPENDED,STOPPED,CONFIGURING,SIGNALING,RESIZING"
 
-_COLUMNS = (
-    *("JobID", "JobArrayID", "State", "Reason", "NodeList", "NumNodes", "TimeLimit", "StartTime"),
-    *("PriorityLong", "Reservation", "Partition", "QOS", "Comment", "admin_comment"),
-)
-_FREE = re.compile(r"(idle|resv|plnd)[~#%]?")
-_HOLD = re.compile(rf"ReservationName=({HOLD_PREFIX}\w+) \S+ EndTime=(\d+) .* State=ACTIVE\b")
-_LIMIT = re.compile(r"(?:(?:(\d+)-)?(\d+):)?(\d+):\d+")
+_SQUEUE = ("squeue", "--all", "--array", "--noheader")
 
 
 class SlurmCommands:
     def placed(self) -> list[QueueEntry]:
-        return self._queue("RUNNING,SUSPENDED,STOPPED")
+        return self._queue(PLACED)
 
     def pending(self) -> list[QueueEntry]:
-        return self._queue("PENDING")
+        jobs = self._queue("PENDING")
+        # Only the short format has the excluded nodes, and only the long one the AdminComment.
+        lines = _run(*_SQUEUE, "--states=PENDING", "--format=%i|%x").splitlines() if jobs else []
+        with _reading("squeue"):
+            excluded = dict(line.split("|", 1) for line in lines)
+            return [
+                replace(job, excluded=parsing.node_set(excluded[job.handle]))
+                for job in jobs
+                if job.handle in excluded
+            ]
+
+    def steps(self) -> list[Step]:
+        with _reading("squeue"):
+            return list(filter(None, map(parsing.step, _table("--steps", parsing.STEP_COLUMNS))))
 
     def nodes(self) -> list[SlurmNode]:
-        output = _run("sinfo", "--all", "--noheader", "--Node", "--format=%N %R %t")
-        rows = (line.split() for line in output.splitlines())
-        return [SlurmNode(row[0], row[1], bool(_FREE.fullmatch(row[2]))) for row in rows if row[2:]]
+        output = _run("sinfo", "--all", "--noheader", "--Node", f"--format={parsing.NODE_FORMAT}")
+        with _reading("sinfo"):
+            return list(map(parsing.node, output.splitlines()))
 
-    def holds(self) -> list[Hold]:
-        lines = _run("scontrol", "--oneliner", "show", "reservation").splitlines()
-        return [Hold(found[1], float(found[2])) for found in map(_HOLD.match, lines) if found]
+    def reservations(self) -> list[SlurmReservation]:
+        with _reading("scontrol"):
+            return parsing.reservations(_show("reservation"))
 
-    def begin_hold(self, nodes: Collection[str], for_s: float) -> None:
-        # Thousands of names are too long for one argument until Slurm has folded them into ranges.
-        with tempfile.NamedTemporaryFile("w") as names:
-            print(*sorted(nodes), sep="\n", file=names, flush=True)
-            ranges = _run("scontrol", "show", "hostlist", names.name).strip()
+    def policy(self) -> Policy:
+        config = _show("config")
+        with _reading("scontrol"):
+            enforced = parsing.enforces_budgets(config)
+            associations = _show("assoc_mgr", "flags=assoc,qos") if enforced else ""
+            return parsing.policy(config, _show("partition"), associations)
+
+    def reserve(self, name: str, nodes: Collection[str], starts_at: float, ends_at: float) -> None:
         _run(
-            *("scontrol", "create", "reservation"),
-            f"ReservationName={HOLD_PREFIX}{secrets.token_hex(4)}",
-            *("StartTime=now", f"EndTime=now+{round(for_s)}", f"Nodes={ranges}"),
+            *("scontrol", "create", "reservation", f"ReservationName={name}"),
+            *(f"StartTime=uts{starts_at:.0f}", f"EndTime=uts{ends_at:.0f}"),
             # Everybody else: a job can be admitted only if its owner may use the reservation.
-            *("Users=-nobody", f"Flags={HOLD_FLAGS}"),
+            *(f"Nodes={_ranges(nodes)}", "Users=-nobody", f"Flags={OUR_FLAGS}"),
         )
 
-    def end_hold(self, hold: Hold, after_s: float) -> None:
-        # Slurm refuses to delete a reservation in which a job runs, but lets it end.
-        _run("scontrol", "update", f"ReservationName={hold.name}", f"EndTime=now+{round(after_s)}")
+    def move_end(self, reservation: SlurmReservation, ends_at: float) -> None:
+        _update(ReservationName=reservation.name, EndTime=f"uts{ends_at:.0f}")
 
-    def admit(self, job: QueueEntry, hold: Hold | None) -> None:
-        _run(
-            "scontrol", "update", f"JobId={job.handle}", f"Reservation={hold.name if hold else ''}"
+    def lift(self, reservation: SlurmReservation) -> None:
+        try:
+            _run("scontrol", "delete", f"ReservationName={reservation.name}")
+        except SlurmError:  # Slurm does not delete one in which a job runs, but lets it end.
+            start = None if reservation.starts_at <= time.time() else f"uts{time.time() - 2:.0f}"
+            _update(ReservationName=reservation.name, StartTime=start, EndTime="now")
+
+    def change_job(self, job: QueueEntry, change: JobChange) -> None:
+        _update(
+            JobId=job.handle,
+            TimeLimit=change.limit_min,
+            Reservation=change.reservation,
+            ExcNodeList=None if change.excluded is None else _ranges(change.excluded),
+            AdminComment=change.admin_comment,
         )
 
-    def set_limit(self, job: QueueEntry, limit_min: int, admin_comment: str) -> None:
-        changes = (f"TimeLimit={limit_min}", f"AdminComment={admin_comment}")
-        _run("scontrol", "update", f"JobId={job.handle}", *changes)
+    def limit_step(self, step: Step, limit_min: int) -> None:
+        _update(StepId=f"{step.job}.{step.name}", TimeLimit=limit_min)
 
     def _queue(self, states: str) -> list[QueueEntry]:
-        # A user's comment may hold any fixed separator, and newlines.
-        separator = f"|{secrets.token_hex(8)}|"
-        columns = ",".join(f"{column}:{separator}" for column in _COLUMNS)
-        options = ("--all", "--array", "--noheader", f"--states={states}", f"--Format={columns}")
-        return parse_queue(_run("squeue", *options), separator)
+        with _reading("squeue"):
+            return list(map(parsing.job, _table(f"--states={states}", parsing.JOB_COLUMNS)))
 
 
-def parse_queue(output: str, separator: str) -> list[QueueEntry]:
-    cells = ["" if cell == "(null)" else cell for cell in output.split(separator)]
+def _table(selection: str, columns: Sequence[str]) -> Iterator[dict[str, str]]:
+    # A user's comment may hold any fixed separator, and newlines.
+    separator = f"|{secrets.token_hex(8)}|"
+    layout = ",".join(f"{column}:{separator}" for column in columns)
+    return parsing.rows(_run(*_SQUEUE, selection, f"--Format={layout}"), columns, separator)
+
+
+def _show(*what: str) -> str:
+    return _run("scontrol", "--all", "--oneliner", "show", *what)
+
+
+def _update(**fields: str | int | None) -> None:
+    _run("scontrol", "update", *(f"{key}={new}" for key, new in fields.items() if new is not None))
+
+
+def _ranges(nodes: Collection[str]) -> str:
+    """Thousands of names are too long for one argument until Slurm has folded them into ranges."""
+    if not nodes:
+        return ""
+    with tempfile.NamedTemporaryFile("w", encoding="utf-8") as names:
+        print(*sorted(nodes), sep="\n", file=names, flush=True)
+        return _run("scontrol", "show", "hostlist", names.name).strip()
+
+
+@contextmanager
+def _reading(command: str) -> Iterator[None]:
     try:
-        if cells.pop().strip():
-            raise ValueError("it does not end with a whole row")
-        starts = range(0, len(cells), len(_COLUMNS))
-        rows = (cells[start : start + len(_COLUMNS)] for start in starts)
-        return [_entry(dict(zip(_COLUMNS, row, strict=True))) for row in rows]
+        yield
     except ValueError as error:
-        raise SlurmError(f"cannot read squeue's output: {error}") from error
-
-
-def _entry(row: dict[str, str]) -> QueueEntry:
-    return QueueEntry(
-        id=str(int(row["JobID"])),
-        handle=row["JobArrayID"],
-        state=row["State"],
-        reason=row["Reason"],
-        nodes=tuple(expand(row["NodeList"])) if row["NodeList"] else (),
-        node_count=int(row["NumNodes"].partition("-")[0]),
-        limit_min=_minutes(row["TimeLimit"]),
-        started_at=float(row["StartTime"]) if row["StartTime"].isdigit() else 0.0,
-        priority=int(row["PriorityLong"]),
-        reservation=row["Reservation"],
-        partitions=tuple(row["Partition"].split(",")),
-        qos=row["QOS"],
-        comment=row["Comment"],
-        admin_comment=row["admin_comment"],
-    )
-
-
-def _minutes(limit: str) -> int | None:
-    """None for UNLIMITED, NOT_SET and the like."""
-    found = _LIMIT.fullmatch(limit)
-    if found is None:
-        return None
-    days, hours, minutes = (int(part or 0) for part in found.groups())
-    return (days * 24 + hours) * 60 + minutes
+        raise SlurmError(f"cannot read {command}'s output: {error}") from error
 
 
 def _run(*command: str) -> str:

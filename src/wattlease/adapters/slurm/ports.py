@@ -1,12 +1,16 @@
 """What the adapter needs of Slurm and of the cluster."""
 
-from collections.abc import Collection
-from typing import Protocol
+import math
+from collections.abc import Collection, Hashable, Sequence
+from typing import Literal, Protocol
 
 from msgspec import Struct
 
+from wattlease.model.api import Occupied
 from wattlease.model.jobs import JobSpec
-from wattlease.model.views import JobView, Page, Reservation, Status
+from wattlease.model.views import Holds, JobView, Page, Reservation, Status
+
+OUR_PREFIX = "wattlease-"
 
 
 class SlurmError(Exception):
@@ -22,14 +26,61 @@ class QueueEntry(Struct, frozen=True):
     reason: str = "None"
     nodes: tuple[str, ...] = ()
     node_count: int = 1
+    most_nodes: int = 0
+    """The top of a range such as `--nodes=2-8`."""
+    cpus: int = 1
+    exclusive: bool = False
+    required: frozenset[str] = frozenset()
+    excluded: frozenset[str] = frozenset()
+    features: str = ""
+    gres: frozenset[str] = frozenset()
+    memory: str = ""
     limit_min: int | None = None
+    least_limit_min: int = 0
+    """`--time-min`, below which Slurm refuses a limit."""
     started_at: float = 0.0
+    ends_at: float = math.inf
+    """By its own limit, and unknown while it is suspended."""
+    preempted: bool = False
+    het_id: str = ""
     priority: int = 1
     reservation: str = ""
     partitions: tuple[str, ...] = ()
+    user: str = ""
+    account: str = ""
     qos: str = ""
     comment: str = ""
     admin_comment: str = ""
+
+    @property
+    def whole(self) -> str:
+        """Names the job that Slurm starts and ends as one, with all its components."""
+        return self.het_id or self.id
+
+    @property
+    def limit_s(self) -> float:
+        return math.inf if self.limit_min is None else 60.0 * self.limit_min
+
+    @property
+    def suspended(self) -> bool:
+        return self.state in ("SUSPENDED", "STOPPED")
+
+    @property
+    def shape(self) -> Hashable:
+        """Waiting jobs of one shape fare alike."""
+        size = self.node_count, self.most_nodes, self.cpus, self.memory, self.limit_min
+        where = self.partitions, self.reservation, self.required, self.excluded
+        whose = self.user, self.qos, self.comment, self.het_id
+        return size, where, whose, self.exclusive, self.features, self.gres
+
+
+class Step(Struct, frozen=True):
+    """A job step that has a time limit of its own."""
+
+    job: str
+    name: str
+    limit_min: int
+    started_at: float
 
 
 class SlurmNode(Struct, frozen=True):
@@ -37,14 +88,51 @@ class SlurmNode(Struct, frozen=True):
 
     name: str
     partition: str
-    free: bool
+    up: bool = True
+    cpus: int = 1
+    idle_cpus: int = 1
+    features: frozenset[str] = frozenset()
+    gres: frozenset[str] = frozenset()
 
 
-class Hold(Struct, frozen=True):
-    """A reservation of ours that is in force."""
-
+class SlurmReservation(Struct, frozen=True):
     name: str
+    nodes: frozenset[str]
+    starts_at: float
     ends_at: float
+    flags: frozenset[str] = frozenset()
+    whole_nodes: bool = True
+
+    @property
+    def ours(self) -> bool:
+        return self.name.startswith(OUR_PREFIX)
+
+    def in_force(self, now: float) -> bool:
+        return self.starts_at <= now < self.ends_at
+
+    def overlaps(self, since: float, until: float) -> bool:
+        return self.starts_at < until and since < self.ends_at
+
+
+class Policy(Struct, frozen=True):
+    """The settings that decide when Slurm ends a job."""
+
+    overrun_s: float = 0.0
+    """How long a job's processes can outlast its limit."""
+    reservation_overrun_s: float = 0.0
+    budgeted_qos: frozenset[str] = frozenset()
+    budgeted_partitions: frozenset[str] = frozenset()
+    budgeted_accounts: frozenset[str] = frozenset()
+    """The jobs of these three are killed when a budget of minutes runs out."""
+
+
+class JobChange(Struct, frozen=True):
+    """Made in one request. What is None stays."""
+
+    admin_comment: str | None = None
+    limit_min: int | None = None
+    reservation: str | None = None
+    excluded: frozenset[str] | None = None
 
 
 class Slurm(Protocol):
@@ -54,19 +142,24 @@ class Slurm(Protocol):
 
     def pending(self) -> list[QueueEntry]: ...
 
+    def steps(self) -> list[Step]: ...
+
     def nodes(self) -> list[SlurmNode]: ...
 
-    def holds(self) -> list[Hold]: ...
+    def reservations(self) -> list[SlurmReservation]: ...
 
-    def begin_hold(self, nodes: Collection[str], for_s: float) -> None: ...
+    def policy(self) -> Policy: ...
 
-    def end_hold(self, hold: Hold, after_s: float) -> None: ...
+    def reserve(self, name: str, nodes: Collection[str], starts_at: float, ends_at: float) -> None:
+        """Keep every job off these nodes, except those that are put into the reservation."""
 
-    def admit(self, job: QueueEntry, hold: Hold | None) -> None:
-        """Let a waiting job start despite this hold; with None, take that back."""
+    def move_end(self, reservation: SlurmReservation, ends_at: float) -> None: ...
 
-    def set_limit(self, job: QueueEntry, limit_min: int, admin_comment: str) -> None:
-        """Change both in one request."""
+    def lift(self, reservation: SlurmReservation) -> None: ...
+
+    def change_job(self, job: QueueEntry, change: JobChange) -> None: ...
+
+    def limit_step(self, step: Step, limit_min: int) -> None: ...
 
 
 class Cluster(Protocol):
@@ -80,9 +173,19 @@ class Cluster(Protocol):
 
     def submit_job(self, id: str, spec: JobSpec, servers: tuple[str, ...] = ()) -> JobView: ...
 
-    def cancel_job(self, id: str) -> JobView: ...
+    def finish_job(self, id: str) -> JobView: ...
 
-    def reserve_start(self, workload: str, servers: int) -> Reservation: ...
+    def report_occupancy(self, occupied: Sequence[Occupied]) -> Holds: ...
+
+    def reserve_start(
+        self,
+        workload: str,
+        servers: int,
+        *,
+        pause: Literal["freeze", "never"] = "never",
+        time_limit_s: float | None = None,
+        shares: bool = False,
+    ) -> Reservation: ...
 
 
 class Log(Protocol):

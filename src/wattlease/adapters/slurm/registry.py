@@ -2,10 +2,10 @@
 
 import secrets
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
 from wattlease.adapters.slurm.ports import Cluster, Log, QueueEntry
 from wattlease.adapters.slurm.rules import Rules
@@ -41,7 +41,9 @@ def slurm_jobs(cluster: Cluster, state: str | None = None, affected: bool = Fals
             return [view for view in views if (view.spec.external or "").startswith(PREFIX)]
 
 
-def parts_of(jobs: list[QueueEntry], site: Site, rules: Rules) -> Iterator[Part]:
+def parts_of(
+    jobs: list[QueueEntry], spared: Collection[str], site: Site, rules: Rules
+) -> Iterator[Part]:
     """A server has one job, so a shared one goes to the job that came first.
 
     Freezing that job would not idle the server, as the plan expects. So it is only capped.
@@ -55,13 +57,18 @@ def parts_of(jobs: list[QueueEntry], site: Site, rules: Rules) -> Iterator[Part]
                 server = site.servers[site.index_of[node]]
                 groups[server.hall, server.type].append(node)
         taken.update(job.nodes)
-        freezable = job.state == "RUNNING" and all(tenants[node] == 1 for node in job.nodes)
+        freezable = not job.suspended and all(tenants[node] == 1 for node in job.nodes)
         for (_, server_type), nodes in groups.items():
             for first in range(0, len(nodes), MAX_GANG):
                 servers = tuple(sorted(nodes[first : first + MAX_GANG]))
                 if spec := rules.spec(job, server_type, len(servers)):
-                    pause = spec.pause if freezable else "never"
-                    yield Part(servers, msgspec.structs.replace(spec, pause=pause))
+                    pause = spec.pause if freezable and job.id not in spared else "never"
+                    yield Part(servers, replace(spec, pause=pause, full_speed=job.id in spared))
+
+
+def _still_there(part: Part, nodes_of: dict[str, tuple[str, ...]]) -> bool:
+    nodes = nodes_of.get(slurm_id(part.spec))
+    return nodes is not None and set(part.servers) <= set(nodes)
 
 
 class Registry:
@@ -74,13 +81,29 @@ class Registry:
         self._refused: set[tuple[str, ...]] = set()
         self._reread_at = 0.0
 
-    def update(self, jobs: list[QueueEntry], holding: bool, now: float) -> None:
+    @property
+    def freezable(self) -> set[str]:
+        """The servers of the jobs that the cluster counts on being able to freeze."""
+        parts = (part for part in self._registered.values() if part.spec.pause == "freeze")
+        return {server for part in parts for server in part.servers}
+
+    def unregistered(self, busy: Iterable[str]) -> set[str]:
+        """Empty until the cluster's list has been read."""
+        known = {server for part in self._registered.values() for server in part.servers}
+        ours = self._site.index_of.keys() & busy
+        return ours - known if self._reread_at else set()
+
+    def update(
+        self, jobs: list[QueueEntry], spared: Collection[str], holding: bool, now: float
+    ) -> None:
+        """`spared` has the ids of the jobs that must not be slowed."""
         try:
-            wanted = {part.servers: part for part in parts_of(jobs, self._site, self._rules)}
+            parts = parts_of(jobs, spared, self._site, self._rules)
+            wanted = {part.servers: part for part in parts}
             if not 0 < self._reread_at - now <= REREAD_S:
                 self._reread(wanted, now)
             by_id = {job.id: job for job in jobs}
-            self._let_go(wanted, by_id, holding)
+            self._let_go(wanted, [job for job in jobs if holding and job.id not in spared])
             self._register(wanted, by_id)
         except ApiError:
             self._reread_at = 0.0  # A change may have been made although it got no answer.
@@ -99,18 +122,16 @@ class Registry:
         self._refused.clear()
         self._reread_at = now + REREAD_S
 
-    def _let_go(
-        self, wanted: dict[tuple[str, ...], Part], jobs: dict[str, QueueEntry], holding: bool
-    ) -> None:
-        stale = []
-        for id, part in self._registered.items():
-            job = jobs.get(slurm_id(part.spec))
-            still_there = job is not None and set(part.servers) <= set(job.nodes)
-            # Letting go thaws a job, so during an event a mere change of its rule has to wait.
-            if wanted.get(part.servers) != part and not (holding and still_there):
-                stale.append(id)
+    def _let_go(self, wanted: dict[tuple[str, ...], Part], unchanging: list[QueueEntry]) -> None:
+        """Letting go thaws a job, so during an event a mere change of its rule has to wait."""
+        nodes_of = {job.id: job.nodes for job in unchanging}
+        stale = [
+            id
+            for id, part in self._registered.items()
+            if wanted.get(part.servers) != part and not _still_there(part, nodes_of)
+        ]
         for id in stale[:CHANGES_PER_PASS]:
-            self._cluster.cancel_job(id)
+            self._cluster.finish_job(id)
             self._log("let_go", job=id)
             del self._registered[id]
 

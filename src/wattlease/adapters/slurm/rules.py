@@ -78,6 +78,11 @@ class Rules:
             external=PREFIX + job.id,
         )
 
+    def always_freezes(self, job: QueueEntry) -> bool:
+        """In whichever of its partitions it starts."""
+        options = (msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions)
+        return all(self._rule(option).pause == "freeze" for option in options)
+
     def complaint(self, job: QueueEntry) -> str | None:
         """Why the job's comment is ignored."""
         try:

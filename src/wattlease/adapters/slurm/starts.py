@@ -1,120 +1,105 @@
-"""Holds Slurm's starts with a reservation on every server, and lets jobs into it one by one.
+"""Holds the starts that could run into an event, and lets granted jobs through one by one."""
 
-A reservation stops jobs that are submitted later as well, and ends by itself: if the adapter dies,
-the queue is held until the event is over and no longer.
-"""
-
-from collections import defaultdict
-
-from wattlease.adapters.slurm.ports import Cluster, Hold, Log, QueueEntry, Slurm, SlurmError
-from wattlease.adapters.slurm.rules import Rules
+from wattlease.adapters.slurm.admission import Admission
+from wattlease.adapters.slurm.gate import Gate, is_let_in
+from wattlease.adapters.slurm.grants import Grants
+from wattlease.adapters.slurm.holds import (
+    LINGER_S,
+    PLACE_PREFIX,
+    Claim,
+    Reserver,
+    Span,
+    bounded,
+    is_hold,
+    is_place,
+)
+from wattlease.adapters.slurm.ports import OUR_PREFIX, Log, Slurm, SlurmReservation
+from wattlease.adapters.slurm.room import Room
+from wattlease.adapters.slurm.turns import Turns
+from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.site import Site
 
-LINGER_S = 120.0
-"""How long a hold outlasts its reason if nobody ends it."""
-GRANT_S = 10.0
-"""An admitted job that has not started by then loses its turn."""
-RETRY_S = 60.0
-ADMISSIONS_PER_PASS = 50
 
-# Any other reason, such as a dependency or a user's hold, is not ours to lift.
-_WAITS_FOR_NODES = ("None", "Resources", "Priority", "ReqNodeNotAvail", "Nodes required for job")
+class Backlog:
+    """After an event the hold stays on, so that the waiting jobs come in within the ramp limit.
+
+    Only real starts keep it on, and only until they could have filled the site.
+    """
+
+    def __init__(self, servers: int) -> None:
+        self._servers = servers
+        self._until: float | None = None
+        self._let_in = 0
+
+    def begin(self, now: float) -> None:
+        self._until, self._let_in = now + LINGER_S, 0
+
+    def resume(self, holds: list[SlurmReservation], now: float) -> None:
+        """A restarted adapter takes over a hold that is in force."""
+        if self._until is None:
+            self._until = now + LINGER_S * any(hold.in_force(now) for hold in holds)
+
+    def count(self, nodes_started: int, now: float) -> None:
+        self._let_in += nodes_started
+        if nodes_started and self.waits(now) and self._let_in < self._servers:
+            self._until = now + LINGER_S
+
+    def end(self) -> None:
+        self._until = 0.0
+
+    def waits(self, now: float) -> bool:
+        return now < (self._until or 0.0)
 
 
 class Starts:
-    def __init__(self, site: Site, rules: Rules, slurm: Slurm, cluster: Cluster, log: Log) -> None:
+    def __init__(self, site: Site, slurm: Slurm, gate: Gate, grants: Grants, log: Log) -> None:
         self._site = site
-        self._rules = rules
         self._slurm = slurm
-        self._cluster = cluster
-        self._log = log
-        self._tried_at: dict[str, float] = {}
+        self._holds = Reserver(slurm, log, OUR_PREFIX)
+        self._places = Reserver(slurm, log, PLACE_PREFIX)
+        self._gate = gate
+        self._grants = grants
+        self._turns = Turns()
+        self._backlog = Backlog(len(site.servers))
+        self.in_event = False
+        self._idle = False
+        """No hold is on, and no waiting job is left altered."""
 
-    def hold(self, until: float, now: float) -> None:
-        if holds := self._slurm.holds():
-            for hold in holds:
-                if abs(until + LINGER_S - hold.ends_at) > LINGER_S / 2:
-                    self._slurm.end_hold(hold, until + LINGER_S - now)
-        elif nodes := {node.name for node in self._slurm.nodes()} & self._site.index_of.keys():
-            self._slurm.begin_hold(nodes, until + LINGER_S - now)
-            self._log("holding_starts", nodes=len(nodes))
+    def hold(self, spans: list[Span], view: SlurmView) -> list[SlurmReservation]:
+        now, made = view.now, list(filter(is_hold, view.reservations))
+        in_event = any(span.since <= now for span in spans)
+        if in_event != self.in_event:
+            self.in_event = in_event
+            self._turns.forget_refusals()
+        self._backlog.resume(made, now)
+        if in_event:
+            self._backlog.begin(now)
+        padded = [Span(max(since - view.policy.overrun_s, now), until) for since, until in spans]
+        padded += [Span(now, now)] * self._backlog.waits(now)
+        nodes = self._servers() if padded else frozenset()
+        return self._holds.keep([Claim(nodes, span) for span in bounded(padded)], made, now)
 
-    def release(self, holding: bool, now: float) -> None:
-        """Admit what the cluster grants. After an event the hold stays until its backlog is in."""
-        holds = self._slurm.holds()
-        if not holds:
+    def admit(self, holds: list[SlurmReservation], freezable: set[str], view: SlurmView) -> None:
+        if self._idle and not holds:
             return
-        hold = holds[0]
-        self._tried_at = {job: at for job, at in self._tried_at.items() if now - at < RETRY_S}
-        pending = sorted(self._slurm.pending(), key=lambda job: -job.priority)
-        starting = [job for job in pending if self._is_starting(job, hold, now)]
-        granted, refused = self._admit(pending, starting, hold, now)
-        if holding:
-            return
-        if not (starting or granted or refused):
-            for each in holds:
-                self._slurm.end_hold(each, 0)
-            self._log("released_starts")
-        elif granted or hold.ends_at > now + 2 * LINGER_S:
-            # Only progress renews it, so a job that is never granted holds nobody for long.
-            self.hold(now, now)
+        now, pending = view.now, self._slurm.pending()
+        self._backlog.count(self._turns.review(pending, now), now)
+        let_in = list(filter(is_let_in, pending))
+        for job in let_in:
+            if not holds or job.handle not in self._turns.open:
+                self._gate.take_back(job, view)
+        holding = self._backlog.waits(now)
+        self._grants.begin_pass(holding, now)
+        room = Room(self._slurm.nodes(), view)
+        admission = Admission(
+            view, holds, freezable, holding, room, self._turns, self._grants, self._gate
+        )
+        admission.walk(pending if holds else [])
+        self._places.keep(admission.places, list(filter(is_place, view.reservations)), now)
+        if not (self.in_event or let_in or self._turns.open or admission.refused):
+            self._backlog.end()
+        self._idle = not (holds or let_in)
 
-    def _is_starting(self, job: QueueEntry, hold: Hold, now: float) -> bool:
-        if job.reservation != hold.name:
-            return False
-        if now - self._tried_at.get(job.handle, -GRANT_S) < GRANT_S:
-            return True
-        self._set(job, None)
-        return False
-
-    def _admit(
-        self, pending: list[QueueEntry], starting: list[QueueEntry], hold: Hold, now: float
-    ) -> tuple[int, bool]:
-        """How many were granted, and whether one was refused."""
-        free = self._free_servers()
-        for job in starting:
-            self._take(job, free)
-        granted = 0
-        for job in pending:
-            waits = not job.reservation and job.reason.startswith(_WAITS_FOR_NODES)
-            if not waits or job.handle in self._tried_at:
-                continue
-            workload = self._take(job, free)
-            if workload is None:
-                continue
-            if not self._cluster.reserve_start(workload, job.node_count).granted:
-                return granted, True
-            self._tried_at[job.handle] = now
-            self._set(job, hold)
-            granted += 1
-            if granted == ADMISSIONS_PER_PASS:
-                break
-        return granted, False
-
-    def _free_servers(self) -> dict[str, dict[str, str]]:
-        """By partition, each free server's type."""
-        free: dict[str, dict[str, str]] = defaultdict(dict)
-        for node in self._slurm.nodes():
-            if node.free and (index := self._site.index_of.get(node.name)) is not None:
-                free[node.partition][node.name] = self._site.servers[index].type
-        return free
-
-    def _take(self, job: QueueEntry, free: dict[str, dict[str, str]]) -> str | None:
-        """If there is room, set it aside and give the hungriest workload that the job could be."""
-        room = next((free[p] for p in job.partitions if len(free[p]) >= job.node_count), None)
-        if room is None:
-            return None
-        specs = (self._rules.spec(job, kind, 1) for kind in set(room.values()))
-        workloads = [self._site.workload_named[spec.workload] for spec in specs if spec]
-        for name in list(room)[: job.node_count]:
-            for partition in free.values():
-                partition.pop(name, None)
-        return max(workloads, key=lambda workload: workload.busy_w).name if workloads else None
-
-    def _set(self, job: QueueEntry, hold: Hold | None) -> None:
-        try:
-            self._slurm.admit(job, hold)
-        except SlurmError as error:  # It may have just started, or been cancelled.
-            self._log("admission_not_set", slurm_job=job.handle, why=str(error))
-        else:
-            self._log("admitted" if hold else "admission_withdrawn", slurm_job=job.handle)
+    def _servers(self) -> frozenset[str]:
+        names = (node.name for node in self._slurm.nodes())
+        return frozenset(name for name in names if name in self._site.index_of)

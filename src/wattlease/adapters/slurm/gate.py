@@ -1,0 +1,62 @@
+"""Lets a granted job past our reservations by putting it into one, and takes that back.
+
+A job in a reservation of ours overlooks other people's too, so it is told to exclude their nodes.
+Its own reservation and exclusions are noted in its AdminComment by the same request.
+"""
+
+import re
+from urllib.parse import quote, unquote
+
+from wattlease.adapters.slurm.ports import OUR_PREFIX, JobChange, Log, QueueEntry, Slurm, SlurmError
+from wattlease.adapters.slurm.view import SlurmView
+
+_ASKED = re.compile(r" ?wattlease-was=([^\s;]*);(\S*)")
+
+
+def is_let_in(job: QueueEntry) -> bool:
+    return job.reservation.startswith(OUR_PREFIX) or bool(_ASKED.search(job.admin_comment))
+
+
+class Gate:
+    def __init__(self, slurm: Slurm, log: Log) -> None:
+        self._slurm = slurm
+        self._log = log
+
+    def let_in(self, job: QueueEntry, hold: str, barred: set[str]) -> None:
+        change = JobChange(reservation=hold)
+        if barred or job.reservation:
+            note = f"wattlease-was={quote(job.reservation)};{','.join(sorted(job.excluded))}"
+            comment = f"{job.admin_comment} {note}".lstrip()
+            change = JobChange(comment, reservation=hold, excluded=job.excluded | barred)
+        self._change(job, change, "admitted")
+
+    def take_back(self, job: QueueEntry, view: SlurmView) -> None:
+        change = JobChange(reservation="")
+        if asked := _ASKED.search(job.admin_comment):
+            excluded = frozenset(filter(None, asked[2].split(",")))
+            change = JobChange(_without_note(job), None, _home(asked, view), excluded)
+        self._change(job, change, "admission_withdrawn")
+
+    def send_home(self, view: SlurmView) -> None:
+        """Put jobs that have started back into their own reservations."""
+        for job in view.jobs:
+            if not job.suspended and (asked := _ASKED.search(job.admin_comment)):
+                change = JobChange(_without_note(job), reservation=_home(asked, view) or None)
+                self._change(job, change, "admitted_job_started")
+
+    def _change(self, job: QueueEntry, change: JobChange, event: str) -> None:
+        try:
+            self._slurm.change_job(job, change)
+        except SlurmError as error:  # It may have just started, or been cancelled.
+            self._log("admission_not_set", slurm_job=job.handle, why=str(error))
+        else:
+            self._log(event, slurm_job=job.handle)
+
+
+def _without_note(job: QueueEntry) -> str:
+    return _ASKED.sub("", job.admin_comment)
+
+
+def _home(asked: re.Match[str], view: SlurmView) -> str:
+    name = unquote(asked[1])
+    return name if name in view.reservation_named else ""

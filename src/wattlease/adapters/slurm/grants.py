@@ -1,0 +1,80 @@
+"""Asks the cluster whether a job may start, for the worst that its start could mean."""
+
+import math
+from collections.abc import Collection
+from typing import Literal, NamedTuple
+
+from wattlease.adapters.slurm.limits import is_budgeted
+from wattlease.adapters.slurm.ports import Cluster, Policy, QueueEntry
+from wattlease.adapters.slurm.rules import Rules
+from wattlease.model.site import Site
+
+REFUSALS_PER_PASS = 5
+"""Each question makes the leader test every commitment."""
+ASK_AGAIN_S = 5.0
+
+
+class Question(NamedTuple):
+    workload: str
+    servers: int
+    pause: Literal["freeze", "never"]
+    for_s: float
+    shares: bool
+
+    def exceeds(self, other: "Question") -> bool:
+        alike = self._replace(servers=other.servers, for_s=other.for_s) == other
+        return alike and self.servers >= other.servers and self.for_s >= other.for_s
+
+
+class Grants:
+    def __init__(self, site: Site, rules: Rules, cluster: Cluster) -> None:
+        self._site = site
+        self._rules = rules
+        self._cluster = cluster
+        self._refused_at: dict[Question, float] = {}
+
+    def begin_pass(self, holding: bool, now: float) -> None:
+        """Room under the ramp comes back within seconds, and room under a booking slowly."""
+        recent = {each: at for each, at in self._refused_at.items() if 0 <= now - at < ASK_AGAIN_S}
+        self._refused_at = {} if holding else recent
+
+    def question(
+        self, job: QueueEntry, nodes: Collection[str], shares: bool, policy: Policy
+    ) -> Question | None:
+        """None if no node that it could get is a server with a workload."""
+        site = self._site
+        kinds = {site.servers[site.index_of[name]].type for name in nodes if name in site.index_of}
+        specs = list(filter(None, (self._rules.spec(job, kind, 1) for kind in kinds)))
+        if not specs:
+            return None
+        spec = max(specs, key=lambda spec: site.workload_named[spec.workload].busy_w)
+        sure = job.exclusive and self._rules.always_freezes(job)
+        servers = min(max(job.node_count, job.most_nodes), len(nodes))
+        if is_budgeted(job, policy):  # It will not be capped, so it counts as more that are.
+            sure, servers = (
+                False,
+                min(math.ceil(servers * self._uncapped_ratio(kinds)), len(site.servers)),
+            )
+        for_s = job.limit_s + policy.overrun_s
+        return Question(spec.workload, servers, "freeze" if sure else "never", for_s, shares)
+
+    def granted(self, question: Question, now: float) -> bool:
+        refusals = sum(at == now for at in self._refused_at.values())
+        if refusals >= REFUSALS_PER_PASS or any(map(question.exceeds, self._refused_at)):
+            return False
+        workload, servers, pause, for_s, shares = question
+        limit_s = for_s if 0 < for_s < math.inf else None
+        answer = self._cluster.reserve_start(
+            workload, servers, pause=pause, time_limit_s=limit_s, shares=shares
+        )
+        if not answer.granted:
+            self._refused_at[question] = now
+        return answer.granted
+
+    def _uncapped_ratio(self, kinds: Collection[str]) -> float:
+        """What a server adds to idle power at its peak, over what it adds at its lowest cap."""
+        return max(
+            (kind.peak_w - kind.idle_w) / max(kind.min_cap_w - kind.idle_w, 1.0)
+            for kind in self._site.server_types
+            if kind.name in kinds
+        )

@@ -1,0 +1,95 @@
+"""Keeps our reservations in Slurm equal to the spans in which starts are held.
+
+A reservation stops jobs that are submitted later as well, lets by any job that ends before it, and
+ends by itself. So with the adapter dead, jobs are held for each booked event and no longer.
+"""
+
+import secrets
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from wattlease.adapters.slurm.ports import OUR_PREFIX, Log, Slurm, SlurmReservation
+
+PLACE_PREFIX = f"{OUR_PREFIX}place-"
+LINGER_S = 120.0
+"""How long a reservation outlasts its reason if nobody lifts it."""
+EARLY_S = 10.0
+"""It starts this early, and is left alone if it is off by less, as clocks and answers jitter."""
+MAX_HOLDS = 24
+"""Slurm tests every waiting job against every reservation."""
+
+
+class Span(NamedTuple):
+    since: float
+    until: float
+
+
+class Claim(NamedTuple):
+    """Nodes on which nothing may start by itself, if it could be running in the span."""
+
+    nodes: frozenset[str]
+    span: Span
+
+
+def is_hold(reservation: SlurmReservation) -> bool:
+    return reservation.ours and not is_place(reservation)
+
+
+def is_place(reservation: SlurmReservation) -> bool:
+    return reservation.name.startswith(PLACE_PREFIX)
+
+
+def bounded(spans: Iterable[Span]) -> list[Span]:
+    """At most `MAX_HOLDS` that cover them all.
+
+    The last stands for all the far ones. A job that reaches it has crossed the others anyway.
+    """
+    merged: list[Span] = []
+    for span in sorted(spans):
+        if merged and (len(merged) == MAX_HOLDS or span.since <= merged[-1].until + LINGER_S):
+            merged[-1] = Span(merged[-1].since, max(merged[-1].until, span.until))
+        else:
+            merged.append(span)
+    return merged
+
+
+class Reserver:
+    def __init__(self, slurm: Slurm, log: Log, prefix: str) -> None:
+        self._slurm = slurm
+        self._log = log
+        self._prefix = prefix
+
+    def keep(
+        self, claims: list[Claim], made: list[SlurmReservation], now: float
+    ) -> list[SlurmReservation]:
+        """A reservation for each claim, and no other. New ones come before old ones go."""
+        spare = [reservation for reservation in made if reservation.ends_at > now]
+        kept = []
+        for claim in claims:
+            found = next((each for each in spare if _begins(each, claim, now)), None)
+            if found is not None:
+                spare.remove(found)
+            kept.append(self._move_end(found, claim) if found else self._make(claim, now))
+        for reservation in spare:
+            self._slurm.lift(reservation)
+            self._log("reservation_lifted", name=reservation.name)
+        return kept
+
+    def _make(self, claim: Claim, now: float) -> SlurmReservation:
+        name = f"{self._prefix}{secrets.token_hex(4)}"
+        starts_at = int(max(claim.span.since - EARLY_S, now))
+        ends_at = claim.span.until + LINGER_S
+        self._slurm.reserve(name, claim.nodes, starts_at, ends_at)
+        self._log("reserved", name=name, nodes=len(claim.nodes), in_s=round(starts_at - now))
+        return SlurmReservation(name, claim.nodes, starts_at, ends_at)
+
+    def _move_end(self, reservation: SlurmReservation, claim: Claim) -> SlurmReservation:
+        ends_at = claim.span.until + LINGER_S
+        if abs(ends_at - reservation.ends_at) > LINGER_S / 2:
+            self._slurm.move_end(reservation, ends_at)
+        return reservation
+
+
+def _begins(reservation: SlurmReservation, claim: Claim, now: float) -> bool:
+    early_s = max(claim.span.since, now) - max(reservation.starts_at, now)
+    return 0 <= early_s <= 2 * EARLY_S and reservation.nodes == claim.nodes

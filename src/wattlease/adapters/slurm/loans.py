@@ -1,0 +1,88 @@
+"""How much time a job is lent, and the note of it in the job's AdminComment.
+
+The note is written by the request that raises the limit, so a restarted adapter neither lends twice
+nor forgets. When the job runs freely again, it keeps the minutes that have passed and gives back
+the rest.
+"""
+
+import math
+import re
+from typing import NamedTuple
+
+from wattlease.adapters.slurm.holds import Span
+from wattlease.adapters.slurm.ports import QueueEntry
+
+AHEAD_MIN = 5
+"""A loan reaches at least this far past the expected end, and is renewed by as much again."""
+
+_NOTE = re.compile(r" ?wattlease-lent=(\d+)min@(\d+)(,early)?(?:,to=(\d+))?")
+
+
+class Loan(NamedTuple):
+    minutes: int
+    began: int
+    early: bool = False
+    """Made for a booked event in case the adapter is down by then. It has earned nothing yet."""
+
+    def earned_min(self, since: float, now: float) -> int:
+        elapsed_min = math.ceil((now - max(self.began, since)) / 60)
+        return 0 if self.early else min(self.minutes, max(0, elapsed_min))
+
+    def reaching(self, until: float) -> "Loan":
+        needed_min = math.ceil((until - self.began) / 60) + AHEAD_MIN
+        return self._replace(minutes=needed_min + AHEAD_MIN) if needed_min > self.minutes else self
+
+
+class Outlook(NamedTuple):
+    """The events that are in force or booked soon, on our own clock."""
+
+    now: float
+    in_force: Span | None
+    booked: list[Span]
+    watched_since: float
+    """Since then we have seen every job that was slowed."""
+
+
+def loan_of(job: QueueEntry) -> Loan | None:
+    note = _NOTE.search(job.admin_comment)
+    return Loan(int(note[1]), int(note[2]), bool(note[3])) if note else None
+
+
+def lent_min(job: QueueEntry) -> int:
+    """How much of its limit is ours. If somebody has set another limit since, none is."""
+    note = _NOTE.search(job.admin_comment)
+    return int(note[1]) if note and note[4] in (None, str(job.limit_min)) else 0
+
+
+def noted(job: QueueEntry, loan: Loan | None, limit_min: int | None) -> str:
+    comment = _NOTE.sub("", job.admin_comment)
+    if loan is None:
+        return comment
+    details = ",early" * loan.early + (f",to={limit_min}" if limit_min else "")
+    return f"{comment} wattlease-lent={loan.minutes}min@{loan.began}{details}".lstrip()
+
+
+def as_it_stands(loan: Loan | None, outlook: Outlook) -> Loan | None:
+    """An event that we did not watch from its start may have slowed the job."""
+    missed = loan is not None and loan.began < outlook.watched_since
+    return loan._replace(early=False) if loan and missed else loan
+
+
+def wanted_loan(
+    loan: Loan | None, own: Span, slowed_since: float | None, outlook: Outlook
+) -> Loan | None:
+    """For a job that has this loan, and without it would run for the span `own`."""
+    now, in_force = outlook.now, outlook.in_force
+    until = in_force.until if in_force else now
+    if loan is not None and not loan.early:
+        return loan.reaching(until) if in_force or slowed_since is not None else None
+    if slowed_since is not None:
+        began = max(in_force.since if in_force else slowed_since, own.since)
+        return Loan(loan.minutes if loan else 0, int(began)).reaching(until)
+    ahead = [span for span in outlook.booked if span.since < own.until]
+    if own.until <= now or not (ahead or (loan and in_force)):
+        return None
+    first = (
+        loan if loan and (in_force or loan.began > now) else Loan(0, int(min(ahead).since), True)
+    )
+    return first.reaching(max([until, *(span.until for span in ahead)]))

@@ -1,0 +1,97 @@
+"""Which nodes a waiting job could have, now or later, as jobs before it in the queue take theirs.
+
+Slurm still chooses the nodes. This only has to be right often enough not to waste grants.
+"""
+
+import math
+import re
+from collections import defaultdict
+from collections.abc import Collection
+
+from wattlease.adapters.slurm.holds import Claim, Span
+from wattlease.adapters.slurm.ports import QueueEntry, SlurmNode
+from wattlease.adapters.slurm.view import SlurmView
+
+_FEATURE = re.compile(r"[\w.=-]+")
+
+
+class Room:
+    def __init__(self, nodes: list[SlurmNode], view: SlurmView) -> None:
+        self._view = view
+        self._in_partition: dict[str, list[SlurmNode]] = defaultdict(list)
+        for node in nodes:
+            self._in_partition[node.partition].append(node)
+        self._idle_cpus = {node.name: node.idle_cpus for node in nodes}
+        self._free_at = dict(view.free_at)
+        self._places: list[Claim] = []
+
+    def within_reach(self, job: QueueEntry) -> set[str]:
+        return {node.name for name in job.partitions for node in self._in_partition[name]}
+
+    def barred(self, job: QueueEntry, at: float) -> set[str]:
+        """The nodes that other reservations, or places kept for earlier jobs, deny it then."""
+        until = at + job.limit_s
+        barred = {node for nodes, span in self._places if span.since < until for node in nodes}
+        for each in self._view.reservations:
+            if each.name == job.reservation and "FLEX" not in each.flags:
+                if "ANY_NODES" not in each.flags:
+                    barred |= self.within_reach(job) - each.nodes
+            elif each.name != job.reservation and each.whole_nodes and not each.ours:
+                barred |= each.nodes if each.overlaps(at, until) else set()
+        return barred
+
+    def open_to(self, job: QueueEntry, barred: Collection[str]) -> list[str]:
+        """All the nodes on which it could start now, those that it names first; or none."""
+        for partition in job.partitions:
+            nodes = [node for node in self._in_partition[partition] if self._has_cpus(node, job)]
+            if names := _suitable(job, nodes, barred):
+                return names
+        return []
+
+    def take(self, job: QueueEntry, nodes: Collection[str]) -> None:
+        ends_at = self._view.now + job.limit_s
+        for name in nodes:
+            left = 0 if job.exclusive else self._idle_cpus.get(name, 0) - _cpus_per_node(job)
+            self._idle_cpus[name] = left
+            self._free_at[name] = max(self._free_at.get(name, 0.0), ends_at)
+
+    def keep_place(self, job: QueueEntry) -> Claim | None:
+        """Set aside the nodes that time limits will have freed first, if they ever will."""
+        barred = self.barred(job, self._view.now).union(*(place.nodes for place in self._places))
+        places = []
+        for partition in job.partitions:
+            nodes = sorted(self._in_partition[partition], key=lambda node: self._free(node.name))
+            if names := _suitable(job, nodes, barred)[: job.node_count]:
+                places.append((max(map(self._free, names)), names))
+        since, names = min(places, default=(math.inf, []))
+        if math.isinf(since):
+            return None
+        self._places.append(Claim(frozenset(names), Span(since, since)))
+        return self._places[-1]
+
+    def _free(self, name: str) -> float:
+        return max(self._free_at.get(name, 0.0), self._view.now)
+
+    def _has_cpus(self, node: SlurmNode, job: QueueEntry) -> bool:
+        needed = node.cpus if job.exclusive else min(_cpus_per_node(job), node.cpus)
+        return self._idle_cpus[node.name] >= needed
+
+
+def _cpus_per_node(job: QueueEntry) -> int:
+    return max(1, job.cpus // job.node_count)
+
+
+def _suitable(job: QueueEntry, nodes: list[SlurmNode], barred: Collection[str]) -> list[str]:
+    names = [node.name for node in nodes if node.name not in barred and _suits(job, node)]
+    if len(names) < job.node_count or not job.required.issubset(names):
+        return []
+    return sorted(names, key=lambda name: name not in job.required)
+
+
+def _suits(job: QueueEntry, node: SlurmNode) -> bool:
+    if not node.up or node.name in job.excluded or not job.gres <= node.gres:
+        return False
+    if not job.features or "*" in job.features:  # With a count, only some nodes need the feature.
+        return True
+    has = [name in node.features for name in _FEATURE.findall(job.features)]
+    return any(has) if "|" in job.features else all(has)

@@ -1,0 +1,67 @@
+"""What earlier passes learned about waiting jobs. Forgetting it in a restart costs only time."""
+
+from collections.abc import Hashable
+from typing import NamedTuple
+
+from wattlease.adapters.slurm.ports import QueueEntry
+
+TURN_S = 10.0
+"""A job that has not started this long after it was given nodes loses them."""
+HET_TRIES = 9
+"""Only backfill starts a heterogeneous job, by default every 30 s."""
+RETRY_S = 60.0
+PATIENCE_S = 30.0
+"""How long free nodes wait for a job that the cluster refuses."""
+PLACELESS_S = 1800.0
+"""No nodes are emptied for a refused job again until then."""
+
+
+class Turn(NamedTuple):
+    job: QueueEntry
+    """As it was before we changed it."""
+    nodes: list[str]
+    at: float
+    granted: bool
+
+
+class Turns:
+    def __init__(self) -> None:
+        self.open: dict[str, Turn] = {}
+        self._unused: dict[Hashable, tuple[int, float]] = {}
+        self._refused_since: dict[Hashable, float] = {}
+
+    def review(self, pending: list[QueueEntry], now: float) -> int:
+        """Close the turns that are over. Gives the number of nodes of the jobs that started."""
+        waiting = {job.handle for job in pending}
+        started = [self.open.pop(handle) for handle in self.open.keys() - waiting]
+        late = [turn for turn in self.open.values() if not 0 <= now - turn.at < TURN_S]
+        # Slurm tries no other job of a reservation after one that cannot start.
+        culprits = [turn for turn in late if turn.granted][:1]
+        for turn in late:
+            del self.open[turn.job.handle]
+            if turn in culprits or not turn.granted:
+                tries, _ = self._unused.get(turn.job.shape, (0, 0.0))
+                self._unused[turn.job.shape] = tries + 1, now
+        self._unused = {key: it for key, it in self._unused.items() if now - it[1] < RETRY_S}
+        self._refused_since = {
+            shape: at for shape, at in self._refused_since.items() if now - at < PLACELESS_S
+        }
+        return sum(len(turn.nodes) for turn in started)
+
+    def give(self, turn: Turn) -> None:
+        self.open[turn.job.handle] = turn
+        self._refused_since.pop(turn.job.shape, None)
+
+    def sits_out(self, job: QueueEntry) -> bool:
+        """A job like it was just given nodes that it could not use."""
+        tries, _ = self._unused.get(job.shape, (0, 0.0))
+        return tries >= (HET_TRIES if job.het_id else 1)
+
+    def refuse(self, job: QueueEntry, now: float) -> None:
+        self._refused_since.setdefault(job.shape, now)
+
+    def forget_refusals(self) -> None:
+        self._refused_since.clear()
+
+    def deserves_place(self, job: QueueEntry, now: float) -> bool:
+        return now - self._refused_since.get(job.shape, now) < PATIENCE_S

@@ -1,0 +1,58 @@
+"""Slurm's running jobs and what can end them, as read at the start of a pass."""
+
+import math
+from collections import defaultdict
+from collections.abc import Container
+from dataclasses import dataclass
+from functools import cached_property
+
+from wattlease.adapters.slurm.ports import Policy, QueueEntry, SlurmReservation, Step
+from wattlease.model.api import Occupied
+
+LEFT_BITS = 7
+"""Times left are rounded up to this many binary digits, so that a report has few groups."""
+
+
+@dataclass(frozen=True)
+class SlurmView:
+    now: float
+    jobs: list[QueueEntry]
+    steps: list[Step]
+    reservations: list[SlurmReservation]
+    policy: Policy
+
+    @cached_property
+    def reservation_named(self) -> dict[str, SlurmReservation]:
+        return {reservation.name: reservation for reservation in self.reservations}
+
+    @cached_property
+    def free_at(self) -> dict[str, float]:
+        """For each busy node, the last of its jobs' limits."""
+        jobs = sorted(self.jobs, key=lambda job: job.ends_at)
+        return {node: job.ends_at for job in jobs for node in job.nodes}
+
+    def occupancy(self, servers: Container[str]) -> list[Occupied]:
+        groups: dict[float | None, list[str]] = defaultdict(list)
+        for node, free_at in self.free_at.items():
+            if node in servers:
+                groups[_rounded(max(free_at - self.now, 0) + self.policy.overrun_s)].append(node)
+        return [Occupied(tuple(nodes), left_s) for left_s, nodes in groups.items()]
+
+    def evicted_at(self, job: QueueEntry) -> float:
+        """When the end of its reservation kills it."""
+        reservation = self.reservation_named.get(job.reservation)
+        if reservation is None or "FLEX" in reservation.flags:
+            return math.inf
+        return reservation.ends_at + self.policy.reservation_overrun_s
+
+    def with_components(self, jobs: list[QueueEntry]) -> set[str]:
+        """Their ids, and those of the other components of any heterogeneous job among them."""
+        wholes = {job.whole for job in jobs}
+        return {job.id for job in self.jobs if job.whole in wholes}
+
+
+def _rounded(left_s: float) -> float | None:
+    if math.isinf(left_s):
+        return None
+    unit_s = 1 << max(0, int(left_s).bit_length() - LEFT_BITS)
+    return float(math.ceil(left_s / unit_s) * unit_s)

@@ -1,0 +1,122 @@
+"""No job may die because it was slowed."""
+
+import pytest
+
+from wattlease.adapters.slurm.ports import Policy, Step
+
+NEVER = "wattlease:pause=never"
+
+
+def through_an_event(world, for_s: int = 600) -> None:
+    """The adapter sees it begin, dies, and is back for the end."""
+    world.run()
+    world.cluster.begin_event(for_s)
+    world.run(3)
+    world.run(for_s - 10, adapter=False)
+    world.restart()
+    world.run(10)
+
+
+def test_a_steps_own_limit_is_moved_by_the_time_lost(world):
+    world.slurm.add(1, "g1")
+    world.slurm.step_list = [Step("1", "0", 1, world.slurm.now), Step("1", "4", 7, world.slurm.now)]
+    through_an_event(world, 590)
+    assert [step.limit_min for step in world.slurm.steps()] == [11, 17]
+    assert (world.slurm.jobs["1"].limit_min, world.slurm.jobs["1"].admin_comment) == (None, "")
+
+
+def test_every_component_is_lent_time_when_one_is_slowed(world):
+    world.slurm.add(1, "g1", het_id="1", limit_min=60)
+    world.slurm.add(2, "g2", het_id="1", limit_min=2, comment=NEVER)
+    world.slurm.add(3, "login1", het_id="1", limit_min=2)
+    through_an_event(world)
+    assert world.running() == ["1", "2", "3"]
+
+
+def test_every_job_on_a_capped_node_is_lent_time(world):
+    world.slurm.add(1, "g1", limit_min=60)
+    world.slurm.add(2, "g1", limit_min=2)
+    world.cluster.capped = {"g1"}
+    through_an_event(world)
+    assert world.running() == ["1", "2"]
+
+
+def test_outside_an_event_only_a_lasting_cap_earns_time(world):
+    world.slurm.add(1, "g1", limit_min=2)
+    world.slurm.add(2, "g2", limit_min=2)
+    world.cluster.capped = {"g1", "g2"}
+    world.run(10)
+    world.cluster.capped = {"g1"}
+    world.run(600)
+    assert world.running() == ["1"]
+
+
+@pytest.mark.parametrize("limit_min", [None, 1, 600])
+def test_a_reservations_end_is_moved_for_the_job_by_the_time_lost(world, limit_min):
+    world.slurm.book("class", "g1", 0, 60)
+    world.slurm.add(1, "g1", reservation="class", limit_min=limit_min)
+    through_an_event(world, 590)
+    assert world.slurm.jobs["1"].limit_min == 11
+
+
+def test_a_job_stays_in_a_reservation_that_is_long_enough(world):
+    world.slurm.book("class", "g1", 0, 7200)
+    world.slurm.add(1, "g1", reservation="class", limit_min=5)
+    through_an_event(world)
+    assert world.slurm.jobs["1"].reservation == "class"
+
+
+def test_a_booked_event_kills_no_job_although_the_adapter_is_dead_throughout(world):
+    world.slurm.add(1, "g1", limit_min=3)
+    world.slurm.step_list = [Step("1", "0", 3, world.slurm.now)]
+    world.cluster.book(120, 1790)
+    world.run(3)
+    world.run(1910, adapter=False)
+    world.restart()
+    world.run(2)
+    assert world.slurm.jobs["1"].limit_min == world.slurm.steps()[0].limit_min == 33
+
+
+def test_time_lent_early_is_taken_back_from_a_job_that_is_not_slowed(world):
+    world.slurm.add(1, "g1", limit_min=3, comment=NEVER)
+    world.slurm.add(2, "g2", limit_min=30, comment=NEVER)
+    world.slurm.add(3, "g3", limit_min=30, comment=NEVER)
+    world.slurm.step_list = [Step("3", "0", 4, world.slurm.now)]
+    world.cluster.book(120, 300)
+    world.run(245)
+    assert world.slurm.timed_out == ["1", "3"] and world.slurm.jobs["2"].limit_min > 35
+    world.run(180)
+    assert (world.slurm.jobs["2"].limit_min, world.slurm.jobs["2"].admin_comment) == (30, "")
+
+
+def test_nothing_is_taken_off_a_limit_that_somebody_set_during_the_loan(world):
+    world.slurm.add(1, "g1", limit_min=3)
+    world.cluster.begin_event(50)
+    world.run(5)
+    world.slurm.change("1", limit_min=100)
+    world.run(60)
+    assert world.slurm.jobs["1"].limit_min == 101
+
+
+def test_a_loan_noted_in_the_first_format_is_settled(world):
+    note = f"wattlease-lent=40min@{world.slurm.now - 600:.0f}"
+    world.slurm.add(1, "g1", limit_min=45, admin_comment=note, started_at=world.slurm.now - 700)
+    world.run()
+    assert (world.slurm.jobs["1"].limit_min, world.slurm.jobs["1"].admin_comment) == (15, "")
+
+
+@pytest.mark.parametrize("cause", ["preempted", "budget", "split step", "purge", "refusal"])
+def test_a_job_that_can_be_lent_no_time_is_neither_frozen_nor_capped(world, cause):
+    slurm = world.slurm
+    slurm.book("class", "g1", 0, 60, *["PURGE_COMP"] * (cause == "purge"))
+    slurm.add(1, "g1", het_id="1", qos="trial", reservation="class", preempted=cause == "preempted")
+    slurm.add(2, "g2", het_id="1")
+    slurm.add(3, "g3")
+    slurm.settings = Policy(budgeted_qos=frozenset(["trial"] * (cause == "budget")))
+    slurm.step_list = [Step("1", "0+1", 5, slurm.now)] * (cause == "split step")
+    slurm.unchangeable = {"1"} if cause == "refusal" else set()
+    world.cluster.begin_event(600)
+    world.run(6)
+    specs = {it.spec.external: (it.spec.pause, it.spec.full_speed) for it in world.cluster.live}
+    spared = ("never", True)
+    assert specs == {"slurm:1": spared, "slurm:2": spared, "slurm:3": ("freeze", False)}
