@@ -1,5 +1,6 @@
 """One cycle of power control: plan, lower what must fall, raise what the limits and ramp allow."""
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,8 @@ from wattlease.control.raising import Raises, wanted_raises
 from wattlease.control.ramp import Ramp
 from wattlease.control.shedding import Shed
 from wattlease.model.timing import LeaseTime
+
+REPLANS = 3
 
 
 def _hidden_w(picture: Picture, raises: Raises, scope: int) -> Floats:
@@ -71,7 +74,7 @@ class Governor:
         shed = Shed(picture)
         if wanted:
             market = Market(picture, min(each.at for each in wanted), spared=parking.spared)
-            plan = market.solve(*self.aims_w(wanted))
+            plan, wanted = self._plan(picture, market, wanted)
             self._probe(picture, plan, shed)
             for each in wanted:
                 if not shed.caps_can_land(each):
@@ -132,6 +135,28 @@ class Governor:
             return False
         self._unseen.append((now + within_s, rise_w))
         return True
+
+    def _plan(
+        self, picture: Picture, market: Market, now: list[Levels]
+    ) -> tuple[Plan, list[Levels]]:
+        """A job that the plan resumes brings its swing with it, which lowers the aim."""
+        gangs, wanted, swings_w = picture.gangs, now, picture.job_swing_w
+        for _ in range(REPLANS):
+            plan = market.solve(*self.aims_w(wanted))
+            planned_w = picture.draws.swing_w(gangs.spread(plan.cap_w), gangs.servers(~plan.paused))
+            swings_w = np.maximum(swings_w, gangs.sum(planned_w))
+            was, wanted = (
+                wanted,
+                [
+                    replace(levels(each.limit, picture, swings_w), ceiling_w=each.ceiling_w)
+                    for each in now
+                ],
+            )
+            if all(
+                old.aim_w - new.aim_w < new.band_w for old, new in zip(was, wanted, strict=True)
+            ):
+                break
+        return plan, wanted
 
     def _probe(self, picture: Picture, plan: Plan, shed: Shed) -> None:
         unfit = picture.gangs.tally(
@@ -207,7 +232,10 @@ class Governor:
                 under_w = each.aim_w - held_w - picture.offset_w(scope)
                 elapsed_s = picture.now - max(self._cycled_at, limit.due)
                 limit.credit_j += (under_w - each.owed_w) * elapsed_s
-                if bound_w > each.top_w or shed.settled_w(each) > limit.target_w:
+                if (
+                    bound_w > max(each.top_w, each.ceiling_w)
+                    or shed.settled_w(each) > limit.target_w
+                ):
                     self.over.add(limit.id)
             spare_w = each.ceiling_w - each.band_w - bound_w
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)

@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from wattlease.control.arrays import Floats
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.picture import Picture
 from wattlease.model.site import TARGET_SLACK
@@ -100,15 +101,15 @@ class Levels:
     """A level above this could break the promise."""
 
 
-def levels(limit: Limit, picture: Picture) -> Levels:
+def levels(limit: Limit, picture: Picture, job_swing_w: Floats | None = None) -> Levels:
+    """With jobs swinging as they do now, or by `job_swing_w`."""
+    swings_w = picture.job_swing_w if job_swing_w is None else job_swing_w
     scope, hold_s = limit.scope, max(limit.end - limit.due, 1e-3)
     meter_w = picture.meter_margin_w(picture.draws.level_w(picture.cap_w, picture.run), scope)
-    swing_w = picture.swing_margin_w(picture.job_swing_w, scope)
+    swing_w = picture.swing_margin_w(swings_w, scope)
     # A window may be cancelled at any time, so its mean is kept under the target from the start.
     open_s = max(picture.now - limit.due, 0.0)
-    lasting_w = picture.swing_margin_w(
-        picture.job_swing_w * (open_s < picture.job_period_s / 2), scope
-    )
+    lasting_w = picture.swing_margin_w(swings_w * (open_s < picture.job_period_s / 2), scope)
     under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
     band_w = max(under_w / 3, meter_w / 2)
     top_w = limit.target_w * (1 + TARGET_SLACK) - swing_w - meter_w

@@ -47,7 +47,7 @@ class Load:
     @classmethod
     def of(cls, picture: Picture) -> "Load":
         roster, inventory = picture.roster, picture.inventory
-        rest_w = np.where(roster.confirmed_off, inventory.off_w, inventory.idle_w)
+        rest_w = np.where(picture.stays_off, inventory.off_w, inventory.idle_w)
         traits = {name: getattr(roster, name) for name in Traits._fields}
         traits["checkpoint_gb"] = roster.checkpoint_gb * ~roster.stopping
         traits["save_s"] = roster.save_s * ~roster.stopping

@@ -1,7 +1,7 @@
 """What every part of the leader works with. A new one is made for each term."""
 
 from collections.abc import Callable, Hashable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from random import Random
 
@@ -99,10 +99,17 @@ class Office:
         return schedule
 
     def offering(self, picture: Picture) -> Schedule:
-        """The schedule for an offer, which must outlast the starts that are about to be logged."""
-        schedule, announced = self.schedule(picture), self.arrivals.announced
+        """The schedule for an offer, which must outlast the starts and boots that are imminent."""
+        schedule, waking = self.schedule(picture), self.roster.waking
         self.arrivals.offered(picture.now)
-        return schedule.under(schedule.outlook.beside(announced)) if announced else schedule
+        if not (self.arrivals.announced or waking.any()):
+            return schedule
+        lit = replace(
+            picture, stays_off=picture.stays_off & ~waking, switchable=picture.switchable & ~waking
+        )
+        return schedule.under(
+            replace(schedule.outlook.beside(self.arrivals.announced), picture=lit)
+        )
 
     def baseline_w(self, picture: Picture, scope: int, before_s: float = NEVER) -> float:
         """With no free second on record, an open event's own, or else the jobs' full draw."""

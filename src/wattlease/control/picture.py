@@ -65,6 +65,8 @@ class Picture:
     """The best guess at each server's draw now."""
     metered: Mask
     """That guess is a reading."""
+    stays_off: Mask
+    """It is off, and is not turned on while a commitment needs that."""
     switchable: Mask
     """It could be shut down, and turned on again."""
     ends_at: Floats

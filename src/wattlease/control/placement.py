@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import islice
+from math import log2
 
 from wattlease.control.arrays import NEVER
 from wattlease.control.arrivals import ends_at
@@ -20,6 +21,10 @@ MOST_A_ROUND = 300
 BATCH_STEP = 4
 RESTORE_BACKLOG_S = 3.0
 BAR_S = 3.0
+TURN_S = 120.0
+TURN_GAP_S = 5.0
+"""The jobs that a gang waits for may never end. So after `TURN_S`, and again each time that its
+wait has doubled, others may pass it for this long."""
 
 
 @dataclass(frozen=True)
@@ -45,6 +50,10 @@ def _kind(job: Job) -> tuple[object, ...]:
     return job.spec.workload, job.spec.pause, job.spec.checkpoint, bool(job.token)
 
 
+def _in_gap(waited_s: float) -> bool:
+    return waited_s >= TURN_S and waited_s - TURN_S * 2 ** int(log2(waited_s / TURN_S)) < TURN_GAP_S
+
+
 def _gb_per_value(job: Job) -> float:
     """Restores wait for storage bandwidth, so the most value for each gigabyte goes first."""
     return job.spec.checkpoint_gb / (job.spec.weight * job.spec.servers)
@@ -57,6 +66,8 @@ class Placement:
         self._batch = MOST_A_ROUND
         """How many starts are put to the schedule at once. It shrinks until one is to blame."""
         self._bars: list[Bar] = []
+        self._kept_since: dict[int, tuple[int, LeaseTime]] = {}
+        """By type of server: the job for which free ones are kept, and since when."""
 
     def tick(self, picture: Picture, storage_taken: bool) -> None:
         office, now = self._office, picture.now
@@ -128,18 +139,22 @@ class Placement:
             elif halls and max(room.spare(job.spec.workload, x) for x in halls) < job.spec.servers:
                 roomless.update([shape] * (not self._bars))
                 if (kind := room.type_of(job.spec.workload)) not in first_waiting:
-                    first_waiting.update([kind] * self._keep_turn(job, halls, room))
+                    first_waiting.update([kind] * self._keep_turn(job, halls, room, picture.now))
 
-    def _keep_turn(self, job: Job, halls: list[int], room: Room) -> bool:
+    def _keep_turn(self, job: Job, halls: list[int], room: Room, now: LeaseTime) -> bool:
         """Keep a hall's free servers for a job that would fit, but for jobs that passed it."""
         inventory, roster = self._office.inventory, self._office.roster
-        passed = (roster.number > job.number) & (inventory.type == room.type_of(job.spec.workload))
+        kind = room.type_of(job.spec.workload)
+        passed = (roster.number > job.number) & (inventory.type == kind)
         if job.token:
             passed &= roster.token > job.token
         passers = inventory.by_hall(passed)
         for hall in sorted(halls, key=lambda hall: -room.spare(job.spec.workload, hall)):
             if room.spare(job.spec.workload, hall) + passers[hall] >= job.spec.servers:
-                room.keep(job, hall)
+                number, since = self._kept_since.get(kind, (0, now))
+                self._kept_since[kind] = job.number, since if number == job.number else now
+                if number != job.number or not _in_gap(now - since):
+                    room.keep(job, hall)
                 return True
         return False
 
@@ -184,9 +199,9 @@ class Placement:
         if job.state == "parked":
             # Each fitted in its own hall, and others taking its place could leave no room for it.
             waking = self._office.returning(now) & (inventory.hall == home)
-            if home is not None and not room.limited(home) and waking.any():
+            if home is not None and not room.kept_down(home) and waking.any():
                 halls = [home]
-            halls = [hall for hall in halls if not room.limited(hall)]
+            halls = [hall for hall in halls if not room.kept_down(hall)]
         return sorted(
             (hall for hall in halls if not any(bar.stops(job, hall, now) for bar in self._bars)),
             key=lambda hall: (

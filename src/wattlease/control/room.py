@@ -44,6 +44,10 @@ class Room:
     def limited(self, hall: int) -> bool:
         return not self._limited.isdisjoint((hall, WHOLE_SITE))
 
+    def kept_down(self, hall: int) -> bool:
+        """Whether parked jobs must stay away."""
+        return not self._schedule.kept_down.isdisjoint((hall, WHOLE_SITE))
+
     def spare(self, workload: str, hall: int) -> int:
         key = hall, self.type_of(workload)
         return len(self._free.get(key, ())) - self._promised[key]

@@ -7,6 +7,7 @@ from the present state, so a new leader arrives at the same one.
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -120,6 +121,20 @@ class Schedule:
     def slots(self) -> list[Slot]:
         """In the order in which they get the storage."""
         return sorted(self.lay_out(self.needs), key=lambda slot: slot.since)
+
+    @cached_property
+    def kept_down(self) -> set[int]:
+        """The scopes in which servers that are off must stay off."""
+        return {
+            limit.scope
+            for limit in takewhile(lambda x: x.due < self.now + PARK_HORIZON_S, self.limits)
+            if limit.id in self._acting
+            or limit.due - 2 * self.lead_s <= self.now
+            or (
+                self.is_near(limit)
+                and self.outlook.floor(limit.scope, False).power_w > limit.target_w
+            )
+        }
 
     def is_sure(self, name: str) -> bool:
         return all(slot.holds for slot in self.slots if slot.need.limit.id == name)

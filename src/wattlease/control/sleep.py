@@ -6,6 +6,7 @@ from collections.abc import Callable
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
+from wattlease.control.arrivals import OFFER_LIFE_S
 from wattlease.control.office import Office
 from wattlease.control.picture import Picture
 from wattlease.ledger.entries import SleepChanged
@@ -41,9 +42,8 @@ class Sleep:
             return
         empty = picture.responsive & ~picture.has_job & (fleet.readings["token"] == 0)
         stopping = roster.asleep & ~roster.confirmed_off & ~roster.waking
-        needed = np.zeros(office.inventory.count, bool)
-        schedule = office.schedule(picture)
-        for scope in {x.scope for x in office.commitments.near if schedule.is_near(x)}:
+        needed = sleepy.copy()
+        for scope in office.schedule(picture).kept_down:
             needed |= office.inventory.within(scope)
         fleet.waking_since = np.where(roster.waking, np.minimum(fleet.waking_since, now), NEVER)
         # An order to shut down can still arrive for as long as a lease lasts.
@@ -61,7 +61,9 @@ class Sleep:
             self._told_at[server] = now
             office.grants.give(server, ShutDown(int(fleet.readings["version"][server])))
         if may_raise:
-            self._turn_on(self._untold(roster.waking & fleet.dark & ~needed, now), now)
+            # An offer made before they were to wake counted on their being off.
+            due = fleet.waking_since + OFFER_LIFE_S <= now
+            self._turn_on(self._untold(due & fleet.dark & ~needed, now), now)
 
     def switch_read(self, server: int, on: bool | None, now: LeaseTime) -> None:
         asked = self._reading.pop(server, None)
