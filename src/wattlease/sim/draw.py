@@ -63,7 +63,8 @@ def draw_plan(seed: int, without: Collection[str] = ()) -> Plan:
         faults, mishaps = (), ()
     else:
         event = rng.choice((events[0], rng.choice(events)))
-        faults, mishaps = tuple(_budgeted_faults(rng, scenario, event)), ()
+        spend = rng.choice((_budgeted_faults, whole_budget))
+        faults, mishaps = tuple(spend(rng, scenario, event)), ()
     plan = replace(plan, scenario=replace(scenario, faults=faults), mishaps=mishaps, orders=orders)
     return finish(replace(plan, standard="wild" if wild else "budget"))
 
@@ -148,7 +149,21 @@ def _timed(rng: Random, event: Event, fault: Fault) -> Fault:
 
 
 def _budgeted_faults(rng: Random, scenario: Scenario, event: Event) -> Iterator[Fault]:
-    """The leader, a relay, a store and 5% of the servers: any of them, once."""
+    """Any of the budget's faults, each at its own time."""
+    for fault in _budget(rng, scenario):
+        if rng.random() < 0.7:
+            yield _timed(rng, event, fault)
+
+
+def whole_budget(rng: Random, scenario: Scenario, event: Event) -> Iterator[Fault]:
+    """All of them as the event is accepted. Only the leader comes back before it ends."""
+    for fault in _budget(rng, scenario):
+        for_s = fault.for_s if fault.target == "leader" else end_s(event) - event.at_s + _RESTART_S
+        yield replace(fault, at_s=None, on_accept=event.id, for_s=for_s)
+
+
+def _budget(rng: Random, scenario: Scenario) -> Iterator[Fault]:
+    """The leader, a relay, a store and 5% of the servers."""
     silent = int(scenario.servers * SILENT_SHARE)
     kinds: dict[Target, tuple[FaultKind, ...]] = {
         "leader": ("kill", "kill", "pause", "cut", "wipe", "rollback"),
@@ -160,11 +175,8 @@ def _budgeted_faults(rng: Random, scenario: Scenario, event: Event) -> Iterator[
         fault = Fault(rng.choice(possible), target, at_s=0, for_s=rng.uniform(_RESTART_S, 25))
         if target == "agent":
             pick = rng.choice(("hottest", "hottest", "random", "racks", "hall"))
-            whole_s = end_s(event) - event.at_s + _RESTART_S
-            for_s = rng.choice((fault.for_s, whole_s, whole_s))
-            fault = replace(fault, count=silent, pick=pick, for_s=for_s)
-        if rng.random() < 0.7:
-            yield _timed(rng, event, fault)
+            fault = replace(fault, count=silent, pick=pick)
+        yield fault
 
 
 def _wild_fault(rng: Random, events: tuple[Event, ...], span_s: float) -> Fault:

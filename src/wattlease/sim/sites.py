@@ -43,7 +43,7 @@ def draw_site(seed: int, rng: Random, servers: int, span_s: float) -> Scenario:
         rack_size=2,
         controllers=rng.choice((3, 3, 5)),
         stores=rng.randint(3, 4),
-        ramp_mw_per_s=_ramp_mw_per_s(rng, scenario),
+        ramp_mw_per_s=draw_ramp_mw_per_s(rng, scenario),
         storage_gb_per_s=rng.choice((60.0, 200.0)),
         byte_scale=1e-8,
     )
@@ -65,7 +65,7 @@ def busy_mw(scenario: Scenario) -> float:
     return (running_w + sum(kind.idle_w * kind.count for kind in scenario.server_types)) / 1e6
 
 
-def _ramp_mw_per_s(rng: Random, scenario: Scenario) -> float:
+def draw_ramp_mw_per_s(rng: Random, scenario: Scenario) -> float:
     """At least room for every job to swing up at once while one server starts.
 
     No controller could keep a lower limit, on a site too small for swings to average out.

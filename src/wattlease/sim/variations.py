@@ -18,7 +18,7 @@ from wattlease.sim.plan import (
     Resubmit,
     SiteMeter,
 )
-from wattlease.sim.sites import busy_mw
+from wattlease.sim.sites import busy_mw, draw_ramp_mw_per_s
 
 DAY_S = 86_400
 TOO_MUCH = 0.99
@@ -71,6 +71,27 @@ def _some_running(
     return _with_jobs(
         plan, (change(x) if x.arrive_s is None and rng.random() < share else x for x in jobs)
     )
+
+
+def uniform(rng: Random, plan: Plan) -> Plan:
+    """Every server runs a pausable job of its own, which leaves an offer the least cover."""
+    scenario, gb = plan.scenario, rng.choice((5, 20))
+    kind = replace(scenario.server_types[0], count=scenario.servers)
+    workloads = tuple(each for each in scenario.workloads if each.server_type == kind.name)
+    jobs = (JobGroup(rng.choice(workloads).name, 1, checkpoint_gb=gb) for _ in range(kind.count))
+    scenario = replace(scenario, server_types=(kind,), workloads=workloads, jobs=tuple(jobs))
+    site = replace(scenario.site, ramp_mw_per_s=draw_ramp_mw_per_s(rng, scenario))
+    physics = replace(scenario.physics, cap_stuck_share=0.005)
+    resized = busy_mw(scenario) / busy_mw(plan.scenario)
+    events = tuple(
+        replace(
+            x,
+            drop_mw=x.drop_mw and x.drop_mw * resized,
+            limit_mw=x.limit_mw and x.limit_mw * resized,
+        )
+        for x in scenario.events
+    )
+    return replace(plan, scenario=replace(scenario, site=site, physics=physics, events=events))
 
 
 def parking(rng: Random, plan: Plan) -> Plan:
@@ -267,6 +288,7 @@ def far_booking(rng: Random, plan: Plan) -> Plan:
 
 
 VARIATIONS: dict[Callable[[Random, Plan], Plan], float] = {
+    uniform: 0.3,
     parking: 0.3,
     tight_ramp: 0.25,
     steps: 0.2,
