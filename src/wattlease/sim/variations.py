@@ -64,6 +64,11 @@ def _delayed(event: Event, by_s: float) -> Event:
     return replace(event, at_s=event.at_s + by_s, cancel_s=cancel_s)
 
 
+def _scaled(event: Event, by: float) -> Event:
+    drop_mw, limit_mw = (mw and mw * by for mw in (event.drop_mw, event.limit_mw))
+    return replace(event, drop_mw=drop_mw, limit_mw=limit_mw)
+
+
 def _some_running(
     rng: Random, plan: Plan, share: float, change: Callable[[JobGroup], JobGroup]
 ) -> Plan:
@@ -83,14 +88,7 @@ def uniform(rng: Random, plan: Plan) -> Plan:
     site = replace(scenario.site, ramp_mw_per_s=draw_ramp_mw_per_s(rng, scenario))
     physics = replace(scenario.physics, cap_stuck_share=0.005)
     resized = busy_mw(scenario) / busy_mw(plan.scenario)
-    events = tuple(
-        replace(
-            x,
-            drop_mw=x.drop_mw and x.drop_mw * resized,
-            limit_mw=x.limit_mw and x.limit_mw * resized,
-        )
-        for x in scenario.events
-    )
+    events = tuple(_scaled(event, resized) for event in scenario.events)
     return replace(plan, scenario=replace(scenario, site=site, physics=physics, events=events))
 
 
