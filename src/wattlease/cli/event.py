@@ -9,15 +9,27 @@ import typer
 
 from wattlease.cli import paging, report
 from wattlease.cli.connection import ConfigOption, connect
-from wattlease.cli.event_text import HEADINGS, event_row, render_event, render_preview
-from wattlease.cli.options import HallOption, IdOption, fresh_id, instant, positive
+from wattlease.cli.event_terms import Terms
+from wattlease.cli.event_text import (
+    HEADINGS,
+    OVER,
+    event_row,
+    over,
+    render_amendment,
+    render_event,
+    render_preview,
+)
+from wattlease.cli.options import HallOption, IdOption, fresh_id, name
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, warn
-from wattlease.runtime import quantities
 
 if TYPE_CHECKING:
+    from wattlease.api.blocking import Client
     from wattlease.model.api import EventRequest
+    from wattlease.model.views import EventView
 
-app = typer.Typer(help="Submit, preview, follow and cancel grid events.", no_args_is_help=True)
+app = typer.Typer(
+    help="Submit, preview, amend, follow and cancel grid events.", no_args_is_help=True
+)
 
 Id = Annotated[str, typer.Argument(help="The event's id.")]
 Within = Annotated[str, typer.Option(metavar="TIME", help="The deadline, such as 10s.")]
@@ -26,6 +38,10 @@ Drop = Annotated[
     str | None, typer.Option(metavar="POWER", help="Go this far below the baseline, such as 6MW.")
 ]
 Limit = Annotated[str | None, typer.Option(metavar="POWER", help="Or stay under this power.")]
+Baseline = Annotated[
+    str | None,
+    typer.Option(metavar="POWER", help="The grid's own baseline, for --drop to count from."),
+]
 At = Annotated[
     str | None,
     typer.Option(
@@ -42,6 +58,7 @@ def submit(
     hold: Hold,
     drop: Drop = None,
     limit: Limit = None,
+    baseline: Baseline = None,
     at: At = None,
     hall: HallOption = None,
     id: IdOption = None,
@@ -51,16 +68,34 @@ def submit(
     """Ask for a drop or a limit. Exits 3 if it is refused, and says how much is feasible."""
     from msgspec.structs import replace
 
-    request = _request(fresh_id("event") if id is None else id, within, hold, drop, limit, at, hall)
-    check = f"wattlease event show {shlex.quote(request.id)}"
-    with connect(config, undecided=f"It may still have been accepted: see `{check}`.") as client:
+    terms = Terms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
+    request = terms.request(fresh_id("event") if id is None else name("--id", id), hall)
+    with connect(config, undecided=_may_have_been("accepted", request.id)) as client:
         if id is None and at is None:
             # Time lost to a failover then counts against the deadline. With the user's own id,
             # a start that differed from run to run would turn a second run into a conflict.
             request = replace(request, start=datetime.now(UTC))
-        event = client.submit_event(request)
+        event = _submit(client, request)
     show(event, output, render_event)
+    if event.state in OVER:
+        fail(f"{over(event)}. Nothing is shed: submit a new one under another id", Exit.CONFLICT)
     raise typer.Exit(Exit.OK if event.result == "accepted" else Exit.REFUSED)
+
+
+def _submit(client: "Client", request: "EventRequest") -> "EventView":
+    """If the id belongs to an event that is over, that event, whatever its terms were."""
+    from wattlease.api.errors import ApiError
+
+    try:
+        return client.submit_event(request)
+    except ApiError as error:
+        if error.code == "conflict" and (event := client.event(request.id)).state in OVER:
+            return event
+        raise
+
+
+def _may_have_been(done: str, id: str) -> str:
+    return f"It may still have been {done}: see `wattlease event show {shlex.quote(id)}`."
 
 
 @app.command()
@@ -69,48 +104,64 @@ def preview(
     hold: Hold,
     drop: Drop = None,
     limit: Limit = None,
+    baseline: Baseline = None,
     at: At = None,
     hall: HallOption = None,
     output: FormatOption = Format.TEXT,
     config: ConfigOption = None,
 ) -> None:
     """Show whether an event would be accepted (else exit 3), and its cost. Changes nothing."""
-    request = _request(fresh_id("preview"), within, hold, drop, limit, at, hall)
+    terms = Terms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
+    request = terms.request(fresh_id("preview"), hall)
     with connect(config) as client:
         answer = client.preview_event(request)
-    show(answer, output, render_preview)
+    show(answer, output, partial(render_preview, request))
     raise typer.Exit(Exit.OK if answer.accepted else Exit.REFUSED)
 
 
-def _request(
-    id: str,
-    within: str,
-    hold: str,
-    drop: str | None,
-    limit: str | None,
-    at: str | None,
-    hall: str | None,
-) -> "EventRequest":
-    from wattlease.model.api import EventRequest
-
-    if (drop is None) == (limit is None):
-        fail("give exactly one of --drop and --limit")
-    return EventRequest(
-        id=id,
-        deadline_s=positive(quantities.seconds, "--within", within),
-        hold_s=positive(quantities.seconds, "--hold", hold),
-        drop_mw=None if drop is None else positive(quantities.watts, "--drop", drop) / 1e6,
-        limit_mw=None if limit is None else positive(quantities.watts, "--limit", limit) / 1e6,
-        start=None if at is None else instant("--at", at),
-        hall=hall,
-    )
+@app.command()
+def amend(
+    id: Id,
+    hold: Annotated[
+        str | None, typer.Option(metavar="TIME", help="The window's new length, from its opening.")
+    ] = None,
+    until: Annotated[
+        str | None, typer.Option(metavar="WHEN", help="Or its new end, written as for --at.")
+    ] = None,
+    drop: Drop = None,
+    limit: Limit = None,
+    within: Annotated[
+        str | None,
+        typer.Option(
+            metavar="TIME", help="The new deadline. In an open window: how soon to be deeper."
+        ),
+    ] = None,
+    at: Annotated[
+        str | None,
+        typer.Option(metavar="WHEN", help="The new start: 2030-07-01T17:00+02:00, or +10m."),
+    ] = None,
+    output: FormatOption = Format.TEXT,
+    config: ConfigOption = None,
+) -> None:
+    """Extend, shorten, move or deepen an event. If refused (exit 3), it stands as it was."""
+    terms = Terms(within=within, hold=hold, until=until, drop=drop, limit=limit, at=at)
+    if terms == Terms():
+        fail("say what to change: --hold, --until, --drop, --limit, --within or --at")
+    with connect(config, undecided=_may_have_been("amended", id)) as client:
+        event = client.event(name("ID", id))
+        if event.state in OVER or event.state == "refused":
+            fail(f"{over(event)}, so it cannot be amended", Exit.CONFLICT)
+        amendment = terms.amendment(event)
+        answer = client.amend_event(amendment)
+    show(answer, output, partial(render_amendment, amendment))
+    raise typer.Exit(Exit.OK if answer.accepted else Exit.REFUSED)
 
 
 @app.command("show")
 def show_one(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
     """Show one event."""
     with connect(config) as client:
-        show(client.event(id), output, render_event)
+        show(client.event(name("ID", id)), output, render_event)
 
 
 @app.command("list")
@@ -122,7 +173,9 @@ def list_all(
 ) -> None:
     """List events, newest first."""
     with connect(config) as client:
-        page = paging.collect(partial(client.events, prefix=prefix), count)
+        page = paging.collect(
+            partial(client.events, prefix=prefix and name("--prefix", prefix)), count
+        )
     paging.show_page(page, output, HEADINGS, event_row)
 
 
@@ -130,7 +183,7 @@ def list_all(
 def cancel(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
     """End an event now. Power comes back within the ramp limit."""
     with connect(config, undecided="It is safe to run this again.") as client:
-        event = client.cancel_event(id)
+        event = client.cancel_event(name("ID", id))
     show(event, output, render_event)
     if event.state != "cancelled":
         had = "was refused" if event.state == "refused" else "had already ended"

@@ -1,4 +1,4 @@
-"""Events and previews as text."""
+"""Events, amendments and previews as text."""
 
 from typing import TYPE_CHECKING
 
@@ -6,21 +6,25 @@ from wattlease.cli.terminal import facts, stack, styled
 from wattlease.cli.wording import at_most, counts, duration, moment, power, wall_clock
 
 if TYPE_CHECKING:
+    from datetime import datetime
+
     from rich.console import RenderableType
 
-    from wattlease.model.api import EventRequest
-    from wattlease.model.views import EventView, Preview
+    from wattlease.model.api import AmendEvent, EventRequest
+    from wattlease.model.views import Amendment, EventView, Preview
 
-HEADINGS = ("ID", "STATE", "ASKED", "TARGET", "DUE", "HOLD", "VERDICT")
+HEADINGS = ("ID", "STATE", "ASKED", "TARGET", "DUE", "END", "HOLD", "VERDICT")
+OVER = ("ended", "cancelled")
 
 _VERDICT_STYLE = {"kept": "green", "missed": "bold red", "unknown": "yellow"}
 
+Facts = tuple[tuple[str, object], ...]
 
-def _asked(request: "EventRequest") -> str:
-    scope = "" if request.hall is None else f" in {request.hall}"
+
+def _amount(request: "EventRequest") -> str:
     if request.drop_mw is not None:
-        return f"drop {power(request.drop_mw)}{scope}"
-    return f"limit {power(request.limit_mw)}{scope}"
+        return f"drop {power(request.drop_mw)}"
+    return f"limit {power(request.limit_mw)}"
 
 
 def _verdict(event: "EventView") -> object:
@@ -29,56 +33,123 @@ def _verdict(event: "EventView") -> object:
     return styled(event.verdict, _VERDICT_STYLE.get(event.verdict, ""))
 
 
+def _owed(event: "EventView") -> str | None:
+    return None if event.target_mw is None else power(event.target_mw - event.fallen_mw)
+
+
 def event_row(event: "EventView") -> tuple[object, ...]:
+    hall = event.request.hall
     return (
         event.id,
         event.state,
-        _asked(event.request),
-        power(event.target_mw),
+        _amount(event.request) + ("" if hall is None else f" in {hall}"),
+        _owed(event),
         wall_clock(event.due),
+        wall_clock(event.end),
         duration(event.request.hold_s),
         _verdict(event),
     )
 
 
+def over(event: "EventView") -> str:
+    if event.state == "refused":
+        return "that event was refused"
+    if event.state == "cancelled":
+        return f"that event is over: it was cancelled by {event.cancelled_by}"
+    return f"that event is over: it ended at {moment(event.end)}"
+
+
 def render_event(event: "EventView") -> "RenderableType":
-    request = event.request
-    timing = f"within {duration(request.deadline_s)}, for {duration(request.hold_s)}"
-    opening = (("id", event.id), ("asked", f"{_asked(request)} {timing}"))
     if event.result == "refused":
-        refusal = _refusal(request.limit_mw is not None, event.baseline_mw, event.feasible_mw or 0)
+        as_limit = event.request.limit_mw is not None
+        refusal = _feasible(as_limit, event.baseline_mw, event.feasible_mw)
         return stack(
             styled(f"Refused: {refusal}", "bold red"),
-            facts(*opening, ("baseline", power(event.baseline_mw)), ("limited by", event.reason)),
+            facts(*_asked(event), ("limited by", event.reason)),
         )
-    window = f"{moment(event.due)} to {moment(event.end)}"
+    if event.state in OVER:
+        return stack(styled(event.state.capitalize(), "bold"), _promise(event))
+    return stack(styled("Accepted", "bold green"), _promise(event))
+
+
+def render_amendment(asked: "AmendEvent", answer: "Amendment") -> "RenderableType":
+    event = answer.event
+    if answer.accepted:
+        return stack(styled("Amended", "bold green"), _promise(event))
+    as_limit = bool(asked.limit_mw or (event.request.limit_mw and not asked.drop_mw))
+    refusal = _feasible(as_limit, event.baseline_mw, answer.feasible_mw)
     return stack(
-        styled("Cancelled" if event.state == "cancelled" else "Accepted", "bold green"),
-        facts(
-            *opening,
-            ("baseline", power(event.baseline_mw)),
-            ("target", power(event.target_mw)),
-            ("window", window if event.end > event.due else "never opened"),
-            ("state", event.state),
-            ("verdict", _verdict(event)),
-            ("submitted by", event.submitted_by),
-            ("cancelled by", event.cancelled_by),
-        ),
+        styled(f"Amendment refused: {refusal}", "bold red"),
+        facts(("limited by", answer.reason)),
+        styled("The event stands as it was", "bold"),
+        _promise(event),
     )
 
 
-def _refusal(as_limit: bool, baseline_mw: float, feasible_mw: float) -> str:
-    if feasible_mw <= 0:
-        return "no drop is feasible"
-    lowest = f", which is a limit of {power(baseline_mw - feasible_mw, 'ROUND_UP')}"
+def _terms(request: "EventRequest", start: "datetime | None") -> Facts:
+    timing = f"within {duration(request.deadline_s)}, for {duration(request.hold_s)}"
+    return (
+        ("asked", f"{_amount(request)} {timing}"),
+        ("hall", request.hall or "all: the whole site"),
+        ("start", "as soon as it is submitted" if start is None else moment(start)),
+    )
+
+
+def _baseline(request: "EventRequest", baseline_mw: float) -> tuple[str, str]:
+    return (
+        "baseline",
+        f"{power(baseline_mw)}{', as the grid states' if request.baseline_mw else ''}",
+    )
+
+
+def _asked(event: "EventView") -> Facts:
+    request = event.request
+    return ("id", event.id), *_terms(request, event.start), _baseline(request, event.baseline_mw)
+
+
+def _promise(event: "EventView") -> "RenderableType":
+    unopened = ", never opened" if event.state == "cancelled" and not event.targets else ""
+    return facts(
+        *_asked(event),
+        *_targets(event),
+        ("window", f"{moment(event.due)} to {moment(event.end)}{unopened}"),
+        ("state", event.state),
+        ("revision", event.revision or None),
+        ("verdict", _verdict(event)),
+        ("submitted by", event.submitted_by),
+        ("cancelled by", event.cancelled_by),
+    )
+
+
+def _targets(event: "EventView") -> Facts:
+    fall = f"the load fell by {power(event.fallen_mw)} before the start, so {_owed(event)} is owed"
+    target = f"{power(event.target_mw)}; {fall}" if event.fallen_mw else power(event.target_mw)
+    steps = (
+        ("owed", f"{power(step.target_mw)} from {moment(step.since)} to {moment(step.until)}")
+        for step in (event.targets if len(event.targets) > 1 else ())
+    )
+    return ("target", target), *steps
+
+
+def _lowest_limit(baseline_mw: float, feasible_mw: float) -> str | None:
+    return power(baseline_mw - feasible_mw, "ROUND_UP")
+
+
+def _feasible(as_limit: bool, baseline_mw: float, feasible_mw: float | None) -> str:
+    if feasible_mw is None or feasible_mw <= 0:
+        return "no limit below the baseline is feasible" if as_limit else "no drop is feasible"
+    lowest = f", which is a limit of {_lowest_limit(baseline_mw, feasible_mw)}"
     return f"the feasible drop is {at_most(feasible_mw)}{lowest if as_limit else ''}"
 
 
-def render_preview(preview: "Preview") -> "RenderableType":
+def render_preview(request: "EventRequest", preview: "Preview") -> "RenderableType":
+    lowest = _lowest_limit(preview.baseline_mw, preview.feasible_mw)
     amounts = (
-        ("baseline", power(preview.baseline_mw)),
+        *_terms(request, request.start),
+        _baseline(request, preview.baseline_mw),
         ("target", power(preview.target_mw)),
         ("feasible drop", at_most(preview.feasible_mw)),
+        ("feasible limit", lowest if request.limit_mw and preview.feasible_mw > 0 else None),
         ("limited by", preview.reason),
     )
     if not preview.accepted:

@@ -39,10 +39,35 @@ def instant(option: str, text: str) -> datetime:
             return datetime.now(UTC) + timedelta(seconds=ahead_s)
         at = datetime.fromisoformat(text)
         if at.tzinfo is None:
-            fail(f"{option}: {text!r} has no time zone: end it with Z or an offset like +01:00")
+            fail(
+                f"{option}: {text!r} {_why_no_instant(at)}: end it with Z or an offset like +01:00"
+            )
         return at.astimezone(UTC)
     except (ValueError, OverflowError):
         fail(f"{option}: {text!r} is not a time like 2030-07-01T17:00+02:00 or +10m")
+
+
+def _why_no_instant(local: datetime) -> str:
+    before_s, after_s = (local.replace(fold=fold).timestamp() for fold in (0, 1))
+    if before_s > after_s:
+        return "does not exist here, since the clocks skip it for daylight saving"
+    if before_s < after_s:
+        return "comes twice here, since the clocks go back after daylight saving"
+    return "has no time zone"
+
+
+def name(option: str, text: str) -> str:
+    """An id or a hall, as the API takes them."""
+    import msgspec
+
+    from wattlease.model.jobs import Name
+
+    try:
+        return msgspec.json.decode(msgspec.json.encode(text), type=Name)
+    except UnicodeError:
+        fail(f"{option}: {text!r} is not valid Unicode")
+    except msgspec.ValidationError:
+        fail(f"{option}: give 1 to 200 characters, none of them a control character")
 
 
 def fresh_id(kind: str) -> str:
