@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+import ssl
 from collections import defaultdict
 from datetime import UTC, datetime, timedelta
 
 import trustme
+from aiohttp import web
 from openleadr import OpenADRServer, objects, utils
 
 from tests.ports import free_address
@@ -50,11 +52,11 @@ async def until(condition, takes_s=0):
 
 
 class Grid:
-    def __init__(self, folder):
-        authority = trustme.CA()
+    def __init__(self, folder, key_type=trustme.KeyType.ECDSA):
+        authority = trustme.CA(key_type=key_type)
         self.files = {}
         for name, holder in (("vtn", "127.0.0.1"), ("ven", "ven.example")):
-            leaf = authority.issue_cert(holder)
+            leaf = authority.issue_cert(holder, key_type=key_type)
             self._write(folder, f"{name}.pem", leaf.cert_chain_pems[0])
             self._write(folder, f"{name}.key", leaf.private_key_pem)
         self._write(folder, "grid-ca.pem", authority.cert_pem)
@@ -63,6 +65,9 @@ class Grid:
         self.readings = defaultdict(list)
         self.registrations = 0
         self.registered = False
+        self.ciphers = None
+        self.report_fault = None
+        """If set, it answers in place of the report service."""
 
     def _write(self, folder, name, blob):
         blob.write_to_path(folder / name)
@@ -101,11 +106,20 @@ class Grid:
         )
         self.server.add_handler("on_create_party_registration", self._register)
         self.server.add_handler("on_register_report", self._subscribe)
+        self.server.app.middlewares.append(self._break_reports)
+        if self.ciphers:
+            self.server.ssl_context.maximum_version = ssl.TLSVersion.TLSv1_2
+            self.server.ssl_context.set_ciphers(self.ciphers)
         await self.server.run()
         return self
 
     async def __aexit__(self, *_):
         await self.server.stop()
+
+    @web.middleware
+    async def _break_reports(self, request, handler):
+        broken = self.report_fault and request.path.endswith("EiReport")
+        return await (self.report_fault() if broken else handler(request))
 
     def _look_up(self, ven_id):
         known = {"ven_id": VEN, "fingerprint": self._fingerprint("ven.pem"), "registration_id": "r"}

@@ -5,12 +5,15 @@ from contextlib import asynccontextmanager, closing
 
 import pytest
 import trustme
+from aiohttp import web
+from openleadr import objects
 
 from tests.api.fakes import FakeCluster
 from tests.openadr.book import SITE, Book
 from tests.openadr.grid import Grid, event, now, signal, until
 from wattlease.adapters.openadr.adapter import Adapter
-from wattlease.adapters.openadr.session import NoReplyError, Session
+from wattlease.adapters.openadr.exchange import NoReplyError
+from wattlease.adapters.openadr.session import Session
 from wattlease.adapters.openadr.settings import Settings
 from wattlease.adapters.openadr.telemetry import Telemetry
 from wattlease.api import AsyncClient
@@ -25,8 +28,8 @@ def book():
 
 
 @pytest.fixture
-def grid(tmp_path):
-    return Grid(tmp_path)
+def grid(tmp_path, request):
+    return Grid(tmp_path, **getattr(request, "param", {}))
 
 
 @pytest.fixture
@@ -106,7 +109,62 @@ def test_it_registers_again_with_a_server_that_has_forgotten_it(grid, adapter, b
                 await until(lambda: grid.registrations == 2)
                 assert await grid.send(drop("after", 1000)) == "optIn"
                 assert await grid.next_reading("power") == 31.9e6
-        assert len(book.live) == 2
+        assert book.live == ["openadr/after/0/1of1"]
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize(
+    ("grid", "cipher"),
+    [
+        ({"key_type": trustme.KeyType.RSA}, "AES128-SHA256"),
+        ({"key_type": trustme.KeyType.ECDSA}, "ECDHE-ECDSA-AES128-SHA256"),
+    ],
+    indirect=["grid"],
+)
+def test_a_server_may_offer_only_one_of_the_profiles_cipher_suites(grid, adapter, cipher):
+    async def story():
+        grid.ciphers = cipher
+        async with grid, adapter():
+            assert await grid.send(drop("e", 6000)) == "optIn"
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("fault", ["error", "empty", "silence"])
+def test_events_are_taken_while_the_report_service_fails_and_reports_resume(grid, adapter, fault):
+    async def story():
+        mended = asyncio.Event()
+
+        async def broken():
+            if fault == "silence":
+                await mended.wait()
+            return web.Response(status=200 if fault == "empty" else 500)
+
+        grid.report_fault = broken
+        async with grid, adapter():
+            assert await grid.send(drop("e", 6000)) == "optIn"
+            grid.report_fault = None
+            mended.set()
+            assert await grid.next_reading("power") == 31.9e6
+        assert grid.registrations == 1
+
+    asyncio.run(story())
+
+
+def test_an_opt_out_tells_the_grid_why(grid, adapter):
+    async def story():
+        responses = []
+        async with grid, adapter():
+            handlers = grid.server.services["event_service"].handlers
+            record = handlers["oadrCreatedEvent"]
+            handlers["oadrCreatedEvent"] = lambda payload: (
+                responses.extend(payload["event_responses"]) or record(payload)
+            )
+            other = objects.Target(group_id="R&amp;D")
+            assert await grid.send(event("e", signal([1], now()), target=other)) == "optOut"
+        assert responses[0]["response_code"] == 462
+        assert responses[0]["response_description"] == "it is for groupID R&D, not for this site"
 
     asyncio.run(story())
 
@@ -122,7 +180,7 @@ def test_each_side_must_prove_who_it_is(grid, book, tmp_path, wrong):
     }
 
     async def story():
-        session = Session(Settings(**grid.settings | changes[wrong]), Telemetry(book))
+        session = Session(Settings(**grid.settings | changes[wrong]), Telemetry(book), Log("t"))
         async with grid:
             with pytest.raises(NoReplyError):
                 await session.open()

@@ -52,9 +52,8 @@ def test_an_event_is_taken_kept_reported_changed_and_cancelled(box, tmp_path, ki
 
     async def reach(part):
         """The grid's reports and the plant's own meter both show the target."""
-        assert (
-            await grid.next_reading("power", part.due + seconds(1)) <= part.target_mw * 1e6 * SLACK
-        )
+        owed_since = part.targets[-1].since + seconds(1)
+        assert await grid.next_reading("power", owed_since) <= part.target_mw * 1e6 * SLACK
         assert sum(box.draws_w().values()) <= part.target_mw * 1e6 * SLACK
 
     async def story():
@@ -89,10 +88,10 @@ def test_an_event_is_taken_kept_reported_changed_and_cancelled(box, tmp_path, ki
                 limit_kw = first.target_mw * 1e3 - 20
                 deeper = event("e", signal([limit_kw], began, kind="setpoint"))
                 assert await grid.change(deeper, 2) == "optIn"
-                second = box.client.event("openadr/e/2/1of1")
+                second = box.client.event(first.id)
+                assert (second.revision, second.target_mw) == (1, pytest.approx(limit_kw / 1e3))
+                assert box.client.event("openadr/e/0/2of2").state == "cancelled"
                 await reach(second)
-                await until(lambda: box.client.event(first.id).state == "cancelled")
-                assert box.client.event(first.id).end >= second.due
                 held = [w for at, w in grid.readings["power"] if at > first.due + seconds(1)]
                 assert max(held) <= first.target_mw * 1e6 * SLACK
 

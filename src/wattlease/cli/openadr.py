@@ -27,7 +27,7 @@ def command(
 
     from msgspec.structs import replace
 
-    from wattlease.adapters.openadr import adapter, session, settings
+    from wattlease.adapters.openadr import adapter, exchange, settings
     from wattlease.api.client import AsyncClient
     from wattlease.runtime import sitefile
     from wattlease.runtime.logs import Log
@@ -40,7 +40,7 @@ def command(
         table = replace(
             table, **{key: str(site_file.parent / getattr(table, key)) for key in files}
         )
-        session.check_files(table)
+        exchange.tls_context(table)  # Bad files are an error now, not at each request.
         client = AsyncClient(read_profile(config), timeout_s=adapter.CALL_S)
     except (OSError, ValueError) as error:
         fail(str(error))

@@ -8,11 +8,13 @@ import math
 from datetime import UTC, datetime
 from functools import partial
 
-from wattlease.adapters.openadr.desk import Desk
-from wattlease.adapters.openadr.dispatch import read_events, text_at
-from wattlease.adapters.openadr.session import NoReplyError, Session
+from wattlease.adapters.openadr.dispatch import EventReader
+from wattlease.adapters.openadr.elements import text_at
+from wattlease.adapters.openadr.exchange import NoReplyError
+from wattlease.adapters.openadr.session import Session
 from wattlease.adapters.openadr.settings import Settings
 from wattlease.adapters.openadr.telemetry import Telemetry
+from wattlease.adapters.openadr.tracker import EventTracker
 from wattlease.api.client import AsyncClient
 from wattlease.model.site import Site
 from wattlease.runtime import clock
@@ -34,7 +36,7 @@ class Adapter:
         self._settings = settings
         self._client = client
         self._log = log
-        self._desk = Desk(client, log, implied_cancel=settings.implied_cancel)
+        self._tracker = EventTracker(client, log, implied_cancel=settings.implied_cancel)
         self._session: Session | None = None
         self._register_at = self._sync_at = -math.inf
         self._polled_at: datetime | None = None
@@ -56,7 +58,7 @@ class Adapter:
                 await self._register()
             if self._session is not None:
                 await self._listen(self._session)
-            await self._desk.work(self._session.answer if self._session else None, _calendar)
+            await self._tracker.work(self._session.answer if self._session else None, _calendar)
         except Exception as error:
             # openleadr raises whatever its parser trips over, and the grid must still be served.
             self._log.rarely("grid_not_answering", why=repr(error))
@@ -64,11 +66,11 @@ class Adapter:
             self._sync_at = -math.inf
             if not isinstance(error, NoReplyError):
                 await self._hang_up()
-            await self._desk.work(None, _calendar)
+            await self._tracker.work(None, _calendar)
 
     async def _register(self) -> None:
         self._register_at = clock.now() + REGISTER_S
-        session = Session(self._settings, Telemetry(self._client))
+        session = Session(self._settings, Telemetry(self._client), self._log)
         try:
             asked_s = await session.open()
         except BaseException:
@@ -81,8 +83,8 @@ class Adapter:
         sent_at, syncing = _calendar(), clock.now() >= self._sync_at
         message = await (session.request_events() if syncing else session.poll())
         if message is not None:
-            events = read_events(message, self._settings, self._site)
-            self._desk.receive(text_at(message, "requestID"), events, self._polled_at or sent_at)
+            events = EventReader(self._site, self._settings, session.ven_id).read(message)
+            self._tracker.receive(text_at(message, "requestID"), events, self._polled_at or sent_at)
         if syncing:
             self._sync_at = clock.now() + SYNC_S
         self._polled_at = sent_at

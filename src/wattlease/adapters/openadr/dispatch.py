@@ -1,49 +1,54 @@
-"""Reads events out of an `oadrDistributeEvent` that has passed openleadr's schema check.
-
-It reads the XML, since openleadr's dictionaries turn the id `007` into 7, fail on `1.2.3`, and
-leave out the unit of a signal that follows one without.
-"""
+"""Reads the events out of an `oadrDistributeEvent`."""
 
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime, timedelta
+from random import Random
 from xml.etree.ElementTree import Element
 
-import msgspec
-
+from wattlease.adapters.openadr import signals
+from wattlease.adapters.openadr.elements import (
+    Code,
+    UnsupportedError,
+    duration,
+    find_all,
+    instant,
+    text_at,
+)
 from wattlease.adapters.openadr.settings import Settings
+from wattlease.adapters.openadr.signals import Interval, Span, Step
+from wattlease.adapters.openadr.targets import Targets
 from wattlease.model.site import Site
-
-MAX_INTERVALS = 100
-OPEN_ENDED = timedelta(days=7)
-"""How long an interval of no duration lasts if it is never cancelled: the API's longest hold."""
-
-_MW_PER = {"none": 1e-6, "k": 1e-3, "M": 1.0, "G": 1e3}
-_SCALE_OF = {"W": "none", "kW": "k", "MW": "M"}
-
-
-class UnsupportedError(ValueError):
-    """The event asks for something that cannot be promised."""
 
 
 @dataclass(frozen=True)
-class Step:
-    """An interval that asks for less power."""
-
-    number: int
-    begin: datetime
-    end: datetime
-    drop_mw: float | None
-    limit_mw: float | None
+class Decision:
+    opt_in: bool
+    reason: str
+    code: Code = Code.OK
 
 
 @dataclass(frozen=True)
 class Terms:
     issued: datetime
     ramp: timedelta
-    hall: str | None
+    span: Span
     steps: tuple[Step, ...]
+    hall: str | None = None
+    delay: timedelta = timedelta(0)
+    """Our random share of `startafter`. The span and the steps already include it."""
+    rank: float = math.inf
+    """The priority: 1 is the highest, and none is the lowest."""
+    market: str = ""
+
+    def supersede(self, other: "Terms") -> bool:
+        """Whether these terms replace the others where they overlap. If neither does, both hold."""
+        if self.hall not in (None, other.hall):
+            return False
+        if self.rank != other.rank or self.rank == math.inf:
+            return self.rank < other.rank
+        return self.market != other.market and self.span.begin < other.span.begin
 
 
 @dataclass(frozen=True)
@@ -54,127 +59,105 @@ class Dispatch:
     modification: int
     status: str
     wants_answer: bool
-    terms: Terms | str
-    """Or why they cannot be promised."""
+    terms: Terms | Decision
+    """Or the optOut that says why they cannot be promised."""
 
     @property
     def over(self) -> bool:
         return self.status in ("cancelled", "completed")
 
 
-def _path(path: str) -> str:
-    # The schema check has already held each name to its namespace.
-    return "/".join(f"{{*}}{name}" for name in path.split("/"))
+class EventReader:
+    def __init__(self, site: Site, settings: Settings, ven_id: str) -> None:
+        self._settings = settings
+        self._targets = Targets(site, settings, ven_id)
+        self._seed = f"{settings.ven_name}/{site.name}"
 
+    def read(self, message: Element) -> Iterator[Dispatch]:
+        for wrapper in find_all(message, "oadrEvent"):
+            (event,) = find_all(wrapper, "eiEvent")
+            yield Dispatch(
+                id=text_at(event, "eventDescriptor/eventID"),
+                modification=int(text_at(event, "eventDescriptor/modificationNumber")),
+                status=text_at(event, "eventDescriptor/eventStatus"),
+                wants_answer=text_at(wrapper, "oadrResponseRequired") == "always",
+                terms=self._terms_or_opt_out(event),
+            )
 
-def find_all(node: Element, path: str) -> list[Element]:
-    return node.findall(_path(path))
-
-
-def text_at(node: Element, path: str) -> str:
-    return node.findtext(_path(path), "").strip()
-
-
-def read_events(message: Element, settings: Settings, site: Site) -> Iterator[Dispatch]:
-    for wrapper in find_all(message, "oadrEvent"):
-        (event,) = find_all(wrapper, "eiEvent")
-        terms: Terms | str
+    def _terms_or_opt_out(self, event: Element) -> Terms | Decision:
         try:
-            terms = _terms(event, settings, site)
+            return self._terms(event)
+        except UnsupportedError as error:
+            return Decision(False, str(error), error.code)
         except (ValueError, OverflowError) as error:
-            terms = str(error)
-        yield Dispatch(
-            id=text_at(event, "eventDescriptor/eventID"),
-            modification=int(text_at(event, "eventDescriptor/modificationNumber")),
-            status=text_at(event, "eventDescriptor/eventStatus"),
-            wants_answer=text_at(wrapper, "oadrResponseRequired") == "always",
-            terms=terms,
+            return Decision(
+                False, f"its times are outside the calendar: {error}", Code.INVALID_DATA
+            )
+
+    def _terms(self, event: Element) -> Terms:
+        (descriptor,) = find_all(event, "eventDescriptor")
+        (period,) = find_all(event, "eiActivePeriod/properties")
+        market = self._market(descriptor)
+        signal, hall = self._signal(event)
+        span = signals.read_span(period)
+        delay = self._delay(text_at(descriptor, "eventID"), period, span.begin)
+        intervals = [_delayed(one, delay) for one in signals.read_intervals(signal, span)]
+        relative = text_at(signal, "signalType") != "setpoint"
+        baseline = self._baseline(event, hall, delay) if relative else []
+        ramp = duration(text_at(period, "x-eiRampUp/duration"), span.begin)
+        issued = text_at(descriptor, "modificationDateTime")
+        return Terms(
+            issued=instant(issued or text_at(descriptor, "createdDateTime")),
+            ramp=ramp or timedelta(seconds=self._settings.ramp_up_s),
+            span=Span(span.begin + delay, max(one.end for one in intervals)),
+            steps=tuple(signals.read_steps(signal, intervals, baseline, self._settings)),
+            hall=hall,
+            delay=delay,
+            rank=int(text_at(descriptor, "priority") or 0) or math.inf,
+            market=market,
         )
 
+    def _market(self, descriptor: Element) -> str:
+        if text_at(descriptor, "testEvent") not in ("", "false"):
+            raise UnsupportedError("it is a test event, and those shed nothing", Code.OK)
+        market, ours = text_at(descriptor, "*/marketContext"), self._settings.market_contexts
+        if ours and market not in ours:
+            raise UnsupportedError(f"this site is not in the market {market}", Code.TARGET_MISMATCH)
+        return market
 
-def _terms(event: Element, settings: Settings, site: Site) -> Terms:
-    if text_at(event, "eventDescriptor/testEvent") not in ("", "false"):
-        raise UnsupportedError("it is a test event, and those shed nothing")
-    (period,) = find_all(event, "eiActivePeriod/properties")
-    issued = text_at(event, "eventDescriptor/modificationDateTime")
-    ramp = _duration(text_at(period, "x-eiRampUp/duration"))
-    return Terms(
-        issued=_time(issued or text_at(event, "eventDescriptor/createdDateTime")),
-        ramp=ramp or timedelta(seconds=settings.ramp_up_s),
-        hall=_hall(event, site),
-        steps=tuple(_steps(_signal(event), _time(text_at(period, "dtstart/date-time")), settings)),
-    )
+    def _signal(self, event: Element) -> tuple[Element, str | None]:
+        """The signal to follow, and its hall. One may be meant for a class of device only."""
+        hall = self._targets.hall(find_all(event, "eiTarget/*"))
+        found = [
+            signal
+            for signal in find_all(event, "eiEventSignals/eiEventSignal")
+            if text_at(signal, "signalName") == "LOAD_DISPATCH"
+            and text_at(signal, "signalType") in signals.SIGNAL_TYPES
+            and self._targets.include_us(find_all(signal, "eiTarget/*"))
+        ]
+        if len(found) != 1:
+            types = ", ".join(signals.SIGNAL_TYPES)
+            reason = f"it needs exactly one LOAD_DISPATCH signal for this site: {types}"
+            raise UnsupportedError(reason, Code.SIGNAL_NOT_SUPPORTED)
+        return found[0], self._targets.hall(find_all(found[0], "eiTarget/*")) or hall
 
+    def _delay(self, event_id: str, period: Element, begin: datetime) -> timedelta:
+        """Seeded by name, so that neither a modification nor a restart moves the event."""
+        most = duration(text_at(period, "tolerance/tolerate/startafter"), begin)
+        return max(most, timedelta(0)) * Random(f"{self._seed}/{event_id}").random()
 
-def _hall(event: Element, site: Site) -> str | None:
-    named = {(node.text or "").strip() for node in find_all(event, "eiTarget/resourceID")}
-    if not named or site.name in named:
-        return None
-    halls = named.intersection(site.halls)
-    if len(halls) != 1:
-        raise UnsupportedError(f"its resources {sorted(named)} are neither the site nor one hall")
-    return halls.pop()
-
-
-def _signal(event: Element) -> Element:
-    signals = [
-        signal
-        for signal in find_all(event, "eiEventSignals/eiEventSignal")
-        if text_at(signal, "signalName") == "LOAD_DISPATCH"
-        and text_at(signal, "signalType") in ("delta", "setpoint")
-    ]
-    if len(signals) != 1:
-        raise UnsupportedError("it needs exactly one LOAD_DISPATCH signal, delta or setpoint")
-    return signals[0]
-
-
-def _steps(signal: Element, begin: datetime, settings: Settings) -> Iterator[Step]:
-    intervals = find_all(signal, "intervals/interval")
-    if len(intervals) > MAX_INTERVALS:
-        raise UnsupportedError(f"it has more than {MAX_INTERVALS} intervals")
-    mw_per_unit = _mw_per_unit(signal, settings)
-    for number, interval in enumerate(intervals, start=1):
-        if stated := text_at(interval, "dtstart/date-time"):
-            begin = _time(stated)
-        length = _duration(text_at(interval, "duration/duration"))
-        if length < timedelta(0) or (not length and number < len(intervals)):
-            raise UnsupportedError(f"interval {number} has no length")
-        end = begin + (length or OPEN_ENDED)
-        value_mw = float(text_at(interval, "signalPayload/payloadFloat/value")) * mw_per_unit
-        if not math.isfinite(value_mw):
-            raise UnsupportedError(f"interval {number} has no finite value")
-        if text_at(signal, "signalType") == "setpoint":
-            yield Step(number, begin, end, drop_mw=None, limit_mw=value_mw)
-        elif value_mw:
-            yield Step(number, begin, end, drop_mw=_drop(value_mw, settings), limit_mw=None)
-        begin = end
+    def _baseline(self, event: Element, hall: str | None, delay: timedelta) -> list[Interval]:
+        """It keeps its own times, but its last value lasts for as long as we are delayed."""
+        for node in find_all(event, "eiEventSignals/eiEventBaseline"):
+            resources = find_all(node, "resourceID")
+            if resources and not (
+                self._targets.include_us(resources) and self._targets.hall(resources) == hall
+            ):
+                raise UnsupportedError("its baseline is for other resources than it is")
+            *earlier, last = signals.read_baseline(node, self._settings)
+            return [*earlier, last._replace(end=last.end + delay)]
+        return []
 
 
-def _drop(delta_mw: float, settings: Settings) -> float:
-    if (delta_mw > 0) != (settings.delta_sheds == "positive"):
-        raise UnsupportedError(f"it asks for more load, given delta_sheds = {settings.delta_sheds}")
-    return abs(delta_mw)
-
-
-def _mw_per_unit(signal: Element, settings: Settings) -> float:
-    if scale := text_at(signal, "powerReal/siScaleCode"):
-        if scale not in _MW_PER:
-            raise UnsupportedError(f"its scale {scale!r} is not one of {', '.join(_MW_PER)}")
-        return _MW_PER[scale]
-    if other := text_at(signal, "*/itemDescription"):
-        raise UnsupportedError(f"it is in {other}, not in real power")
-    if settings.unit is None:
-        raise UnsupportedError("it states no unit, and [openadr] has no `unit` to assume")
-    return _MW_PER[_SCALE_OF[settings.unit]]
-
-
-def _duration(text: str) -> timedelta:
-    # openleadr writes a duration of zero as a bare P.
-    return timedelta(0) if text in ("", "P") else msgspec.convert(text, timedelta)
-
-
-def _time(text: str) -> datetime:
-    at = datetime.fromisoformat(text)
-    if at.tzinfo is None:
-        raise UnsupportedError(f"the time {text} has no zone")
-    return at
+def _delayed(interval: Interval, delay: timedelta) -> Interval:
+    return interval._replace(begin=interval.begin + delay, end=interval.end + delay)

@@ -1,24 +1,25 @@
-"""Each interval of a grid's event is one of our events, a part, whose id says which it is.
+"""Each window of a grid's event is one of our events, a part, whose id says which it is.
 
-The ids are the adapter's only memory: `openadr/EVENT/MODIFICATION/3of5`.
+The log is the adapter's only lasting memory. In `openadr/EVENT/MODIFICATION/3of5`, the
+modification is the one that made the part, and 5 is the last interval that got one then.
 """
 
 import re
-from collections.abc import Iterator
-from datetime import datetime, timedelta
+from collections.abc import Container, Iterable
+from datetime import datetime
 from hashlib import sha256
+from itertools import chain, count
 from typing import NamedTuple
 from urllib.parse import quote
 
-from wattlease.adapters.openadr.dispatch import Step, Terms
-from wattlease.model.api import EventRequest
+from wattlease.api.client import AsyncClient
+from wattlease.model.api import MAX_PAGE
+from wattlease.model.views import EventView
 
 PREFIX = "openadr/"
-AT_ONCE = timedelta(seconds=1)
-"""An interval that begins this soon after it was issued is meant to begin at once."""
 
 _LONGEST_NAME = 150
-_PART = re.compile(rf"({PREFIX}[^/]*/)([0-9]+)/([0-9]+)of([0-9]+)")
+_PART = re.compile(rf"({PREFIX}[^/]*/)([0-9]+)/([0-9]+)of([0-9]+)(?:\.[0-9]+)?")
 
 
 class Label(NamedTuple):
@@ -34,31 +35,29 @@ def stem(event_id: str) -> str:
     return f"{PREFIX}{name}/"
 
 
-def label(part_id: str) -> Label | None:
-    found = _PART.fullmatch(part_id)
-    return None if found is None else Label(found[1], int(found[2]), found[3] == found[4])
+def label(part: EventView) -> Label:
+    found = _PART.fullmatch(part.id)
+    if found is None:
+        raise ValueError(f"{part.id} is not a part")
+    return Label(found[1], int(found[2]), found[3] == found[4])
 
 
-def requests(event_id: str, modification: int, terms: Terms) -> Iterator[EventRequest]:
-    for step in terms.steps:
-        if step.end <= terms.issued:
-            continue
-        start, due = _ramp(step, terms)
-        yield EventRequest(
-            id=f"{stem(event_id)}{modification}/{step.number}of{terms.steps[-1].number}",
-            deadline_s=(due - start).total_seconds(),
-            hold_s=(step.end - due).total_seconds(),
-            drop_mw=step.drop_mw,
-            limit_mw=step.limit_mw,
-            start=start,
-            hall=terms.hall,
-        )
+def unused_id(plain: str, taken: Container[str]) -> str:
+    """An interval can need several parts, as when it resumes. The second ends in `.2`."""
+    ids = chain([plain], (f"{plain}.{number}" for number in count(2)))
+    return next(id for id in ids if id not in taken)
 
 
-def _ramp(step: Step, terms: Terms) -> tuple[datetime, datetime]:
-    """Counted from the grid's own times, so that time spent on the way counts at admission."""
-    if terms.ramp > timedelta(0) and step.begin > terms.issued + AT_ONCE:
-        return step.begin - terms.ramp, step.begin
-    start = max(step.begin, terms.issued)
-    due = start + abs(terms.ramp)
-    return start, due if due < step.end else start + (step.end - start) / 2
+async def read(client: AsyncClient, prefix: str) -> list[EventView]:
+    """Newest first."""
+    found: dict[str, EventView] = {}
+    while True:
+        page = await client.events(prefix=prefix, offset=len(found), limit=MAX_PAGE)
+        found.update((part.id, part) for part in page.items)
+        if len(page.items) < MAX_PAGE:
+            return [part for part in found.values() if _PART.fullmatch(part.id)]
+
+
+def live(parts: Iterable[EventView], now: datetime) -> list[EventView]:
+    """By our own calendar, as the windows are."""
+    return [part for part in parts if part.state not in ("refused", "cancelled") and part.end > now]

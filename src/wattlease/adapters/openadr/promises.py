@@ -1,117 +1,150 @@
-"""Brings the log into line with one of the grid's events.
+"""What has been promised for one of the grid's events, through all its modifications."""
 
-It keeps no state and starts from what the log holds, so it may be cut off anywhere and run again.
-"""
-
-from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Sequence
+from dataclasses import replace
 from datetime import datetime
-from typing import NamedTuple
 
 from wattlease.adapters.openadr import parts
-from wattlease.adapters.openadr.dispatch import Dispatch, Terms
-from wattlease.api.client import ApiError, AsyncClient
-from wattlease.model.api import MAX_PAGE
+from wattlease.adapters.openadr.dispatch import Decision, Dispatch, Terms
+from wattlease.adapters.openadr.editor import Editor, RefusedError, refusal
+from wattlease.adapters.openadr.elements import Code
+from wattlease.adapters.openadr.windows import Window, windows
+from wattlease.api.client import AsyncClient
 from wattlease.model.views import EventView
 
-_LIVE = ("booked", "shedding", "holding")
-
-Versions = dict[int, list[EventView]]
-"""An event's parts, by modification number."""
+COMMITTED = Decision(True, "committed")
+OUTDATED = Decision(False, "a later modification has been seen", Code.OUT_OF_SEQUENCE)
 
 
-class Decision(NamedTuple):
-    opt_in: bool
-    reason: str
+class Promise:
+    """It remembers only to save work and to undo: a new one takes up what the log holds."""
 
+    def __init__(self, client: AsyncClient) -> None:
+        self._client = client
+        self.terms: Terms | None = None
+        """Those that we last opted in to, for as long as they are in force."""
+        self.standing: list[EventView] | None = None
+        """The live parts, as the last finished change left them."""
+        self._windows: list[Window] | None = None
+        self._opted_out: tuple[int, Decision] | None = None
+        self._editing = False
 
-async def settle(client: AsyncClient, dispatch: Dispatch, now: datetime) -> Decision:
-    """Raises `ApiError` if the matter is still open."""
-    versions = await _read(client, parts.stem(dispatch.id))
-    if dispatch.modification < max(versions, default=0):
-        return Decision(False, "the log holds a later version")
-    if dispatch.over:
-        await _cancel(client, (part for version in versions.values() for part in version))
-        return Decision(True, dispatch.status)
-    obstacle = await _promise(client, dispatch, versions[dispatch.modification])
-    if obstacle is None:
-        standing = dispatch.modification
-    else:
-        standing = max((number for number in versions if _whole(versions[number])), default=-1)
-    await _cancel(client, _replaced(versions, standing, now))
-    return Decision(obstacle is None, obstacle or "committed")
+    async def settle(
+        self, dispatch: Dispatch, others: Sequence["Promise"], now: datetime
+    ) -> Decision:
+        """Raises `ApiError` if the matter is still open."""
+        logged = await parts.read(self._client, parts.stem(dispatch.id))
+        if any(parts.label(part).modification > dispatch.modification for part in logged):
+            return OUTDATED
+        editor = Editor(self._client, logged, now)
+        if self.standing is None:
+            self.standing = _whole(editor.live, logged, dispatch.modification)
+        decision = await self._decide(dispatch, others, editor, now)
+        self.standing, self._editing = editor.live, False
+        return decision
 
-
-async def cancel_absent(client: AsyncClient, event_ids: Iterable[str]) -> None:
-    """Cancel the parts of every event but these."""
-    stems = set(map(parts.stem, event_ids))
-    labelled = ((part, parts.label(part.id)) for part in (await client.status()).events)
-    await _cancel(client, (part for part, label in labelled if label and label.stem not in stems))
-
-
-async def _read(client: AsyncClient, stem: str) -> Versions:
-    found: dict[str, EventView] = {}
-    while True:
-        page = await client.events(prefix=stem, offset=len(found), limit=MAX_PAGE)
-        found.update((part.id, part) for part in page.items)
-        if len(page.items) < MAX_PAGE:
-            break
-    versions: Versions = defaultdict(list)
-    for part in found.values():
-        if label := parts.label(part.id):
-            versions[label.modification].append(part)
-    return versions
-
-
-async def _promise(client: AsyncClient, dispatch: Dispatch, version: list[EventView]) -> str | None:
-    """Add the missing parts to `version`, in order. Returns what stopped that, if anything."""
-    if _whole(version):
-        return None
-    if not isinstance(dispatch.terms, Terms):
-        return dispatch.terms
-    logged = {part.id for part in version}
-    for request in parts.requests(dispatch.id, dispatch.modification, dispatch.terms):
-        if request.id in logged or _obstacle(version):
-            continue
+    async def _decide(
+        self, dispatch: Dispatch, others: Sequence["Promise"], editor: Editor, now: datetime
+    ) -> Decision:
+        terms = dispatch.terms
+        if dispatch.over:
+            await self._wind_up(dispatch, editor, now)
+            return Decision(True, dispatch.status)
+        if cancelled := self._cancelled_by_staff(editor):
+            await self._withdraw(editor)
+            return self._opt_out(dispatch, f"{cancelled.id} was cancelled by our operator")
+        if self._opted_out and self._opted_out[0] == dispatch.modification:
+            return self._opted_out[1]
+        if eased := self._eased_by_staff(editor):
+            self.terms = None
+            return self._opt_out(dispatch, f"{eased.id} was amended by our operator")
+        if isinstance(terms, Decision):
+            if terms.code is Code.TARGET_MISMATCH:
+                await self._withdraw(editor)
+            return terms
+        if terms.span.end <= now and all(one.state == "refused" for one in editor.parts.values()):
+            return self._opt_out(dispatch, "it was over before it was seen")
         try:
-            version.append(await client.submit_event(request))
-        except ApiError as error:
-            if error.code not in ("invalid", "not_found", "over_limit"):
-                raise
-            return error.message
-    return _obstacle(version)
+            await self._take(dispatch, terms, others, editor, now)
+        except RefusedError as error:
+            await self._fall_back(terms.span.end, editor)
+            return self._opt_out(dispatch, str(error))
+        return COMMITTED
+
+    async def _take(
+        self,
+        dispatch: Dispatch,
+        terms: Terms,
+        others: Sequence["Promise"],
+        editor: Editor,
+        now: datetime,
+    ) -> None:
+        senior = [other for other in others if other.terms and other.terms.supersede(terms)]
+        wanted = windows(terms, [other.terms.span for other in senior if other.terms], now)
+        if self._windows is None or wanted != [w for w in self._windows if w.step.end > now]:
+            self._windows, self._editing = None, True
+            _keep_refusal(editor, dispatch.modification)
+            prefix = f"{parts.stem(dispatch.id)}{dispatch.modification}/"
+            successors = [part for other in senior for part in other.standing or ()]
+            await editor.realise(wanted, prefix, successors)
+        self.terms, self._windows = terms, wanted
+
+    async def _fall_back(self, end: datetime, editor: Editor) -> None:
+        """The old promise stands, but does not outlast the event."""
+        await editor.restore(self.standing or [])
+        await editor.end_by(end)
+        if self.terms and end < self.terms.span.end:
+            self.terms = replace(self.terms, span=self.terms.span._replace(end=end))
+
+    async def _wind_up(self, dispatch: Dispatch, editor: Editor, now: datetime) -> None:
+        """An event that began after a random delay ends after the same one."""
+        terms = dispatch.terms if isinstance(dispatch.terms, Terms) else self.terms
+        self.terms, self._windows, self._editing = None, None, True
+        if terms and (dispatch.status == "completed" or (terms.delay and terms.span.begin <= now)):
+            await editor.end_by(min(now + terms.delay, terms.span.end))
+        else:
+            await self._withdraw(editor)
+
+    async def _withdraw(self, editor: Editor) -> None:
+        self.terms, self._windows, self._editing = None, None, True
+        await editor.cancel(editor.live)
+
+    def _opt_out(self, dispatch: Dispatch, reason: str) -> Decision:
+        if self._opted_out is None or self._opted_out[0] != dispatch.modification:
+            self._opted_out, self._windows = (dispatch.modification, Decision(False, reason)), None
+        return self._opted_out[1]
+
+    def _cancelled_by_staff(self, editor: Editor) -> EventView | None:
+        """A part that was cancelled under another name than ours, or while we did nothing."""
+        ours = {part.submitted_by for part in editor.parts.values()}
+        untouched = set() if self._editing else {part.id for part in self.standing or ()}
+        for part in editor.parts.values():
+            if part.state == "cancelled" and (
+                part.cancelled_by not in ours or part.id in untouched
+            ):
+                return part
+        return None
+
+    def _eased_by_staff(self, editor: Editor) -> EventView | None:
+        for was in () if self._editing else self.standing or ():
+            part = editor.parts.get(was.id, was)
+            shallower = (part.target_mw or 0) > (was.target_mw or 0)
+            if part.revision > was.revision and (
+                shallower or part.end < was.end or part.due > was.due
+            ):
+                return part
+        return None
 
 
-def _obstacle(version: list[EventView]) -> str | None:
-    for part in version:
-        if part.result == "refused":
-            return f"a drop of {part.feasible_mw or 0:.3f} MW is feasible: {part.reason}"
-    for part in version:
-        if part.state == "cancelled":
-            return f"{part.id} was cancelled by {part.cancelled_by}"
-    return None
+def _keep_refusal(editor: Editor, modification: int) -> None:
+    """Neither a restart nor a lost answer asks again for what the log has refused."""
+    newest = next(iter(editor.parts.values()), None)
+    if newest and newest.state == "refused" and parts.label(newest).modification == modification:
+        raise RefusedError(refusal(newest))
 
 
-def _whole(version: list[EventView]) -> bool:
-    """Parts go in in order, so with the last one in they all are."""
-    labels = (parts.label(part.id) for part in version)
-    return any(label and label.last for label in labels) and _obstacle(version) is None
-
-
-def _replaced(versions: Versions, standing: int, now: datetime) -> list[EventView]:
-    """While the standing version ramps, its forerunner holds on, or power could rise between."""
-    first = min(versions.get(standing, ()), key=lambda part: part.due, default=None)
-    ramping_until = first.due if first and first.start - parts.AT_ONCE <= now < first.due else None
-    return [
-        part
-        for number, version in versions.items()
-        for part in version
-        if number > standing
-        or (number < standing and (ramping_until is None or part.due >= ramping_until))
-    ]
-
-
-async def _cancel(client: AsyncClient, unwanted: Iterable[EventView]) -> None:
-    for part in unwanted:
-        if part.state in _LIVE:
-            await client.cancel_event(part.id)
+def _whole(live: list[EventView], logged: list[EventView], modification: int) -> list[EventView]:
+    """The parts of earlier modifications that were not cut off. Parts go in in order."""
+    labels = [parts.label(part) for part in logged if part.result == "accepted"]
+    whole = {label.modification for label in labels if label.last} - {modification}
+    return [part for part in live if parts.label(part).modification in whole]

@@ -8,6 +8,18 @@ from wattlease.model.jobs import Name
 from wattlease.model.site import Site
 from wattlease.runtime import sitefile
 
+TargetKind = Literal[
+    "groupID",
+    "groupName",
+    "partyID",
+    "resourceID",
+    "meterAsset",
+    "endDeviceAsset",
+    "pnode",
+    "aggregatedPnode",
+    "serviceDeliveryPoint",
+]
+
 
 class Settings(Struct, frozen=True):
     vtn_url: str
@@ -25,7 +37,12 @@ class Settings(Struct, frozen=True):
     ramp_up_s: Annotated[float, Meta(gt=0, le=86_400)] = 10.0
     """For an event that states none."""
     poll_s: Annotated[float, Meta(ge=0.05, le=3600)] = 1.0
-    implied_cancel: bool = False
+    implied_cancel: bool = True
+    """An event that the server no longer lists is cancelled, as the profile requires."""
+    targets: dict[TargetKind, tuple[Name, ...]] = {}
+    """What the grid calls the site, beside its `venID` and its own name."""
+    market_contexts: tuple[str, ...] = ()
+    """The programs that the site is in. If there are none, any will do."""
     hertz: Annotated[int, Meta(ge=0)] = 50
     voltage: Annotated[int, Meta(gt=0)] = 230
 

@@ -1,0 +1,85 @@
+"""The windows that one of the grid's events asks for from now on, and when each is due."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from datetime import datetime, timedelta
+from typing import NamedTuple
+
+from wattlease.adapters.openadr.dispatch import Terms
+from wattlease.adapters.openadr.signals import Span, Step
+
+AT_ONCE = timedelta(seconds=1)
+"""An interval that begins this soon after it was issued is meant to begin at once."""
+NEARLY_DUE = timedelta(seconds=2)
+"""A deadline that is first seen this close is tried, but is as good as passed."""
+LONGEST = timedelta(days=7)
+"""The API's longest hold. A longer interval is promised a week at a time."""
+RENEWAL = timedelta(days=1)
+"""How long before one week ends the next is asked for."""
+
+
+class Ramp(NamedTuple):
+    start: datetime
+    due: datetime
+
+    @property
+    def deadline_s(self) -> float:
+        return (self.due - self.start).total_seconds()
+
+
+@dataclass(frozen=True)
+class Window:
+    step: Step
+    hall: str | None
+    ramp: Ramp
+    """By the grid's own times, so that time spent on the way counts at admission."""
+    ramp_up: timedelta
+
+    def ramps(self, now: datetime) -> list[Ramp]:
+        """What to ask for, in turn. If the grid's deadline is past, that is the rest from now."""
+        ramps = [self.ramp] if now < self.ramp.due else []
+        if self.ramp.due - now < min(NEARLY_DUE, (self.ramp.due - self.ramp.start) / 2):
+            ramps.append(_ramp_from(max(now, self.step.begin), self.ramp_up, self.step.end))
+        return ramps
+
+
+def windows(terms: Terms, superseded: Sequence[Span], now: datetime) -> list[Window]:
+    steps: Iterable[Step] = (week for step in terms.steps for week in _weeks(step, now))
+    for span in superseded:
+        steps = [piece for step in steps for piece in _outside(step, span)]
+    return [
+        Window(step, terms.hall, _ramp(step, terms), abs(terms.ramp))
+        for step in steps
+        if step.end > now
+    ]
+
+
+def _weeks(step: Step, now: datetime) -> Iterator[Step]:
+    begin = step.begin + max(0, (now - step.begin) // LONGEST) * LONGEST
+    while begin < step.end and (begin == step.begin or begin <= now + RENEWAL):
+        yield replace(step, begin=begin, end=min(step.end, begin + LONGEST))
+        begin += LONGEST
+
+
+def _outside(step: Step, span: Span) -> Iterator[Step]:
+    if step.begin < span.begin:
+        yield replace(step, end=min(step.end, span.begin))
+    if step.end > span.end:
+        yield replace(step, begin=max(step.begin, span.end))
+
+
+def _ramp(step: Step, terms: Terms) -> Ramp:
+    """Only the event's own start can have its ramp after it, or power would rise between steps."""
+    if step.begin == terms.span.begin:
+        ahead = terms.ramp > timedelta(0) and step.begin - terms.delay > terms.issued + AT_ONCE
+    else:
+        ahead = step.begin > terms.issued + AT_ONCE
+    if ahead:
+        return Ramp(step.begin - abs(terms.ramp), step.begin)
+    # An issue date past the end can only come from a clock that is wrong.
+    start = terms.issued if step.begin < terms.issued < step.end else step.begin
+    return _ramp_from(start, abs(terms.ramp), step.end)
+
+
+def _ramp_from(start: datetime, ramp_up: timedelta, end: datetime) -> Ramp:
+    return Ramp(start, start + (ramp_up if start + ramp_up < end else (end - start) / 2))
