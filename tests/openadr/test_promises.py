@@ -1,6 +1,8 @@
 """What the log holds, and what the grid is told, as its list of events changes."""
 
 import asyncio
+import math
+from random import Random
 
 import pytest
 
@@ -283,6 +285,14 @@ def test_neither_a_restart_nor_a_change_undoes_an_operators_cancel(ven):
     assert (ven.hears(version(1, 7)), ven.owes) == (OUT, {})
 
 
+def test_a_promise_that_the_log_shows_was_made_after_a_cancel_stands(ven):
+    ven.book.cancel("openadr/e/0/1of1", by="operator")
+    anew = EventRequest("openadr/e/1/1of1", 10, 490, drop_mw=8, start=NOON + seconds(100))
+    ven.book(SubmitEvent(anew))
+    ven.restart()
+    assert (ven.hears(version(1, 8)), ven.owes) == (IN, {"e/1/1of1": (110, 600, 30)})
+
+
 @pytest.mark.parametrize(
     ("terms", "said"), [({"hold_s": 200}, OUT), ({"drop_mw": 5}, OUT), ({"drop_mw": 7}, {})]
 )
@@ -401,3 +411,36 @@ def test_at_equal_priority_the_program_that_began_first_wins():
 def test_what_does_not_supersede_leaves_an_event_whole(ven, other):
     ven.hears(version(0, 6), other)
     assert {id: owed for id, owed in ven.owes.items() if id.startswith("e/")} == FIRST
+
+
+def target_at(ven, at_s):
+    return min((mw for due, end, mw in ven.owes.values() if due <= at_s < end), default=38)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_after_any_history_an_opt_in_means_that_the_log_holds_what_was_asked(seed):
+    random, ven, opt_ins = Random(seed), Ven(), 0
+    for number in range(15):
+        ven.at_s += random.choice([0, 0.5, 3, 10, 45, 200])
+        begin_s, each_s = (
+            int(ven.at_s) + random.choice([-250, -20, 0, 3, 60]),
+            random.choice([60, 300]),
+        )
+        drops_mw = random.choices([0, 2, 6, 8, 30], [2, 4, 4, 4, 1], k=random.randint(1, 4))
+        terms = {"begin_s": begin_s, "each_s": each_s, "ramp": random.choice(["PT10S", "-PT10S"])}
+        change = version(number, *drops_mw, baseline_mw=random.choice([None, None, 38]), **terms)
+        ven.book.changes_left = random.randint(1, 6)
+        ven.hears(change)
+        ven.book.changes_left = math.inf
+        if random.random() < 0.3:
+            ven.restart()
+        opted_in, changes = ven.hears(change)["e"], len(ven.book.changes)
+        assert target_at(ven, max(ven.at_s + 11, begin_s + each_s * len(drops_mw))) == 38
+        if opted_in:
+            opt_ins += 1
+            for at_s in range(int(ven.at_s) + 15, int(ven.at_s) + 1300, 7):
+                asked = dict(enumerate(drops_mw)).get((at_s - begin_s) // each_s, 0)
+                assert begin_s <= at_s < begin_s + 10 or target_at(ven, at_s) == 38 - asked
+            ven.restart()
+            assert (ven.hears(change), len(ven.book.changes)) == (IN, changes)
+    assert opt_ins

@@ -83,6 +83,8 @@ class Editor:
             self.parts[part.id] = await self._client.cancel_event(part.id)
 
     async def _end(self, part: EventView, end: datetime) -> None:
+        if part.state == "ended":
+            return
         if end <= part.due:
             await self.cancel([part])
         elif end < part.end:

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from datetime import datetime
+from datetime import datetime, timedelta
 
 from wattlease.adapters.openadr import parts
 from wattlease.adapters.openadr.dispatch import Decision, Dispatch, Terms
@@ -119,9 +119,8 @@ class Promise:
         ours = {part.submitted_by for part in editor.parts.values()}
         untouched = set() if self._editing else {part.id for part in self.standing or ()}
         for part in editor.parts.values():
-            if part.state == "cancelled" and (
-                part.cancelled_by not in ours or part.id in untouched
-            ):
+            theirs = part.cancelled_by not in ours or part.id in untouched
+            if part.state == "cancelled" and theirs and not _was_replaced(part, editor):
                 return part
         return None
 
@@ -134,6 +133,17 @@ class Promise:
             ):
                 return part
         return None
+
+
+def _was_replaced(part: EventView, editor: Editor) -> bool:
+    """Whether a later modification has promised the rest of its time anew."""
+    modification = parts.label(part).modification
+    end = part.due + timedelta(seconds=part.request.hold_s)
+    return any(
+        parts.label(other).modification > modification and other.due < end and part.due < other.end
+        for other in editor.parts.values()
+        if other.state not in ("refused", "cancelled")
+    )
 
 
 def _keep_refusal(editor: Editor, modification: int) -> None:
