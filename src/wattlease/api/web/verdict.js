@@ -14,7 +14,7 @@ const total = (servers) => Object.values(servers).reduce((sum, n) => sum + n);
 const STANDINGS = [
   [(it) => it.open && !it.within, "bad", "Over the limit"],
   [(it) => it.event.verdict === "missed", "bad", "Promise missed earlier in this window"],
-  [(it) => it.atRisk && !it.within, "warn", "Shedding, and at risk"],
+  [(it) => it.atRisk && !it.within, "warn", "Not yet on target, and at risk"],
   [(it) => it.atRisk, "warn", "On target, but at risk"],
   [(it) => it.open && it.unwatched, "warn", "On target, but part of the window was not watched"],
   [(it) => it.open && it.seenOver, "warn", "On target now, but over the limit earlier in this window"],
