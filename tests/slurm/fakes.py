@@ -54,6 +54,7 @@ class FakeSlurm:
         self.timed_out: list[str] = []
         self.unstartable: set[str] = set()
         self.unchangeable: set[str] = set()
+        self.failure = SlurmError("Access/permission denied")
         self.down = False
 
     def add(self, id: int, *nodes: str, **fields) -> None:
@@ -153,7 +154,7 @@ class FakeSlurm:
 
     def change_job(self, job, change):
         if job.id in self.unchangeable:
-            raise SlurmError("Access/permission denied")
+            raise self.failure
         self.change(job.id, **{key: new for key, new in asdict(change).items() if new is not None})
 
     def limit_step(self, step, limit_min):

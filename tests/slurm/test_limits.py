@@ -2,7 +2,7 @@
 
 import pytest
 
-from wattlease.adapters.slurm.ports import Policy, Step
+from wattlease.adapters.slurm.ports import Policy, SlurmSilentError, Step
 
 NEVER = "wattlease:pause=never"
 
@@ -120,3 +120,11 @@ def test_a_job_that_can_be_lent_no_time_is_neither_frozen_nor_capped(world, caus
     specs = {it.spec.external: (it.spec.pause, it.spec.full_speed) for it in world.cluster.live}
     spared = ("never", True)
     assert specs == {"slurm:1": spared, "slurm:2": spared, "slurm:3": ("freeze", False)}
+
+
+def test_a_change_that_times_out_is_no_refusal_and_thaws_nothing(world):
+    world.slurm.add(1, "g1", limit_min=2)
+    world.slurm.unchangeable, world.slurm.failure = {"1"}, SlurmSilentError("timed out")
+    world.cluster.begin_event(600)
+    world.run(10)
+    assert world.registered() == [("slurm:1", "g1", "freeze")]

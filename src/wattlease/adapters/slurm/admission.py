@@ -72,9 +72,12 @@ class Admission:
         now = self.view.now
         held = self._is_held(job, now)
         barred = self.room.barred(job, now)
-        if held:
-            barred |= self._to_leave_alone(job, barred)
         nodes = self.room.open_to(job, barred)
+        if held and not job.exclusive and not self.freezable.isdisjoint(nodes):
+            # A job that it joins can no longer be frozen, so it joins none unless it has to.
+            others = self.room.open_to(job, barred | self.freezable)
+            if others or self.holding:
+                barred, nodes = barred | self.freezable, others
         if not nodes:
             return self._keep_place(job)
         if held and not self._is_granted(job, nodes):
@@ -85,14 +88,8 @@ class Admission:
         self.room.take(job, nodes[: job.node_count])
         return True
 
-    def _is_held(self, job: QueueEntry, until_start: float) -> bool:
-        return any(hold.overlaps(self.view.now, until_start + job.limit_s) for hold in self.holds)
-
-    def _to_leave_alone(self, job: QueueEntry, barred: set[str]) -> set[str]:
-        """A job that it joins can no longer be frozen, so it joins none unless it has to."""
-        if job.exclusive or not (self.holding or self.room.open_to(job, barred | self.freezable)):
-            return set()
-        return self.freezable
+    def _is_held(self, job: QueueEntry, starts_by: float) -> bool:
+        return any(hold.overlaps(self.view.now, starts_by + job.limit_s) for hold in self.holds)
 
     def _is_granted(self, job: QueueEntry, nodes: list[str]) -> bool:
         shares = not self.freezable.isdisjoint(nodes)

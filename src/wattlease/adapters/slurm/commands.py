@@ -1,6 +1,7 @@
 """Slurm, through its own commands, which find the cluster by SLURM_CONF or their defaults."""
 
 import os
+import re
 import secrets
 import subprocess
 import tempfile
@@ -18,6 +19,7 @@ from wattlease.adapters.slurm.ports import (
     SlurmError,
     SlurmNode,
     SlurmReservation,
+    SlurmSilentError,
     Step,
 )
 
@@ -27,6 +29,7 @@ OUR_FLAGS = "IGNORE_JOBS,OVERLAP,FLEX,NO_HOLD_JOBS_AFTER_END"
 # squeue does not count a job as RUNNING while it has one of the last three flags.
 PLACED = "RUNNING,SUSPENDED,STOPPED,CONFIGURING,SIGNALING,RESIZING"
 
+_UNANSWERED = re.compile("Unable to contact|timed out|Zero Bytes|Communication|standby|unavailable")
 _SQUEUE = ("squeue", "--all", "--array", "--noheader")
 
 
@@ -146,8 +149,9 @@ def _run(*command: str) -> str:
             timeout=TIMEOUT_S,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
-        raise SlurmError(f"{command[0]}: {error}") from error
+        raise SlurmSilentError(f"{command[0]}: {error}") from error
     if done.returncode:
         reason = done.stderr.decode(errors="replace").strip()
-        raise SlurmError(f"{' '.join(command[:3])}: {reason}")
+        kind = SlurmSilentError if _UNANSWERED.search(reason) else SlurmError
+        raise kind(f"{' '.join(command[:3])}: {reason}")
     return done.stdout.decode(errors="surrogateescape")

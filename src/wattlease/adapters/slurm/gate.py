@@ -7,7 +7,15 @@ Its own reservation and exclusions are noted in its AdminComment by the same req
 import re
 from urllib.parse import quote, unquote
 
-from wattlease.adapters.slurm.ports import OUR_PREFIX, JobChange, Log, QueueEntry, Slurm, SlurmError
+from wattlease.adapters.slurm.ports import (
+    OUR_PREFIX,
+    JobChange,
+    Log,
+    QueueEntry,
+    Slurm,
+    SlurmError,
+    SlurmSilentError,
+)
 from wattlease.adapters.slurm.view import SlurmView
 
 _ASKED = re.compile(r" ?wattlease-was=([^\s;]*);(\S*)")
@@ -47,6 +55,8 @@ class Gate:
     def _change(self, job: QueueEntry, change: JobChange, event: str) -> None:
         try:
             self._slurm.change_job(job, change)
+        except SlurmSilentError:
+            raise
         except SlurmError as error:  # It may have just started, or been cancelled.
             self._log("admission_not_set", slurm_job=job.handle, why=str(error))
         else:

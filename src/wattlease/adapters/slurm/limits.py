@@ -19,6 +19,7 @@ from wattlease.adapters.slurm.ports import (
     QueueEntry,
     Slurm,
     SlurmError,
+    SlurmSilentError,
     Step,
 )
 from wattlease.adapters.slurm.view import SlurmView
@@ -38,6 +39,7 @@ class Change(NamedTuple):
     job: QueueEntry
     make: Callable[[], None]
     facts: dict[str, object]
+    of_step: bool = False
 
 
 def is_budgeted(job: QueueEntry, policy: Policy) -> bool:
@@ -136,14 +138,16 @@ class Limits:
             if limit_min != step.limit_min:
                 facts = {"step": step.name, "from_min": step.limit_min, "to_min": limit_min}
                 make = partial(self._slurm.limit_step, step, limit_min)
-                yield Change(_step_end(step), job, make, facts)
+                yield Change(_step_end(step), job, make, facts, of_step=True)
 
     def _make(self, change: Change, now: float) -> None:
         id = change.job.id
         try:
             change.make()
-        except SlurmError as error:  # It may have just ended.
-            self._refusals[id] += 1
+        except SlurmSilentError:
+            raise
+        except SlurmError as error:  # It may have just ended, as steps often have.
+            self._refusals[id] += not change.of_step
             if self._refusals[id] >= REFUSALS:
                 self._refused_at[id] = now
             self._log("limit_not_set", slurm_job=id, why=str(error))

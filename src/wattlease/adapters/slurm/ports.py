@@ -17,6 +17,10 @@ class SlurmError(Exception):
     """A Slurm command failed, took too long or printed something unexpected."""
 
 
+class SlurmSilentError(SlurmError):
+    """slurmctld gave no answer, so it has refused nothing."""
+
+
 class QueueEntry(Struct, frozen=True):
     id: str
     """The plain number by which its step daemons know it."""

@@ -19,8 +19,14 @@ class Room:
     def __init__(self, nodes: list[SlurmNode], view: SlurmView) -> None:
         self._view = view
         self._in_partition: dict[str, list[SlurmNode]] = defaultdict(list)
+        self._with_idle_cpus: dict[str, list[SlurmNode]] = defaultdict(list)
+        self._ever_free: dict[str, list[SlurmNode]] = defaultdict(list)
         for node in nodes:
             self._in_partition[node.partition].append(node)
+            if node.idle_cpus:
+                self._with_idle_cpus[node.partition].append(node)
+            if math.isfinite(view.free_at.get(node.name, 0.0)):
+                self._ever_free[node.partition].append(node)
         self._idle_cpus = {node.name: node.idle_cpus for node in nodes}
         self._free_at = dict(view.free_at)
         self._places: list[Claim] = []
@@ -43,7 +49,7 @@ class Room:
     def open_to(self, job: QueueEntry, barred: Collection[str]) -> list[str]:
         """All the nodes on which it could start now, those that it names first; or none."""
         for partition in job.partitions:
-            nodes = [node for node in self._in_partition[partition] if self._has_cpus(node, job)]
+            nodes = [node for node in self._with_idle_cpus[partition] if self._has_cpus(node, job)]
             if names := _suitable(job, nodes, barred):
                 return names
         return []
@@ -60,7 +66,7 @@ class Room:
         barred = self.barred(job, self._view.now).union(*(place.nodes for place in self._places))
         places = []
         for partition in job.partitions:
-            nodes = sorted(self._in_partition[partition], key=lambda node: self._free(node.name))
+            nodes = sorted(self._ever_free[partition], key=lambda node: self._free(node.name))
             if names := _suitable(job, nodes, barred)[: job.node_count]:
                 places.append((max(map(self._free, names)), names))
         since, names = min(places, default=(math.inf, []))
