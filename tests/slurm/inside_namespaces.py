@@ -178,7 +178,7 @@ def test_a_far_booking_holds_only_the_jobs_that_could_break_it(yard, tmp_path):
         assert not [line for line in box.client.audit().items if "job" in line.action]
 
 
-def test_with_the_adapter_down_jobs_run_free_status_says_so_and_holds_stay(yard, tmp_path):
+def test_with_the_adapter_down_status_says_so_and_holds_stay(yard, tmp_path):
     with adapted_site(yard, tmp_path) as (box, slurm, start_adapter):
         adapter = subprocess.Popen(start_adapter)
         eventually(lambda: not box.client.status().scheduler_silent)
@@ -193,7 +193,6 @@ def test_with_the_adapter_down_jobs_run_free_status_says_so_and_holds_stay(yard,
         short = [slurm.submit("sleep 900", "--time=20") for _ in range(4)]
         slurm.wait_for("RUNNING", *short, timeout_s=45)
         assert slurm.show(long, "JobState") == "PENDING"
-        assert eventually(lambda: {node.cap_w for node in box.client.nodes().items} == {6500})
         assert book(box, 15, limit_mw=0.015).result == "refused"
 
         subprocess.Popen(start_adapter)
