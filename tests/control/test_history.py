@@ -25,6 +25,18 @@ def test_the_baseline_is_each_scopes_last_ten_free_seconds():
     assert baselines_w == pytest.approx([105, 120, 215], rel=0.01)
 
 
+def test_a_baseline_says_which_seconds_it_is_from():
+    history = History(2)
+    feed(history, 0, 20, 100.0, 100.0)
+    history.held[0] = True
+    feed(history, 20, 60, 50.0, 120.0)
+    history.held[0] = False
+    feed(history, 60, 65, 110.0, 120.0)
+    periods = history.baseline_periods(0, before_s=64)
+    found = [(x.since.timestamp(), x.until.timestamp(), x.power_mw * 1e6) for x in periods]
+    assert np.array(found) == pytest.approx(np.array([(14, 19.8, 100), (59.8, 64, 110)]), rel=0.02)
+
+
 def test_a_successor_has_the_baseline_and_ignores_a_deposed_leader():
     leader, deposed, follower = History(2), History(2), History(2)
     feed(leader, 0, 20, 100.0, 100.0)

@@ -6,7 +6,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.control.test_reports import ask, report
 from tests.control.test_small_sites import SITE
+from tests.sim.sites import site
+from wattlease.control.site_meter import UNREAD
 from wattlease.model import api, views
 from wattlease.sim.clients import Clients
 from wattlease.sim.plan import Plan
@@ -82,3 +85,97 @@ def test_a_far_booking_holds_other_schedulers_starts_only_if_they_could_break_it
         run.world.run_for(2)
     status = msgspec.json.decode(answers[1], type=views.Status)
     assert (status.accepted_ids, status.holding_starts) == (["e"], held)
+
+
+class Metered:
+    """A site whose meter shows `shown(true_w)`, or nothing while that is None."""
+
+    def __init__(self, shown=lambda true_w: true_w):
+        self.run, self.shown = Run(Plan(site(40))), shown
+        self.world, self.cluster = self.run.world, self.run.cluster
+        self.cluster.site = replace(self.cluster.site, sections={"devices": {"site_meter": {}}})
+        self.world.after(2, self._poll)
+        self.world.run_for(25)
+
+    def _poll(self):
+        self.world.after(1, self._poll)
+        if (power_w := self.shown(self.cluster.samples[-1].site_w)) is not None:
+            for each in self.cluster.controllers:
+                each.call(each.life, each.site_meter, power_w)
+
+    def fault(self):
+        return ask(self.run, api.GetStatus(), views.Status).site_meter_fault
+
+    def submit(self, name="e", **terms):
+        request = api.EventRequest(name, deadline_s=5, hold_s=15, drop_mw=0.04, **terms)
+        return ask(self.run, api.SubmitEvent(request), views.EventView)
+
+
+@pytest.mark.parametrize("factor", [1 / 3, 0.1, 0.9, 3, 10])
+def test_a_meter_that_contradicts_the_servers_is_not_believed(factor):
+    metered = Metered(lambda true_w: factor * true_w)
+    refusal = metered.submit()
+    assert (refusal.result, refusal.feasible_mw) == ("refused", 0)
+    assert "servers' own meters show" in refusal.reason
+    assert refusal.baseline_mw == pytest.approx(0.244, rel=0.02)
+    assert metered.submit("hall", hall="0").result == "accepted"
+
+
+def test_a_successor_knows_that_the_meter_was_wrong_until_it_is_mended():
+    metered = Metered(lambda true_w: true_w / 3)
+    metered.shown = lambda _: None
+    metered.cluster.leader().kill()
+    metered.world.run_for(3)
+    assert "servers' own meters show" in metered.fault()
+    metered.shown = lambda true_w: true_w
+    metered.world.run_for(15)
+    assert metered.fault() is None
+
+
+@pytest.mark.parametrize(("read", "fault"), [(True, None), (False, UNREAD)])
+def test_a_successor_knows_whether_the_meter_was_read(read, fault):
+    metered = Metered(lambda true_w: true_w if read else None)
+    metered.shown = lambda _: None
+    metered.cluster.leader().kill()
+    metered.world.run_for(3)
+    assert metered.fault() == fault
+
+
+def test_nothing_is_promised_on_a_meter_that_has_gone_silent():
+    metered = Metered()
+    metered.shown = lambda _: None
+    metered.world.run_for(12)
+    assert "no usable reading" in metered.submit().reason
+
+
+@pytest.mark.parametrize("fails", ["freezes", "loses two phases"])
+def test_a_promise_is_held_but_not_called_kept_if_the_meter_fails(fails):
+    metered = Metered(lambda true_w: true_w + 30e3)
+    last_w = metered.cluster.samples[-1].site_w + 30e3
+    target_w = metered.submit().target_mw * 1e6
+    metered.shown = lambda true_w: last_w if fails == "freezes" else (true_w + 30e3) / 3
+    metered.world.run_for(15)
+    assert metered.cluster.samples[-1].site_w + 30e3 == pytest.approx(target_w, rel=0.03)
+    assert metered.fault()
+    metered.world.run_for(10)
+    assert report(metered.run).trace.event.verdict == "unknown"
+
+
+def test_a_miss_that_only_the_site_meter_sees_is_called_one():
+    metered = Metered(lambda true_w: true_w + 10e3)
+    metered.submit()
+    metered.world.run_for(10)
+    metered.shown = lambda true_w: true_w + 60e3
+    metered.world.run_for(15)
+    trace = report(metered.run).trace
+    assert (trace.event.verdict, trace.site_meter) == ("missed", True)
+
+
+def test_a_window_is_kept_by_the_site_meter_through_a_failover():
+    metered = Metered(lambda true_w: true_w + 30e3)
+    metered.submit()
+    metered.world.run_for(8)
+    metered.cluster.leader().kill()
+    metered.world.run_for(20)
+    own = report(metered.run)
+    assert (own.trace.event.verdict, own.source) == ("kept", "the site meter")

@@ -2,16 +2,19 @@ import csv
 import io
 import json
 import ssl
+from datetime import timedelta
 
 import httpx
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from tests.api.fakes import NOON
 from tests.page.traces import MARKUP, NAMES, trace
 from wattlease.api.report import PARTS, PLOTTED_SPANS, Report, file_name
 from wattlease.cli.main import app
-from wattlease.model.api import Problem
+from wattlease.model.api import EventRequest, Problem
+from wattlease.model.views import Departures, Period, Target
 
 MEAN_MW = 31.7 + 0.8 / 101
 
@@ -103,6 +106,51 @@ def test_names_stay_text_in_the_tables_and_the_page():
     assert "<script>alert" not in report.page()
 
 
+def at(t_s):
+    return NOON + timedelta(seconds=t_s)
+
+
+def test_a_failover_costs_no_energy():
+    figures = Report(trace([*range(-10, 70), *range(73, 130)])).figures
+    assert figures.unsampled_s == 0
+    assert figures.delivered_mwh == pytest.approx(6.3 * 100 / 3600, rel=0.002)
+
+
+def test_each_part_of_an_amended_window_is_held_to_its_own_target():
+    targets = [Target(at(10), at(60), 33.0), Target(at(60), at(110), 32.0)]
+    report = Report(trace(revision=1, targets=targets))
+    assert report.figures.owed_mw == pytest.approx(32.5)
+    assert report.figures.worst_excess_mw == pytest.approx(-0.3)
+    assert report.figures.delivery == pytest.approx((38 - MEAN_MW) / 5.5, rel=1e-3)
+    owed = {row["t_s"]: row["owed_mw"] for row in rows(report.samples_csv())}
+    assert [owed[t_s] for t_s in ("5", "50", "70")] == ["", "33", "32"]
+    assert "after 1 amendment." in report.page()
+
+
+def test_a_booked_drop_counts_from_the_load_at_its_start():
+    report = Report(trace(baseline_mw=40.0, target_mw=34.0, fallen_mw=2.0))
+    assert report.figures.delivery == pytest.approx((38 - MEAN_MW) / 6)
+    assert report.figures.delivered_mwh == pytest.approx((38 - MEAN_MW) * 100 / 3600)
+    assert "Load at the start" in report.page()
+
+
+def test_a_baseline_that_the_grid_gave_is_called_its_own():
+    report = Report(trace(request=EventRequest("e", 10, 100, drop_mw=6, baseline_mw=38)))
+    assert rows(report.figures_csv())[0]["baseline_by"] == "grid"
+    assert "The grid&#39;s own" in report.page()
+
+
+def test_the_released_columns_keep_their_places():
+    header = next(iter(rows(Report(trace()).figures_csv())))
+    assert list(header)[22:26] == ["window_s", "unsampled_s", "source", "complete"]
+
+
+def test_every_part_is_made_without_the_jobs_costs():
+    report = Report(replace(trace(), costs=[]))
+    assert not any(NAMES[-1] in render(report) for render in PARTS.values())
+    assert report.figures == Report(trace()).figures
+
+
 def test_a_long_plot_is_thinned_without_losing_its_excess():
     page = Report(trace(range(-10, 50_000))).page()
     plot = json.loads(page.split('id="plot">')[1].split("</script>")[0])
@@ -152,3 +200,41 @@ def test_the_page_draws_its_plot_with_no_other_file(page, tmp_path):
     assert page.locator("#jobs bdi").all_text_contents() == list(NAMES[::-1])
     assert "not complete" in page.inner_text("main")
     assert asked == [path.as_uri()]
+
+
+def show(page, shown, folder):
+    page.goto(Report(shown).write(folder)[0].as_uri())
+    page.wait_for_selector("#chart canvas")
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    ("changes", "tone", "words"),
+    [
+        ({"verdict": "missed", "target_mw": 31.0}, "bad", "Promise missed"),
+        ({"verdict": "missed", "fell_short": True}, "bad", "Mean power in the window was over"),
+        ({"verdict": "unknown", "unwatched": True}, "warn", "No verdict"),
+    ],
+    ids=["missed", "short", "unknown"],
+)
+def test_a_promise_that_was_not_shown_kept_is_not_green(page, tmp_path, changes, tone, words):
+    show(page, trace(**changes), tmp_path)
+    assert words in page.inner_text(f".verdict.{tone}")
+    assert "kept" not in page.inner_text(".verdict")
+
+
+@pytest.mark.full
+def test_a_report_from_a_site_meter_says_so_and_how_to_check_its_baseline(page, tmp_path):
+    metered = replace(
+        trace(),
+        site_meter=True,
+        site=MARKUP,
+        baseline_periods=[Period(at(-70), at(-60), 38.0)],
+        departures=[Departures("parked", 3, 48, at(-30), at(-20))],
+    )
+    show(page, metered, tmp_path)
+    assert "by the site meter" in page.inner_text("main")
+    assert page.inner_text("#site") == f"Site {MARKUP}"
+    checks = page.inner_text("#baseline")
+    assert "from 2030-07-01 11:58:50.0 UTC to 2030-07-01 11:59:00.0 UTC" in checks
+    assert "Jobs parked" in checks

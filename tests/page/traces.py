@@ -20,9 +20,8 @@ def power_mw(t_s):
 
 
 def trace(times=range(-10, 130), id="evening", **changes):
-    event = event_view(
-        EventRequest(id, 10, 100, drop_mw=6), **{"state": "ended", "verdict": "kept"} | changes
-    )
+    request = changes.pop("request", EventRequest(id, 10, 100, drop_mw=6))
+    event = event_view(request, **{"state": "ended", "verdict": "kept"} | changes)
     samples = [
         Sample(
             NOON + timedelta(seconds=t_s),

@@ -35,18 +35,26 @@ def command(
 
 
 def _render(report: "Report") -> "Table":
-    event, figures = report.trace.event, report.figures
+    trace, event, figures = report.trace, report.trace.event, report.figures
+    fallen = figures.counted_from_mw not in (None, figures.baseline_mw)
+    whose = "{}" if event.request.baseline_mw is None else "{}, the grid's own"
+    departed = ", ".join(f"{each.jobs} {each.why}" for each in trace.departures)
     return facts(
         ("event", event.id),
+        ("site", trace.site or None),
         ("verdict", event.verdict if event.result == "accepted" else "refused"),
-        ("baseline", wording.power(figures.baseline_mw)),
+        ("baseline", whose.format(wording.power(figures.baseline_mw))),
+        ("load at the start", wording.power(figures.counted_from_mw) if fallen else None),
         ("target", wording.power(figures.target_mw)),
         ("time to target", _filled("{:.1f} s", figures.time_to_target_s)),
         ("delivery", _filled("{:.1%}", figures.delivery)),
         ("energy", _filled("{:.4g} MWh", figures.delivered_mwh)),
+        ("claimed by others", _filled("{:.4g} MWh", figures.shared_mwh or None)),
         ("worst excess", wording.power(figures.worst_excess_mw)),
         ("ramp", _filled("{}/s", wording.power(figures.ramp_mw_per_s))),
         ("work lost", _filled("{:.2%}", figures.work_lost)),
+        ("recovery", _filled("{:.1f} s", figures.recovery_s)),
+        ("jobs", departed or None),
         ("estimated", _filled("{:.1%} of the energy in the window", figures.estimated_share)),
         ("not sampled", _filled("{:.0f} s of the window", figures.unsampled_s or None)),
         ("source", report.source),

@@ -80,7 +80,8 @@ def run_down_w(office: Office, capped_w: Floats, now: LeaseTime) -> Floats:
     history, site, now_s = office.history, office.inventory.site, office.clock.seconds(now)
     if (contact := history.contact) is None:
         return capped_w
-    lapsed_s = contact.calendar_s + site.timing.lease_s
+    # Relays went on renewing leases after the last digest that the predecessor got.
+    lapsed_s = contact.calendar_s + site.timing.relay_s + site.timing.lease_s
     course_s = lapsed_s - site.timing.spread_s, lapsed_s + site.ratings.cap_settle_s
 
     def power_w(at_s: float) -> Floats:

@@ -15,6 +15,9 @@ FRESH_RENEWALS = 1.5
 LEAST_READ = 0.5
 """With fresh readings from less than this share of its servers, a scope is not measured."""
 NOISE_SIGMAS = 3.0
+RUNS_ON_S = 120.0
+RUNS_ON_SHARE = 0.8
+"""A job can end unseen. Only this share of silent ones surely draw, and only for that long."""
 SAMPLED = 500
 
 
@@ -63,7 +66,7 @@ class Sampler:
         )
 
     def _unmetered(self, picture: Picture, servers: Ints) -> Bounds:
-        """A changing server is between its last reading and its order. A silent one may be idle."""
+        """A changing server is between its last reading and its order. A silent one runs on."""
         inventory, readings = self._inventory, self._office.fleet.readings[servers]
         estimate_w, draw_w = picture.estimate_w[servers], readings["draw_w"]
         dark = picture.off[servers] | self._office.roster.asleep[servers]
@@ -71,7 +74,20 @@ class Sampler:
         rest_w = np.where(dark, inventory.off_w[servers], inventory.idle_w[servers])
         running = heard & (readings["flags"] & leases.RUN != 0)
         least_w = np.where(running, np.minimum(draw_w, readings["cap_w"]), rest_w)
+        least_w += self._running_on_w(picture, servers)
         return Bounds(np.minimum(least_w, estimate_w), np.maximum(estimate_w, draw_w * heard))
+
+    def _running_on_w(self, picture: Picture, servers: Ints) -> Floats:
+        """The least that jobs add on silent servers, unless an order to pause may have landed."""
+        inventory, fleet, now = self._inventory, self._office.fleet, picture.now
+        readings = fleet.readings[servers]
+        silent_since = readings["heard"] + self._timing.silent_s
+        runs_on = (picture.silent & picture.current & (picture.ends_at > now))[servers]
+        runs_on &= fleet.run[servers] | (fleet.owed_since[servers] > silent_since)
+        runs_on &= readings["flags"] & (leases.RUN | leases.PAUSING | leases.STUCK) == leases.RUN
+        runs_on &= readings["heard"] > now - RUNS_ON_S
+        level_w = np.minimum(picture.draws.low_w, inventory.min_cap_w)[servers]
+        return (level_w - inventory.idle_w[servers]) * runs_on * RUNS_ON_SHARE
 
     def _stuck_w(self, picture: Picture) -> Floats | float:
         """What silent servers may draw beyond their safe caps: past the fault budget, anything."""

@@ -51,11 +51,13 @@ class SiteMeter:
         self.overhead_w = 0.0
         self._beyond_w = 0.0
         """The same by the last reading alone."""
+        self._calm_w: float | None = None
+        """The same by the last reading under a steady load, when lag made no difference."""
         self._averaged = AVERAGED_READINGS
         self._believed_at: LeaseTime | None = None
         self._contradiction: str | None = None
         self._contradicted_at = LONG_AGO
-        self._unchanged: tuple[float, float] | None = None
+        self._unchanged = NEVER, 0.0
         """The last reading, and the servers' power when the meter first gave it."""
 
     def take_over(self, now: LeaseTime) -> None:
@@ -63,7 +65,8 @@ class SiteMeter:
         trust = self._history.meter if self._fitted else MeterTrust()
         self.overhead_w = self._beyond_w = trust.overhead_w
         self._period_s = trust.period_s
-        self._believed_at = None if trust.unread_s is None else now - trust.unread_s
+        if trust.unread_s is not None:
+            self._believed_at, self._calm_w = now - trust.unread_s, trust.overhead_w
         if trust.contradiction:
             self._contradiction, self._contradicted_at = trust.contradiction, now
 
@@ -100,12 +103,12 @@ class SiteMeter:
         self._period_s = min(np.diff(self._read_at).tolist(), default=self._period_s)
         at, _, servers_w, _ = zip(*self._servers, strict=True)
         then_w = float(np.interp(now - self._ratings.meter_lag_s, at, servers_w))
-        if self._unchanged is None or self._unchanged[0] != power_w:
+        if self._unchanged[0] != power_w:
             self._unchanged = power_w, then_w
-        moved_w = [abs(each_w - self._unchanged[1]) / max(power_w, 1.0) for each_w in servers_w]
-        if contradiction := self._implausible(power_w, frozen=min(moved_w) > MOVED):
+        frozen = all(map(self._ignores, servers_w))
+        if contradiction := self._implausible(power_w, frozen):
             self._contradiction, self._contradicted_at = contradiction, now
-        elif now - self._contradicted_at > PROBATION_S and self._is_new(then_w, power_w):
+        elif now - self._contradicted_at > PROBATION_S and not self._ignores(then_w):
             self._believe(power_w - then_w, picture, now)
 
     def correct(self, sample: Second, now: LeaseTime) -> None:
@@ -117,16 +120,23 @@ class SiteMeter:
             sample.estimated_w[WHOLE_SITE] += max(self.overhead_w, 0.0)
             sample.most_w[WHOLE_SITE] = NEVER
             return
-        servers_w = [each.power_w for each in self._servers]
-        power_w = sample.power_w[WHOLE_SITE] = servers_w[-1] + self._beyond_w
-        # While the load moves, the meter's lag hides up to that much.
-        least_w = power_w - (max(servers_w) - min(servers_w))
+        power_w = sample.power_w[WHOLE_SITE] = self._servers[-1].power_w + self._beyond_w
+        least_w = power_w - self._moving_w
         sample.least_w[WHOLE_SITE] = min(max(least_w, sample.least_w[WHOLE_SITE]), power_w)
         sample.estimated_w[WHOLE_SITE], sample.most_w[WHOLE_SITE] = 0.0, power_w
 
-    def _is_new(self, servers_w: float, power_w: float) -> bool:
-        """A value that is repeated while the load moves says nothing of the present."""
-        return self._unchanged is None or abs(servers_w - self._unchanged[1]) < MOVED * power_w
+    @property
+    def _moving_w(self) -> float:
+        """How far the load has just moved, and so how much the meter's lag can hide."""
+        return float(np.ptp([each.power_w for each in self._servers]))
+
+    def _ignores(self, servers_w: float) -> bool:
+        """Whether the meter repeats a value that the servers have moved away from."""
+        power_w, then_w = self._unchanged
+        if self._calm_w is None:
+            return False
+        apart_w = abs(servers_w - then_w), abs(servers_w + self._calm_w - power_w)
+        return min(apart_w) > MOVED * power_w
 
     def _implausible(self, power_w: float, frozen: bool) -> str | None:
         least_w = min(each.least_w for each in self._servers)
@@ -147,4 +157,6 @@ class SiteMeter:
         if (picture.responsive & ~picture.metered).mean() < CHANGING_SHARE:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
             self.overhead_w += (beyond_w - self.overhead_w) / self._averaged
+        if self._moving_w < MOVED * self._servers[-1].power_w:
+            self._calm_w = beyond_w
         self._beyond_w, self._believed_at, self._contradiction = beyond_w, now, None

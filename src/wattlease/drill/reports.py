@@ -4,6 +4,9 @@ from collections.abc import Mapping
 from datetime import datetime, timedelta
 from pathlib import Path
 
+import numpy as np
+from msgspec.structs import replace
+
 from wattlease.api.client import AsyncClient
 from wattlease.api.errors import ApiError
 from wattlease.api.profile import Profile
@@ -11,7 +14,8 @@ from wattlease.api.report import PARTS, Report
 from wattlease.drill.checks import booked, targets
 from wattlease.drill.checks.baseline import BASELINE_S
 from wattlease.drill.checks.windows import Exchange
-from wattlease.drill.record import Meter, Record
+from wattlease.drill.record import Floats, Meter, Record
+from wattlease.ledger.overlaps import Claimant, shared
 from wattlease.model.api import MAX_PAGE, EventRequest
 from wattlease.model.views import EventState, EventView, Sample, Trace, Verdict
 
@@ -44,24 +48,41 @@ def write_reports(
             stale.unlink()
     for trace in traces.values():
         Report(trace).write(out / FOLDER / OWN_FOLDER)
-    for event in booked.owed(record, servers):
+    events = booked.owed(record, servers)
+    shared_mw = _shared_mw(record.meter, [event for event in events if event.accepted])
+    for event in events:
         own = traces.get(event.sent.id)
         view = _view(record.meter, event, zero)
-        samples = _samples(record.meter, event, zero)
-        complete = own is not None and own.complete
-        trace = Trace(view, samples, own.costs if own else [], complete, site_meter=True)
+        samples = _samples(record.meter, event, zero, shared_mw.get(event.sent.id))
+        told = own or Trace(view, [], [], complete=False, site_meter=True)
+        trace = replace(told, event=view, samples=samples, site_meter=True, figures=None)
         Report(trace, SOURCE).write(out / FOLDER)
 
 
-def _samples(meter: Meter, event: Exchange, zero: datetime) -> list[Sample]:
+def _shared_mw(meter: Meter, events: list[Exchange]) -> dict[str, Floats]:
+    """By event, at each of the meter's samples: the part of its drop that others claim."""
+    claimants = []
+    for event in events:
+        hall, from_mw = event.sent.hall, event.answer.baseline_mw - event.fallen_mw
+        inside = (event.due_s <= meter.t_s) & (meter.t_s <= event.end_s)
+        drop_mw = from_mw - meter.power_w(hall) / 1e6
+        owed_drop_mw = np.where(inside, from_mw - event.owed_mw, np.nan)
+        claimants.append(Claimant(None if hall is None else str(hall), drop_mw, owed_drop_mw))
+    return {event.sent.id: mw for event, mw in zip(events, shared(claimants), strict=True)}
+
+
+def _samples(
+    meter: Meter, event: Exchange, zero: datetime, shared_mw: Floats | None
+) -> list[Sample]:
     end_s = event.end_s if event.accepted else event.sent.t_s
     back_s = meter.recovery_s(end_s)
     until_s = float("inf") if back_s is None else end_s + back_s + BASELINE_S
     span = meter.between(event.sent.t_s - BASELINE_S, until_s)
     columns = span.t_s.tolist(), span.power_w(event.sent.hall).tolist(), span.work_share.tolist()
+    claimed_mw = 0 * span.t_s if shared_mw is None else np.interp(span.t_s, meter.t_s, shared_mw)
     return [
-        Sample(zero + timedelta(seconds=t_s), power_w / 1e6, 0.0, share)
-        for t_s, power_w, share in zip(*columns, strict=True)
+        Sample(zero + timedelta(seconds=t_s), power_w / 1e6, 0.0, share, claimed)
+        for t_s, power_w, share, claimed in zip(*columns, claimed_mw.tolist(), strict=True)
     ]
 
 
@@ -85,10 +106,13 @@ def _view(meter: Meter, event: Exchange, zero: datetime) -> EventView:
         reason=answer.reason,
         start=start,
         due=due,
-        end=end,
+        end=end if end > due else due + timedelta(seconds=sent.hold_s),
         submitted_by="the drill",
         cancelled_by="the drill" if state == "cancelled" else None,
         verdict=_verdict(meter, event, state),
+        fallen_mw=event.fallen_mw,
+        fell_short=_fell_short(meter, event, state),
+        cancelled_at=end if state == "cancelled" else None,
     )
 
 
@@ -102,10 +126,15 @@ def _state(event: Exchange, last_s: float) -> EventState:
     return "shedding" if event.sent.start_s <= last_s else "booked"
 
 
+def _fell_short(meter: Meter, event: Exchange, state: EventState) -> bool:
+    over = state in ("ended", "cancelled") and len(targets.window(meter, event)) > 0
+    return over and targets.mean_mw(meter, event) > event.owed_mw
+
+
 def _verdict(meter: Meter, event: Exchange, state: EventState) -> Verdict:
     if not event.accepted or not len(targets.window(meter, event)):
         return "none"
     taken_s = targets.time_to_target_s(meter, event)
-    if taken_s is None or taken_s > event.sent.deadline_s:
+    if taken_s is None or taken_s > event.sent.deadline_s or _fell_short(meter, event, state):
         return "missed"
     return "pending" if state == "holding" else "kept"
