@@ -97,6 +97,17 @@ def test_a_drop_that_is_put_off_counts_from_the_load_at_its_new_start(later_s, f
     assert ledger.state.events["e"].fallen_w == fallen_w
 
 
+def test_time_lost_to_an_event_is_lent_to_the_instance_that_has_a_limit():
+    limited = e.JobSubmitted("limited", JobSpec("training", time_limit_s=60))
+    ledger = apply(running(), limited, e.JobPlaced(2, 0, ("s2",), (1,)), accepted())
+    loss = e.EventWatched("e", [], {1: 4.0, 2: 5.0, 9: 6.0}, 1.0, False, False)
+    job = apply(ledger, loss).state.jobs[2]
+    assert ledger.apply(encode(e.Record(FORMAT, NOON, "", loss)))[1] == [job]
+    assert (ledger.state.jobs[1].lent_s, job.lent_s) == (0, 10)
+    apply(ledger, e.JobStopping(2, 2, "crashed", "queued"), e.JobStopped(2, 2))
+    assert apply(ledger, e.JobPlaced(2, 2, ("s2",), (1,))).state.jobs[2].lent_s == 0
+
+
 def test_the_first_answer_to_an_id_stands():
     ledger = apply(Ledger(State()), accepted(), accepted(target_w=None))
     assert ledger.state.events["e"].target_w == 100
@@ -130,7 +141,10 @@ def test_a_year_of_events_keeps_every_answer_in_bounded_space():
         if number in (KEPT_TRACES, 479):
             sizes.append(len(encode(ledger.state)))
     assert len(ledger.state.events) == 480
-    assert sizes[1] < 1.02 * sizes[0] < 15e6
+    assert all(event.points or event.figures for event in ledger.state.events.values())
+    bytes_an_old_event = (sizes[1] - sizes[0]) / (479 - KEPT_TRACES)
+    assert bytes_an_old_event < 1000
+    assert sizes[1] < 15e6
 
 
 def test_another_format_is_refused_by_name():

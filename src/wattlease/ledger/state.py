@@ -11,7 +11,7 @@ import msgspec
 
 from wattlease.ledger import entries
 from wattlease.ledger.records import FORMAT, Event, Job, State
-from wattlease.ledger.watch import add_points
+from wattlease.ledger.watch import add_points, drop_trace
 from wattlease.model.copies import Relocation
 from wattlease.model.views import AuditLine, JobState
 
@@ -115,7 +115,7 @@ class Ledger:
             case entries.EventCancelled():
                 self._cancel_event(change.id, record)
             case entries.EventWatched():
-                self._watch(change)
+                changed = self._watch(change)
             case entries.JobSubmitted():
                 changed = self._submit(change, record)
             case entries.CopiesMoved():
@@ -187,21 +187,28 @@ class Ledger:
             event.cancelled_at, event.cancelled_by = record.at, record.actor
             self._audit(record, "event cancelled", name)
 
-    def _watch(self, watched: entries.EventWatched) -> None:
+    def _watch(self, watched: entries.EventWatched) -> list[Job]:
         event = self.open_events.get(watched.id)
         if event is None:
-            return
+            return []
         add_points(event, watched)
         if watched.closed:
             del self.open_events[watched.id]
             self._keep_trace(event)
+        return [job for loss in watched.lost_s.items() if (job := self._lend(*loss))]
+
+    def _lend(self, number: int, lost_s: float) -> Job | None:
+        job = self.state.jobs.get(number)
+        if job is None or not job.placed or not job.spec.time_limit_s:
+            return None
+        job.lent_s += lost_s
+        return job
 
     def _keep_trace(self, event: Event) -> None:
         if event.points:
             insort(self._traced, event, key=_by_end)
         while len(self._traced) > KEPT_TRACES:
-            old = self._traced.pop(0)
-            old.points, old.lost_s = [], {}
+            drop_trace(self._traced.pop(0))
 
     def _submit(self, submitted: entries.JobSubmitted, record: entries.Record) -> list[Job]:
         if submitted.id in self.job_named:
@@ -294,7 +301,7 @@ class Ledger:
             return False
         state.last_token += 1
         job.token, job.servers, job.sessions = state.last_token, placed.servers, placed.sessions
-        job.checkpoint_at, job.started_at, job.hall = at, at, None
+        job.checkpoint_at, job.started_at, job.hall, job.lent_s = at, at, None, 0.0
         self.job_on.update(dict.fromkeys(job.servers, job))
         self._enter(job, "running")
         return True
