@@ -224,6 +224,8 @@ class Events:
         calendar = self._office.clock.calendar(now)
         if event.start - calendar > timedelta(seconds=MAX_NOTICE_S):
             raise ProblemError("invalid", "start is more than a year away")
+        if event.end <= event.due:
+            raise ProblemError("invalid", "hold_s must be a microsecond or more")
         late_s = (calendar - event.start).total_seconds() - event.request.deadline_s
         # A request that waited for the cluster is owed an answer. One sent late is a mistake.
         just_back = now - self._office.fleet.since < 2 * LATE_S

@@ -255,4 +255,4 @@ class Governor:
             inside = self._inventory.within(scope)[raises.servers]
             self._spare_w[scope] -= float(raises.level_w[inside].sum())
         self.raised_at = now
-        self.doing = f"raising {len(raises.servers)} servers within the ramp limit"
+        self.doing = f"raising servers within the ramp limit: {len(raises.servers)}"

@@ -116,8 +116,9 @@ class Reports:
             ][:LISTED_EVENTS]
             self._holding = bool(self._leader.scheduler.spans(picture))
         over = [
-            self._risk(office.limits[name], "power may be over its target now")
-            for name in sorted(office.governor.over & office.limits.keys())
+            self._risk(limit, "power may be over its target now")
+            for name in sorted(office.governor.over)
+            for limit in office.commitments.of(name)[:1]
         ]
         return [*over, *self._risks], self._holding
 
