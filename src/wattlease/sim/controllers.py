@@ -109,7 +109,7 @@ class ControllerProcess(Process):
         if isinstance(message, Answer):
             self._make(message.body)
         if isinstance(message, Append):
-            self._cluster.log_oracle.leads(self.name, message.head.term)
+            self._cluster.log_oracle.leads(self.name, message.head.term, self.world.now)
         self._cluster.network.send(self, to, message)
 
     def write(self, write: Write) -> None:

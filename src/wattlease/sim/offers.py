@@ -4,12 +4,11 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from wattlease.drill.checks.findings import Finding
-from wattlease.drill.record import EventAnswer, EventSent, Fault
+from wattlease.drill.record import EventAnswer, EventSent, Meter
 from wattlease.model.site import Site
 
-QUICKEST_ORDER_S = 0.1
-"""Orders cannot be sent, obeyed and confirmed in less."""
-_CONTROLLERS = ("leader", "follower", "controller")
+QUICKEST_ORDER_S = 0.16
+"""To send an order and have it confirmed, and for a meter sample to fall before the deadline."""
 
 
 class Quote(NamedTuple):
@@ -27,15 +26,18 @@ class RefusedOffer(NamedTuple):
 def check(
     refused: Iterable[RefusedOffer],
     acceptances_s: list[tuple[float, float]],
-    faults: list[Fault],
+    elected_s: list[float],
+    meter: Meter,
     site: Site,
 ) -> Iterator[Finding]:
-    for quote, sent, answer in refused:
+    """`acceptances_s`: when each accepted request was sent, and when it was answered."""
+    for each in refused:
+        quote, sent, answer = each
         overtaken = any(
             sent_s <= answer.t_s and answered_s >= quote.asked_s
             for sent_s, answered_s in acceptances_s
         )
-        if not (overtaken or _lost_to_failover(sent, answer, faults, site)):
+        if not (overtaken or _lost_to_failover(each, elected_s, meter, site)):
             yield Finding(
                 "offer",
                 f"{sent.id}: {quote.offer_mw:.6g} MW was offered ({quote.source}) at "
@@ -45,13 +47,14 @@ def check(
 
 
 def _lost_to_failover(
-    sent: EventSent, answer: EventAnswer, faults: list[Fault], site: Site
+    refused: RefusedOffer, elected_s: list[float], meter: Meter, site: Site
 ) -> bool:
-    """An offer allows for one failover, unless that leaves too little time even for a pause."""
-    struck = any(
-        (fault.target in _CONTROLLERS and fault.phase == "begin")
-        and sent.t_s - site.timing.failover_s <= fault.t_s <= answer.t_s
-        for fault in faults
-    )
-    left_s = sent.start_s + sent.deadline_s - answer.t_s
-    return struck and left_s < site.ratings.pause_settle_s + QUICKEST_ORDER_S
+    """A new leader refused at once, with no time left for what still had to be done."""
+    quote, sent, answer = refused
+    since_s = max(sent.t_s, answer.t_s - site.timing.failover_s)
+    if not any(since_s <= at_s <= answer.t_s for at_s in elected_s):
+        return False
+    power_w = meter.between(sent.t_s, answer.t_s).power_w(sent.hall)
+    shed = len(power_w) > 0 and power_w[-1] <= (answer.baseline_mw - quote.offer_mw) * 1e6
+    needed_s = QUICKEST_ORDER_S + (0.0 if shed else site.ratings.pause_settle_s)
+    return sent.start_s + sent.deadline_s - answer.t_s < needed_s

@@ -19,13 +19,12 @@ class LogOracle:
         self._followers_needed = len(site.controllers) // 2
         self._committed: dict[int, int] = {}
         self._leaders: dict[int, str] = {}
+        self.elected_at: dict[int, float] = {}
+        """By term."""
         self._answered: defaultdict[int, dict[str, float]] = defaultdict(dict)
 
-    @property
-    def terms_led(self) -> int:
-        return len(self._leaders)
-
-    def leads(self, name: str, term: int) -> None:
+    def leads(self, name: str, term: int, now: float) -> None:
+        self.elected_at.setdefault(term, now)
         if self._leaders.setdefault(term, name) != name:
             raise ViolationError("reads", f"{name} and {self._leaders[term]} both led term {term}")
 

@@ -64,7 +64,6 @@ class Run:
         self._clients = Clients(self.cluster, self._on_accept)
         if plan.site_meter:
             SimSiteMeter(self.cluster, plan.site_meter)
-        self._first_terms = 0
         self._disowned: list[lines.InstanceStop] = []
         self.record = Record(Meter.from_rows([]), [])
 
@@ -101,7 +100,6 @@ class Run:
                 doing = status.doing if status else "no status read was answered"
                 raise ViolationError("process", f"the site never became steady: {doing}")
         self.cluster.begin()
-        self._first_terms = self.cluster.log_oracle.terms_led
 
     def _schedule(self) -> None:
         plan, cluster, clients, at = self._plan, self.cluster, self._clients, self.world.at
@@ -167,13 +165,15 @@ class Run:
 
     def _own_findings(self) -> Iterator[Finding]:
         grid, site, faults = self._clients.grid, self.cluster.site, self.record.lines(lines.Fault)
-        yield from windows.check(self.record.meter, grid.commitments, site.ratings)
-        yield from offers.check(grid.refused_offers, grid.acceptances_s, faults, site)
+        meter = self.record.meter
+        yield from windows.check(meter, grid.commitments, site.ratings)
+        elected_s = [at - self.world.zero for at in self.cluster.log_oracle.elected_at.values()]
+        yield from offers.check(grid.refused_offers, grid.acceptances_s, elected_s, meter, site)
         if self._plan.standard == "budget":
             for name, problem in grid.turned_down.items():
                 yield Finding("incomplete", f"{name} got an error: {problem.message}")
         calm = not self._plan.mishaps and all(x.target in ("agent", "store") for x in faults)
-        elections = self.cluster.log_oracle.terms_led - self._first_terms
+        elections = sum(at_s > 0 for at_s in elected_s)
         if self._plan.floods and calm and self.world.zero and elections:
             yield Finding("process", f"{elections} elections, with no fault but a flood of reads")
 

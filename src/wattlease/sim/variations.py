@@ -85,7 +85,8 @@ def uniform(rng: Random, plan: Plan) -> Plan:
     workloads = tuple(each for each in scenario.workloads if each.server_type == kind.name)
     jobs = (JobGroup(rng.choice(workloads).name, 1, checkpoint_gb=gb) for _ in range(kind.count))
     scenario = replace(scenario, server_types=(kind,), workloads=workloads, jobs=tuple(jobs))
-    site = replace(scenario.site, ramp_mw_per_s=draw_ramp_mw_per_s(rng, scenario))
+    halls = rng.randint(scenario.site.halls, 3)
+    site = replace(scenario.site, halls=halls, ramp_mw_per_s=draw_ramp_mw_per_s(rng, scenario))
     physics = replace(scenario.physics, cap_stuck_share=0.005)
     resized = busy_mw(scenario) / busy_mw(plan.scenario)
     events = tuple(_scaled(event, resized) for event in scenario.events)
@@ -95,11 +96,13 @@ def uniform(rng: Random, plan: Plan) -> Plan:
 def parking(rng: Random, plan: Plan) -> Plan:
     """A deadline long enough to park jobs, and storage that may not save them all in time."""
     jobs = [replace(job, checkpoint_every_s=rng.choice((300, 1800))) for job in plan.scenario.jobs]
+    deadline_s = rng.choice((rng.uniform(30, 50), rng.uniform(50, 100)))
+    saving_s = rng.choice((rng.uniform(0.5, 3), deadline_s * rng.uniform(0.2, 1)))
     total_gb = sum(job.checkpoint_gb for job in jobs)
-    site = replace(plan.scenario.site, storage_gb_per_s=total_gb / rng.choice((1, 4, 25, 70)))
+    site = replace(plan.scenario.site, storage_gb_per_s=total_gb / saving_s)
     plan = replace(plan, scenario=replace(plan.scenario, site=site, jobs=tuple(jobs)))
     event = _pick(rng, plan)
-    long = replace(event, deadline_s=rng.choice((rng.uniform(30, 50), rng.uniform(50, 100))))
+    long = replace(event, deadline_s=deadline_s)
     return _swap(plan, event, _dropping(plan, long, rng.choice((0.8, TOO_MUCH, TOO_MUCH))))
 
 
@@ -286,14 +289,14 @@ def far_booking(rng: Random, plan: Plan) -> Plan:
 
 
 VARIATIONS: dict[Callable[[Random, Plan], Plan], float] = {
-    uniform: 0.3,
+    uniform: 0.4,
     parking: 0.3,
     tight_ramp: 0.25,
-    steps: 0.2,
+    steps: 0.15,
     slow_swing: 0.12,
     after_event: 0.2,
     falling_load: 0.08,
-    resubmission: 0.12,
+    resubmission: 0.15,
     unregistered: 0.1,
     quotes: 0.2,
     grid_baseline: 0.1,
