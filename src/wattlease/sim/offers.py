@@ -7,9 +7,6 @@ from wattlease.drill.checks.findings import Finding
 from wattlease.drill.record import EventAnswer, EventSent, Meter
 from wattlease.model.site import Site
 
-QUICKEST_ORDER_S = 0.16
-"""To send an order and have it confirmed, and for a meter sample to fall before the deadline."""
-
 
 class Quote(NamedTuple):
     source: str
@@ -49,12 +46,13 @@ def check(
 def _lost_to_failover(
     refused: RefusedOffer, elected_s: list[float], meter: Meter, site: Site
 ) -> bool:
-    """A new leader refused at once, with no time left for what still had to be done."""
+    """A new leader had no time to reach every server, and to pause jobs if none had been."""
     quote, sent, answer = refused
     since_s = max(sent.t_s, answer.t_s - site.timing.failover_s)
-    if not any(since_s <= at_s <= answer.t_s for at_s in elected_s):
+    took_over_s = max((at_s for at_s in elected_s if since_s <= at_s <= answer.t_s), default=None)
+    if took_over_s is None:
         return False
     power_w = meter.between(sent.t_s, answer.t_s).power_w(sent.hall)
     shed = len(power_w) > 0 and power_w[-1] <= (answer.baseline_mw - quote.offer_mw) * 1e6
-    needed_s = QUICKEST_ORDER_S + (0.0 if shed else site.ratings.pause_settle_s)
-    return sent.start_s + sent.deadline_s - answer.t_s < needed_s
+    needed_s = site.timing.reach_s + (0.0 if shed else site.ratings.pause_settle_s)
+    return sent.start_s + sent.deadline_s - took_over_s < needed_s
