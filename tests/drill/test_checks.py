@@ -446,6 +446,31 @@ def test_moving_jobs_or_switching_servers_off_ahead_of_the_start_is_not_a_fall()
     assert moved.rules() == switched.rules() == set()
 
 
+@pytest.mark.parametrize(
+    ("off_until_s", "crashed", "rules"),
+    [
+        (101, False, set()),
+        (55, False, {"deadline", "delivery"}),
+        (101, True, {"deadline", "delivery"}),
+    ],
+    ids=["still off", "on again", "crashed instead"],
+)
+def test_servers_that_an_earlier_event_left_off_are_not_a_fall(off_until_s, crashed, rules):
+    run = Run()
+    run.ask("booked", 50, drop_mw=2, baseline_mw=10, notice_s=35)
+    run.add_mw(-0.5, 20, 101)
+    run.shed(1.54, 85, 110)
+    run.off[(run.t_s >= 20) & (run.t_s < off_until_s)] = 1
+    run.lines += [power(20, "gpu-1")] if crashed else []
+    assert run.rules() == rules
+
+
+def test_capping_load_that_is_no_job_is_not_a_fall():
+    run = booked(2.04, 0)
+    run.terms = replace(run.terms, unregistered_load=True)
+    assert run.rules() == set()
+
+
 def test_another_events_hold_is_not_a_fall():
     run = Run()
     run.ask("booked", 12, drop_mw=1, baseline_mw=10, notice_s=40, hold_s=5)

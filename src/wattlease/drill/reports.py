@@ -13,6 +13,7 @@ from wattlease.api.profile import Profile
 from wattlease.api.report import PARTS, Report
 from wattlease.drill.checks import booked, targets
 from wattlease.drill.checks.baseline import BASELINE_S
+from wattlease.drill.checks.findings import Terms
 from wattlease.drill.checks.windows import Exchange
 from wattlease.drill.record import Floats, Meter, Record
 from wattlease.ledger.overlaps import Claimant, shared
@@ -40,7 +41,7 @@ async def fetch_traces(profile: Profile) -> dict[str, Trace]:
 
 
 def write_reports(
-    record: Record, servers: int, zero: datetime, traces: Mapping[str, Trace], out: Path
+    record: Record, terms: Terms, zero: datetime, traces: Mapping[str, Trace], out: Path
 ) -> None:
     """`zero` is the calendar time of the record's time 0."""
     for stale in (out / FOLDER).rglob("*"):
@@ -48,7 +49,7 @@ def write_reports(
             stale.unlink()
     for trace in traces.values():
         Report(trace).write(out / FOLDER / OWN_FOLDER)
-    events = booked.owed(record, servers)
+    events = booked.under(record, terms)
     shared_mw = _shared_mw(record.meter, [event for event in events if event.accepted])
     for event in events:
         own = traces.get(event.sent.id)

@@ -78,7 +78,7 @@ class _Drill:
         # From the files, so that what is judged is what anyone else can check.
         written = record.read_record(self._out)
         reports.write_reports(
-            written, self._scenario.servers, witness.calendar(0), traces, self._out
+            written, terms_of(self._scenario), witness.calendar(0), traces, self._out
         )
         return self._judge(written, warm_up_s)
 

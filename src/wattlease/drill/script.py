@@ -29,6 +29,7 @@ def terms_of(scenario: Scenario) -> Terms:
         scenario.site.ramp_mw_per_s,
         tuple(Expected(it.id, it.expect, it.take_offer, waiting[it.id]) for it in scenario.events),
         sum(fault.at_s is not None for fault in scenario.faults),
+        unregistered_load=not all(job.registered for job in scenario.jobs),
     )
 
 

@@ -59,7 +59,7 @@ def judge(record: Record, terms: Terms) -> Judgement:
     if findings := list(completeness.unusable(record)):
         return Judgement(findings, dict.fromkeys(PROMISES, "not tested"), None)
     findings = [finding for check in CHECKERS for finding in check(record, terms)]
-    figures = measure(record, terms.servers)
+    figures = measure(record, terms)
     verdicts: dict[int, Verdict] = {
         number: "kept" if tested else "not tested"
         for number, tested in _tested(record, figures).items()

@@ -25,7 +25,7 @@ def true_baselines_mw(record: Record) -> dict[str, float]:
     """
     events = exchanges(record.history)
     accepted = [event for event in events[:-1] if event.accepted]
-    held = [(event, held_by(record.meter, event)) for event in accepted]
+    held = [(event, held_by(record, event)) for event in accepted]
     baselines = {}
     for event in events:
         spans = [
@@ -45,14 +45,12 @@ def free_means_mw(meter: Meter, hall: int | None, at_s: float, held: list[Held])
     held = [span for span in held if span.to_s[1] > from_s]
     before = meter.between(from_s, at_s)
     t_s, power_w = before.t_s, before.power_w(hall)
-    for began, ended in product(_STEPS, _STEPS) if held else [(0, 0)]:
+    edges_s = np.minimum([(span.from_s, span.to_s) for span in held], at_s).reshape(-1, 2, 2)
+    earliest_s, range_s = edges_s[..., 0], edges_s[..., 1] - edges_s[..., 0]
+    for steps in product(_STEPS, _STEPS) if held else [(0, 0)]:
+        placed_s = earliest_s + range_s * steps
         lasts_s = np.diff(t_s, append=t_s[-1:])
-        for span in held:
-            first_s, last_s = (
-                np.interp(step, (0, 1), np.minimum(edges_s, at_s))
-                for step, edges_s in ((began, span.from_s), (ended, span.to_s))
-            )
-            lasts_s[(t_s >= first_s) & (t_s < last_s)] = 0
+        lasts_s[((t_s >= placed_s[:, :1]) & (t_s < placed_s[:, 1:])).any(axis=0)] = 0
         lasts_s[np.cumsum(lasts_s[::-1])[::-1] > BASELINE_S + 1e-6] = 0
         if lasts_s.any():
             yield float(np.average(power_w, weights=lasts_s)) / 1e6

@@ -6,6 +6,7 @@ from math import inf
 import numpy as np
 
 from wattlease.drill.checks.baseline import free_means_mw, tolerance, true_baselines_mw
+from wattlease.drill.checks.findings import Terms
 from wattlease.drill.checks.held import held_by
 from wattlease.drill.checks.windows import Exchange, exchanges
 from wattlease.drill.record import InstanceStop, Record
@@ -13,6 +14,11 @@ from wattlease.drill.record import InstanceStop, Record
 _LAG_S = 2.0
 """The controller's last whole second of readings can end this long before the true time."""
 _WORK_NOISE = 0.0005
+
+
+def under(record: Record, terms: Terms) -> list[Exchange]:
+    """`owed`, where a fall can be told from shedding."""
+    return exchanges(record.history) if terms.unregistered_load else owed(record, terms.servers)
 
 
 def owed(record: Record, servers: int) -> list[Exchange]:
@@ -33,7 +39,7 @@ def _load_at_start_mw(record: Record, event: Exchange, under_mw: float) -> float
     """The most that it can have been, wherever shedding began. None unless surely `under_mw`."""
     sent, meter = event.sent, record.meter
     others = [
-        held_by(meter, other)
+        held_by(record, other)
         for other in exchanges(record.history)
         if other.accepted
         and other.sent.id != sent.id

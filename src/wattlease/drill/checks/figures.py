@@ -5,6 +5,7 @@ from msgspec import Struct
 
 from wattlease.drill.checks import booked, targets
 from wattlease.drill.checks.baseline import true_baselines_mw
+from wattlease.drill.checks.findings import Terms
 from wattlease.drill.checks.ramp import steepest_rise
 from wattlease.drill.checks.windows import Exchange
 from wattlease.drill.record import (
@@ -51,14 +52,14 @@ class Figures(Struct):
     """The most that were ever checked at once for their safe cap."""
 
 
-def measure(record: Record, servers: int) -> Figures:
+def measure(record: Record, terms: Terms) -> Figures:
     true_mw = true_baselines_mw(record)
     reads_s = [read.t_s - read.sent_s for read in record.lines(StatusRead)]
     stops = [str(stop.why) for stop in record.lines(InstanceStop)]
     return Figures(
         events=[
             _of_event(record.meter, event, true_mw.get(event.sent.id))
-            for event in booked.owed(record, servers)
+            for event in booked.under(record, terms)
         ],
         ramp_mw_per_s=steepest_rise(record)[0],
         standby_loss=record.meter.standby_loss,

@@ -71,6 +71,8 @@ class Terms(Struct, frozen=True):
     timed_faults: int = 0
     """How many faults begin whatever the answers are."""
     reads_per_s: float = 5.0
+    unregistered_load: bool = False
+    """Some busy servers run no job, so capping them shows as no loss of work."""
 
 
 def offer_id(event_id: str) -> str:

@@ -4,6 +4,7 @@ Nothing in a record marks the moment at which shedding begins or a ramp back end
 faults move power too. So each of the two is given as the earliest and the latest that it can be.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
@@ -11,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.drill.checks.windows import Exchange
-from wattlease.drill.record import RECOVERED_SHARE, Floats, Meter
+from wattlease.drill.record import RECOVERED_SHARE, Fault, Floats, Meter, Record
 
 _DESCENT_S = 3.0
 _HALF_DESCENT_S = 0.5
@@ -27,7 +28,8 @@ class Held(NamedTuple):
     to_s: tuple[float, float]
 
 
-def held_by(meter: Meter, event: Exchange) -> Held:
+def held_by(record: Record, event: Exchange) -> Held:
+    meter = record.meter
     last_s, hall = float(meter.t_s[-1]), event.sent.hall
     lived = meter.between(event.sent.t_s, event.end_s)
     baseline_w = event.answer.baseline_mw * 1e6
@@ -41,8 +43,23 @@ def held_by(meter: Meter, event: Exchange) -> Held:
         meter, event.end_s, lambda part: part.work_share, RECOVERED_SHARE, _WORK_RISE
     )
     earliest_s = min(power_back_s, work_back_s, last_s)
-    latest_s = min(max(power_back_s if power_back_s < inf else 0, work_back_s) + _SETTLE_S, last_s)
+    back_s = max(power_back_s if power_back_s < inf else 0, work_back_s, _all_on_s(record, event))
+    latest_s = min(back_s + _SETTLE_S, last_s)
     return Held(_shedding_began_s(lived, event, half_w), (earliest_s, latest_s))
+
+
+def _all_on_s(record: Record, event: Exchange) -> float:
+    """When the servers that it switched off are on again. Empty ones cost no work meanwhile."""
+    since = record.meter.between(event.sent.t_s, inf)
+    crashed: Counter[str] = Counter()
+    unpowered = np.zeros(len(since))
+    for fault in record.lines(Fault):
+        if fault.kind == "crash":
+            (crashed.update if fault.phase == "begin" else crashed.subtract)(fault.names)
+            unpowered[since.t_s >= fault.t_s] = len(+crashed)
+    switched_off = since.column("off_servers") - unpowered
+    back = (since.t_s >= event.end_s) & (switched_off <= switched_off[:1].clip(0))
+    return float(since.t_s[back].min(initial=inf))
 
 
 def _shedding_began_s(lived: Meter, event: Exchange, half_w: float) -> tuple[float, float]:

@@ -40,7 +40,7 @@ def delivery(meter: Meter, event: Exchange) -> float | None:
 
 def check(record: Record, terms: Terms) -> Iterator[Finding]:
     # Each event is held to its own target, so where windows overlap the lowest one rules.
-    for event in booked.owed(record, terms.servers):
+    for event in booked.under(record, terms):
         if event.accepted:
             yield from _check_stated_target(event)
             if len(window(record.meter, event)):
