@@ -87,6 +87,12 @@ def test_a_miss_is_called_one_though_many_servers_are_silent():
     assert report(run, true.id).trace.event.verdict == "missed"
 
 
+def test_a_miss_with_every_controller_dead_is_called_one():
+    booked = replace(EVENT, notice_s=20, hold_s=5, drop_mw=0.12)
+    run, _ = play(booked, faults=(Fault("kill", "controller", at_s=15, share=1.0, for_s=32),))
+    assert report(run).trace.event.verdict == "missed"
+
+
 @pytest.mark.parametrize("hold_s", [2, 20])
 def test_a_window_in_which_nothing_was_read_is_not_kept(hold_s):
     frozen = Fault("pause", "relay", at_s=19.5, share=1.0, for_s=hold_s + 3)
@@ -109,6 +115,10 @@ def test_overlapping_events_claim_each_watt_hour_once(hall):
     true_mwh = (reports[0].figures.baseline_mw - mean_mw(run, 20, 40)) * 20 / 3600
     assert sum(each.figures.delivered_mwh for each in reports) == pytest.approx(true_mwh, rel=0.02)
     assert min(each.figures.delivered_mwh for each in reports) > 0.1 * true_mwh
+    meter = run.record.meter.between(10, 55)
+    true_lost = 45 * (meter.column("work_full") - meter.column("work_rate")).mean()
+    costs = [cost for each in reports for cost in each.costs]
+    assert sum(x.lost_s * x.weight * x.servers for x in costs) == pytest.approx(true_lost, rel=0.1)
 
 
 def test_an_outsider_can_check_the_baseline_of_a_hall_that_jobs_left_first():

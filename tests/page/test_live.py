@@ -200,3 +200,6 @@ def test_a_report_agrees_with_the_plants_meter_through_a_failover_and_cut_off_se
     assert own_peak_mw == pytest.approx(true_peak_mw, rel=0.01)
     assert (own["verdict"], own["unsampled_s"]) == (true["verdict"], "0")
     assert float(own["estimated_share"]) > 0
+    assert float(own["delivered_mwh"]) == pytest.approx(float(true["delivered_mwh"]), rel=0.02)
+    assert float(own["work_lost"]) == pytest.approx(float(true["work_lost"]), rel=0.1)
+    assert own["site"] == true["site"] != ""

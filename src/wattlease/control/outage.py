@@ -13,18 +13,23 @@ from wattlease.model.timing import LeaseTime
 STEP_S = 0.5
 GAP_S = 2.5
 """No lease lapses in a shorter gap, so a straight line across it is as good."""
+FRESH_ERROR = 0.03
+"""A tally's readings are of mixed ages, so they prove this share less than their sum."""
+
+Told = tuple[LeaseTime, float, float]
+"""A tally's time, its power and the fresh part of that."""
 
 
 class Outage:
     def __init__(self, office: Office) -> None:
         self._office = office
-        self._series: dict[tuple[int, int], list[tuple[LeaseTime, float]]] = {}
+        self._series: dict[tuple[int, int], list[Told]] = {}
 
     def hear(self, tallies: list[Tally], offset_s: float) -> None:
-        told: dict[tuple[int, int], list[tuple[LeaseTime, float]]] = {}
+        told: dict[tuple[int, int], list[Told]] = {}
         for tally in tallies:
             told.setdefault((tally.group, tally.hall), []).append(
-                (tally.stamp + offset_s, tally.power_w)
+                (tally.stamp + offset_s, tally.power_w, tally.fresh_w)
             )
         for part, series in told.items():
             self._series[part] = max(self._series.get(part, []), series, key=len)
@@ -41,16 +46,18 @@ class Outage:
         known = [np.array(sorted(each)).T for each in series if each]
         if not known or len(known) < len(parts):
             return
-        first_at = max(last_at + STEP_S, *(at[0] for at, _ in known))
-        times = np.arange(first_at, min(at[-1] for at, _ in known), STEP_S)
-        power_w = np.zeros((len(times), inventory.halls + 1))
+        first_at = max(last_at + STEP_S, *(at[0] for at, *_ in known))
+        times = np.arange(first_at, min(at[-1] for at, *_ in known), STEP_S)
+        power_w, least_w = np.zeros((2, len(times), inventory.halls + 1))
         power_w[:, -1] = overhead_w
-        for (_, hall), (at, part_w) in zip(parts, known, strict=True):
+        for (_, hall), (at, part_w, fresh_w) in zip(parts, known, strict=True):
             power_w[:, [hall, -1]] += np.interp(times, at, part_w)[:, None]
+            least_w[:, [hall, -1]] += np.interp(times, at, fresh_w)[:, None] * (1 - FRESH_ERROR)
         held_from = self._held_from()
-        for at, at_w in zip(times.tolist(), power_w - self._switched_off_w(), strict=True):
+        power_w -= self._switched_off_w()
+        for at, *at_w in zip(times.tolist(), power_w, least_w, strict=True):
             history.held |= at >= held_from
-            _add(history, clock.seconds(at), at_w, np.zeros_like(at_w))
+            _add(history, clock.seconds(at), *at_w)
 
     def _switched_off_w(self) -> Floats:
         """A tally goes on counting the last draw of a server that has been switched off."""

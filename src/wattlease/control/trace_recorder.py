@@ -68,8 +68,9 @@ class TraceRecorder:
         traced, unbegun = self._sort_out(calendar, now)
         self._recordings = {x.request.id: self._recording(x, calendar, now) for x in traced}
         self._claims.among(traced)
+        self._charge(traced, calendar, now - self._ticked_at)
         for event in traced:
-            self._account(event, calendar, now - self._ticked_at)
+            self._note_departures(event, calendar)
         self._departed, self._ticked_at = [], now
         due = [event for event in traced if self._is_due(event, calendar, now)]
         due.sort(key=lambda event: self._recordings[event.request.id].logged_at)
@@ -119,14 +120,25 @@ class TraceRecorder:
         from_s = min(calendar, self._begins(event)).timestamp() - SAMPLE_S - BASELINE_S
         return Recording(self._office.inventory.scope(event.request.hall), from_s, now)
 
-    def _account(self, event: Event, calendar: datetime, elapsed_s: float) -> None:
+    def _charge(self, traced: list[Event], calendar: datetime, elapsed_s: float) -> None:
+        """Each lost second goes to one event: a live one first, and a hall's before the site's."""
+        if (progress := self._progress) is None:
+            return
+        lost_s = (1 - progress.speeds) * elapsed_s
+        charged: set[int] = set()
+        for event in sorted(traced, key=lambda x: (x.end < calendar, x.request.hall is None)):
+            recording = self._recordings[event.request.id]
+            if not charged & {recording.scope, WHOLE_SITE}:
+                charged.add(recording.scope)
+                within = (progress.halls == recording.scope) | (recording.scope == WHOLE_SITE)
+                recording.costs.add(progress.numbers, lost_s * within)
+                lost_s[within] = 0
+
+    def _note_departures(self, event: Event, calendar: datetime) -> None:
         recording = self._recordings[event.request.id]
-        scope = recording.scope
-        if progress := self._progress:
-            within = (progress.halls == scope) | (scope == WHOLE_SITE)
-            recording.costs.add(progress.numbers, (1 - progress.speeds) * within * elapsed_s)
         if calendar < event.end:
-            recording.departures += [each.counted for each in self._departed if each.leaves(scope)]
+            leaving = (each for each in self._departed if each.leaves(recording.scope))
+            recording.departures += [each.counted for each in leaving]
 
     def _is_due(self, event: Event, calendar: datetime, now: LeaseTime) -> bool:
         name = event.request.id

@@ -137,6 +137,8 @@ class Tally(Struct, array_like=True, gc=False):
     hall: int
     stamp: float
     power_w: float
+    fresh_w: float = 0.0
+    """The part of `power_w` that is from fresh readings."""
 
 
 class Digest(Struct, array_like=True, tag=True):

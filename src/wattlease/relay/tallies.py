@@ -40,13 +40,14 @@ class Tallies:
         if fresh.any():
             draw_w = np.where(age_s > self._lapsed_s, np.minimum(draw_w, self._safe_w), draw_w)
             true_at = now - float(age_s[fresh].mean()) - self._lag_s
-            self._kept.append((true_at, np.bincount(self._part, draw_w).astype(np.float64)))
+            sums_w = [np.bincount(self._part, each_w) for each_w in (draw_w, draw_w * fresh)]
+            self._kept.append((true_at, np.array(sums_w, np.float64).T))
         while self._kept and self._kept[0][0] < max(led_at - LEAD_IN_S, now - KEPT_S):
             self._kept.popleft()
 
     def told(self) -> list[Tally]:
         return [
-            Tally(*part, stamp, part_w)
+            Tally(*part, stamp, *part_w)
             for stamp, power_w in self._kept
             for part, part_w in zip(self._parts, power_w.tolist(), strict=True)
         ]
