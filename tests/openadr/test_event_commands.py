@@ -123,6 +123,7 @@ def test_an_amendment_without_an_answer_says_how_to_find_out(cluster, run):
         ("holding", "--hold 1h --until +1h", Exit.INVALID, "at most one of --hold"),
         ("holding", "--until 2001-01-01T00:00Z", Exit.INVALID, "not after the window's opening"),
         ("holding", "--until 2099-01-01T00:00Z", Exit.INVALID, "the most allowed, 168h"),
+        ("booked", "--at 9999-12-31T23:59:59Z", Exit.INVALID, "not in the years"),
         ("holding", "--at +1h", Exit.CONFLICT, "only its end and its target"),
         ("holding", "--within 1m", Exit.CONFLICT, "only its end and its target"),
         ("ended", "--hold 1h", Exit.CONFLICT, "that event is over"),

@@ -33,6 +33,15 @@ def positive(read: Callable[[str], float], option: str, text: str) -> float:
 
 def instant(option: str, text: str) -> datetime:
     """A time with its zone, or `+10m` from now."""
+    from wattlease.api.parsing import YEARS
+
+    at = _read_instant(option, text)
+    if at.year not in YEARS:
+        fail(f"{option}: {text!r} is not in the years {YEARS[0]} to {YEARS[-1]}")
+    return at
+
+
+def _read_instant(option: str, text: str) -> datetime:
     try:
         if text.startswith("+"):
             ahead_s = quantity(quantities.seconds, option, text[1:])
