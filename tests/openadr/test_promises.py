@@ -218,12 +218,13 @@ def test_a_change_that_drops_us_from_its_targets_ends_the_promise(ven):
 
 
 @pytest.mark.parametrize("restart", [False, True])
-def test_a_half_made_change_never_counts_as_the_standing_promise(ven, restart):
+@pytest.mark.parametrize("refused", [version(2, 6, 8, 30), version(2, -1)])
+def test_a_half_made_change_never_counts_as_the_standing_promise(ven, refused, restart):
     ven.book.changes_left = 1
     assert ven.hears(version(1, 8, 8, 8)) == {}
     if restart:
         ven.restart()
-    assert ven.hears(version(2, 6, 8, 30)) == OUT
+    assert ven.hears(refused) == OUT
     assert ven.owes == FIRST
 
 

@@ -27,7 +27,8 @@ class Promise:
         """The live parts, as the last finished change left them."""
         self._windows: list[Window] | None = None
         self._opted_out: tuple[int, Decision] | None = None
-        self._editing = False
+        self._editing = True
+        """A change may be half made, so the log may differ from `standing` through our doing."""
 
     async def settle(
         self, dispatch: Dispatch, others: Sequence["Promise"], now: datetime
@@ -61,6 +62,8 @@ class Promise:
         if isinstance(terms, Decision):
             if terms.code is Code.TARGET_MISMATCH:
                 await self._withdraw(editor)
+            elif self._editing:
+                await editor.restore(self.standing or [])
             return terms
         if terms.span.end <= now and all(one.state == "refused" for one in editor.parts.values()):
             return self._opt_out(dispatch, "it was over before it was seen")
