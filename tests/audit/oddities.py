@@ -1,0 +1,110 @@
+"""Draws requests of every kind, with values at the edges of what the API lets through."""
+
+from datetime import timedelta, timezone
+from typing import get_args
+
+import msgspec
+
+from wattlease.model import api
+from wattlease.model.jobs import JobSpec
+
+KINDS = get_args(api.Request)
+OFTEN = (api.SubmitEvent, api.SubmitJob, api.AmendEvent, api.CancelEvent)
+NAMES = ("job-1", "job-2", "a", "b", "c", " ", "é/\u202e%s{}", "x" * 200)
+BAD_ADDRESSES = ("no-port", "host:0", "host:99999", ":1", "a..b:1", "é:1", "[::1]", "a:1:2")
+TINY = 5e-324
+MEGAWATTS = (TINY, 1e-9, 0.001, 0.01, 0.02, 0.03, 1e5)
+DEADLINES_S = (TINY, 1e-3, 0.7, 1, 3, 10, 14.1, 60, 700, 86_400)
+AHEAD_S = (0, 0, 1e-6, -0.5, -9, 3, 30, -86_399, 365.9 * 86_400, -8e8, 2e10)
+
+
+class Oddities:
+    """Every field of every kind is drawn: one that `_choices` lacks fails with a `KeyError`."""
+
+    def __init__(self, site, calendar, address, rng):
+        """`address` is the one well-formed address that a new member may be given."""
+        self._site, self._calendar, self._address, self._rng = site, calendar, address, rng
+        self._servers = [server.name for server in site.servers]
+
+    def requests(self, count):
+        kinds = [*KINDS, *self._rng.choices((*KINDS, *OFTEN * 3), k=count - len(KINDS))]
+        self._rng.shuffle(kinds)
+        return (msgspec.convert(self._draw(kind), kind) for kind in kinds)
+
+    def _draw(self, kind):
+        pick, choices = self._rng.choice, self._choices(kind)
+        fields = {}
+        for field in msgspec.structs.fields(kind):
+            options = choices[field.name]
+            fields[field.name] = options() if callable(options) else pick(options)
+            if kind is api.AmendEvent and not field.required and pick((True, False)):
+                fields[field.name] = None
+        if "drop_mw" in fields:
+            fields[pick(("drop_mw", "limit_mw"))] = None
+        if kind is api.SubmitJob and not fields["spec"]["external"]:
+            fields["servers"] = []
+        return fields
+
+    def _choices(self, kind):
+        rng, site = self._rng, self._site
+        start = self._calendar(rng.choice(AHEAD_S))
+        start = start.astimezone(timezone(timedelta(hours=rng.choice((0, -23)))))
+        workloads = [workload.name for workload in site.workloads]
+        common = {
+            "id": (*NAMES, *(f"n{rng.randrange(40)}" for _ in range(2))),
+            "name": (*self._servers, "nobody"),
+            "hall": (None, None, None, *site.halls, "nowhere"),
+            "event": lambda: self._draw(api.EventRequest),
+            "start": (None, start.isoformat()),
+            "deadline_s": DEADLINES_S,
+            "within_s": DEADLINES_S,
+            "hold_s": (TINY, 1e-7, 0.1, 2, 2, 20, 604_800),
+            "drop_mw": MEGAWATTS,
+            "limit_mw": MEGAWATTS,
+            "baseline_mw": (*[None] * 14, *MEGAWATTS),
+            "revision": (1, 1, 1, 2, 1000),
+            "offset": (0, 1, 10**9),
+            "limit": (1, 1000),
+            "prefix": ("", "n", "é"),
+            "seconds": (1, 900),
+            "state": (None,),
+            "affected": (True, False),
+            "rank": (0, 1, 511),
+            "spec": self._spec,
+            "workload": (*workloads, workloads[0], workloads[0], "none"),
+            "servers": ([rng.choice(self._servers)],),
+            "pause": ("freeze", "never"),
+            "time_limit_s": (None, 1, 1e9),
+            "shares": (True, False),
+            "occupied": lambda: [self._draw(api.Occupied) for _ in range(rng.randrange(3))],
+            "left_s": (None, 0, TINY, 60, 1e308),
+            "drain": (True, False, False),
+            "address": (self._address, self._address, *BAD_ADDRESSES),
+        }
+        members = ("new", "new", "é ", site.controllers[-1].name, site.relays[0].name)
+        own = {
+            api.ListJobs: {"state": (None, "queued", "done", "stranded")},
+            api.ListNodes: {"state": (None, "off", "capped")},
+            api.ReserveStart: {"servers": (1, 100_000), "time_limit_s": (None, TINY, 1e308)},
+            api.Occupied: {"servers": ([], self._servers, [self._servers[0]] * 2, ["nobody"])},
+            api.AddMember: {"name": members},
+            api.RemoveMember: {"name": members},
+            JobSpec: {
+                "command": ([], ["true"], ["", "é" * 100]),
+                "servers": (1, 1, 1, 2, 5, 512),
+                "weight": (1e-6, 1, 1e9),
+                "pause": ("freeze", "step", "never"),
+                "pause_s": (0, TINY, 1, 3600),
+                "checkpoint": ("none", "api", "api"),
+                "on_exit": (*[None] * 9, {"files": ["*"], "resume": ["true"], "signal": "none"}),
+                "checkpoint_gb": (0, TINY, 1, 1e6),
+                "checkpoint_every_s": (1, 1e9),
+                "env": ({}, {}, {"é": ""}),
+                "external": (None, None, None, None, "slurm:1"),
+            },
+        }
+        return common | own.get(kind, {})
+
+    def _spec(self):
+        spec = self._draw(JobSpec)
+        return spec | {"checkpoint": "none", "servers": 1} if spec["external"] else spec
