@@ -30,13 +30,23 @@ def test_each_lane_gets_its_share_whatever_its_requests_cost(cost_s):
         assert 0.6 * share * 60 < spent_s[lane] <= share * (60 + window_s) + cost_s
 
 
-def test_events_go_first_with_callers_in_turn_and_each_ones_most_urgent_first():
+def test_callers_take_turns_and_each_ones_most_urgent_event_goes_first():
     backlog = Backlog()
     backlog.add("read", "grid", Ticket(0, 9, light=False))
     for actor, due, number in (("flood", 1, 1), ("flood", 2, 2), ("grid", 99, 3), ("grid", 5, 4)):
         backlog.add("event", actor, Ticket(due, number, light=False))
     order = [backlog.take(backlog.next_lane(0), 0) for _ in range(5)]
-    assert order == [[1], [4], [2], [3], [9]]
+    assert order == [[1], [9], [4], [2], [3]]
+
+
+def test_no_lane_starves_on_a_leader_that_is_slow_to_come_round():
+    backlog, steps = Backlog(), Counter()
+    for now in range(100):
+        for lane in BUDGETS:
+            backlog.add(lane, "flood", Ticket(now, now, light=False))
+        steps[lane := backlog.next_lane(now)] += 1
+        backlog.take(lane, now)
+    assert steps == dict.fromkeys(BUDGETS, 10) | {"event": 50}
 
 
 def test_a_step_has_one_heavy_request_or_a_batch_of_light_ones():

@@ -34,6 +34,13 @@ def floods(site):
     )
 
 
+def make_slow(controller):
+    """A read takes its time in making its answer, and a change in making its entry."""
+    marks = (b'{"items"', b'"jobs_capped"', b'"firm"', b'"holds"')
+    controller.cost_s = lambda answer: COST_S * any(mark in answer for mark in marks)
+    controller.on_entry = lambda _: controller.core.leader and controller.compute(COST_S)
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_there_is_no_election_and_a_one_second_event_is_kept(seed):
     run = Run(Plan(replace(SCENARIO, seed=seed, duration_s=10, events=(URGENT,)), "budget"))
@@ -57,7 +64,7 @@ def test_there_is_no_election_and_a_one_second_event_is_kept(seed):
             world.after(0.1, begin)
             return
         for controller in cluster.controllers:
-            controller.cost_s = lambda _: COST_S
+            make_slow(controller)
             for make in floods(cluster.site) * (CLIENTS_EACH // len(cluster.controllers)):
                 ask(controller, make)
 

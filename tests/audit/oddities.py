@@ -75,6 +75,7 @@ class Oddities:
             "servers": ([rng.choice(self._servers)],),
             "pause": ("freeze", "never"),
             "time_limit_s": (None, 1, 1e9),
+            "full_speed": (True, False),
             "shares": (True, False),
             "occupied": lambda: [self._draw(api.Occupied) for _ in range(rng.randrange(3))],
             "left_s": (None, 0, TINY, 60, 1e308),

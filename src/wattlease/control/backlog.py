@@ -24,7 +24,6 @@ BUDGETS: dict[Lane, Budget] = {
     "preview": Budget(0.05, 1.0),
     "read": Budget(0.10, 0.5),
 }
-"""In order of priority."""
 
 BATCH = 16
 """Light requests in one step."""
@@ -47,7 +46,7 @@ class _Queue:
 
     def __init__(self, budget: Budget) -> None:
         self.callers: dict[str, dict[int, Ticket]] = {}
-        self.open_at = LONG_AGO
+        self.open_at = self.served_at = LONG_AGO
         self._budget = budget
 
     def charge(self, cost_s: float, now: LeaseTime) -> None:
@@ -74,6 +73,7 @@ class Backlog:
 
     def __init__(self) -> None:
         self._queues = {lane: _Queue(budget) for lane, budget in BUDGETS.items()}
+        self._last: Lane | None = None
         self.log_full = False
         """Holds back the `change` lane, so that little lies in the log ahead of an acceptance."""
 
@@ -92,10 +92,15 @@ class Backlog:
             queue.callers.clear()
 
     def next_lane(self, now: LeaseTime) -> Lane | None:
-        return next((lane for lane, queue in self._waiting() if queue.open_at <= now), None)
+        """Events get at least every other step. Otherwise the lanes take turns."""
+        ready = [lane for lane, queue in self._waiting() if queue.open_at <= now]
+        if "event" in ready and self._last != "event":
+            return "event"
+        return min(ready, key=lambda lane: self._queues[lane].served_at, default=None)
 
     def take(self, lane: Lane, now: LeaseTime) -> list[int]:
         """The requests of one step: one, or several light ones."""
+        self._last, self._queues[lane].served_at = lane, now
         numbers = self._queues[lane].take()
         self.charge(lane, STEP_S + REQUEST_S * len(numbers), now)
         return numbers

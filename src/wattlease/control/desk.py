@@ -159,7 +159,7 @@ class Desk:
 
     def _event(self, name: str) -> Event:
         if (event := self._office.ledger.state.events.get(name)) is None:
-            if name in self._office.limits:
+            if name in self._office.commitments:
                 raise ProblemError("unavailable", f"event {name!r} is being decided")
             raise ProblemError("not_found", f"there is no event {name!r}")
         return event

@@ -19,7 +19,7 @@ from wattlease.ledger import entries
 from wattlease.ledger.records import Job
 from wattlease.model import api, views
 from wattlease.model.api import ProblemError
-from wattlease.model.leases import Phase
+from wattlease.model.leases import PAUSING, Phase
 from wattlease.model.tasks import Log, ReadLog
 
 MAX_LOG_READS = 100
@@ -199,6 +199,8 @@ class JobDesk:
             view.why = job.note or f"to be {job.why}"
         elif not (picture.current & (picture.phase > Phase.READY))[servers].all():
             view.action, view.why = "starting", cause if near or silent else "being launched"
+        elif unpaused := np.flatnonzero(picture.flags[servers] & PAUSING).tolist():
+            view.action, view.why = "pausing", f"not yet seen to stop on {job.servers[unpaused[0]]}"
         elif view.speed < FULL_SPEED and (picture.phase[servers] < Phase.DONE).all():
             view.action, view.why = "capped" if view.speed > 0 else "paused", cause
 
@@ -207,9 +209,9 @@ class JobDesk:
         if picture is not self._binding_in:
             self._binding_in, self._binding = picture, {}
         if hall not in self._binding:
-            office = self._office
-            covering = (limit for limit in office.limits.values() if limit.covers(hall))
-            acting = [limit for limit in covering if office.is_acting(limit.id, picture.now)]
+            commitments = self._office.commitments
+            covering = (limit for limit in commitments.near if limit.covers(hall))
+            acting = [limit for limit in covering if commitments.is_acting(limit.id, picture.now)]
             self._binding[hall] = min(acting, key=lambda x: x.target_w).id if acting else None
         return self._binding[hall]
 

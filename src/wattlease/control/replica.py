@@ -62,6 +62,8 @@ class Replica:
         self._served_at = LONG_AGO
         self._fault: str | None = None
         self._snapshot_bytes = self._logged_bytes = 0
+        # A snapshot holds up the loop, so no two controllers make theirs at the same entry.
+        self._stagger = 1 + sum(peer.name < name for peer in peers) / (2 * len(peers))
         self._announced = "", 0
         self._advance(now)
 
@@ -212,7 +214,7 @@ class Replica:
                 self._restore(effects.restore)
             for entry in effects.committed:
                 self._apply(entry, now)
-            compact_bytes = max(self.compact_bytes, self._snapshot_bytes)
+            compact_bytes = max(self.compact_bytes, self._snapshot_bytes) * self._stagger
             if effects.committed and self._logged_bytes > compact_bytes:
                 self._compact(effects.committed[-1].index)
             rerouted = self._follow_role(now)
