@@ -142,10 +142,10 @@ class FakeController:
 class FakeCluster:
     """Serves on a thread of its own, so that blocking clients can be tested too."""
 
-    def __init__(self, folder: Path, size=3, limits=LIMITS):
+    def __init__(self, folder: Path, size=3, limits=LIMITS, servers=()):
         self.addresses = tuple(free_address() for _ in range(size))
         nodes = tuple(Controller(f"c{n}", "unused:1", at) for n, at in enumerate(self.addresses))
-        site = Site("test", (), (), (), nodes, (), ())
+        site = Site("test", (), (), servers, nodes, (), ())
         tokens = Tokens()
         self.secrets = {role: tokens.add(role, role) for role in ("read", "grid", "operator")}
         self.controllers = [FakeController(node.name, site, tokens) for node in nodes]

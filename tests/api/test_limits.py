@@ -1,14 +1,36 @@
 import asyncio
+import json
+from collections import Counter
 from contextlib import closing
 from http.client import HTTPSConnection
 from itertools import pairwise
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from tests.api.fakes import FakeCluster
+from tests.ports import free_address
 from wattlease.api import ApiError, Client
-from wattlease.api.limits import LIMITS, PER_TURN, Allowance, Limit, Turnstile
-from wattlease.model.api import EventRequest
+from wattlease.api.connections import Connections
+from wattlease.api.limits import (
+    LIMITS,
+    MAX_CONNECTIONS,
+    PER_TURN,
+    SURE_CONNECTIONS,
+    Allowance,
+    Limit,
+    Line,
+    Turnstile,
+    occupancy_bytes,
+)
+from wattlease.api.link import encode
+from wattlease.api.parsing import parse
+from wattlease.api.routes import ROUTE_OF
+from wattlease.model.api import EventRequest, Occupied, ReportOccupancy
+from wattlease.model.jobs import JobSpec
+from wattlease.model.site import Server, Site
+from wattlease.runtime.frames import MAX_FRAME_BYTES
 
 
 def granted(allowance, tries):
@@ -91,3 +113,56 @@ def test_an_idle_connection_is_closed_unless_it_has_shown_a_token(cluster):
     with closing(connect(cluster.secrets["read"])) as known, closing(connect("no")) as stranger:
         assert stranger.sock.recv(1) == b""
         assert ask(known, cluster.secrets["read"]) == 200
+
+
+def test_a_few_requests_are_in_flight_and_the_rest_wait_their_turn():
+    async def most_in_flight():
+        line, inside, most = Line("read", LIMITS["read"], lambda: 0.0), set(), 0
+
+        async def ask(number):
+            nonlocal most
+            async with line.place():
+                inside.add(number)
+                for _ in range(100):
+                    await asyncio.sleep(0)
+                most = max(most, len(inside))
+                inside.remove(number)
+
+        await asyncio.gather(*map(ask, range(50)))
+        return most
+
+    assert asyncio.run(most_in_flight()) == LIMITS["read"].in_flight
+
+
+def test_a_crowded_controller_keeps_room_for_a_token_with_few_connections():
+    async def kept():
+        connections, server = Connections(), SimpleNamespace(connections=[])
+        await connections.listen(server, free_address(), None)
+        for token in ["flood"] * (MAX_CONNECTIONS + 1) + ["grid"] * (SURE_CONNECTIONS + 1):
+            server.connections.append(connection := (token, len(server.connections)))
+            connections.claim(connection, token)
+        await connections.close()
+        return Counter(it[0] for it in server.connections if connections.is_kept(it))
+
+    assert asyncio.run(kept()) == {"flood": MAX_CONNECTIONS, "grid": SURE_CONNECTIONS}
+
+
+def test_an_occupancy_report_may_name_each_of_a_large_sites_servers_alone():
+    servers = tuple(Server(f"node-{n:06}", "cpu", "a", "r", "host") for n in range(120_000))
+    occupied = tuple(Occupied((server.name,), 1234567.890123456) for server in servers)
+    route = ROUTE_OF[ReportOccupancy]
+    body = json.dumps(json.loads(encode(route, ReportOccupancy(occupied)).body)).encode()
+    assert len(body) < occupancy_bytes(Site("large", (), (), servers, (), (), ()))
+    assert len(msgspec.msgpack.encode(parse(route, {}, (), body))) < MAX_FRAME_BYTES / 2
+
+
+def test_only_an_occupancy_report_may_have_so_large_a_body(tmp_path):
+    servers = tuple(Server(f"node-{n:06}", "cpu", "a", "r", "host") for n in range(30_000))
+    names = tuple(server.name for server in servers)
+    with (
+        closing(FakeCluster(tmp_path, 1, servers=servers)) as site,
+        Client(site.profile()) as client,
+    ):
+        assert client.report_occupancy([Occupied(names, None)]).holds
+        with pytest.raises(ApiError, match="a body may hold"):
+            client.submit_job("j", JobSpec("work"), names)

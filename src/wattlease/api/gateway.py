@@ -7,8 +7,9 @@ from typing import Protocol
 
 from aiohttp import web
 
+from wattlease.api.connections import Connections
 from wattlease.api.errors import ApiError
-from wattlease.api.limits import Limit, Line
+from wattlease.api.limits import MAX_CONNECTIONS, Limit, Line
 from wattlease.api.routes import ROUTE_OF, Route
 from wattlease.model.api import GetStatus, Outcome, Problem, Request, Role
 from wattlease.model.lanes import Lane
@@ -58,6 +59,7 @@ class Gateway:
         self._controller = controller
         self._limits = limits
         self._clock = clock
+        self.connections = Connections()
         self._lines: dict[tuple[str, Lane], Line] = {}
         self._reading_status = asyncio.Lock()
         self._next_status: asyncio.Task[Outcome] | None = None
@@ -70,6 +72,7 @@ class Gateway:
         if caller is None:
             raise ApiError("unauthorized", "this cluster does not know that token")
         http[CALLER] = caller
+        self.connections.claim(http.protocol, caller.name)
         return caller
 
     async def ask(self, http: web.Request, request: Request) -> bytes:
@@ -83,6 +86,8 @@ class Gateway:
         if caller.role not in route.roles:
             needed = " or ".join(route.roles)
             raise ApiError("forbidden", f"this needs the role {needed}; yours is {caller.role}")
+        if route.lane != "event" and not self.connections.is_kept(http.protocol):
+            raise ApiError("rate_limited", f"this controller has {MAX_CONNECTIONS} connections")
         key = (caller.name, route.lane)
         if key not in self._lines:
             self._lines[key] = Line(route.lane, self._limits[route.lane], self._clock)

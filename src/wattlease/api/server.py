@@ -5,8 +5,9 @@ import logging
 import re
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import Callable, Mapping
 from functools import cache, partial
+from typing import cast
 
 import msgspec
 from aiohttp import web
@@ -20,7 +21,6 @@ from wattlease.api.limits import (
     BODY_TIMEOUT_S,
     LIMITS,
     MAX_BODY_BYTES,
-    STRANGER_S,
     Limit,
     Turnstile,
     occupancy_bytes,
@@ -29,10 +29,8 @@ from wattlease.api.metrics import Metrics
 from wattlease.api.parsing import parse
 from wattlease.api.routes import LEADER_HEADER, ROUTES, Route
 from wattlease.model.lanes import Lane
-from wattlease.runtime import addresses
 
 _log = logging.getLogger(__name__)
-_TRUSTED = web.AppKey("trusted", set[web.RequestHandler])
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 
 
@@ -52,10 +50,11 @@ async def serve(
     runner = web.AppRunner(
         app, access_log=None, auto_decompress=False, logger=_log, shutdown_timeout=1.0
     )
-    app.cleanup_ctx.append(partial(_closing_strangers, runner))
+    connections = app[GATEWAY].connections
+    app.on_shutdown.append(lambda _: connections.close())
     await runner.setup()
     try:
-        await web.TCPSite(runner, *addresses.split(address), ssl_context=tls, backlog=1024).start()
+        await connections.listen(cast(web.Server, runner.server), address, tls)
     except OSError:
         await runner.cleanup()
         raise
@@ -67,7 +66,6 @@ def build_app(controller: Controller, limits: Mapping[Lane, Limit]) -> web.Appli
     front = _Front(controller, metrics)
     app = web.Application(middlewares=[front.around], client_max_size=MAX_BODY_BYTES)
     app[GATEWAY] = Gateway(controller, limits, time.monotonic)
-    app[_TRUSTED] = set()
     for route in ROUTES:
         # aiohttp's own pattern for a path segment leaves out braces, which an id may hold.
         path = re.sub(r"\{(\w+)\}", r"{\1:[^/]+}", route.path)
@@ -104,7 +102,8 @@ class _Front:
             response.headers.setdefault(key, value)
         self._metrics.count(response.status)
         if CALLER in request:
-            request.app[_TRUSTED].add(request.protocol)
+            if not request.app[GATEWAY].connections.is_kept(request.protocol):
+                response.force_close()
             if leader := self._api_of.get(self._health().leader):
                 response.headers[LEADER_HEADER] = leader
         if CALLER not in request or response.status in (403, 429):
@@ -188,21 +187,3 @@ def _json(value: object, status: int = 200) -> web.Response:
 
 def _ready_json(body: bytes, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, content_type="application/json")
-
-
-async def _closing_strangers(runner: web.AppRunner, app: web.Application) -> AsyncIterator[None]:
-    """Idle connections without a token would otherwise use up the controller's descriptors."""
-
-    async def sweep() -> None:
-        strangers: set[web.RequestHandler] = set()
-        while True:
-            await asyncio.sleep(STRANGER_S)
-            live = set(runner.server.connections if runner.server else ())
-            app[_TRUSTED].intersection_update(live)
-            before, strangers = strangers, live - app[_TRUSTED]
-            for connection in before & strangers:
-                connection.force_close()
-
-    task = asyncio.create_task(sweep())
-    yield
-    task.cancel()

@@ -1,0 +1,104 @@
+"""Clients' connections: how fast they are opened, and how many are kept."""
+
+import asyncio
+import socket
+import ssl
+from contextlib import ExitStack, suppress
+
+from aiohttp import web
+
+from wattlease.api.limits import MAX_CONNECTIONS, STRANGER_S, SURE_CONNECTIONS, Turnstile
+from wattlease.model import addresses
+
+BACKLOG = 1024
+NO_DESCRIPTOR_S = 0.1
+
+
+class Connections:
+    """asyncio's own server shakes hands with all that are ready in one turn, at 1 ms for each."""
+
+    def __init__(self) -> None:
+        self._server: web.Server | None = None
+        self._tokens: dict[web.RequestHandler, str] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._sockets = ExitStack()
+        self._handshakes = Turnstile()
+
+    async def listen(self, server: web.Server, address: str, tls: ssl.SSLContext) -> None:
+        self._server, loop = server, asyncio.get_running_loop()
+        found = await loop.getaddrinfo(*addresses.split(address), type=socket.SOCK_STREAM)
+        for family, at in {(each[0], each[4]) for each in found}:
+            listener = socket.create_server(at, family=family, backlog=BACKLOG)
+            self._sockets.enter_context(listener).setblocking(False)
+            self._track(loop.create_task(self._accept(listener, server, tls)))
+        self._track(loop.create_task(self._close_strangers()))
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._sockets.close()
+
+    def claim(self, connection: web.RequestHandler, token: str) -> None:
+        """Keep a connection that has shown this token, if there is room."""
+        if connection in self._tokens:
+            return
+        live = self._live()
+        crowded = len(live) > MAX_CONNECTIONS
+        if not crowded or sum(self._tokens.get(it) == token for it in live) < SURE_CONNECTIONS:
+            self._tokens[connection] = token
+
+    def is_kept(self, connection: web.RequestHandler) -> bool:
+        return connection in self._tokens
+
+    def _live(self) -> list[web.RequestHandler]:
+        return self._server.connections if self._server else []
+
+    def _track(self, task: asyncio.Task[None]) -> None:
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _accept(
+        self, listener: socket.socket, server: web.Server, tls: ssl.SSLContext
+    ) -> None:
+        loop, arrivals = asyncio.get_running_loop(), Turnstile()
+        while True:
+            await arrivals.enter()
+            try:
+                client, _ = await loop.sock_accept(listener)
+            except OSError:
+                await asyncio.sleep(NO_DESCRIPTOR_S)
+            else:
+                self._track(loop.create_task(self._greet(client, server, tls)))
+
+    async def _greet(self, client: socket.socket, server: web.Server, tls: ssl.SSLContext) -> None:
+        with suppress(OSError), ExitStack() as unless_handed_over:
+            unless_handed_over.enter_context(client)
+            await _until_readable(client)
+            await self._handshakes.enter()
+            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            unless_handed_over.pop_all()
+            await asyncio.get_running_loop().connect_accepted_socket(
+                server, client, ssl=tls, ssl_handshake_timeout=STRANGER_S
+            )
+
+    async def _close_strangers(self) -> None:
+        """Idle connections without a token would otherwise use up the controller's descriptors."""
+        strangers: set[web.RequestHandler] = set()
+        while True:
+            await asyncio.sleep(STRANGER_S)
+            live = set(self._live())
+            self._tokens = {it: token for it, token in self._tokens.items() if it in live}
+            before, strangers = strangers, live - self._tokens.keys()
+            for connection in before & strangers:
+                connection.force_close()
+
+
+async def _until_readable(client: socket.socket) -> None:
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(client.fileno(), readable.set)
+    try:
+        async with asyncio.timeout(STRANGER_S):
+            await readable.wait()
+    finally:
+        loop.remove_reader(client.fileno())
