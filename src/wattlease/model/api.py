@@ -200,7 +200,7 @@ class ReserveStart(_Request, frozen=True):
     """It may land on a server that runs another job, which could then no longer be frozen."""
 
 
-class Occupied(Struct, frozen=True, forbid_unknown_fields=True):
+class Occupied(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     servers: tuple[str, ...]
     left_s: Annotated[float, Meta(ge=0)] | None
     """Until time limits have ended all jobs now on these servers; None if one has no limit."""

@@ -42,8 +42,6 @@ from wattlease.runtime.tokens import TokenRole, Tokens
 MEMBERS_S = 0.25
 THREAD_TURN_S = 0.0005
 """The log's thread takes the interpreter back after each call to SQLite; by default in 5 ms."""
-FULL_COLLECTION_EVERY = 200
-"""Middle ones; by default 10. Waiting requests outlive those, and would bring one each second."""
 
 _FROM_OTHER_ROLES = (Digest, *get_args(FromStore))
 _FromController = reduce(or_, (it for it in get_args(ToController) if it not in _FROM_OTHER_ROLES))
@@ -202,8 +200,6 @@ def run_controller(
     tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     _load_certificate(tls, node_folder / TLS_FILE)
     sys.setswitchinterval(THREAD_TURN_S)
-    young, middle, _ = gc.get_threshold()
-    gc.set_threshold(young, middle, FULL_COLLECTION_EVERY)
 
     def reload() -> None:
         keys.reload()
