@@ -116,7 +116,7 @@ class FakeController:
         self.reset()
 
     def reset(self):
-        self.asked = []
+        self.asked, self.roles = [], []
         self.answer = canned
         self.leader = "c0"
         self.fault = None
@@ -125,6 +125,7 @@ class FakeController:
         # As when it is forwarded to the leader.
         request = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=api.Request)
         self.asked.append((request, actor))
+        self.roles.append(role)
         answer = self.answer(request)
         if answer is None:
             await asyncio.Event().wait()

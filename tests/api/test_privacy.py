@@ -70,3 +70,10 @@ def test_a_grid_token_sees_no_job_and_no_weight(site):
     assert {cost["id"]: cost["weight"] for cost in costs}[JOB] == WEIGHT
     seen = all_seen_by(site, "grid")
     assert [text for text in (JOB, "job-1", str(WEIGHT), SECRET) if text in seen] == []
+
+
+@pytest.mark.parametrize("role", ["read", "grid", "operator"])
+@pytest.mark.parametrize("path", ["trace", "report/jobs.csv"])
+def test_the_cluster_is_told_the_tokens_role(cluster, http, role, path):
+    http.get(f"/v1/events/e/{path}", headers={"Authorization": f"Bearer {cluster.secrets[role]}"})
+    assert cluster.controllers[0].roles == [role]

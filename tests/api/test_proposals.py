@@ -67,3 +67,11 @@ def test_a_new_member_needs_a_name_and_an_address_of_its_own(site):
     for name in (facts.relays[0].name, facts.stores[0].name, facts.servers[0].name):
         assert site.ask(api.AddMember(name, "new:1")).code == "invalid"
     assert site.ask(api.AddMember(site.follower.name, "elsewhere:1")).code == "conflict"
+
+
+def test_jobs_are_refused_once_their_descriptions_fill_the_ledger(site):
+    spec = JobSpec("work", ("x" * (MAX_SPEC_BYTES - 100),), servers=4)
+    for batch in range(api.MAX_LIVE_SPEC_BYTES // MAX_SPEC_BYTES // 100 + 1):
+        for outcomes in [site.send(api.SubmitJob(f"{batch}-{n}", spec)) for n in range(100)]:
+            site.wait(outcomes)
+    assert site.ask(api.SubmitJob("one more", spec)).code == "over_limit"

@@ -175,3 +175,18 @@ def test_bytes_that_are_not_http_are_refused_and_not_logged(cluster, caplog):
         raw.sendall(b"GET /liveness HTTP/1.1\r\nA: \x00\r\n\r\n")
         assert b" 400 " in raw.recv(100)
     assert [record for record in caplog.records if record.name == "wattlease.api.server"] == []
+
+
+@pytest.mark.parametrize(
+    ("fields", "cause"),
+    [
+        ('"drop_mw": 1, "limit_mw": 1', "at most one"),
+        ('"drop_mw": 1, "drop_mw": 2', "given twice"),
+        ('"start": "9999-12-31T23:59:59-23:00"', "years"),
+    ],
+)
+def test_a_bad_amendment_names_its_cause(cluster, http, fields, cause):
+    response = http.post("/v1/events/e/amend", content=f'{{"revision": 1, {fields}}}')
+    assert response.status_code == 400
+    assert cause in response.json()["message"]
+    assert cluster.asked == []
