@@ -3,11 +3,12 @@
 import asyncio
 import socket
 import ssl
+from collections.abc import Coroutine
 from contextlib import ExitStack, suppress
 
 from aiohttp import web
 
-from wattlease.api.limits import MAX_CONNECTIONS, STRANGER_S, SURE_CONNECTIONS, Turnstile
+from wattlease.api.limits import MAX_CONNECTIONS, PER_TURN, STRANGER_S, SURE_CONNECTIONS, Turnstile
 from wattlease.model import addresses
 
 BACKLOG = 1024
@@ -30,8 +31,8 @@ class Connections:
         for family, at in {(each[0], each[4]) for each in found}:
             listener = socket.create_server(at, family=family, backlog=BACKLOG)
             self._sockets.enter_context(listener).setblocking(False)
-            self._track(loop.create_task(self._accept(listener, server, tls)))
-        self._track(loop.create_task(self._close_strangers()))
+            self._start(self._accept(listener, server, tls))
+        self._start(self._close_strangers())
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -54,27 +55,29 @@ class Connections:
     def _live(self) -> list[web.RequestHandler]:
         return self._server.connections if self._server else []
 
-    def _track(self, task: asyncio.Task[None]) -> None:
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
     async def _accept(
         self, listener: socket.socket, server: web.Server, tls: ssl.SSLContext
     ) -> None:
-        loop, arrivals = asyncio.get_running_loop(), Turnstile()
         while True:
-            await arrivals.enter()
+            await _until_readable(listener)
             try:
-                client, _ = await loop.sock_accept(listener)
+                for _ in range(PER_TURN):
+                    self._start(self._greet(listener.accept()[0], server, tls))
+            except BlockingIOError:
+                continue
             except OSError:
                 await asyncio.sleep(NO_DESCRIPTOR_S)
-            else:
-                self._track(loop.create_task(self._greet(client, server, tls)))
 
     async def _greet(self, client: socket.socket, server: web.Server, tls: ssl.SSLContext) -> None:
         with suppress(OSError), ExitStack() as unless_handed_over:
-            unless_handed_over.enter_context(client)
-            await _until_readable(client)
+            unless_handed_over.enter_context(client).setblocking(False)
+            async with asyncio.timeout(STRANGER_S):
+                await _until_readable(client)
             await self._handshakes.enter()
             client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             unless_handed_over.pop_all()
@@ -94,11 +97,10 @@ class Connections:
                 connection.force_close()
 
 
-async def _until_readable(client: socket.socket) -> None:
+async def _until_readable(stream: socket.socket) -> None:
     loop, readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(client.fileno(), readable.set)
+    loop.add_reader(stream.fileno(), readable.set)
     try:
-        async with asyncio.timeout(STRANGER_S):
-            await readable.wait()
+        await readable.wait()
     finally:
-        loop.remove_reader(client.fileno())
+        loop.remove_reader(stream.fileno())

@@ -15,7 +15,7 @@ OCCUPIED_BYTES = 80
 BODY_TIMEOUT_S = 10.0
 STRANGER_S = 10.0
 """A connection that has shown no known token is closed after one to two of these."""
-MAX_CONNECTIONS = 2_500
+MAX_CONNECTIONS = 2_000
 """A full garbage collection walks every connection's objects, and stops the loop meanwhile."""
 SURE_CONNECTIONS = 100
 """A token may have this many, however many the others have."""
@@ -40,10 +40,10 @@ LIMITS: Mapping[Lane, Limit] = {
     # No event waits here, since the leader takes the most urgent first.
     "event": Limit(per_s=20, burst=2_000, under_way=500, in_flight=500),
     "occupancy": Limit(per_s=5, burst=20, under_way=4, in_flight=1),
-    "status": Limit(per_s=2_000, burst=20_000, under_way=500),
-    "change": Limit(per_s=500, burst=100_000, under_way=250),
+    "status": Limit(per_s=2_000, burst=20_000, under_way=250),
+    "change": Limit(per_s=500, burst=100_000, under_way=200),
     "preview": Limit(per_s=20, burst=50, under_way=20, in_flight=4),
-    "read": Limit(per_s=2_000, burst=20_000, under_way=1_000, in_flight=16),
+    "read": Limit(per_s=2_000, burst=20_000, under_way=500, in_flight=16),
 }
 
 
