@@ -33,13 +33,21 @@ def start(token, job_spec, rank=0, job=7, **keys) -> Start:
 class Rig:
     """Job 1, if given, runs on the first servers at progress 10. Even servers are in hall 0."""
 
-    def __init__(self, job=None, servers=2, folder: Path | None = None, halls=None, **ratings):
+    def __init__(
+        self,
+        job=None,
+        servers=2,
+        folder: Path | None = None,
+        halls=None,
+        unregistered=(),
+        **ratings,
+    ):
         names = tuple(Server(f"s{n}", "box", str(n % 2), "r", "h") for n in range(servers))
         site = Site(
             "t", (KIND,), WORKLOADS, names, (), (), (), ratings=Ratings(**PERFECT | ratings)
         )
         self.site, self.now = site, 1000.0
-        hardware = Hardware(site, seed=1, byte_scale=1e-6)
+        hardware = Hardware(site, seed=1, byte_scale=1e-6, unregistered=unregistered)
         self.board = Board.create(hardware.shape(halls), self.now, folder and folder / "board")
         running = [Running("job-1", 1, 1, job, tuple(range(job.servers)), 10.0)] if job else []
         self.plant = Plant(self.board, hardware, running, lambda *_: ["a", "b"], self.now, halls)

@@ -16,6 +16,7 @@ from wattlease.drill.scenario import load
 from wattlease.drill.script import terms_of
 from wattlease.sim.draw import MONTH_EVENTS, draw_month, draw_plan
 from wattlease.sim.run import Run
+from wattlease.sim.variations import VARIATIONS
 
 SMALL = Path(__file__).parents[2] / "scenarios" / "small.toml"
 QUICK_SEEDS = range(1, 4)
@@ -38,7 +39,9 @@ def test_a_month_of_events_breaks_nothing():
 
 
 def test_every_seed_draws_a_valid_plan():
-    assert {draw_plan(seed).standard for seed in range(1000)} == {"budget", "wild"}
+    plans = [draw_plan(seed) for seed in range(1000)]
+    assert {plan.standard for plan in plans} == {"budget", "wild"}
+    assert {kind for plan in plans for kind in plan.kinds} == {x.__name__ for x in VARIATIONS}
 
 
 def test_a_seed_gives_the_same_record_in_any_process():
@@ -47,6 +50,14 @@ def test_a_seed_gives_the_same_record_in_any_process():
     first, second = (
         subprocess.run(command, env=os.environ | {"PYTHONHASHSEED": salt}, capture_output=True)
         for salt in "12"
+    )
+    assert json.loads(first.stdout)["fingerprint"] == json.loads(second.stdout)["fingerprint"]
+
+
+def test_a_stored_plan_replays_its_run(tmp_path):
+    first, second = (
+        CliRunner().invoke(app, ["simulate", *arguments, "--format", "json"])
+        for arguments in (["--out", str(tmp_path)], ["--plan", str(tmp_path / "plan.json")])
     )
     assert json.loads(first.stdout)["fingerprint"] == json.loads(second.stdout)["fingerprint"]
 
@@ -63,6 +74,9 @@ def test_a_drills_scenario_gives_a_record_that_the_drills_checkers_pass(tmp_path
         (["--month", "--scenario", str(SMALL)], "not both"),
         (["--runs", "2", "--trace"], "for one run"),
         (["--scenario", "absent.toml"], "No such file"),
+        (["--plan", "absent.json"], "No such file"),
+        (["--plan", str(SMALL)], "malformed"),
+        (["--without", "weather"], "no variation is named"),
     ],
 )
 def test_bad_options_name_the_cause(arguments, cause):

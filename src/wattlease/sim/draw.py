@@ -90,6 +90,7 @@ def finish(plan: Plan) -> Plan:
     scenario = plan.scenario
     at_s = {event.id: event.at_s for event in scenario.events}
     duration_s = 1 + max(
+        0.0,
         *map(end_s, scenario.events),
         *(amend.at_s for options in plan.options.values() for amend in options.amendments),
         *(flood.at_s + flood.for_s for flood in plan.floods),

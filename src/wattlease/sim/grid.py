@@ -76,12 +76,17 @@ class Grid:
         question = api.PreviewEvent(request) if previews else api.GetOffer(request.hall)
         self._ask(question, partial(self._quoted, dealing, request, self._world.t_s))
 
-    def read_verdicts(self) -> None:
+    def read_verdicts(self) -> bool:
+        """Ask after each event that is over and has no verdict yet. False if there is none."""
+
         def keep(commitment: Commitment, outcome: Outcome) -> None:
             commitment.last_view = view_of(outcome, EventView)
 
-        for each in self.commitments:
+        over = (each for each in self.commitments if each.end_s <= self._world.t_s)
+        unjudged = [x for x in over if x.last_view is None or x.last_view.verdict == "pending"]
+        for each in unjudged:
             self._ask(api.GetEvent(each.sent.id), partial(keep, each))
+        return bool(unjudged)
 
     def _quoted(
         self, dealing: Dealing, request: api.EventRequest, asked_s: float, outcome: Outcome

@@ -32,7 +32,7 @@ from wattlease.sim.world import Trace, ViolationError, World
 
 WARM_UP_S = 300
 HEAL_S = 300
-VERDICTS_S = 1.0
+VERDICTS_S = 30
 READ_EVERY_S = {"drill": 0.15, "budget": 0.45, "wild": 0.45}
 
 EXCUSED: dict[str, tuple[Rule, ...]] = {
@@ -78,8 +78,7 @@ class Run:
             self.world.run_for(self._scenario.duration_s + 0.1)
             if self._plan.standard != "drill":
                 self._heal()
-                self._clients.grid.read_verdicts()
-                self.world.run_for(VERDICTS_S)
+                self._await_verdicts()
         except ViolationError as violation:
             return self._conclude(violation.finding)
         except Exception as error:  # Whatever a core raises is a result, and must not end a sweep.
@@ -144,6 +143,14 @@ class Run:
                 return
         ailments = ailments or ["a request has no answer, or a fault found no leader to hit"]
         raise ViolationError("process", f"not healed after {HEAL_S} s: {'; '.join(ailments[:5])}")
+
+    def _await_verdicts(self) -> None:
+        """A verdict follows its window by some seconds, and cannot be checked before that."""
+        for _ in range(VERDICTS_S):
+            if not self._clients.grid.read_verdicts():
+                return
+            self.world.run_for(1)
+        raise ViolationError("process", f"a verdict is still pending {VERDICTS_S} s after healing")
 
     def _as_judged(self) -> tuple[Record, Terms]:
         """What the drill's checkers are given."""

@@ -6,7 +6,7 @@ from typing import get_args
 
 from msgspec.structs import replace
 
-from wattlease.drill.scenario import Event, JobGroup, Profile
+from wattlease.drill.scenario import Event, JobGroup, Physics, Profile
 from wattlease.model.views import OFFER_DEADLINES_S
 from wattlease.sim.plan import (
     Amend,
@@ -87,7 +87,7 @@ def uniform(rng: Random, plan: Plan) -> Plan:
     scenario = replace(scenario, server_types=(kind,), workloads=workloads, jobs=tuple(jobs))
     halls = rng.randint(scenario.site.halls, 3)
     site = replace(scenario.site, halls=halls, ramp_mw_per_s=draw_ramp_mw_per_s(rng, scenario))
-    physics = replace(scenario.physics, cap_stuck_share=0.005)
+    physics = replace(scenario.physics, cap_stuck_share=Physics().cap_stuck_share)
     resized = busy_mw(scenario) / busy_mw(plan.scenario)
     events = tuple(_scaled(event, resized) for event in scenario.events)
     return replace(plan, scenario=replace(scenario, site=site, physics=physics, events=events))
