@@ -162,7 +162,7 @@ class Run:
             history = allowances.without_late(history, set(grid.turned_down))
         history = allowances.with_disowned(history, self._disowned)
         history = allowances.as_limits(history, (x for x in grid.commitments if x.fixed))
-        windows.note_falls(Record(self.record.meter, history), grid.commitments, terms.servers)
+        windows.note_falls(Record(self.record.meter, history), grid.commitments, terms)
         history = allowances.as_limits(history, (x for x in grid.commitments if x.out_of_reach))
         # The client knows of more offers than the record shows, so `offers` checks them all.
         sent = {line.id for line in history if isinstance(line, lines.EventSent)}

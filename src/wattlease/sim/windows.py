@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wattlease.drill.checks import booked
-from wattlease.drill.checks.findings import Finding
+from wattlease.drill.checks.findings import Finding, Terms
 from wattlease.drill.record import Floats, Meter, Record
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import Ratings
@@ -18,9 +18,9 @@ VISIBLE_S = 2.5
 """Servers report once a second, from meters that lag: a shorter excess can go unseen."""
 
 
-def note_falls(record: Record, commitments: list[Commitment], servers: int) -> None:
+def note_falls(record: Record, commitments: list[Commitment], terms: Terms) -> None:
     """Only a drop from the controller's own baseline, as first booked, follows the load."""
-    fallen_mw = {each.sent.id: each.fallen_mw for each in booked.owed(record, servers)}
+    fallen_mw = {each.sent.id: each.fallen_mw for each in booked.under(record, terms)}
     for each in commitments:
         each.fallen_mw = 0.0 if each.fixed else fallen_mw.get(each.sent.id, 0.0)
 
