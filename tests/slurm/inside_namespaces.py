@@ -129,6 +129,28 @@ def test_every_kind_of_limit_is_moved_and_outlasts_a_dead_adapter(yard):
     assert "limit_not_set" not in world.logged and "step_failed" not in world.logged
 
 
+def test_granted_jobs_keep_to_their_own_reservations_and_out_of_others(yard):
+    slurm = RealSlurm(yard.results, ["g1", "g2", "g3", "g4", "g5"])
+    booking = ("ReservationName=class", "StartTime=now", "Duration=9-0", "Users=root")
+    slurm.run("scontrol", "create", "reservation", *booking, "Nodes=g[1-2]")
+    world = OnRealSlurm()
+    world.cluster.book(DAY_S, 60)
+    world.run()
+    member = slurm.submit("sleep 900", "--reservation=class", "--exclude=g1")
+    outsider = slurm.submit("sleep 900")
+    (slurm.folder / "sleep.sh").write_text("#!/bin/sh\nsleep 900\n", "ascii")
+    het = slurm.run("sbatch", "--parsable", "--exclusive", ":", "--exclusive", "sleep.sh").strip()
+    world.run(3)
+    assert SlurmCommands().placed() == []
+    world.cluster.grants = 100
+    assert eventually(lambda: world.run() or len(SlurmCommands().placed()) == 4, 90)
+    world.run(2)
+    jobs = {job.id: job for job in SlurmCommands().placed()}
+    assert (jobs[member].nodes, jobs[member].reservation) == (("g2",), "class")
+    assert {jobs[id].nodes[0] for id in (outsider, het, str(int(het) + 1))} == {"g3", "g4", "g5"}
+    assert {job.admin_comment for job in jobs.values()} == {""}
+
+
 @contextmanager
 def adapted_site(yard, logs: Path) -> Iterator[tuple[Sandbox, RealSlurm, list[str]]]:
     """A real cluster, a real Slurm on its servers, and the command that starts the adapter."""
