@@ -1,6 +1,5 @@
 """Prometheus metrics: this controller's own, and with a quorum the whole site's."""
 
-import asyncio
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from typing import get_args
@@ -68,9 +67,8 @@ class Metrics:
         scrape = _Scrape(self._controller.site.name)
         gateway = http.app[GATEWAY]
         try:
-            status, offer = await asyncio.gather(
-                gateway.ask(http, GetStatus()), gateway.ask(http, GetOffer())
-            )
+            status = await gateway.ask(http, GetStatus())
+            offer = await gateway.ask(http, GetOffer())
         except ApiError as error:
             if error.code != "unavailable":
                 raise
