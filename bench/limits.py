@@ -117,10 +117,10 @@ async def flood(site, node, profiles, given, stop):
                 async with session.request(method, url, data=body, headers=headers) as response:
                     await response.read()
                     status = response.status
-            except aiohttp.ClientError:
-                status = 0
+            except aiohttp.ClientError as error:
+                status = type(error).__name__
             answers[lane, status] += 1
-            await asyncio.sleep(BACK_OFF_S * (status in (0, 429)))
+            await asyncio.sleep(BACK_OFF_S * (status == 429 or isinstance(status, str)))
 
     connector = aiohttp.TCPConnector(ssl=profiles["read"].tls(), limit=0)
     async with aiohttp.ClientSession(connector=connector) as session:
@@ -156,7 +156,7 @@ async def flooding(cluster, given, table):
         stop.set()
     took_s = time.monotonic() - began
     answers = sum([await asyncio.to_thread(results.get) for _ in site.controllers], Counter())
-    shared.note(f"answers by lane and status: {dict(sorted(answers.items()))}")
+    shared.note(f"answers by lane and status: {dict(sorted(answers.items(), key=str))}")
     for lane in LIMITS:
         table.add(f"{lane} requests served", answers[lane, 200] / took_s, "a second", min)
         table.require(answers[lane, 200], f"no {lane} request was served")

@@ -16,7 +16,7 @@ NO_DESCRIPTOR_S = 0.1
 
 
 class Connections:
-    """asyncio's own server shakes hands with all that are ready in one turn, at 1 ms for each."""
+    """asyncio's own server would do every TLS handshake that is ready in one turn of the loop."""
 
     def __init__(self) -> None:
         self._server: web.Server | None = None

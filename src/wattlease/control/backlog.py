@@ -91,9 +91,12 @@ class Backlog:
         for queue in self._queues.values():
             queue.callers.clear()
 
+    def is_ready(self, lane: Lane, now: LeaseTime) -> bool:
+        return lane in self._ready(now)
+
     def next_lane(self, now: LeaseTime) -> Lane | None:
         """Events get at least every other step. Otherwise the lanes take turns."""
-        ready = [lane for lane, queue in self._waiting() if queue.open_at <= now]
+        ready = self._ready(now)
         if "event" in ready and self._last != "event":
             return "event"
         return min(ready, key=lambda lane: self._queues[lane].served_at, default=None)
@@ -107,6 +110,9 @@ class Backlog:
 
     def charge(self, lane: Lane, cost_s: float, now: LeaseTime) -> None:
         self._queues[lane].charge(cost_s, now)
+
+    def _ready(self, now: LeaseTime) -> list[Lane]:
+        return [lane for lane, queue in self._waiting() if queue.open_at <= now]
 
     def _waiting(self) -> Iterator[tuple[Lane, _Queue]]:
         for lane, queue in self._queues.items():

@@ -5,7 +5,7 @@ from random import Random
 
 from wattlease import raft
 from wattlease.control import wire
-from wattlease.control.arrays import LONG_AGO, NEVER
+from wattlease.control.arrays import LONG_AGO
 from wattlease.control.clock import CHIME_S, Clock
 from wattlease.control.desk import Desk
 from wattlease.control.history import History, Pulse
@@ -77,10 +77,10 @@ class Replica:
 
     @property
     def wake_at(self) -> LeaseTime:
-        leader_at = (
-            min(self.leader.wake_at, self._requests.backlog.wake_at) if self.leader else NEVER
-        )
-        return min(self._node_wake_at, self._chime_at, leader_at, self._requests.wake_at)
+        wake_at = min(self._node_wake_at, self._chime_at, self._requests.wake_at)
+        if self.leader is None:
+            return wake_at
+        return min(wake_at, self.leader.wake_at, self._requests.backlog.wake_at)
 
     @property
     def _node_wake_at(self) -> LeaseTime:
@@ -181,13 +181,15 @@ class Replica:
         """One piece of work, so that the log and the links get a turn before the next."""
         if self.leader is None or self._desk is None:
             return
-        lane = self._requests.backlog.next_lane(now)
-        # The grid goes first, but never twice running while the power loop waits.
-        if now >= self.leader.wake_at and (
-            lane != "event" or self.leader.wake_at <= self._served_at
-        ):
+        backlog, due_at = self._requests.backlog, self.leader.wake_at
+        if now < due_at:
+            lane = backlog.next_lane(now)
+        elif self._served_at < due_at and backlog.is_ready("event", now):
+            lane = "event"  # Only the grid goes before the power loop, and only for one step.
+        else:
             self.leader.tick(now)
-        elif lane is not None:
+            return
+        if lane is not None:
             self._served, self._served_at = lane, now
             self._requests.serve(lane, self._desk.handle, now)
 
