@@ -1,12 +1,12 @@
 """Ways to make a drawn plan harder. A run takes a few at random, so that they meet each other."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from random import Random
 from typing import get_args
 
 from msgspec.structs import replace
 
-from wattlease.drill.scenario import Event, JobGroup, Physics, Profile
+from wattlease.drill.scenario import Event, JobGroup, Physics, Profile, Scenario
 from wattlease.model.views import OFFER_DEADLINES_S
 from wattlease.sim.plan import (
     Amend,
@@ -96,8 +96,8 @@ def uniform(rng: Random, plan: Plan) -> Plan:
 def parking(rng: Random, plan: Plan) -> Plan:
     """A deadline long enough to park jobs, and storage that may not save them all in time."""
     jobs = [replace(job, checkpoint_every_s=rng.choice((300, 1800))) for job in plan.scenario.jobs]
-    deadline_s = rng.choice((rng.uniform(30, 50), rng.uniform(50, 100)))
-    saving_s = rng.choice((rng.uniform(0.5, 3), deadline_s * rng.uniform(0.2, 1)))
+    deadline_s = rng.choice((rng.uniform(30, 50), rng.uniform(50, 130)))
+    saving_s = rng.choice((rng.uniform(0.5, 3), deadline_s * rng.uniform(0.3, 1.5)))
     total_gb = sum(job.checkpoint_gb for job in jobs)
     site = replace(plan.scenario.site, storage_gb_per_s=total_gb / saving_s)
     plan = replace(plan, scenario=replace(plan.scenario, site=site, jobs=tuple(jobs)))
@@ -107,12 +107,14 @@ def parking(rng: Random, plan: Plan) -> Plan:
 
 
 def tight_ramp(rng: Random, plan: Plan) -> Plan:
-    """Little more than one server may come back in a second."""
-    scenario = plan.scenario
+    """About one server may come back in a second. Where no cap fails, that is less power."""
+    scenario, physics, share = plan.scenario, plan.scenario.physics, rng.uniform(1.1, 1.5)
+    if rng.random() < 0.5:
+        physics, share = replace(physics, cap_fail_rate=0, cap_stuck_share=0), rng.uniform(0.6, 0.8)
     peak_mw = max(kind.peak_w for kind in scenario.server_types) / 1e6
-    site = replace(scenario.site, ramp_mw_per_s=peak_mw * rng.uniform(1.1, 1.5))
+    site = replace(scenario.site, ramp_mw_per_s=peak_mw * share)
     steady = tuple(replace(each, swing=0.0) for each in scenario.workloads)
-    return replace(plan, scenario=replace(scenario, site=site, workloads=steady))
+    return replace(plan, scenario=replace(scenario, site=site, physics=physics, workloads=steady))
 
 
 def steps(rng: Random, plan: Plan) -> Plan:
@@ -129,24 +131,32 @@ def steps(rng: Random, plan: Plan) -> Plan:
 
 
 def slow_swing(rng: Random, plan: Plan) -> Plan:
-    """A deep swing, truly declared, that is slower than a baseline and than most windows."""
+    """A large gang with a deep swing, truly declared, that is slower than any baseline."""
     scenario, kind = plan.scenario, plan.scenario.server_types[0]
-    swing, share = rng.uniform(0.15, 0.4), rng.choice((0.1, 0.3))
+    swing, period_s = rng.uniform(0.15, 0.4), rng.uniform(40, 150)
     busy_w = rng.uniform(1.2 * kind.idle_w / (1 - swing), kind.peak_w / (1 + swing))
-    phased = Profile("phased", kind.name, busy_w, 0.5, swing, rng.uniform(30, 130))
-    own = sorted(scenario.jobs_on(kind.name), key=lambda job: -job.nodes)
-    chosen = [own[0], *(job for job in own[1:] if rng.random() < share)]
-    jobs = (
-        replace(job, workload=phased.name) if any(job is each for each in chosen) else job
-        for job in scenario.jobs
-    )
-    rise_mw = 2 * swing * busy_w * sum(job.nodes for job in chosen) / 1e6
-    site = replace(scenario.site, ramp_mw_per_s=scenario.site.ramp_mw_per_s + rise_mw)
-    scenario = replace(scenario, site=site, workloads=(*scenario.workloads, phased))
-    plan = _with_jobs(replace(plan, scenario=scenario), jobs)
+    phased = Profile("phased", kind.name, busy_w, 0.5, swing, period_s)
+    nodes = max(1, kind.count // scenario.site.halls // 2)
+    weight, pausable = rng.choice((1, 50)), rng.random() < 0.5
+    gang = JobGroup(phased.name, 1, nodes, weight, pausable, checkpoint_gb=5 * nodes)
+    site = scenario.site
+    site = replace(site, ramp_mw_per_s=site.ramp_mw_per_s + 2 * swing * busy_w * nodes / 1e6)
+    jobs = gang, *_without_servers(scenario, kind.name, nodes)
+    scenario = replace(scenario, site=site, workloads=(*scenario.workloads, phased), jobs=jobs)
+    plan = replace(plan, scenario=scenario)
     event = _pick(rng, plan)
-    longer = replace(event, hold_s=rng.uniform(15, 50))
-    return _swap(plan, event, _delayed(longer, rng.uniform(0, 30)))
+    longer = replace(event, hold_s=period_s * rng.uniform(0.2, 0.5))
+    return _swap(plan, event, _delayed(longer, rng.uniform(0, period_s / 2)))
+
+
+def _without_servers(scenario: Scenario, server_type: str, servers: int) -> Iterator[JobGroup]:
+    """The jobs, less enough of the largest that run on this type to free that many servers."""
+    own = scenario.jobs_on(server_type)
+    for job in sorted(scenario.jobs, key=lambda job: -job.nodes):
+        if servers > 0 and job.arrive_s is None and job in own:
+            servers -= job.nodes
+        else:
+            yield job
 
 
 def after_event(rng: Random, plan: Plan) -> Plan:
@@ -184,8 +194,8 @@ def resubmission(rng: Random, plan: Plan) -> Plan:
     plan = _some_running(rng, plan, rng.uniform(0.2, 0.5), late)
     booked = replace(event, notice_s=max(event.notice_s, rng.uniform(10, 25)))
     plan = _swap(plan, event, _dropping(plan, booked, TOO_MUCH))
-    gap_s = rng.choice((0.0, 0.0, rng.uniform(0, 0.05), rng.uniform(0, 1)))
-    again = Resubmit(event.at_s + rng.uniform(2, 4), rng.choice((1, 10, 40)), gap_s)
+    gap_s = rng.choice((0.0, 0.0, 0.0, rng.uniform(0, 0.05), rng.uniform(0, 1)))
+    again = Resubmit(event.at_s + rng.uniform(2, 4), rng.choice((3, 40, 40)), gap_s)
     return _with_options(plan, event, resubmit=again)
 
 
