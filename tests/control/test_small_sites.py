@@ -57,8 +57,15 @@ def test_a_small_quick_drop_pauses_little_more_than_the_fault_budget():
 @pytest.mark.parametrize("deadline_s", [0.5, 1, 2])
 def test_an_offer_is_kept_however_long_a_pause_takes(physics, deadline_s):
     asked = Event("e", at_s=10, deadline_s=deadline_s, hold_s=5, drop_mw=0.39, take_offer=True)
-    _, last = play(events=(asked,), physics=physics, duration_s=30)
-    assert (last.id, last.result) == ("e-offer", "accepted") or last.feasible_mw == 0
+    run = Run(Plan(replace(SITE, events=(asked,), physics=physics, duration_s=30)))
+    outcome = run.play()
+    assert outcome.violations == []
+    answers = [(event.id, event.result) for event in outcome.figures.events]
+    if deadline_s == 0.5 and physics.pause_settle_s:
+        assert answers == [("e", "refused")], "half a second goes on reaching the servers"
+        assert outcome.figures.events[0].feasible_mw == 0
+    elif deadline_s > 0.5:
+        assert answers == [("e", "refused"), ("e-offer", "accepted")]
 
 
 def test_a_workload_declared_to_suffer_from_caps_is_found_not_to():

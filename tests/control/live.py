@@ -1,0 +1,75 @@
+"""A small simulated site that a test drives one request at a time, and can look inside."""
+
+import msgspec
+from msgspec.structs import replace
+
+from tests.sim.sites import site
+from wattlease.api.routes import ROUTE_OF
+from wattlease.drill.genesis import WORK_VARIABLE
+from wattlease.model import api
+from wattlease.model.jobs import JobSpec
+from wattlease.sim.clients import Clients
+from wattlease.sim.plan import Plan
+from wattlease.sim.run import Run
+
+DAY_S = 86_400
+
+
+class LiveSite:
+    def __init__(self, servers=20, sections=None, **tables):
+        run = Run(Plan(site(servers, **tables)))
+        self.world, self.cluster = run.world, run.cluster
+        if sections:
+            self.cluster.site = replace(self.cluster.site, sections=sections)
+            for controller in self.cluster.controllers:
+                controller.kill()
+                controller.revive()
+        self._clients = Clients(self.cluster, lambda _: None)
+        self.wait(25)
+
+    @property
+    def leader(self):
+        return self.cluster.leader().core.leader
+
+    def picture(self):
+        return self.leader.look(self.cluster.leader().clock.read())
+
+    def schedule(self):
+        return self.leader.office.schedule(self.picture())
+
+    def wait(self, seconds):
+        self.world.run_for(seconds)
+
+    def ask(self, request):
+        """The view that answers it, or the problem."""
+        outcomes = []
+        self._clients.ask(request, outcomes.append)
+        for _ in range(3000):
+            if outcomes:
+                break
+            self.wait(0.005)
+        [outcome] = outcomes
+        if isinstance(outcome, api.Problem):
+            return outcome
+        return msgspec.json.decode(outcome, type=ROUTE_OF[type(request)].view)
+
+    def event(self, name, deadline_s, hold_s=30, notice_s=0, **terms):
+        start = self.world.calendar(notice_s)
+        request = api.EventRequest(name, deadline_s, hold_s, start=start, **terms)
+        return self.ask(api.SubmitEvent(request))
+
+    def take_offer(self, name, deadline_s, **terms):
+        refusal = self.event(f"{name}?", deadline_s, drop_mw=99, **terms)
+        taken = self.event(name, deadline_s, drop_mw=refusal.feasible_mw, **terms)
+        assert taken.result == "accepted", taken.reason
+        return taken
+
+    def submit(self, name, work_s=None, **spec):
+        env = {WORK_VARIABLE: str(work_s)} if work_s else {}
+        return self.ask(api.SubmitJob(name, JobSpec("work", env=env, **spec)))
+
+    def state(self, name):
+        return self.ask(api.GetJob(name)).state
+
+    def status(self):
+        return self.ask(api.GetStatus())
