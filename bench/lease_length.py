@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from wattlease.control.admission import Admission
 from wattlease.control.inventory import WHOLE_SITE, Inventory
+from wattlease.control.limits import Limit
 from wattlease.drill.genesis import Genesis
 from wattlease.model.timing import Ratings, Timing
 from wattlease.sim.clients import Clients
@@ -176,13 +177,15 @@ def offers(scenario, timings):
     site.world.run_for(10)
     process = site.leader()
     office, picture = process.core.leader.office, process.core.leader.look(process.clock.read())
-    baseline_w = office.baseline_w(picture, WHOLE_SITE)
+    schedule, baseline_w = office.schedule(picture), office.baseline_w(picture, WHOLE_SITE)
     for chosen in timings:
         inventory = Inventory(replace(site.cluster.site, timing=chosen), has_switches=True)
         retimed = dataclasses.replace(picture, inventory=inventory)
-        admission = Admission(retimed, [], len(site.cluster.stores))
+        outlook = dataclasses.replace(schedule.outlook, picture=retimed)
         for deadline_s in DEADLINES_S:
-            firm_w, _ = admission.offer(WHOLE_SITE, deadline_s, baseline_w)
+            due = picture.now + deadline_s
+            asked = Limit("", 0, WHOLE_SITE, 0.0, baseline_w, picture.now, due, due + 60)
+            firm_w, _ = Admission(schedule.under(outlook), asked).offer()
             rows.append((f"{label(chosen)}: firm in {deadline_s} s", firm_w / 1e6, "MW", min))
     return rows
 

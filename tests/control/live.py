@@ -26,6 +26,7 @@ class LiveSite:
                 controller.revive()
         self._clients = Clients(self.cluster, lambda _: None)
         self.wait(25)
+        self.cluster.begin()
 
     @property
     def leader(self):

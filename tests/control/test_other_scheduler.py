@@ -66,3 +66,13 @@ def test_reported_load_endangers_a_booking_only_if_it_can_last_until_then(live, 
     live.wait(1.5)
     status = live.status()
     assert (status.unregistered_servers, status.at_risk) == (6, at_risk)
+
+
+def test_unregistered_load_runs_free_until_an_event_and_then_shows_as_slowed():
+    live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 20, registered=False),))
+    status = live.status()
+    assert (status.unregistered_servers, status.scheduler_silent) == (20, True)
+    assert status.power_mw == pytest.approx(0.122, rel=0.01)
+    live.take_offer("e", 10)
+    live.wait(12)
+    assert live.status().work_share < 0.9

@@ -34,8 +34,6 @@ class Commitments:
         """Those for which something may have to be done before the next `advance`."""
         self.acting: set[str] = set()
         """The events for which jobs have left or servers slept."""
-        self.newest: dict[str, Limit] = {}
-        """The last part of each event's window."""
         self.version = 0
         self._rebuild(list(ledger.open_events), now)
 
@@ -125,7 +123,6 @@ class Commitments:
         self.limits = sorted(
             (x for each in self._parts.values() for x in each), key=lambda x: x.due
         )
-        self.newest = {name: parts[-1] for name, parts in self._parts.items()}
         self.version += 1
         self._find_near(now)
 

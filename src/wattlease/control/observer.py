@@ -145,6 +145,8 @@ class Observer:
             meter_fault=meter_fault,
             estimate_w=self._estimate(draws, level_w, running, metered, silent, heard, now),
             metered=metered,
+            hot=self.occupancy.hot(),
+            taken=self.occupancy.taken(),
             stays_off=roster.confirmed_off | (roster.waking & fleet.dark & off),
             switchable=~((fleet.unswitched & responsive) | booting | lost) & inventory.may_sleep,
             ends_at=np.minimum(roster.ends_s - self._clock.seconds(0), self.occupancy.ends_at),

@@ -40,7 +40,6 @@ class Offers:
         accepted = event.target_w is not None
         if accepted:
             feasible_w, reason = events.offer(event, limit, picture)
-            feasible_w = max(feasible_w, event.baseline_w - limit.target_w)
         megawatts = event.baseline_w / 1e6, limit.target_w / 1e6, feasible_w / 1e6
         view = views.Preview(accepted, *megawatts, reason, 0, 0, 0, 0, 0.0)
         if accepted:

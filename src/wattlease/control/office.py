@@ -16,7 +16,7 @@ from wattlease.control.grants import Grants
 from wattlease.control.history import History
 from wattlease.control.host import Host
 from wattlease.control.inventory import Inventory
-from wattlease.control.limits import Limit, lead_s
+from wattlease.control.limits import lead_s
 from wattlease.control.outlook import Outlook
 from wattlease.control.parking import Rates
 from wattlease.control.picture import Picture
@@ -60,10 +60,6 @@ class Office:
     @cached_property
     def lead_s(self) -> float:
         return lead_s(self.inventory.site.timing, self.inventory.site.ratings)
-
-    @property
-    def limits(self) -> dict[str, Limit]:
-        return self.commitments.newest
 
     def decide(self, subject: Hashable, change: Change) -> None:
         """Log a decision, unless one about the same subject is still on its way."""

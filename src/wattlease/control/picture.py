@@ -65,6 +65,9 @@ class Picture:
     """The best guess at each server's draw now."""
     metered: Mask
     """That guess is a reading."""
+    hot: Mask
+    """Its last reading is above idle, whatever runs there."""
+    taken: Mask
     stays_off: Mask
     """It is off, and is not turned on while a commitment needs that."""
     switchable: Mask

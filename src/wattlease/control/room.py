@@ -24,7 +24,7 @@ class Room:
         self._office = office
         self._picture = picture
         inventory, roster = office.inventory, office.roster
-        free = picture.responsive & ~picture.has_job & (office.fleet.readings["token"] == 0)
+        free = picture.responsive & ~picture.taken & (office.fleet.readings["token"] == 0)
         free &= ~roster.asleep & ~roster.withdrawn & (picture.flags & leases.LEASED != 0)
         if office.commitments:
             free &= picture.flags & leases.BLIND == 0

@@ -1,8 +1,8 @@
 """Another scheduler's starts, which must pass the same test as our own."""
 
 from dataclasses import replace
-from datetime import datetime
 
+from wattlease.control.arrays import LONG_AGO
 from wattlease.control.arrivals import GRANTED_S
 from wattlease.control.job_checks import server_type
 from wattlease.control.office import Office
@@ -11,10 +11,14 @@ from wattlease.control.schedule import RECOVERY_S, Schedule
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
+BACKLOG_S = 600.0
+"""The jobs that queued up during an event start within the ramp limit, for this long after it."""
+
 
 class OtherScheduler:
     def __init__(self, office: Office) -> None:
         self._office = office
+        self._held_at = LONG_AGO
 
     def reserve(
         self, request: api.ReserveStart, picture: Picture, may_raise: bool
@@ -25,8 +29,8 @@ class OtherScheduler:
         with_it = replace(schedule.outlook, arrivals=office.arrivals.let_in(picture, request))
         if eroded := schedule.eroded_in(schedule.under(with_it)):
             return views.Reservation(False, f"event {eroded.id!r} could not bear it")
-        # Outside an event the scheduler starts jobs as it likes, so the ramp is no reason to wait.
-        if office.history.held.any() or office.commitments.begun(now):
+        # Long after an event it starts jobs as it likes, so the ramp is no reason to wait.
+        if self._is_held(now) or now < self._held_at + BACKLOG_S:
             rise_w = request.servers * (kind.min_cap_w - kind.idle_w)
             if not may_raise or not office.governor.claim_anywhere(rise_w, now, GRANTED_S):
                 return views.Reservation(False, "there is no room under the limit or the ramp now")
@@ -35,21 +39,24 @@ class OtherScheduler:
 
     def holds(self, picture: Picture) -> views.Holds:
         calendar = self._office.clock.calendar
-        spans: list[list[datetime]] = []
-        for since, until in self.spans(picture):
-            spans.append([calendar(since), calendar(until)])
-        return views.Holds(calendar(picture.now), [views.Hold(*span) for span in spans])
+        holds = [views.Hold(*map(calendar, span)) for span in self.spans(picture)]
+        return views.Holds(calendar(picture.now), holds)
 
     def spans(self, picture: Picture) -> list[tuple[LeaseTime, LeaseTime]]:
         """When jobs may run only if they were let in: merged, and in order."""
         now, merged = picture.now, list[tuple[LeaseTime, LeaseTime]]()
-        spans = [(now, now + RECOVERY_S)] if self._office.history.held.any() else []
+        spans = [(now, now + RECOVERY_S)] if self._is_held(now) else []
         for since, until in sorted([*spans, *_guarded(self._office.schedule(picture))]):
             if merged and since <= merged[-1][1]:
                 merged[-1] = merged[-1][0], max(merged[-1][1], until)
             else:
                 merged.append((since, until))
         return merged
+
+    def _is_held(self, now: LeaseTime) -> bool:
+        if held := bool(self._office.history.held.any() or self._office.commitments.begun(now)):
+            self._held_at = now
+        return held
 
 
 def _guarded(schedule: Schedule) -> list[tuple[LeaseTime, LeaseTime]]:

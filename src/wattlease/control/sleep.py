@@ -57,7 +57,8 @@ class Sleep:
         self._log(awake, None)
         # Only a server whose switch has just answered can be counted on to come back.
         reachable = self._reached_at > now - 2 * ASK_AGAIN_S
-        for server in self._untold(stopping & empty & needed & reachable, now).tolist():
+        idle = stopping & empty & ~picture.hot
+        for server in self._untold(idle & needed & reachable, now).tolist():
             self._told_at[server] = now
             office.grants.give(server, ShutDown(int(fleet.readings["version"][server])))
         if may_raise:
