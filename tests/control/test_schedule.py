@@ -164,3 +164,14 @@ def test_a_leader_whose_round_has_stalled_renews_no_lease_while_an_event_is_due(
     live.event("e", 10, notice_s=2, drop_mw=0.02)
     live.wait(3)
     assert lapses_after_stall(live) >= 20
+
+
+def test_a_move_may_not_take_the_storage_that_parking_was_promised():
+    jobs = JobGroup("work", 12, checkpoint_gb=40), JobGroup("work", 1, checkpoint_gb=3000)
+    live = LiveSite(layout={"storage_gb_per_s": 10}, jobs=jobs)
+    huge = next(job.id for job in live.cluster.genesis.running if job.spec.checkpoint_gb > 40)
+    live.take_offer("park", 10, notice_s=400)
+    live.wait(3)
+    assert live.ask(api.MoveJob(huge)).code == "conflict"
+    live.ask(api.CancelEvent("park"))
+    assert live.ask(api.MoveJob(huge)).state == "leaving"

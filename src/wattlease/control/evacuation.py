@@ -143,9 +143,9 @@ class Evacuation:
         self._leaving += 1
         self._office.decide(job.number, JobLeaving(job.number, job.token, why, hall))
 
-    def _park(self, limit: Limit, picture: Picture, rows: Ints) -> None:
+    def _park(self, limit: Limit, picture: Picture, room: Room, rows: Ints) -> None:
         for job in self._jobs(picture, rows):
-            if self._has_room(job):
+            if self._has_room(job) and room.has_storage_for(job):
                 self._acting.add(limit.id)
                 self._leave(job, "parked")
 
@@ -187,7 +187,7 @@ class Evacuation:
         if self._moves(wanted, picture, room, moves, logged=True):
             self._acting.add(limit.id)
         elif len(parks) and not (len(moves) and self._office.roster.departing):
-            self._park(limit, picture, self._few(limit, picture, parks))
+            self._park(limit, picture, room, self._few(limit, picture, parks))
 
     def _worthwhile(self, wanted: Levels, picture: Picture, able: Mask) -> tuple[Ints, Ints, Mask]:
         """The moves, parks and sleeps whose watts are worth more than the time that they take."""

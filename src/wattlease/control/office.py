@@ -26,6 +26,7 @@ from wattlease.control.site_meter import SiteMeter
 from wattlease.ledger.entries import Change
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import Outcome
+from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
 WAKE_PATIENCE_S = 60.0
@@ -87,8 +88,11 @@ class Office:
             self._outlook = arrivals.version, outlook
         version, schedule = self._schedule or (-1, None)
         if schedule is None or schedule.outlook is not outlook or version != commitments.version:
+            heads = picture.gangs.heads
+            fetching = picture.gangs.tally(picture.phase == Phase.FETCHING) > 0
             moving = (job for job in self.roster.departing.values() if job.why == "moved")
             moving_gb = sum(job.spec.checkpoint_gb for job in moving if job.state == "leaving")
+            moving_gb += float(self.roster.checkpoint_gb[heads[fetching]].sum())
             busy_s = moving_gb / self.inventory.site.storage_gb_per_s
             schedule = Schedule(outlook, commitments.limits, frozenset(commitments.acting), busy_s)
             self._schedule = commitments.version, schedule

@@ -116,8 +116,8 @@ class Placement:
         roomless: set[tuple[str, int, int | None, bool]] = set()
         for job in back:
             shape = job.spec.workload, job.spec.servers, self._home(job), job.state == "parked"
-            backlog = job.checkpoint and restoring_until > now + RESTORE_BACKLOG_S
-            if backlog or shape in roomless or not self._known(job):
+            backlog = restoring_until > now + RESTORE_BACKLOG_S or not room.has_storage_for(job)
+            if (job.checkpoint and backlog) or shape in roomless or not self._known(job):
                 continue
             if arrival := room.take(job, self._halls(job, room, now)):
                 restoring_until += self._restore_s(job)

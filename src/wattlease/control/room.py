@@ -62,8 +62,14 @@ class Room:
     def keep(self, job: Job, hall: int) -> None:
         self._promised[hall, self.type_of(job.spec.workload)] += job.spec.servers
 
+    def has_storage_for(self, job: Job) -> bool:
+        """Whether its checkpoint can be written or read without delaying promised parking."""
+        return job.spec.checkpoint_gb < self._schedule.spare_gb
+
     def promise(self, job: Job, halls: list[int]) -> int | None:
         """For a move: the first of these halls that has the servers and can bear the job."""
+        if not self.has_storage_for(job):
+            return None
         left = np.zeros(self._office.inventory.count, bool)
         left[self._office.roster.servers_of[job.number]] = True
         for hall in halls:

@@ -84,7 +84,7 @@ class Schedule:
     def __init__(
         self, outlook: Outlook, limits: Iterable[Limit], acting: Collection[str], busy_s: float
     ) -> None:
-        """`busy_s` is how long jobs that are already moving will keep the storage."""
+        """`busy_s` is how long jobs that are moving or being restored will keep the storage."""
         self.outlook = outlook
         self.limits = sorted(limits, key=lambda limit: limit.due)
         self.now = outlook.picture.now
@@ -135,6 +135,15 @@ class Schedule:
                 and self.outlook.floor(limit.scope, False).power_w > limit.target_w
             )
         }
+
+    @cached_property
+    def spare_gb(self) -> float:
+        """What moves and restores may still put through the storage before parking needs it."""
+        since = min(
+            (x.since for x in self.slots if x.need.count and x.until > self.now), default=NEVER
+        )
+        spare_s = since - SPARE_S - self._busy_s - self.now
+        return spare_s * self._site.storage_gb_per_s
 
     def is_sure(self, name: str) -> bool:
         return all(slot.holds for slot in self.slots if slot.need.limit.id == name)
