@@ -38,8 +38,14 @@ def command(
     weight: Annotated[float, typer.Option(help="The value of its work, for each server.")] = 1.0,
     pause: Annotated[Pause, typer.Option(help="How it may be paused.")] = Pause.NEVER,
     pause_within: Annotated[
-        str, typer.Option(metavar="TIME", help="With step: the longest time between safe points.")
+        str, typer.Option(metavar="TIME", help="The longest time between its safe points.")
     ] = "0s",
+    time_limit: Annotated[
+        str | None,
+        typer.Option(
+            metavar="TIME", help="Stop it after this. It may then start before a booking."
+        ),
+    ] = None,
     env: Annotated[
         list[str] | None,
         typer.Option(metavar="NAME=VALUE", help="A variable; NAME alone passes yours. Repeatable."),
@@ -70,6 +76,7 @@ def command(
         "weight": weight,
         "pause": pause.value,
         "pause_s": quantity(seconds, "--pause-within", pause_within),
+        "time_limit_s": time_limit and quantity(seconds, "--time-limit", time_limit),
         "env": dict(map(_variable, env or ())),
         "checkpoint": checkpoint.value,
         "checkpoint_gb": quantity(gigabytes, "--checkpoint-size", checkpoint_size),

@@ -1,0 +1,75 @@
+# One schedule that promises and acts
+
+**Problem.** Aimed runs on 53c26d2 had events accepted and then missed in seven ways. Reading the code
+showed four separate estimates of the same thing: `Admission._floor` for requests, `Shed._worst` for
+orders, `Evacuation._needed` for parking, and `Room.bears` for starts. Each miss was a place where two
+of them disagreed, or where one knew something that the others did not.
+
+| miss | who knew | who did not |
+| --- | --- | --- |
+| 120 s safe points, 13 times the target | the floor's pauses | the floor's parking |
+| three halls, 54% over | nobody: each event had all the storage | |
+| after a cancel, 29% over | the ramp | the floor |
+| cancel and resubmit, 32% over | the log, a few ms later | the floor |
+
+## Options
+
+| option | why not, or what it cost |
+| --- | --- |
+| Mend each case in its own estimate | Seven patches, and an eighth case the next day. Not built. |
+| Log a schedule with each acceptance, and carry it out | Jobs end and servers go silent, so it is stale within seconds and needs a second planner to repair it. It would also be a stored format. Not built. |
+| Make the schedule afresh from the present state, for every question | Chosen. A new leader gets the same one with nothing logged. |
+
+The risk of the last is that a schedule which held a moment ago does not hold now, though nothing went
+wrong. Three things keep that rare. Slots assume 58% of the storage at Halvard and half the ramp, so the
+real work runs ahead. A job that is already leaving counts one safe point, not two. And a request or a
+start is refused only if it makes a commitment *worse*, so one that is at risk does not block all else.
+
+## The floor for every number of parked jobs, in one pass
+
+A slot needs the least number of jobs that reaches a target, and an offer the most that fit a time. The
+cover for the worst 5% is a sum of the largest losses, which changes with each job parked, so my first
+plan was to bisect on whole floors. But for any threshold t, the m largest losses add up to at most
+m t plus each loss's excess over t, and that adds up job by job. Three thresholds and three cumulative
+sums give the whole curve. It is an upper bound: against brute force on 40 servers it is never under,
+and never over by a gang (`tests/control/test_floors.py`).
+
+The leader now parks in that same order. Before, it promised by firm watts and parked by plain watts
+for each gigabyte, on the argument that this "can only do better". That was one more pair of estimates.
+
+## Events that overlap a slot
+
+A paused job cannot checkpoint. The old rule gave a parking event all the time before it, and so
+refused even 1 kW. I considered working out, for each pair of events, whether the one could spare the
+other's list of jobs. The lists change as servers go silent, so I took the superset: an event is
+*gentle* if it can be met with every job that could be parked still running. That is one more floor
+for each scope, however many events there are. The planner treats those jobs as the last to pause,
+not as unpausable, so that a fault still costs the later event and never the one in force.
+
+Parks made for one event are not credited to a later one until the servers are really off. That loses
+offers for two deep events back to back. Crediting them needs a rule for the first being cancelled.
+
+## Time limits
+
+Leaving out every job that will have ended would offer a day-ahead drop down to an empty site, and
+then have no load to drop. So admission counts every job as staying, and only *keeping* a commitment
+(starts, the alarm) counts on jobs ending. Earlier events hold jobs back and lend them that time, so the
+limit that is safe is the event's beginning less the length of all events before it.
+
+## Wrong guesses
+
+- **That offers only race with other events.** The wider simulator refused offers because a queued job
+  started, or a server began to boot, in the 20 ms between offer and request. Holding starts after every
+  offer would let a polling page stop the queue. Now a start is announced: offers count it at once, and
+  it is logged when the offers that did not count it are a second old.
+- **That the meters' error is independent of swings.** A gang in its high phase showed as 6.9 kW of error
+  and had 6.9 kW of cover too, so its own offer was never confirmed. A reading is now held against the
+  nearer phase.
+- **That the aim can use the swings of the jobs that run now.** Resuming a gang with a 37% swing was
+  charged its mean. It went 4.6% over, the aim fell, the gang was paused, the aim rose, and round again
+  (seed 738 of the draw at 8547151). The aim now allows for the swings in the plan.
+- **That unregistered load is obvious.** A quarter of the way from idle to the lowest cap missed a job in
+  its low phase, and its server was switched off (seed 1027). Anything past meter error now counts. The
+  looser line only decides whether a server may be given a job, since a wrong `idle_w` must not idle a site.
+- **That a gang's turn can simply be kept.** With endless jobs in the way, free servers stayed idle for
+  ever (seeds 453, 552). The wait now has gaps at doubling intervals, so both kinds of job get through.
