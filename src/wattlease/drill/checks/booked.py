@@ -17,19 +17,14 @@ _WORK_NOISE = 0.0005
 
 
 def under(record: Record, terms: Terms) -> list[Exchange]:
-    """`owed`, where a fall can be told from shedding."""
-    return exchanges(record.history) if terms.unregistered_load else owed(record, terms.servers)
-
-
-def owed(record: Record, servers: int) -> list[Exchange]:
     """The answered events, each with the fall of its load. None is counted within the tolerance."""
     events = exchanges(record.history)
-    booked = [event for event in events if event.booked_drop]
+    booked = [event for event in events if event.booked_drop and not terms.unregistered_load]
     true_mw = true_baselines_mw(record) if booked else {}
     for event in booked:
         if event.sent.id in true_mw:
             before_mw = min(true_mw[event.sent.id], event.answer.baseline_mw)
-            least_mw = before_mw * (1 - tolerance(servers))
+            least_mw = before_mw * (1 - tolerance(terms.servers))
             if (load_mw := _load_at_start_mw(record, event, least_mw)) is not None:
                 events[events.index(event)] = replace(event, fallen_mw=before_mw - load_mw)
     return events
