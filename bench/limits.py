@@ -33,7 +33,8 @@ from wattlease.model.jobs import MAX_GANG, MAX_SPEC_BYTES, JobSpec
 from wattlease.model.site import TARGET_SLACK
 
 DROP_MW, DEADLINE_S, HOLD_S = 6, 1, 3
-BETWEEN_S = 10
+BACK_SHARE = 0.97
+RECOVERY_S = 60
 CONNECTING_S = 30
 BACK_OFF_S = 1
 SAMPLE_S = 0.1
@@ -163,6 +164,13 @@ async def flooding(cluster, given, table):
         table.require(not answers[lane, 500], f"{lane} requests hit a fault")
 
 
+async def until_back(cluster, baseline_mw):
+    """So that each event has to shed afresh."""
+    async with asyncio.timeout(RECOVERY_S):
+        while sum(await cluster.draws_w()) < BACK_SHARE * baseline_mw * 1e6:
+            await asyncio.sleep(SAMPLE_S)
+
+
 async def keep_event(cluster, grid, table, name):
     start, began = datetime.now(UTC), time.monotonic()
     event = await grid.submit_event(
@@ -197,9 +205,9 @@ async def measure(table, given, scenario):
             shared.note(f"{given.bookings} events are booked; flooding")
             async with flooding(cluster, given, table):
                 for number in range(given.events):
+                    await until_back(cluster, before.baseline_mw)
                     await grid.warm()
                     await keep_event(cluster, grid, table, f"urgent-{number}")
-                    await asyncio.sleep(BETWEEN_S)
             after = await grid.status()
         cluster.check()
     for name, grown in (

@@ -39,7 +39,7 @@ class Limit:
 LIMITS: Mapping[Lane, Limit] = {
     # No event waits here, since the leader takes the most urgent first.
     "event": Limit(per_s=20, burst=2_000, under_way=500, in_flight=500),
-    "occupancy": Limit(per_s=5, burst=20, under_way=4, in_flight=1),
+    "occupancy": Limit(per_s=20, burst=20, under_way=4, in_flight=1),
     "status": Limit(per_s=2_000, burst=20_000, under_way=250),
     "change": Limit(per_s=500, burst=100_000, under_way=200),
     "preview": Limit(per_s=20, burst=50, under_way=20, in_flight=4),
