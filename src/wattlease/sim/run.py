@@ -1,29 +1,26 @@
 """One simulated run, from a plan to the verdict on its record."""
 
 import traceback
-from collections.abc import Iterator
 from hashlib import blake2s
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
 from wattlease.drill import record as lines
-from wattlease.drill.checks import judge
 from wattlease.drill.checks.baseline import BASELINE_S
 from wattlease.drill.checks.figures import Figures
-from wattlease.drill.checks.findings import Finding, Rule, Terms
+from wattlease.drill.checks.findings import Finding, Rule
 from wattlease.drill.genesis import Genesis
 from wattlease.drill.record import Meter, Record
-from wattlease.drill.script import terms_of
 from wattlease.model.api import SubmitJob
-from wattlease.sim import allowances, floods, healing, offers, windows
+from wattlease.sim import floods, healing
 from wattlease.sim.clients import Clients
 from wattlease.sim.cluster import Cluster
 from wattlease.sim.commitments import Commitment
 from wattlease.sim.disks import Disks
 from wattlease.sim.faults import Faults
 from wattlease.sim.grid import PLAIN
+from wattlease.sim.judging import judge_run
 from wattlease.sim.mishaps import Mishaps
 from wattlease.sim.parts import PRODUCTION, Parts
 from wattlease.sim.plan import Plan
@@ -152,38 +149,6 @@ class Run:
             self.world.run_for(1)
         raise ViolationError("process", f"a verdict is still pending {VERDICTS_S} s after healing")
 
-    def _as_judged(self) -> tuple[Record, Terms]:
-        """What the drill's checkers are given."""
-        terms, grid = terms_of(self._scenario), self._clients.grid
-        if self._plan.standard == "drill":
-            return self.record, terms
-        *history, audit = self.record.history
-        if self._plan.standard == "wild":
-            history = allowances.without_late(history, set(grid.turned_down))
-        history = allowances.with_disowned(history, self._disowned)
-        history = allowances.as_limits(history, (x for x in grid.commitments if x.fixed))
-        windows.note_falls(Record(self.record.meter, history), grid.commitments, terms)
-        history = allowances.as_limits(history, (x for x in grid.commitments if x.out_of_reach))
-        # The client knows of more offers than the record shows, so `offers` checks them all.
-        sent = {line.id for line in history if isinstance(line, lines.EventSent)}
-        expected = (replace(x, take_offer=False) for x in terms.events if x.id in sent)
-        terms = replace(terms, reads_per_s=0.0, events=tuple(expected))
-        return Record(self.record.meter, [*history, audit]), terms
-
-    def _own_findings(self) -> Iterator[Finding]:
-        grid, site, faults = self._clients.grid, self.cluster.site, self.record.lines(lines.Fault)
-        meter = self.record.meter
-        yield from windows.check(meter, grid.commitments, site.ratings)
-        elected_s = [at - self.world.zero for at in self.cluster.log_oracle.elected_at.values()]
-        yield from offers.check(grid.refused_offers, grid.acceptances_s, elected_s, meter, site)
-        if self._plan.standard == "budget":
-            for name, problem in grid.turned_down.items():
-                yield Finding("incomplete", f"{name} got an error: {problem.message}")
-        calm = not self._plan.mishaps and all(x.target in ("agent", "store") for x in faults)
-        elections = sum(at_s > 0 for at_s in elected_s)
-        if self._plan.floods and calm and self.world.zero and elections:
-            yield Finding("process", f"{elections} elections, with no fault but a flood of reads")
-
     def _conclude(self, stopped_by: Finding | None) -> Outcome:
         cluster, plan = self.cluster, self._plan
         counts = healing.copies(cluster, self._clients)
@@ -191,10 +156,8 @@ class Run:
         meter = Meter.from_rows([sample.values() for sample in cluster.samples])
         meter.power_w()[:] += cluster.overhead_w
         self.record = Record(meter, [*lines.merge(cluster.history), audit])
-        judgement = judge(*self._as_judged())
+        judgement = judge_run(plan, self.record, cluster, self._clients.grid, self._disowned)
         findings = judgement.findings
-        if plan.standard != "drill":
-            findings = [*findings, *self._own_findings()]
         if stopped_by:
             findings = [stopped_by, *(each for each in findings if each.rule != "incomplete")]
         fingerprint = blake2s(meter.rows.tobytes(), digest_size=8)
