@@ -79,12 +79,15 @@ def cluster(tmp_path):
         process.wait()
 
 
+def loaded_by(*modules):
+    code = f"import sys, wattlease.cli.server, {', '.join(modules)}; print(*sys.modules)"
+    return set(subprocess.check_output([sys.executable, "-c", code], text=True).split())
+
+
 def test_the_agent_and_guard_import_nothing_heavy():
-    code = "import sys, wattlease.cli.server, wattlease.runtime.agent, wattlease.runtime.guard, "
-    code += "wattlease.runtime.stores.shipper; print(*sys.modules)"
-    loaded = subprocess.check_output([sys.executable, "-c", code], text=True).split()
-    heavy = {"numpy", "typer", "rich", "aiohttp", "httpx", "asyncio", "cryptography"}
-    assert not heavy.intersection(loaded)
+    heavy = {"numpy", "typer", "rich", "aiohttp", "httpx", "asyncio"}
+    assert not loaded_by("wattlease.runtime.agent", "wattlease.runtime.stores.shipper") & heavy
+    assert not loaded_by("wattlease.runtime.guard") & {*heavy, "cryptography"}
 
 
 def test_an_agent_refuses_an_unsafe_timing_budget(cluster):

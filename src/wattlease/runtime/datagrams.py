@@ -1,34 +1,37 @@
 """Datagrams between agents and relays.
 
-    version (1) | key generation (2) | name's length (1) | sender's name | msgpack | MAC (16)
+    version (1) | key generation (2) | name's length (1) | sender's name | nonce (12) | sealed
 
-The MAC is keyed BLAKE2s over all that precedes it. Nothing here stops a replay: reports and
-leases quote each other, so the cores can tell an old one.
+The message is msgpack, sealed with AES-256-GCM-SIV under a key for its pair and direction, with the
+header as associated data. Each nonce is drawn from the kernel, so no restart or old disk can bring
+one back; and if a cloned machine did, this mode would show only whether two messages are the same.
+
+Nothing here stops a replay: reports and leases quote each other, so the cores can tell an old one.
 """
 
+import os
 import socket
 import struct
 from collections import Counter
 from collections.abc import Callable
-from hashlib import blake2s
-from hmac import compare_digest
 from typing import Generic, TypeVar
 
 import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 from wattlease.model.leases import Lease, Report
 from wattlease.runtime.addresses import SocketAddress
 from wattlease.runtime.clock import Later
 from wattlease.runtime.gate import Gate
-from wattlease.runtime.keys import Keyring, Role
+from wattlease.runtime.keys import Keyring, Role, derive
 
-VERSION = 2
-MAC_BYTES = 16
+VERSION = 3
+NONCE_BYTES = 12
+TAG_BYTES = 16
 MAX_DATAGRAM_BYTES = 65_507
 
 _PREFIX = struct.Struct("!BHB")
-# The direction is bound into the MAC, so that a datagram cannot be reflected to its sender.
-_UPWARD, _DOWNWARD = b"wl-up-1", b"wl-dn-1"
 _encode = msgspec.msgpack.Encoder().encode
 _REPORTS = msgspec.msgpack.Decoder(Report)
 _LEASES = msgspec.msgpack.Decoder(Lease)
@@ -41,21 +44,25 @@ def _header(generation: int, name: str) -> bytes:
     return _PREFIX.pack(VERSION, generation, len(raw)) + raw
 
 
+def _key(pair: bytes, sender: Role) -> bytes:
+    """One for each direction, so that a datagram cannot be reflected to its sender."""
+    return derive(pair, "datagram", sender)
+
+
 class Codec(Generic[Inbound]):
     """Seals datagrams for a fixed set of peers, and opens theirs."""
 
-    __slots__ = ("_by_header", "_by_name", "_decode", "_header", "_in", "_keys", "_out", "_peers")
+    __slots__ = ("_by_header", "_by_name", "_decode", "_header", "_keys", "_peers")
 
     def __init__(
         self, keys: Keyring, peers: list[str], decoder: "msgspec.msgpack.Decoder[Inbound]"
     ) -> None:
         self._keys, self._peers = keys, peers
         self._decode: Callable[[bytes], Inbound] = decoder.decode
-        self._out, self._in = (_UPWARD, _DOWNWARD) if keys.role == "agent" else (_DOWNWARD, _UPWARD)
         self.rekey()
 
     def rekey(self) -> None:
-        """Work out every pair key ahead, so that a datagram costs one look-up and one hash."""
+        """Work out every key ahead, but keep no ciphers: each would take 1.3 kB."""
         keys = self._keys
         role: Role = "relay" if keys.role == "agent" else "agent"
         self._header = _header(keys.current, keys.name)
@@ -63,37 +70,39 @@ class Codec(Generic[Inbound]):
         self._by_name: dict[str, bytes] = {}
         for peer in self._peers:
             for generation in keys.generations:
-                if key := keys.pair(role, peer, generation):
-                    self._by_header[_header(generation, peer)] = (peer, key)
+                if pair := keys.pair(role, peer, generation):
+                    self._by_header[_header(generation, peer)] = (peer, _key(pair, role))
                     if generation == keys.current:
-                        self._by_name[peer] = key
+                        self._by_name[peer] = _key(pair, keys.role)
 
     def seal(self, peer: str, message: Report | Lease) -> bytes | None:
         """None if no key is shared with that peer."""
         key = self._by_name.get(peer)
         if key is None:
             return None
-        signed = self._header + _encode(message)
-        return signed + blake2s(signed, digest_size=MAC_BYTES, key=key, person=self._out).digest()
+        header, nonce = self._header, os.urandom(NONCE_BYTES)
+        return header + nonce + AESGCMSIV(key).encrypt(nonce, _encode(message), header)
 
     def open(self, datagram: bytes) -> tuple[str, Inbound] | str:
         """The sender and its message, or one word for why the datagram is dropped."""
-        if len(datagram) <= _PREFIX.size + MAC_BYTES:
+        if len(datagram) < _PREFIX.size:
             return "garbled"
-        body_at = _PREFIX.size + datagram[_PREFIX.size - 1]
+        nonce_at = _PREFIX.size + datagram[_PREFIX.size - 1]
+        header, sealed_at = datagram[:nonce_at], nonce_at + NONCE_BYTES
         if datagram[0] != VERSION:
-            ours = bytes([VERSION]) + datagram[1:body_at]
+            ours = bytes([VERSION]) + header[1:]
             return "other_version" if ours in self._by_header else "garbled"
-        known = self._by_header.get(datagram[:body_at])
+        if len(datagram) <= sealed_at + TAG_BYTES:
+            return "garbled"
+        known = self._by_header.get(header)
         if known is None:
             return "unknown_sender"
         peer, key = known
-        signed = datagram[:-MAC_BYTES]
-        mac = blake2s(signed, digest_size=MAC_BYTES, key=key, person=self._in).digest()
-        if not compare_digest(mac, datagram[-MAC_BYTES:]):
-            return "bad_mac"
+        nonce, sealed = datagram[nonce_at:sealed_at], datagram[sealed_at:]
         try:
-            return peer, self._decode(signed[body_at:])
+            return peer, self._decode(AESGCMSIV(key).decrypt(nonce, sealed, header))
+        except InvalidTag:
+            return "bad_mac"
         except (ValueError, RecursionError):
             return "garbled"
 

@@ -9,7 +9,6 @@ The hierarchy exists once for each generation, so that it can be replaced while 
 """
 
 import os
-from hashlib import blake2s
 from pathlib import Path
 from typing import Annotated, Literal, Self, TypeVar
 
@@ -51,6 +50,8 @@ def roles(site: Site) -> dict[str, Role]:
 
 def derive(key: bytes, *labels: str | bytes) -> bytes:
     """A key for one purpose. Labels are length-prefixed, so no two lists of them run together."""
+    from hashlib import blake2s  # It loads 4 MB of OpenSSL, for which the guard has no use.
+
     state = blake2s(key=key, person=b"wl-key-1")
     for label in labels:
         raw = label.encode() if isinstance(label, str) else label
