@@ -18,7 +18,7 @@ test-lowest: $(LOWEST)/installed
 	$(LOWEST)/bin/$(PYTEST) -m "not full"
 
 test-all: $(VENV)/installed-all
-	$(BIN)/$(PYTEST)
+	$(BIN)/$(PYTEST) -m "$(ONLY)"
 
 lint: $(VENV)/installed-lint
 	$(BIN)/ruff check .

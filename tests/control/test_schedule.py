@@ -162,7 +162,6 @@ def test_a_leader_whose_round_has_stalled_renews_no_lease_while_an_event_is_due(
     assert lapses_after_stall(LiveSite()) == 0
     live = LiveSite()
     live.event("e", 10, notice_s=2, drop_mw=0.02)
-    live.wait(3)
     assert lapses_after_stall(live) >= 20
 
 

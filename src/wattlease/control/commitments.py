@@ -50,7 +50,7 @@ class Commitments:
         return [limit for limit in self.near if self.has_begun(limit, now)]
 
     def has_begun(self, limit: Limit, now: LeaseTime) -> bool:
-        return limit.due - self._lead_s <= now < limit.end and not limit.early
+        return max(limit.due - self._lead_s, limit.waits_until) <= now < limit.end
 
     def is_acting(self, name: str, now: LeaseTime) -> bool:
         """Whether jobs are being held back, moved or parked for a live event."""
@@ -132,7 +132,7 @@ class Commitments:
             same_terms = [each for each in old if each.revision == limit.revision]
             if len(same_terms) >= back:
                 known = same_terms[-back]
-                limit.credit_j, limit.early = known.credit_j, known.early
+                limit.credit_j, limit.waits_until = known.credit_j, known.waits_until
                 if known.due - self._lead_s <= now:
                     limit.due, limit.end = min(limit.due, known.due), max(limit.end, known.end)
         return new

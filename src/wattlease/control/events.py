@@ -53,8 +53,8 @@ class Events:
     def time_shedding(self, picture: Picture) -> None:
         """Decide which of the events that are within their lead can still wait."""
         for limit in self._commitments.near:
-            near = limit.due - self._office.lead_s <= picture.now < limit.start
-            limit.early = near and self._office.schedule(picture).can_wait(limit)
+            if limit.due - self._office.lead_s <= picture.now < limit.start:
+                limit.waits_until = self._office.schedule(picture).waits_until(limit)
 
     def follow_load(self, picture: Picture) -> None:
         """A booked drop is owed from the load at its start, which the log is then told."""

@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from wattlease.control.arrays import Floats
+from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.picture import Picture
 from wattlease.model.site import TARGET_SLACK
@@ -41,8 +41,8 @@ class Limit:
     start: LeaseTime
     due: LeaseTime
     end: LeaseTime
-    early: bool = False
-    """It is within its lead, but can wait: shedding before its start is needless."""
+    waits_until: LeaseTime = LONG_AGO
+    """It is within its lead, but to shed before this is needless."""
     credit_j: float = 0.0
     """The energy by which the window so far has been under the aim."""
 

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
 from wattlease.control.floors import Floor
 from wattlease.control.inventory import WHOLE_SITE
 from wattlease.control.limits import Limit, lead_s, quick_s
@@ -104,14 +104,14 @@ class Schedule:
     def is_near(self, limit: Limit) -> bool:
         return limit.due - self.now < NEAR_S or limit.id in self._acting
 
-    def can_wait(self, limit: Limit) -> bool:
-        """Whether shedding could be left until its start, or near it, with failovers to spare."""
+    def waits_until(self, limit: Limit) -> LeaseTime:
+        """Shedding is left until its start, or near it, if there are then failovers to spare."""
         timing = self._site.timing
         caps_s = quick_s(timing, self._site.ratings)
-        if self.now >= min(limit.start, limit.due - caps_s - 3 * timing.failover_s):
-            return False
         floor = self.outlook.floor(limit.scope, True, caps_s, gentle=bool(self.needs))
-        return floor.power_w <= limit.target_w - WAIT_SLACK * limit.baseline_w
+        if floor.power_w > limit.target_w - WAIT_SLACK * limit.baseline_w:
+            return LONG_AGO
+        return min(limit.start, limit.due - caps_s - 3 * timing.failover_s)
 
     @cached_property
     def needs(self) -> list[Need]:
