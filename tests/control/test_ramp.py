@@ -42,3 +42,9 @@ def test_the_jobs_own_swings_come_out_of_the_budget():
     ramp = quiet_ramp()
     ramp.leave_room(np.full(24, 12_600.0), np.full(24, 4.0))
     assert ramp.budget_w == pytest.approx(0.6e6, rel=0.01)
+
+
+def test_a_slow_swing_has_room_for_its_whole_step():
+    ramp = Ramp(SITE, 0.0)
+    ramp.leave_room(np.array([0.2e6]), np.array([600.0]))
+    assert ramp.budget_w <= SITE.ramp_mw_per_s * 1e6 - 0.4e6

@@ -78,11 +78,12 @@ class Ramp:
     def _budgets_w(self, swings_w: Floats, period_s: Floats) -> tuple[float, float]:
         steps_w = 2 * swings_w
         sigma_w = float(np.sqrt((steps_w * steps_w * np.minimum(2 / period_s, 1)).sum()))
-        most_w = float(steps_w.sum())
+        # A slow swing adds little to the deviation, and yet comes all at once.
+        most_w, wild_w = float(steps_w.sum()), float(steps_w.max(initial=2 * sigma_w))
         usable_w, least_w = min(USABLE * self._limit_w, self._sure_w), LEAST * self._limit_w
-        budget_w = max(usable_w - min(4 * sigma_w, most_w), least_w)
+        budget_w = max(usable_w - min(2 * sigma_w + wild_w, most_w), least_w)
         # Raises that all land as late as they may, during a wild swing, take two rare things.
-        return budget_w, max(self._limit_w - min(2 * sigma_w, most_w), budget_w)
+        return budget_w, max(self._limit_w - min(wild_w, most_w), budget_w)
 
     def take(self, quick_w: Floats, slow_w: Floats, now: LeaseTime) -> int:
         """Spend the budget on as many of these rises as fit, from the front."""
