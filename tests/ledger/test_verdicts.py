@@ -60,6 +60,8 @@ def verdict(ledger):
         (20, read([*range(15), *range(18, 33)], 99), "kept"),
         (20, read([*range(15), *range(22, 33)], 99), "unknown"),
         (20, read(range(0, 33, 4), 99), "unknown"),
+        (20, read(range(9), 200) + read(range(12, 33), 99), "kept"),
+        (20, guessed(range(9), 200, 0, inf) + read(range(12, 33), 99), "unknown"),
         (3, read(range(16), 99), "kept"),
         (3, read([*range(10), 15], 99), "unknown"),
         (3, read(range(11), 99) + guessed(range(11, 16), 99, 30, inf), "unknown"),
@@ -68,7 +70,8 @@ def verdict(ledger):
     ids=[
         *("read", "one excess", "over even at the least", "over only by estimate"),
         *("nothing read", "silent servers could be over", "short mean", "mean only by estimate"),
-        *("failover", "outage", "mostly gaps", "short", "short and unsampled"),
+        *("failover", "outage", "mostly gaps", "failover once shed", "shed in a gap"),
+        *("short", "short and unsampled"),
         *("short and read only before it opened", "an instant"),
     ],
 )

@@ -39,6 +39,8 @@ class Evidence(Struct):
     excess_j: float = 0.0
     """The energy drawn beyond the target, by the best estimate."""
     least_excess_j: float = 0.0
+    opened_unseen: bool = False
+    """As the window opened, nothing was being read and the estimate was still too high."""
 
 
 class StartLoad(Struct, frozen=True):

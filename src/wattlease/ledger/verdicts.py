@@ -34,7 +34,12 @@ class Judge:
         event.evidence = None if event.judged else self._evidence
 
     def take(self, point: Point) -> None:
-        if self._event.judged or not self._spans or point.offset_s < self._opens_s:
+        if self._event.judged or not self._spans:
+            return
+        if point.offset_s < self._opens_s + self._blur_s:
+            over = point.power_w > self._spans[0][2] * (1 + TARGET_SLACK)
+            self._evidence.opened_unseen = over and point.most_w == inf
+        if point.offset_s < self._opens_s:
             return
         self._note_gap(point.offset_s)
         if point.offset_s > self._closes_s + READING_AGE_S:
@@ -61,6 +66,7 @@ class Judge:
         if self._spans and not event.judged and self._bounded:
             event.fell_short = evidence.least_excess_j > 0
             event.unwatched |= evidence.excess_j > 0 and not event.fell_short
+            event.unwatched |= evidence.opened_unseen
             readable_s = max(self._closes_s - self._opens_s - READING_AGE_S, 0.0)
             event.unwatched |= evidence.shown_s <= LEAST_SHOWN * readable_s
         event.judged, event.evidence = True, None
