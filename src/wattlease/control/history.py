@@ -173,7 +173,9 @@ def with_site(by_hall: Floats) -> Floats:
 def _mean(readings: list[Second]) -> Second:
     columns = zip(*(astuple(reading)[:-1] for reading in readings), strict=True)
     mean = Second(*(np.mean(column, axis=0).tolist() for column in columns))
-    full = (each.calendar_s for each in readings if each.work_share >= RECOVERED_SHARE)
+    # Work got there, on average, half way from the reading before.
+    early_s = 0.5 / max(len(readings), 2)
+    full = (each.calendar_s - early_s for each in readings if each.work_share >= RECOVERED_SHARE)
     return replace(mean, full_work_s=next(full, None))
 
 

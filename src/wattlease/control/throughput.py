@@ -57,7 +57,9 @@ class Throughput:
     def _server_speeds(self, picture: Picture) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""
         draws, phase, cap_w = picture.draws, picture.phase, self._effective_cap_w(picture)
-        stalled = ~picture.running | (phase == Phase.SAVING) | (phase == Phase.HELD)
+        # A save ends by itself, so a silent server's last word of one is soon out of date.
+        saving = (phase == Phase.SAVING) & ~picture.silent
+        stalled = ~picture.running | saving | (phase == Phase.HELD)
         slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~draws.capless))
         idle_w, cap_w = self._office.inventory.idle_w[slowed], cap_w[slowed]
         slowdown = picture.profiles.slowdown[self._office.roster.workload[slowed]]
