@@ -21,6 +21,11 @@ out an outage gets the baseline of when it arrived. And "still ramping back" has
 new jobs started during an event and a second request came 2 s after recovery, readings of the rule
 differed from ours by -2.7% to +1.5%.
 
+**Both were then narrowed.** With every relay dead, the leader resigns, and its successor counted all
+servers at their safe caps while their leases still ran: 5.7% low. It now inherits when servers were last
+heard, and follows their leases out; four seeds were within 0.8%. And free seconds now resume once
+readings show the last raise, 3.5 s after it, rather than when the cap has settled by the model.
+
 ## Shedding before the start
 
 Every booked event was first shed one lead, 14.1 s, before its deadline, which for most is before

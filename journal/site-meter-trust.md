@@ -18,3 +18,19 @@ bad reading, during which the leader has the servers' meters.
 
 Trying both word orders and keeping the plausible one was rejected: both are plausible 1% of the
 time. The error only says when the other order would fit.
+
+## Checking it against the servers
+
+The range alone passed a meter that read one phase of three: 273 kW was "kept" against a limit of 200.
+The servers' own meters are a second witness, so the leader now holds each reading against their
+bounds over the last 3 s. Too low is easy, since a site cannot draw less than its servers. Too high
+is loose, because cooling is real.
+
+My first test for a frozen meter was a repeated value while the servers' sum moved by 2%. It condemned
+a good meter on a steady site: the value first appeared while the servers' lagging readings were still
+rising to it. The value must now also disagree with an overhead that was learnt under a steady load.
+
+A successor used to infer "has been read" from a non-zero overhead, which rounding could give. The
+leader's heartbeat of readings now carries the overhead, its age and any contradiction. The overhead
+was also trimmed only while 80% of servers were verified, so it stood still at 20.6 kW for a true
+23.0 kW once 18 of 43 were switched off. Only servers that are changing now hold it back.
