@@ -7,8 +7,17 @@ import msgspec
 import pytest
 
 from tests.audit import plant
+from tests.sim import sites
 from wattlease.control.replica import Replica
-from wattlease.drill.scenario import JobGroup, Layout, Physics, Profile, Scenario, ServerGroup
+from wattlease.drill.scenario import (
+    Event,
+    JobGroup,
+    Layout,
+    Physics,
+    Profile,
+    Scenario,
+    ServerGroup,
+)
 from wattlease.ledger.entries import Record
 from wattlease.model.api import MoveJob
 from wattlease.model.leases import Digest, Grant
@@ -155,3 +164,10 @@ def test_a_move_survives_the_loss_of_its_leader(step, kind, seed):
     job, site = ambush.cluster.leader().core.ledger.state.jobs[1], ambush.cluster.site
     assert job.state == "running"
     assert {site.servers[site.index_of[name]].hall for name in job.servers} == {"1"}
+
+
+def test_a_hall_moves_no_more_jobs_than_its_drop_needs_once_their_servers_are_off():
+    booked = Event("e", 10, 10, hold_s=200, drop_mw=0.03, notice_s=30, hall=0, cancel_s=90)
+    jobs = (JobGroup("work", 40),)
+    [event] = sites.play(sites.site(64, layout={"halls": 2}, jobs=jobs, events=(booked,))).events
+    assert 1 <= event.delivery < 1.2

@@ -172,7 +172,9 @@ class Evacuation:
             asleep = ~picture.has_job & ~office.roster.asleep
         else:
             moves, parks, sleepy = self._worthwhile(wanted, picture, able)
-            moved[self._moves(wanted, picture, Room(office, picture), moves, logged=False)] = True
+            moved[
+                self._moves(wanted, picture, Room(office, picture), moves, sleepy, logged=False)
+            ] = True
             parked[parks] = not moved.any()
             asleep = sleepy & ~picture.has_job & ~office.roster.asleep
         freed_w = self._sleep_w() * (asleep | gangs.servers(parked))
@@ -184,7 +186,7 @@ class Evacuation:
         self.sleepy |= sleepy
         if (sleepy & ~picture.has_job).any():
             self._acting.add(limit.id)
-        if self._moves(wanted, picture, room, moves, logged=True):
+        if self._moves(wanted, picture, room, moves, sleepy, logged=True):
             self._acting.add(limit.id)
         elif len(parks) and not (len(moves) and self._office.roster.departing):
             self._park(limit, picture, room, self._few(limit, picture, parks))
@@ -235,18 +237,19 @@ class Evacuation:
         return picture.gangs.size * (picture.job_want_w - idle_w)
 
     def _moves(
-        self, wanted: Levels, picture: Picture, room: Room, rows: Ints, logged: bool
+        self, wanted: Levels, picture: Picture, room: Room, rows: Ints, sleepy: Mask, logged: bool
     ) -> list[int]:
         """Find other halls for these jobs, until the rest can run at full speed."""
         inventory, roster, scope = self._office.inventory, self._office.roster, wanted.limit.scope
         if not len(rows):
             return []
         staying = picture.has_job & ~roster.leaving & ~roster.stopping
-        full_w = inventory.total(picture.draws.level_w(inventory.peak_w, staying), scope)
+        level_w = picture.draws.level_w(inventory.peak_w, staying)
+        full_w = inventory.total(np.where(sleepy & ~staying, inventory.off_w, level_w), scope)
         excess_w = full_w + picture.offset_w(scope) - wanted.aim_w
         limited = {scope, *(limit.scope for limit in room.near)}
         halls = [hall for hall in range(inventory.halls) if hall not in limited]
-        busy_w, moved = self._busy_w(picture), []
+        busy_w, moved = self._busy_w(picture) + picture.gangs.sum(self._sleep_w() * sleepy), []
         for row, job in zip(rows.tolist(), self._jobs(picture, rows), strict=False):
             if excess_w <= 0:
                 break
