@@ -68,16 +68,8 @@ def test_slow_resumes_under_low_caps_keep_to_the_ramp(tmp_path):
     assert drill_folder.broken(findings) == []
 
 
-KNOWN_MISSES = {
-    "churn": pytest.mark.xfail(reason="baseline: the load changed while the site was ramping back"),
-    "relays-dead": pytest.mark.xfail(reason="baseline: nothing was read for 9 of its 10 seconds"),
-}
-
-
 @pytest.mark.full
-@pytest.mark.parametrize(
-    "name", [pytest.param(it, marks=KNOWN_MISSES.get(it, ())) for it in unusual.CASES]
-)
+@pytest.mark.parametrize("name", unusual.CASES)
 def test_an_unusual_scenario_passes(name, tmp_path):
     _, findings = unusual.simulate(unusual.scenario_of(name), tmp_path)
     assert drill_folder.broken(findings) == []
