@@ -17,10 +17,10 @@ import uvloop
 from msgspec.structs import replace
 
 from wattlease.api import ApiError, AsyncClient
-from wattlease.drill.sandbox import Sandbox, small_scenario
-from wattlease.drill.scenario import parse
 from wattlease.model.api import EventRequest, GetStatus
 from wattlease.model.jobs import JobSpec
+from wattlease_lab.backends.local.sandbox import Sandbox, small_scenario
+from wattlease_lab.scenario.schema import parse
 
 FLOODERS = 4
 CONNECTIONS_EACH = 256

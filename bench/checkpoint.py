@@ -18,12 +18,12 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from wattlease.daemons.store import run_store
 from wattlease.model.jobs import ShardKey
 from wattlease.model.site import Relay, Server, Site, Store
-from wattlease.runtime.keys import ClusterKey
-from wattlease.runtime.stores import layout
-from wattlease.runtime.stores.daemon import run_store
-from wattlease.runtime.stores.shipper import StoreShipper
+from wattlease.security.keys import ClusterKey
+from wattlease.shards import layout
+from wattlease.shards.shipper import StoreShipper
 
 STORES = ("store-a", "store-b")
 BLOCK_BYTES = 1_000_000

@@ -19,8 +19,8 @@ import numpy as np
 import shared
 from standin import cpu_s
 
-from wattlease.plant import board as at
-from wattlease.runtime import clock
+from wattlease.system import clock
+from wattlease_lab.plant import board as at
 
 NODES = 12_000
 STEADY_S = 10

@@ -5,7 +5,7 @@ from random import Random
 import shared
 from msgspec.structs import replace
 
-from wattlease.drill.scenario import JobGroup, Profile, check
+from wattlease_lab.scenario.schema import JobGroup, Profile, check
 
 KINDS = "mixed", "precious", "misdeclared"
 SERVERS = 1200

@@ -16,9 +16,9 @@ from pathlib import Path
 import uvloop
 from standin import Leader, cpu_s, loopback_site, memory_mb
 
-from wattlease.runtime import sitefile
-from wattlease.runtime.keys import NODE_KEY_FILE, ClusterKey
-from wattlease.runtime.relay import run_relay
+from wattlease.config import sitefile
+from wattlease.daemons.relay import run_relay
+from wattlease.security.keys import NODE_KEY_FILE, ClusterKey
 
 
 async def measure(site, cluster, pids, seconds):

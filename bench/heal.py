@@ -19,9 +19,9 @@ import uvloop
 from standin import loopback_site
 
 from wattlease.model.leases import Digest, Grant
-from wattlease.runtime.keys import ClusterKey
-from wattlease.runtime.links import Links, Peer
-from wattlease.runtime.logs import Log
+from wattlease.security.keys import ClusterKey
+from wattlease.system.logs import Log
+from wattlease.transport.links import Links, Peer
 
 LEFT, MIDDLE, RIGHT = (f"wattlease-{os.getpid()}-{side}" for side in ("left", "middle", "right"))
 

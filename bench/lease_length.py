@@ -14,18 +14,18 @@ import fleets
 import shared
 from msgspec.structs import replace
 
-from wattlease.control.admission import Admission
-from wattlease.control.inventory import WHOLE_SITE, Inventory
-from wattlease.control.limits import Limit
-from wattlease.drill.genesis import Genesis
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.power.admission import Admission
+from wattlease.control.power.limits import Limit
 from wattlease.model.timing import Ratings, Timing
-from wattlease.sim.clients import Clients
-from wattlease.sim.cluster import Cluster
-from wattlease.sim.disks import Disks
-from wattlease.sim.faults import LOSS_DELAY_S, Faults
-from wattlease.sim.network import Weather
-from wattlease.sim.parts import PRODUCTION
-from wattlease.sim.world import World
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.disks import Disks
+from wattlease_lab.backends.simulated.faults import LOSS_DELAY_S, Faults
+from wattlease_lab.backends.simulated.network import Weather
+from wattlease_lab.backends.simulated.parts import PRODUCTION
+from wattlease_lab.backends.simulated.world import World
+from wattlease_lab.scenario.genesis import Genesis
 
 TIMINGS = [f"{lease_s}/0.3" for lease_s in (2, 2.5, 3.3, 4.2, 4.5, 5.2, 7, 10)]
 TIMINGS += [f"4.5/{election_s}" for election_s in (0.08, 0.15, 0.45, 1)]

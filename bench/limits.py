@@ -22,15 +22,15 @@ import uvloop
 
 from wattlease.api import AsyncClient
 from wattlease.api.limits import LIMITS
-from wattlease.api.link import Message, encode
 from wattlease.api.routes import ROUTE_OF
-from wattlease.drill.genesis import Genesis
-from wattlease.drill.local.cluster import Options, open_cluster
-from wattlease.drill.readers import Readers
+from wattlease.client.link import Message, encode
 from wattlease.ledger.records import Job
 from wattlease.model import api
 from wattlease.model.jobs import MAX_GANG, MAX_SPEC_BYTES, JobSpec
 from wattlease.model.site import TARGET_SLACK
+from wattlease_lab.backends.local.cluster import Options, open_cluster
+from wattlease_lab.driver.readers import Readers
+from wattlease_lab.scenario.genesis import Genesis
 
 DROP_MW, DEADLINE_S, HOLD_S = 6, 1, 3
 BACK_SHARE = 0.97

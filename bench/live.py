@@ -11,8 +11,8 @@ import uvloop
 from msgspec.structs import replace
 
 from wattlease.api import ApiError, AsyncClient
-from wattlease.drill.sandbox import Sandbox
 from wattlease.model.api import EventRequest
+from wattlease_lab.backends.local.sandbox import Sandbox
 
 READS_PER_S = 500
 RAMP_FACTOR = 100

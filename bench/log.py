@@ -18,8 +18,8 @@ from msgspec import msgpack
 
 from tests.raft.cluster import ELECTION_S, HEARTBEAT_S, member
 from tests.raft.failover import failover
+from wattlease.persistence.logdisk import LogDisk, create
 from wattlease.raft import Effects, Message, Node, Write, genesis
-from wattlease.runtime.logdisk import LogDisk, create
 
 NAMES = "abcde"
 FAILOVERS = [

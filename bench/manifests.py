@@ -10,8 +10,8 @@ drill then runs with the usual half-hour period, to show what the load costs the
 import shared
 from msgspec.structs import replace
 
-from wattlease.drill.record import CheckpointAck, read_record
-from wattlease.drill.scenario import JobGroup
+from wattlease_lab.record import CheckpointAck, read_record
+from wattlease_lab.scenario.schema import JobGroup
 
 COUNT_S = 20
 EVENT_AT_S = 25

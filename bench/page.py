@@ -11,8 +11,8 @@ from pathlib import Path
 
 from playwright.sync_api import Page, sync_playwright
 
-from wattlease.drill.sandbox import Sandbox
-from wattlease.drill.scenario import load
+from wattlease_lab.backends.local.sandbox import Sandbox
+from wattlease_lab.scenario.schema import load
 
 FLAGS = [
     "--disable-gpu",

@@ -8,12 +8,12 @@ from random import Random
 
 import numpy as np
 
-from wattlease.drill.genesis import Genesis
-from wattlease.drill.victims import choose
 from wattlease.model.site import TARGET_SLACK
-from wattlease.plant.board import Board
-from wattlease.plant.plant import Plant
-from wattlease.plant.server import PlantServer
+from wattlease_lab.faults.victims import choose
+from wattlease_lab.plant.board import Board
+from wattlease_lab.plant.plant import Plant
+from wattlease_lab.plant.server import PlantServer
+from wattlease_lab.scenario.genesis import Genesis
 
 BASELINE_S = 10
 STEP_S = 0.25

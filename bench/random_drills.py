@@ -13,7 +13,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from wattlease.drill.run import FIGURES_FILE, Result
+from wattlease_lab.backends.local.run import FIGURES_FILE, Result
 
 
 def run_one(seed: int, out: Path, options: list[str]) -> Counter[str]:

@@ -14,10 +14,10 @@ import uvloop
 from standin import KIND, Leader, cpu_s, loopback_site, memory_mb
 
 from wattlease.agent.core import Ports
-from wattlease.runtime.agent import Agents
-from wattlease.runtime.keys import ClusterKey
-from wattlease.runtime.loop import Loop
-from wattlease.runtime.relay import run_relay
+from wattlease.daemons.agent import Agents
+from wattlease.daemons.relay import run_relay
+from wattlease.security.keys import ClusterKey
+from wattlease.system.loop import Loop
 
 
 class IdleServer:

@@ -11,9 +11,9 @@ from wattlease.job import meeting
 from wattlease.model.jobs import JobSpec
 from wattlease.model.ports import Rank
 from wattlease.model.tasks import Start
-from wattlease.runtime.jobs import procfs
-from wattlease.runtime.jobs.runner import ProcessRunner
-from wattlease.runtime.jobs.settings import JobSettings
+from wattlease.runner import procfs
+from wattlease.runner.runner import ProcessRunner
+from wattlease.runner.settings import JobSettings
 
 PROCESSES = 64
 REPEATS = 100

@@ -15,7 +15,7 @@ import shared
 from matplotlib.figure import Figure
 from msgspec.structs import replace
 
-from wattlease.drill.run import Result
+from wattlease_lab.backends.local.run import Result
 
 SIZES = 1200, 12_000, 120_000
 PANELS = {

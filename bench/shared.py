@@ -13,10 +13,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from wattlease.drill.local.cluster import Options
-from wattlease.drill.local.pipe import ClusterError
-from wattlease.drill.run import run_drill
-from wattlease.drill.scenario import check, load
+from wattlease_lab.backends.local.cluster import Options
+from wattlease_lab.backends.local.run import run_drill
+from wattlease_lab.driver.pipe import ClusterError
+from wattlease_lab.scenario.schema import check, load
 
 SCENARIOS = Path(__file__).parents[1] / "scenarios"
 

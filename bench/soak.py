@@ -15,10 +15,10 @@ import psutil
 import shared
 from msgspec.structs import replace
 
-from wattlease.drill.checks import targets
-from wattlease.drill.checks.windows import exchanges
-from wattlease.drill.record import read_record
-from wattlease.drill.scenario import Fault
+from wattlease_lab.checks import targets
+from wattlease_lab.checks.windows import exchanges
+from wattlease_lab.record import read_record
+from wattlease_lab.scenario.schema import Fault
 
 TOLERANCE = 1.03
 DEAD_S = 15

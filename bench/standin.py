@@ -8,8 +8,8 @@ import numpy as np
 
 from wattlease.model.leases import LEASED, ORDER_FIELDS, READING_FIELDS, Digest, Grant
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
-from wattlease.runtime.links import Links, Peer
-from wattlease.runtime.logs import Log
+from wattlease.system.logs import Log
+from wattlease.transport.links import Links, Peer
 
 KIND = ServerType("cpu", idle_w=300.0, min_cap_w=900.0, peak_w=1500.0)
 

@@ -13,9 +13,9 @@ import uvloop
 from standin import loopback_site
 
 from wattlease.model.leases import Digest, Grant, Lease, Report
-from wattlease.runtime.datagrams import agent_codec, relay_codec
-from wattlease.runtime.keys import ClusterKey
-from wattlease.runtime.links import Links, Peer
+from wattlease.security.keys import ClusterKey
+from wattlease.transport.datagrams import agent_codec, relay_codec
+from wattlease.transport.links import Links, Peer
 
 REPORT = Report(7 << 32, 1, 9 << 32, 1.0, 2, 5, 1, 900.0, 300.0, 850.0, 1.0, 3, 3, 3, 0)
 LEASE = Lease(7 << 32, 1, 9 << 32, 1.0, term=2, cap_w=1500.0, run=True, lease_s=4.0)

@@ -12,8 +12,8 @@ import fleets
 import policies
 import shared
 
-from wattlease.sim.plan import Plan
-from wattlease.sim.run import Run
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.run import Run
 
 KINDS = "calm", *fleets.KINDS
 LEFT_ON = "bound with empty servers left on"

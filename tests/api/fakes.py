@@ -10,15 +10,15 @@ import msgspec
 
 from tests.ports import free_address
 from wattlease.api.limits import LIMITS
-from wattlease.api.profile import Profile
 from wattlease.api.routes import ROUTE_OF
 from wattlease.api.server import serve
 from wattlease.control.host import Health
 from wattlease.model import api, views
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Controller, Site
-from wattlease.runtime import certificates
-from wattlease.runtime.tokens import Tokens
+from wattlease.security import certificates
+from wattlease.security.profile import Profile
+from wattlease.security.tokens import Tokens
 
 NOON = datetime(2030, 7, 1, 12, tzinfo=UTC)
 NO_LEADER = api.Problem("unavailable", "no leader")

@@ -6,14 +6,14 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from tests.api.simulated import SCENARIO, Simulated
-from wattlease.control.requests import MAX_WAITING
-from wattlease.drill.scenario import Event
+from tests.control.simulated import SCENARIO, Simulated
+from wattlease.control.requests.router import MAX_WAITING
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease.model.lanes import HANDLING
-from wattlease.sim.plan import Plan
-from wattlease.sim.run import Run
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.scenario.schema import Event
 
 COST_S = 0.02
 CLIENTS_EACH = 30

@@ -3,7 +3,7 @@ import asyncio
 from wattlease.api.gateway import Gateway
 from wattlease.api.limits import LIMITS
 from wattlease.model.api import GetStatus
-from wattlease.runtime.tokens import Identity
+from wattlease.security.tokens import Identity
 
 
 class SlowController:

@@ -24,13 +24,13 @@ from wattlease.api.limits import (
     Turnstile,
     occupancy_bytes,
 )
-from wattlease.api.link import encode
 from wattlease.api.parsing import parse
 from wattlease.api.routes import ROUTE_OF
+from wattlease.client.link import encode
 from wattlease.model.api import EventRequest, Occupied, ReportOccupancy
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Server, Site
-from wattlease.runtime.frames import MAX_FRAME_BYTES
+from wattlease.transport.frames import MAX_FRAME_BYTES
 
 
 def granted(allowance, tries):

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from tests.api.simulated import Simulated
+from tests.control.simulated import Simulated
 from wattlease.api.routes import ROUTES
 from wattlease.model import api
 from wattlease.model.jobs import ExitCheckpoint, JobSpec

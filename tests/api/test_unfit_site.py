@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.api.simulated import Simulated
+from tests.control.simulated import Simulated
 from wattlease.model import api
 
 

@@ -21,8 +21,8 @@ from msgspec.structs import replace
 
 from tests.audit import clients, plant, promises
 from tests.audit.faults import Faults
-from wattlease.drill.local.cluster import Options
-from wattlease.drill.sandbox import open_steady, small_scenario
+from wattlease_lab.backends.local.cluster import Options
+from wattlease_lab.backends.local.sandbox import open_steady, small_scenario
 
 OVERTIME_S = 150
 """For the last faults to end and the cluster to repair itself."""

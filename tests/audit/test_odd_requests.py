@@ -10,11 +10,11 @@ import pytest
 from tests.audit.oddities import KINDS, Oddities
 from wattlease.api import ApiError, Client
 from wattlease.api.routes import ROUTE_OF
-from wattlease.control.desk import REQUEST_CRASHED
-from wattlease.drill.sandbox import Sandbox
-from wattlease.drill.scenario import JobGroup, Layout, Profile, Scenario, ServerGroup
-from wattlease.sim.plan import Plan
-from wattlease.sim.run import Run
+from wattlease.control.requests.handler import REQUEST_CRASHED
+from wattlease_lab.backends.local.sandbox import Sandbox
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.scenario.schema import JobGroup, Layout, Profile, Scenario, ServerGroup
 
 SCENARIO = Scenario(
     name="odd",

@@ -3,14 +3,14 @@
 import msgspec
 from msgspec.structs import replace
 
-from tests.sim.sites import site
+from tests.lab.backends.simulated.sites import site
 from wattlease.api.routes import ROUTE_OF
-from wattlease.drill.genesis import WORK_VARIABLE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
-from wattlease.sim.clients import Clients
-from wattlease.sim.plan import Plan
-from wattlease.sim.run import Run
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.scenario.genesis import WORK_VARIABLE
 
 DAY_S = 86_400
 

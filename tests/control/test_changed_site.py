@@ -3,11 +3,11 @@
 from msgspec.structs import replace
 
 from tests.control.test_small_sites import SITE
-from wattlease.drill.scenario import JobGroup, Profile
 from wattlease.model import api
-from wattlease.sim.clients import Clients
-from wattlease.sim.plan import Plan
-from wattlease.sim.run import Run
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.scenario.schema import JobGroup, Profile
 
 
 def started():

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from wattlease.api import ApiError, Client
-from wattlease.drill.sandbox import Sandbox, small_scenario
 from wattlease.model.api import EventRequest
+from wattlease_lab.backends.local.sandbox import Sandbox, small_scenario
 
 pytestmark = pytest.mark.full
 

@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from wattlease.drill.scenario import (
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.scenario.schema import (
     Event,
     Fault,
     JobGroup,
@@ -13,8 +15,6 @@ from wattlease.drill.scenario import (
     Scenario,
     ServerGroup,
 )
-from wattlease.sim.plan import Plan
-from wattlease.sim.run import Run
 
 SITE = Scenario(
     name="small-site",

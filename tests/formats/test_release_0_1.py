@@ -12,28 +12,28 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.daemons.rig import keyrings, on_loop, small_site, until
 from tests.formats.plain import differences, plain
-from tests.runtime.rig import keyrings, on_loop, small_site, until
 from wattlease import raft
-from wattlease.api.profile import Profile
 from wattlease.cli.setup import load_site
+from wattlease.daemons.controller import Controller
 from wattlease.ledger.records import FORMAT
 from wattlease.ledger.state import decode, encode
 from wattlease.model import api
 from wattlease.model.copies import Fence
 from wattlease.model.jobs import ShardKey
-from wattlease.runtime import backups, genesis
-from wattlease.runtime.controller import Controller
-from wattlease.runtime.jobs import procfs
-from wattlease.runtime.jobs.folders import Launch
-from wattlease.runtime.jobs.runner import ProcessRunner
-from wattlease.runtime.keys import ClusterKey, load_node_keys
-from wattlease.runtime.logdisk import LogDisk
-from wattlease.runtime.logs import Log
-from wattlease.runtime.stores import pack
-from wattlease.runtime.stores.disk import ShardDisk
-from wattlease.runtime.stores.survey import holds_intact
-from wattlease.runtime.tokens import Identity, Tokens
+from wattlease.persistence import backups, genesis
+from wattlease.persistence.logdisk import LogDisk
+from wattlease.runner import procfs
+from wattlease.runner.folders import Launch
+from wattlease.runner.runner import ProcessRunner
+from wattlease.security.keys import ClusterKey, load_node_keys
+from wattlease.security.profile import Profile
+from wattlease.security.tokens import Identity, Tokens
+from wattlease.shards import pack
+from wattlease.shards.disk import ShardDisk
+from wattlease.system.logs import Log
+from wattlease_lab.driver.shard_survey import holds_intact
 
 RELEASED = Path(__file__).parent / "0.1.0"
 LEDGER = json.loads((RELEASED / "expected" / "ledger.json").read_bytes())

@@ -8,9 +8,9 @@ from typer.testing import CliRunner, Result
 from tests.raft.cluster import member
 from wattlease.cli.main import app
 from wattlease.ledger import entries, state
+from wattlease.persistence import backups
+from wattlease.persistence.logdisk import FILE_NAME, LogDisk, read
 from wattlease.raft import Entry, Standing, Write
-from wattlease.runtime import backups
-from wattlease.runtime.logdisk import FILE_NAME, LogDisk, read
 
 SITE = """
 name = "tiny"

@@ -8,8 +8,8 @@ from random import Random
 from msgspec import Struct
 
 from wattlease.agent.capping import Capper
-from wattlease.agent.gauge import Gauge
-from wattlease.agent.tenant import Tenant
+from wattlease.agent.job_profiler import Gauge
+from wattlease.agent.rank_lifecycle import Tenant
 from wattlease.model import leases
 from wattlease.model.leases import Lease, Phase, Report
 from wattlease.model.ports import DeviceError, Power, Runner, Shipper, Watchdog

@@ -14,7 +14,7 @@ from wattlease.api.routes import ROUTE_OF, Route
 from wattlease.model.api import GetStatus, Outcome, Problem, Request, Role
 from wattlease.model.lanes import Lane
 from wattlease.model.site import Site
-from wattlease.runtime.tokens import Identity, Tokens
+from wattlease.security.tokens import Identity, Tokens
 
 LEAST_ROLE: Role = "grid"
 """For an answer that several callers share."""

@@ -11,10 +11,10 @@ from aiohttp import web
 
 from wattlease.api.errors import ApiError
 from wattlease.api.gateway import GATEWAY, Controller
-from wattlease.api.report import PARTS, Report, file_name
 from wattlease.model import api
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.views import Trace
+from wattlease.reports.event_report import PARTS, Report, file_name
 
 MAX_REPORTS_AT_ONCE = 2
 
@@ -45,7 +45,7 @@ _BOUNDS = {
 
 def add_routes(app: web.Application, controller: Controller) -> None:
     for folder in ("", "vendor/"):
-        for file in (files(__package__) / "web" / folder).iterdir():
+        for file in (files("wattlease") / "web" / folder).iterdir():
             if PurePath(file.name).suffix in _MEDIA_TYPES:
                 path = "/" if file.name == "index.html" else f"/page/{folder}{file.name}"
                 app.router.add_get(path, partial(_static, file.name, file.read_bytes()))

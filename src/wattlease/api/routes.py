@@ -8,7 +8,7 @@ from typing import Any
 from wattlease.model import api, views
 from wattlease.model.lanes import HANDLING, Lane, Resend
 from wattlease.model.views import Page
-from wattlease.runtime.tokens import TokenRole
+from wattlease.security.tokens import TokenRole
 
 LEADER_HEADER = "Wattlease-Leader"
 """In every answer to a known token: the leader's API address, if this controller knows it."""

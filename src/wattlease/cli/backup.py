@@ -11,7 +11,7 @@ from wattlease.cli.setup import explaining_errors
 from wattlease.cli.terminal import plain
 
 if TYPE_CHECKING:
-    from wattlease.runtime.backups import Backup
+    from wattlease.persistence.backups import Backup
 
 LogOption = Annotated[Path, typer.Option("--state", help="The controller's data folder.")]
 DEFAULT_FOLDER = places.STATE / "controller"
@@ -25,7 +25,7 @@ def command(
     ] = "log.sqlite",
 ) -> None:
     """Copy this controller's log to a file. The controller may be running."""
-    from wattlease.runtime import backups
+    from wattlease.persistence import backups
 
     with explaining_errors():
         backup = backups.take(folder, datetime.now(UTC), log_name)
@@ -36,7 +36,7 @@ def command(
 
 def describe(backup: "Backup") -> str:
     """Enough to tell which of several logs is the newest."""
-    from wattlease.runtime import backups
+    from wattlease.persistence import backups
 
     stored, ledger = backup.stored, backups.replay(backup.stored)
     term, index = stored.position

@@ -11,7 +11,7 @@ import typer
 from wattlease.cli.doctor import ServerOption, load_site, own_server, unwind_on_signals
 from wattlease.cli.options import positive
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, print_json, warn
-from wattlease.runtime import quantities
+from wattlease.config import quantities
 
 if TYPE_CHECKING:
     from wattlease.devices.calibration import Calibration

@@ -10,9 +10,9 @@ import typer
 from wattlease.cli.terminal import Exit, fail
 
 if TYPE_CHECKING:
-    from wattlease.api.blocking import Client
     from wattlease.api.errors import ErrorCode
-    from wattlease.api.profile import Profile
+    from wattlease.client.blocking import Client
+    from wattlease.security.profile import Profile
 
 DEFAULT_CONFIG = Path("client.toml")
 TIMEOUT_S = 5.0
@@ -42,7 +42,7 @@ _EXIT: "dict[ErrorCode, Exit]" = {
 
 
 def read_profile(config: Path | None) -> "Profile":
-    from wattlease.api.profile import Profile
+    from wattlease.security.profile import Profile
 
     path = config or DEFAULT_CONFIG
     with _reading():
@@ -59,8 +59,8 @@ def connect(
     config: Path | None, *, undecided: str = "", timeout_s: float = TIMEOUT_S
 ) -> Iterator["Client"]:
     """`undecided` says what to do if a change got no answer, and so may have been made."""
-    from wattlease.api.blocking import Client
     from wattlease.api.errors import ApiError
+    from wattlease.client.blocking import Client
 
     profile = read_profile(config)
     with _reading():

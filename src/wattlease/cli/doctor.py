@@ -61,8 +61,8 @@ def command(
 
 
 def load_site(path: Path) -> "Site":
+    from wattlease.config import sitefile
     from wattlease.devices import factory
-    from wattlease.runtime import sitefile
 
     try:
         return sitefile.load(path, {"devices": factory.check})

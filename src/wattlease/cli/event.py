@@ -23,7 +23,7 @@ from wattlease.cli.options import HallOption, IdOption, fresh_id, name
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, warn
 
 if TYPE_CHECKING:
-    from wattlease.api.blocking import Client
+    from wattlease.client.blocking import Client
     from wattlease.model.api import EventRequest
     from wattlease.model.views import EventView
 

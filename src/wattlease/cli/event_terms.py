@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, get_args
 from wattlease.cli.options import instant, name, positive
 from wattlease.cli.terminal import Exit, fail
 from wattlease.cli.wording import duration, moment, power
-from wattlease.runtime import quantities
+from wattlease.config import quantities
 
 if TYPE_CHECKING:
     from wattlease.model.api import AmendEvent, EventRequest

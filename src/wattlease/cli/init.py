@@ -13,7 +13,8 @@ OutOption = Annotated[Path, typer.Option("--out", help="A new or empty folder.")
 
 def command(site_file: SiteArgument, out: OutOption = Path("secrets")) -> None:
     """Create a cluster: its identity, keys, certificates, tokens and first log."""
-    from wattlease.runtime import credentials, genesis
+    from wattlease.persistence import genesis
+    from wattlease.security import credentials
 
     site = load_site(site_file)
     with explaining_errors():

@@ -11,7 +11,7 @@ from wattlease.cli.connection import ConfigOption, connect
 from wattlease.cli.job_text import render_job
 from wattlease.cli.options import IdOption, fresh_id, quantity
 from wattlease.cli.terminal import Format, FormatOption, fail, show
-from wattlease.runtime.quantities import gigabytes, seconds
+from wattlease.config.quantities import gigabytes, seconds
 
 
 class Pause(StrEnum):

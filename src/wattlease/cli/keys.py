@@ -35,9 +35,9 @@ def issue(
     secrets: SecretsOption = SECRETS,
 ) -> None:
     """Write key folders for new nodes, or again after the site file has changed."""
-    from wattlease.runtime.credentials import Credentials
-    from wattlease.runtime.keys import roles
-    from wattlease.runtime.sitefile.hosts import expand
+    from wattlease.config.sitefile.hosts import expand
+    from wattlease.security.credentials import Credentials
+    from wattlease.security.keys import roles
 
     site = load_site(site_file)
     with explaining_errors():
@@ -53,8 +53,8 @@ def rotate(
     secrets: SecretsOption = SECRETS,
 ) -> None:
     """Replace every node's keys, in three steps. Roll each one out before taking the next."""
-    from wattlease.runtime.credentials import Credentials
-    from wattlease.runtime.keys import roles
+    from wattlease.security.credentials import Credentials
+    from wattlease.security.keys import roles
 
     site, credentials = load_site(site_file), Credentials(secrets)
     with explaining_errors():
@@ -78,7 +78,7 @@ def token(
     secrets: SecretsOption = SECRETS,
 ) -> None:
     """Make an API token and its client profile."""
-    from wattlease.runtime.credentials import Credentials
+    from wattlease.security.credentials import Credentials
 
     site, credentials = load_site(site_file), Credentials(secrets)
     with explaining_errors():
@@ -90,7 +90,7 @@ def token(
 @app.command()
 def revoke(site_file: SiteArgument, name: TokenName, secrets: SecretsOption = SECRETS) -> None:
     """Withdraw an API token."""
-    from wattlease.runtime.credentials import Credentials
+    from wattlease.security.credentials import Credentials
 
     site = load_site(site_file)
     with explaining_errors():
@@ -101,7 +101,7 @@ def revoke(site_file: SiteArgument, name: TokenName, secrets: SecretsOption = SE
 @app.command()
 def show(secrets: SecretsOption = SECRETS) -> None:
     """Show the cluster's id, its key generations and its tokens' names."""
-    from wattlease.runtime.credentials import Credentials
+    from wattlease.security.credentials import Credentials
 
     credentials = Credentials(secrets)
     with explaining_errors():

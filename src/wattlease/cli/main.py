@@ -1,5 +1,6 @@
 """The `wattlease` command. A module imports what is heavy inside its functions, to start fast."""
 
+from importlib.metadata import entry_points, version
 from typing import Annotated
 
 import typer
@@ -9,9 +10,7 @@ from wattlease.cli import (
     backup,
     calibrate,
     check,
-    demo,
     doctor,
-    drill,
     event,
     init,
     job,
@@ -23,13 +22,10 @@ from wattlease.cli import (
     override,
     restore,
     run,
-    simulate,
     slurm,
-    spread,
     status,
-    up,
 )
-from wattlease.runtime.encoding import use_utf8
+from wattlease.system.encoding import use_utf8
 
 app = typer.Typer(
     help="A fail-safe demand-response controller for batch clusters.",
@@ -42,8 +38,6 @@ app = typer.Typer(
 
 def _print_version(asked: bool) -> None:
     if asked:
-        from importlib.metadata import version
-
         print(f"wattlease {version('wattlease')}")
         raise typer.Exit
 
@@ -69,13 +63,10 @@ app.add_typer(node.app, name="node")
 app.add_typer(member.app, name="member")
 
 
-app.command("demo")(demo.command)
-app.command("up")(up.command)
-app.command("drill")(drill.command)
-app.add_typer(spread.app, name="spread")
+for plugin in entry_points(group="wattlease.commands"):
+    plugin.load()(app)
 app.command("doctor")(doctor.command)
 app.command("calibrate")(calibrate.command)
-app.command("simulate")(simulate.command)
 app.command("check")(check.command)
 app.command("init")(init.command)
 app.add_typer(keys.app, name="keys")

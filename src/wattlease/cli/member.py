@@ -36,7 +36,7 @@ def add(
     config: ConfigOption = None,
 ) -> None:
     """Add one controller, which must already be running."""
-    from wattlease.runtime import addresses
+    from wattlease.system import addresses
 
     try:
         addresses.split(address)

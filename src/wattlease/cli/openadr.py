@@ -28,10 +28,10 @@ def command(
     from msgspec.structs import replace
 
     from wattlease.adapters.openadr import adapter, exchange, settings
-    from wattlease.api.client import AsyncClient
-    from wattlease.runtime import sitefile
-    from wattlease.runtime.logs import Log
-    from wattlease.runtime.service import run_service, start_task
+    from wattlease.client.asynchronous import AsyncClient
+    from wattlease.config import sitefile
+    from wattlease.system.logs import Log
+    from wattlease.system.service import run_service, start_task
 
     try:
         site = sitefile.load(site_file, {"openadr": settings.read})

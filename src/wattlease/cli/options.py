@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from wattlease.cli.terminal import fail
-from wattlease.runtime import quantities
+from wattlease.config import quantities
 
 HallOption = Annotated[str | None, typer.Option("--hall", help="One hall, not the whole site.")]
 IdOption = Annotated[

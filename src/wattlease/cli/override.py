@@ -15,7 +15,7 @@ from wattlease.cli.setup import SiteOption, explaining_errors, load_site
 from wattlease.cli.terminal import Exit, fail, plain
 
 if TYPE_CHECKING:
-    from wattlease.runtime.backups import Backup
+    from wattlease.persistence.backups import Backup
 
 AcceptOption = Annotated[
     bool, typer.Option("--accept-loss", help="Do it. Without this, only say what may be lost.")
@@ -38,7 +38,7 @@ def command(
     accept_loss: AcceptOption = False,
 ) -> None:
     """Make this stopped controller the only member, when a quorum is lost for good."""
-    from wattlease.runtime import backups
+    from wattlease.persistence import backups
 
     start_again(lambda now: backups.take(folder, now), site_file, keys_folder, folder, accept_loss)
 
@@ -50,10 +50,10 @@ def start_again(
     folder: Path,
     accept_loss: bool,
 ) -> None:
+    from wattlease.persistence import backups, genesis
+    from wattlease.persistence.logdisk import LogDisk
     from wattlease.raft import Member
-    from wattlease.runtime import backups, genesis
-    from wattlease.runtime.keys import load_node_keys
-    from wattlease.runtime.logdisk import LogDisk
+    from wattlease.security.keys import load_node_keys
 
     site, now = load_site(site_file), datetime.now(UTC)
     with explaining_errors():

@@ -12,7 +12,7 @@ from wattlease.cli.terminal import Exit, Format, FormatOption, facts, fail, show
 if TYPE_CHECKING:
     from rich.table import Table
 
-    from wattlease.api.report import Report
+    from wattlease.reports.event_report import Report
 
 
 def command(
@@ -22,7 +22,7 @@ def command(
     config: ConfigOption = None,
 ) -> None:
     """Write an event's report as an HTML page and CSV tables, and print its figures."""
-    from wattlease.api.report import Report
+    from wattlease.reports.event_report import Report
 
     with connect(config) as client:
         report = Report(client.trace(id))

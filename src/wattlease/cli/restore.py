@@ -20,6 +20,6 @@ def command(
     accept_loss: AcceptOption = False,
 ) -> None:
     """Start the cluster again from a backup, with this stopped controller as its only member."""
-    from wattlease.runtime import backups
+    from wattlease.persistence import backups
 
     start_again(lambda _: backups.load(file), site_file, keys_folder, folder, accept_loss)

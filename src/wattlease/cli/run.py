@@ -9,9 +9,9 @@ from wattlease.cli import places
 from wattlease.cli.setup import SiteOption, explaining_errors, load_site
 
 if TYPE_CHECKING:
+    from wattlease.daemons.controller import Controller
     from wattlease.model.site import Site
-    from wattlease.runtime.controller import Controller
-    from wattlease.runtime.keys import Keyring, Role
+    from wattlease.security.keys import Keyring, Role
 
 app = typer.Typer(
     help="Run one daemon until SIGTERM. SIGHUP reloads its keys.", no_args_is_help=True
@@ -29,8 +29,8 @@ def controller(
     state: StateOption = places.STATE / "controller",
 ) -> None:
     """Keep the replicated log and serve the API."""
+    from wattlease.daemons.controller import run_controller
     from wattlease.devices.factory import open_switches
-    from wattlease.runtime.controller import run_controller
 
     with explaining_errors():
         site, keys = _identify(site_file, keys_folder, "controller")
@@ -41,7 +41,7 @@ def controller(
 @app.command()
 def relay(site_file: SiteOption = places.SITE, keys_folder: KeysOption = places.KEYS) -> None:
     """Pass leases to agents and their reports to the leader."""
-    from wattlease.runtime.relay import run_relay
+    from wattlease.daemons.relay import run_relay
 
     with explaining_errors():
         run_relay(*_identify(site_file, keys_folder, "relay"))
@@ -54,7 +54,7 @@ def store(
     state: StateOption = places.STATE / "store",
 ) -> None:
     """Hold copies of checkpoints."""
-    from wattlease.runtime.stores.daemon import run_store
+    from wattlease.daemons.store import run_store
 
     with explaining_errors():
         run_store(*_identify(site_file, keys_folder, "store"), state)
@@ -89,7 +89,7 @@ def guard(
 
 
 def _identify(site_file: Path, keys_folder: Path, role: "Role") -> "tuple[Site, Keyring]":
-    from wattlease.runtime.keys import load_node_keys, roles
+    from wattlease.security.keys import load_node_keys, roles
 
     site, keys = load_site(site_file), load_node_keys(keys_folder, role)
     if roles(site).get(keys.name) != role:
@@ -100,8 +100,8 @@ def _identify(site_file: Path, keys_folder: Path, role: "Role") -> "tuple[Site, 
 async def _site_meter(daemon: "Controller") -> None:
     from contextlib import closing
 
+    from wattlease.daemons import metering
     from wattlease.devices.factory import open_site_meter
-    from wattlease.runtime import metering
 
     if meter := open_site_meter(daemon.site):
         with closing(meter):

@@ -11,25 +11,25 @@ from uuid import UUID
 import msgspec
 
 from wattlease.cli import places
+from wattlease.daemons.watchdog import FileWatchdog
 from wattlease.devices.factory import open_power
 from wattlease.model.ports import DeviceError, Power
 from wattlease.model.site import Site
-from wattlease.runtime.encoding import use_utf8
-from wattlease.runtime.jobs.runner import ProcessRunner
-from wattlease.runtime.jobs.settings import job_settings
-from wattlease.runtime.keys import Keyring, load_node_keys
-from wattlease.runtime.logs import Log
-from wattlease.runtime.loop import Loop, reload_safely
-from wattlease.runtime.watchdog import FileWatchdog
+from wattlease.runner.runner import ProcessRunner
+from wattlease.runner.settings import job_settings
+from wattlease.security.keys import Keyring, load_node_keys
+from wattlease.system.encoding import use_utf8
+from wattlease.system.logs import Log
+from wattlease.system.loop import Loop, reload_safely
 
 BAD_SETUP = 2
 
 
 def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -> None:
     from wattlease.agent.core import Ports
-    from wattlease.runtime.agent import Agents
-    from wattlease.runtime.jobs.procfs import boot_id
-    from wattlease.runtime.stores.shipper import StoreShipper
+    from wattlease.daemons.agent import Agents
+    from wattlease.runner.procfs import boot_id
+    from wattlease.shards.shipper import StoreShipper
 
     keys = load_node_keys(keys_folder, "agent")
     site = _own_part(site_file, keys.name)
@@ -51,7 +51,7 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
 
 
 def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -> None:
-    from wattlease.runtime.guard import Guards
+    from wattlease.daemons.guard import Guards
 
     name = load_node_keys(keys_folder, "agent").name
     site = _own_part(site_file, name)
@@ -112,7 +112,7 @@ def _own_part(site_file: Path, name: str) -> Site:
 
 
 def _read_own_part(site_file: Path, name: str) -> Site | str:
-    from wattlease.runtime import sitefile
+    from wattlease.config import sitefile
 
     try:
         return sitefile.load_for_server(site_file, name)

@@ -20,7 +20,7 @@ SiteOption = Annotated[Path, typer.Option("--site", help="The site file.")]
 def explaining_errors() -> Iterator[None]:
     import sqlite3
 
-    from wattlease.runtime.logdisk import LogDiskError
+    from wattlease.persistence.logdisk import LogDiskError
 
     try:
         yield
@@ -36,10 +36,10 @@ def load_site(path: Path) -> "Site":
     """Read the site file, and have each of its sections checked by the code that uses it."""
     from wattlease.adapters.openadr import settings as openadr_settings
     from wattlease.adapters.slurm.rules import slurm_settings
+    from wattlease.config import sitefile
     from wattlease.devices import factory
-    from wattlease.runtime import sitefile
-    from wattlease.runtime.jobs.settings import job_settings
-    from wattlease.runtime.stores.scrub import StoreSettings
+    from wattlease.runner.settings import job_settings
+    from wattlease.shards.scrub import StoreSettings
 
     checks: dict[str, sitefile.SectionCheck] = {
         "devices": factory.check,

@@ -19,7 +19,7 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
     from wattlease.adapters.slurm.commands import SlurmCommands
     from wattlease.adapters.slurm.ports import SlurmError
     from wattlease.adapters.slurm.rules import slurm_settings
-    from wattlease.runtime.logs import Log
+    from wattlease.system.logs import Log
 
     with explaining_errors():
         site = load_site(site_file)

@@ -28,7 +28,7 @@ from wattlease.cli.wording import counts, moment, power
 if TYPE_CHECKING:
     from rich.console import RenderableType
 
-    from wattlease.api.blocking import Client
+    from wattlease.client.blocking import Client
     from wattlease.model.views import PeerView, ServerCounts, Status
 
 RISKS_SHOWN = 5

@@ -5,31 +5,31 @@ from functools import partial
 from random import Random
 
 from wattlease.control.arrays import LONG_AGO, Floats
-from wattlease.control.arrivals import Arrivals
 from wattlease.control.clock import Clock
-from wattlease.control.commitments import Commitments
-from wattlease.control.copies import Keeper
-from wattlease.control.evacuation import Evacuation
-from wattlease.control.events import Events
-from wattlease.control.fleet import Fleet
-from wattlease.control.governor import Governor
-from wattlease.control.grants import Grants
-from wattlease.control.history import History
+from wattlease.control.copies.manager import Keeper
+from wattlease.control.fleet.allocations import Roster
+from wattlease.control.fleet.estimator import Observer
+from wattlease.control.fleet.grants import Grants
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
-from wattlease.control.instances import Instances
-from wattlease.control.job_desk import JobDesk
-from wattlease.control.observer import Observer
+from wattlease.control.jobs.checkpoints import Saves
+from wattlease.control.jobs.evacuation import Evacuation
+from wattlease.control.jobs.handler import JobDesk
+from wattlease.control.jobs.instances import Instances
+from wattlease.control.jobs.other_scheduler import OtherScheduler
+from wattlease.control.jobs.placement import Placement
+from wattlease.control.jobs.sleep import Sleep
+from wattlease.control.metering.history import History
+from wattlease.control.metering.outage import Outage
+from wattlease.control.metering.power_recorder import Watch
+from wattlease.control.metering.site_meter import SiteMeter
 from wattlease.control.office import Append, Office, Reply
-from wattlease.control.outage import Outage
-from wattlease.control.picture import Picture
-from wattlease.control.placement import Placement
-from wattlease.control.ramp import Ramp
-from wattlease.control.roster import Roster
-from wattlease.control.saves import Saves
-from wattlease.control.scheduler import OtherScheduler
-from wattlease.control.site_meter import SiteMeter
-from wattlease.control.sleep import Sleep
-from wattlease.control.watch import Watch
+from wattlease.control.power.arrivals import Arrivals
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.events import Events
+from wattlease.control.power.governor import Governor
+from wattlease.control.power.ramp import Ramp
 from wattlease.ledger import entries
 from wattlease.ledger.records import Job
 from wattlease.model import api, views

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from wattlease import raft
 from wattlease.control.clock import Clock
-from wattlease.control.desk import REQUEST_CRASHED
 from wattlease.control.host import Host
+from wattlease.control.requests.handler import REQUEST_CRASHED
 from wattlease.ledger import entries, state
 from wattlease.ledger.records import FORMAT
 from wattlease.model.timing import LeaseTime

@@ -7,15 +7,15 @@ from wattlease import raft
 from wattlease.control import wire
 from wattlease.control.arrays import LONG_AGO
 from wattlease.control.clock import CHIME_S, Clock
-from wattlease.control.desk import Desk
-from wattlease.control.history import History, Pulse
+from wattlease.control.fleet.allocations import Roster
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.host import Health, Host
-from wattlease.control.inventory import Inventory
 from wattlease.control.leader import Leader
+from wattlease.control.metering.history import History, Pulse
 from wattlease.control.office import Reply
 from wattlease.control.proposals import Proposals
-from wattlease.control.requests import Requests, Route
-from wattlease.control.roster import Roster
+from wattlease.control.requests.handler import Desk
+from wattlease.control.requests.router import Requests, Route
 from wattlease.ledger import entries, state
 from wattlease.ledger.records import State
 from wattlease.model.api import Caller, Request, Role

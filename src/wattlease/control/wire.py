@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from wattlease import raft
-from wattlease.control.history import Pulse
+from wattlease.control.metering.history import Pulse
 from wattlease.model.api import Problem, Request, Role
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest

@@ -8,7 +8,8 @@ from urllib.parse import quote, urlsplit
 import msgspec
 from msgspec import Meta, Struct
 
-from wattlease.runtime import addresses, quantities
+from wattlease.config import quantities
+from wattlease.system import addresses
 
 PLACEHOLDER = "{server}"
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")

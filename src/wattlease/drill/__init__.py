@@ -1,1 +1,1 @@
-"""Scenarios, runs on real processes, faults and checkers."""
+"""The test rig's public API, for users' own tests. The rig is `wattlease_lab`."""

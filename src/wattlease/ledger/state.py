@@ -11,7 +11,7 @@ import msgspec
 
 from wattlease.ledger import entries
 from wattlease.ledger.records import FORMAT, Event, Job, State
-from wattlease.ledger.watch import add_points, drop_trace
+from wattlease.ledger.traces import add_points, drop_trace
 from wattlease.model.copies import Relocation
 from wattlease.model.views import AuditLine, JobState
 

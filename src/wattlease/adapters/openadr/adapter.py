@@ -15,10 +15,10 @@ from wattlease.adapters.openadr.session import Session
 from wattlease.adapters.openadr.settings import Settings
 from wattlease.adapters.openadr.telemetry import Telemetry
 from wattlease.adapters.openadr.tracker import EventTracker
-from wattlease.api.client import AsyncClient
+from wattlease.client.asynchronous import AsyncClient
 from wattlease.model.site import Site
-from wattlease.runtime import clock
-from wattlease.runtime.logs import Log
+from wattlease.system import clock
+from wattlease.system.logs import Log
 
 CALL_S = 2.0
 """How long a call to the cluster may hold up polling. It covers a failover."""

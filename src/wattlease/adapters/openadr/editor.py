@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from wattlease.adapters.openadr import parts
 from wattlease.adapters.openadr.signals import Step
 from wattlease.adapters.openadr.windows import AT_ONCE, LONGEST, Ramp, Window
-from wattlease.api.client import ApiError, AsyncClient
+from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.api import AmendEvent, EventRequest
 from wattlease.model.views import Amendment, EventView
 

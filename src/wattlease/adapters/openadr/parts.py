@@ -12,7 +12,7 @@ from itertools import chain, count
 from typing import NamedTuple
 from urllib.parse import quote
 
-from wattlease.api.client import AsyncClient
+from wattlease.client.asynchronous import AsyncClient
 from wattlease.model.api import MAX_PAGE
 from wattlease.model.views import EventView
 

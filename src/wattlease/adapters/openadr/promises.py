@@ -9,7 +9,7 @@ from wattlease.adapters.openadr.dispatch import Decision, Dispatch, Terms
 from wattlease.adapters.openadr.editor import Editor, RefusedError, refusal
 from wattlease.adapters.openadr.elements import Code
 from wattlease.adapters.openadr.windows import Window, windows
-from wattlease.api.client import AsyncClient
+from wattlease.client.asynchronous import AsyncClient
 from wattlease.model.views import EventView
 
 COMMITTED = Decision(True, "committed")

@@ -19,7 +19,7 @@ from wattlease.adapters.openadr.exchange import (
 )
 from wattlease.adapters.openadr.settings import Settings
 from wattlease.adapters.openadr.telemetry import POINTS, Telemetry
-from wattlease.runtime.logs import Log
+from wattlease.system.logs import Log
 
 MAX_WAITING = 100
 OFFER_AGAIN_S = 5.0

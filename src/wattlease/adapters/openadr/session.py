@@ -19,7 +19,7 @@ from wattlease.adapters.openadr.exchange import (
 from wattlease.adapters.openadr.reporting import Reporter
 from wattlease.adapters.openadr.settings import Settings
 from wattlease.adapters.openadr.telemetry import Telemetry
-from wattlease.runtime.logs import Log
+from wattlease.system.logs import Log
 
 HEAD_START_S = 1.0
 """A server expects our offer of reports before the first poll, but events cannot wait long."""

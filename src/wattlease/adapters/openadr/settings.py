@@ -4,9 +4,9 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from wattlease.config import sitefile
 from wattlease.model.jobs import Name
 from wattlease.model.site import Site
-from wattlease.runtime import sitefile
 
 TargetKind = Literal[
     "groupID",

@@ -5,9 +5,9 @@ import math
 from datetime import datetime
 from typing import NamedTuple
 
-from wattlease.api.client import ApiError, AsyncClient
+from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.views import OFFER_DEADLINES_S
-from wattlease.runtime import clock
+from wattlease.system import clock
 
 FRESH_S = 0.5
 

@@ -9,8 +9,8 @@ from wattlease.adapters.openadr import parts
 from wattlease.adapters.openadr.dispatch import Decision, Dispatch, Terms
 from wattlease.adapters.openadr.elements import NEVER
 from wattlease.adapters.openadr.promises import OUTDATED, Promise
-from wattlease.api.client import ApiError, AsyncClient
-from wattlease.runtime.logs import Log
+from wattlease.client.asynchronous import ApiError, AsyncClient
+from wattlease.system.logs import Log
 
 Answer = Callable[[str, Dispatch, Decision], Awaitable[None]]
 """Tells the grid: the request's id, the event, and our decision."""

@@ -7,11 +7,11 @@ So we reserve the nodes that will be free first, and its backfill then works aro
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
+from wattlease.adapters.slurm.availability import Room
 from wattlease.adapters.slurm.gate import Gate, is_let_in
 from wattlease.adapters.slurm.grants import Grants
 from wattlease.adapters.slurm.holds import Claim, is_place
 from wattlease.adapters.slurm.ports import QueueEntry, SlurmReservation
-from wattlease.adapters.slurm.room import Room
 from wattlease.adapters.slurm.turns import Turn, Turns
 from wattlease.adapters.slurm.view import SlurmView
 

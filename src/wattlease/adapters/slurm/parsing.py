@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from functools import lru_cache
 
 from wattlease.adapters.slurm.ports import Policy, QueueEntry, SlurmNode, SlurmReservation, Step
-from wattlease.runtime.sitefile.hosts import expand
+from wattlease.config.sitefile.hosts import expand
 
 JOB_COLUMNS = (
     *("JobID", "JobArrayID", "HetJobID", "State", "Reason", "NodeList", "NumNodes", "MaxNodes"),

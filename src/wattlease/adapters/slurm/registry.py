@@ -14,7 +14,7 @@ from wattlease.model.api import MAX_PAGE
 from wattlease.model.jobs import MAX_GANG, JobSpec
 from wattlease.model.site import Site
 from wattlease.model.views import JobView
-from wattlease.runtime.jobs.slurm import PREFIX
+from wattlease.runner.slurm import PREFIX
 
 REREAD_S = 15.0
 CHANGES_PER_PASS = 200

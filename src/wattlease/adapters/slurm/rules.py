@@ -7,10 +7,10 @@ import msgspec
 from msgspec import Meta, Struct, field
 
 from wattlease.adapters.slurm.ports import QueueEntry
+from wattlease.config.sitefile import section
 from wattlease.model.jobs import JobSpec, Name
 from wattlease.model.site import Site
-from wattlease.runtime.jobs.slurm import PREFIX
-from wattlease.runtime.sitefile import section
+from wattlease.runner.slurm import PREFIX
 
 Weight = Annotated[float, Meta(gt=0, le=1e9)]
 

@@ -1,6 +1,7 @@
 """Holds the starts that could run into an event, and lets granted jobs through one by one."""
 
 from wattlease.adapters.slurm.admission import Admission
+from wattlease.adapters.slurm.availability import Room
 from wattlease.adapters.slurm.gate import Gate, is_let_in
 from wattlease.adapters.slurm.grants import Grants
 from wattlease.adapters.slurm.holds import (
@@ -14,7 +15,6 @@ from wattlease.adapters.slurm.holds import (
     is_place,
 )
 from wattlease.adapters.slurm.ports import OUR_PREFIX, Log, Slurm, SlurmReservation
-from wattlease.adapters.slurm.room import Room
 from wattlease.adapters.slurm.turns import Turns
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.site import Site

@@ -1,0 +1,1 @@
+"""The API's clients. Programs import them from `wattlease.api`."""

@@ -1,0 +1,193 @@
+"""The asyncio client."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Literal, Self, TypeVar
+
+import msgspec
+
+from wattlease.api.errors import ApiError
+from wattlease.api.routes import ROUTE_OF, Route
+from wattlease.client.failover import Failover, loop_time
+from wattlease.client.link import Link, Message, encode
+from wattlease.model import api, views
+from wattlease.model.jobs import JobSpec
+from wattlease.model.views import Page
+from wattlease.security.profile import Profile
+from wattlease.security.tokens import Identity
+
+__all__ = ["ApiError", "AsyncClient"]
+
+MAX_CALLS = 64
+"""Under way at once. The rest wait their turn, but for events, which never wait."""
+WARM_S = 1.0
+
+View = TypeVar("View")
+_WHOAMI = Message("GET", "/v1/whoami")
+
+
+class AsyncClient:
+    """Every call raises `ApiError` if it has no answer. A refused event is an answer.
+
+    A call fails over between the controllers for up to `timeout_s`. With `retry=False` it makes
+    one try.
+    """
+
+    def __init__(self, profile: Profile, *, timeout_s: float = 10.0, retry: bool = True) -> None:
+        self._link = Link(profile)
+        self._failover = Failover(profile.controllers, self._link.send)
+        self._timeout_s = timeout_s
+        self._retry = retry
+        self._calls = asyncio.Semaphore(MAX_CALLS)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._link.close()
+
+    async def warm(self) -> None:
+        """Connect to every controller and learn the leader, so that an event need not."""
+        await asyncio.gather(
+            *(
+                self._failover.attempt(address, _WHOAMI, WARM_S)
+                for address in self._failover.ranked()
+            )
+        )
+
+    async def call(self, request: api.Request) -> bytes:
+        """The answering view, as JSON."""
+        route = ROUTE_OF[type(request)]
+        message = encode(route, request)
+        if route.lane == "event":
+            return await self._send(route, message)
+        async with self._calls:
+            return await self._send(route, message)
+
+    async def _send(self, route: Route, message: Message) -> bytes:
+        failover, until = self._failover, loop_time() + self._timeout_s
+        if not self._retry:
+            outcome = await failover.attempt(failover.ranked()[0], message, self._timeout_s)
+            if isinstance(outcome, ApiError):
+                raise outcome
+            return outcome
+        if route.resend == "freely":
+            _, body = await failover.race(message, until, urgent=route.lane == "event")
+            return body
+        return await failover.in_turn(message, until, repeat=route.resend == "after_failure")
+
+    async def _view(self, request: api.Request, view: type[View]) -> View:
+        return msgspec.json.decode(await self.call(request), type=view)
+
+    async def whoami(self) -> Identity:
+        until = loop_time() + self._timeout_s
+        _, body = await self._failover.race(_WHOAMI, until, urgent=False)
+        return msgspec.json.decode(body, type=Identity)
+
+    async def submit_event(self, event: api.EventRequest) -> views.EventView:
+        """Set `start` for time lost to a failover to count against the deadline."""
+        return await self._view(api.SubmitEvent(event), views.EventView)
+
+    async def preview_event(self, event: api.EventRequest) -> views.Preview:
+        return await self._view(api.PreviewEvent(event), views.Preview)
+
+    async def amend_event(self, amendment: api.AmendEvent) -> views.Amendment:
+        return await self._view(amendment, views.Amendment)
+
+    async def cancel_event(self, id: str) -> views.EventView:
+        return await self._view(api.CancelEvent(id), views.EventView)
+
+    async def event(self, id: str) -> views.EventView:
+        return await self._view(api.GetEvent(id), views.EventView)
+
+    async def events(
+        self, *, prefix: str = "", offset: int = 0, limit: int = 100
+    ) -> Page[views.EventView]:
+        return await self._view(api.ListEvents(offset, limit, prefix), Page[views.EventView])
+
+    async def trace(self, id: str) -> views.Trace:
+        return await self._view(api.GetTrace(id), views.Trace)
+
+    async def offer(self, *, hall: str | None = None) -> views.Offer:
+        return await self._view(api.GetOffer(hall), views.Offer)
+
+    async def status(self) -> views.Status:
+        return await self._view(api.GetStatus(), views.Status)
+
+    async def power(self, *, seconds: int = 300, hall: str | None = None) -> list[views.Sample]:
+        return await self._view(api.GetPower(seconds, hall), list[views.Sample])
+
+    async def racks(self, *, hall: str | None = None) -> list[views.RackView]:
+        return await self._view(api.GetRacks(hall), list[views.RackView])
+
+    async def submit_job(
+        self, id: str, spec: JobSpec, servers: Sequence[str] = ()
+    ) -> views.JobView:
+        return await self._view(api.SubmitJob(id, spec, tuple(servers)), views.JobView)
+
+    async def job(self, id: str) -> views.JobView:
+        return await self._view(api.GetJob(id), views.JobView)
+
+    async def jobs(
+        self, *, state: str | None = None, affected: bool = False, offset: int = 0, limit: int = 100
+    ) -> Page[views.JobView]:
+        return await self._view(api.ListJobs(offset, limit, state, affected), Page[views.JobView])
+
+    async def job_log(self, id: str, *, rank: int = 0) -> views.JobLog:
+        return await self._view(api.GetLog(id, rank), views.JobLog)
+
+    async def cancel_job(self, id: str) -> views.JobView:
+        return await self._view(api.CancelJob(id), views.JobView)
+
+    async def finish_job(self, id: str) -> views.JobView:
+        return await self._view(api.FinishJob(id), views.JobView)
+
+    async def checkpoint_job(self, id: str) -> views.JobView:
+        return await self._view(api.CheckpointJob(id), views.JobView)
+
+    async def move_job(self, id: str, *, hall: str | None = None) -> views.JobView:
+        return await self._view(api.MoveJob(id, hall), views.JobView)
+
+    async def reserve_start(
+        self,
+        workload: str,
+        servers: int,
+        *,
+        pause: Literal["freeze", "never"] = "never",
+        time_limit_s: float | None = None,
+        shares: bool = False,
+    ) -> views.Reservation:
+        """Never sent twice, since each grant spends ramp budget."""
+        request = api.ReserveStart(workload, servers, pause, time_limit_s, shares)
+        return await self._view(request, views.Reservation)
+
+    async def report_occupancy(self, occupied: Sequence[api.Occupied]) -> views.Holds:
+        return await self._view(api.ReportOccupancy(tuple(occupied)), views.Holds)
+
+    async def nodes(
+        self,
+        *,
+        hall: str | None = None,
+        state: str | None = None,
+        offset: int = 0,
+        limit: int = 100,
+    ) -> Page[views.NodeView]:
+        return await self._view(api.ListNodes(offset, limit, hall, state), Page[views.NodeView])
+
+    async def drain_node(self, name: str, drain: bool = True) -> views.NodeView:
+        return await self._view(api.DrainNode(name, drain), views.NodeView)
+
+    async def declare_dead(self, name: str) -> views.NodeView:
+        return await self._view(api.DeclareDead(name), views.NodeView)
+
+    async def add_member(self, name: str, address: str) -> list[views.ControllerView]:
+        return await self._view(api.AddMember(name, address), list[views.ControllerView])
+
+    async def remove_member(self, name: str) -> list[views.ControllerView]:
+        return await self._view(api.RemoveMember(name), list[views.ControllerView])
+
+    async def audit(self, *, offset: int = 0, limit: int = 100) -> Page[views.AuditLine]:
+        return await self._view(api.ListAudit(offset, limit), Page[views.AuditLine])

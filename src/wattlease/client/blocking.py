@@ -1,0 +1,86 @@
+"""The client for programs without an event loop."""
+
+import asyncio
+import threading
+from collections.abc import Callable, Coroutine
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from wattlease.client.asynchronous import AsyncClient
+from wattlease.security.profile import Profile
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+
+def _blocking(
+    method: Callable[Concatenate[AsyncClient, Arguments], Coroutine[Any, Any, Result]],
+) -> Callable[Concatenate["Client", Arguments], Result]:
+    @wraps(method)
+    def call(self: "Client", /, *args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
+        return self._run(method(self._client, *args, **kwargs))
+
+    return call
+
+
+class Client:
+    """`AsyncClient`, run on a thread of its own. Any number of threads may share one."""
+
+    def __init__(self, profile: Profile, *, timeout_s: float = 10.0, retry: bool = True) -> None:
+        self._client = AsyncClient(profile, timeout_s=timeout_s, retry=retry)
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        if self._loop.is_closed():
+            return
+        self._run(self._client.close())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def _run(self, work: Coroutine[Any, Any, Result]) -> Result:
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            return future.result()
+        finally:
+            # After Ctrl-C the call must not go on retrying behind the caller's back.
+            future.cancel()
+
+    warm = _blocking(AsyncClient.warm)
+    call = _blocking(AsyncClient.call)
+    whoami = _blocking(AsyncClient.whoami)
+    submit_event = _blocking(AsyncClient.submit_event)
+    preview_event = _blocking(AsyncClient.preview_event)
+    amend_event = _blocking(AsyncClient.amend_event)
+    cancel_event = _blocking(AsyncClient.cancel_event)
+    event = _blocking(AsyncClient.event)
+    events = _blocking(AsyncClient.events)
+    trace = _blocking(AsyncClient.trace)
+    offer = _blocking(AsyncClient.offer)
+    status = _blocking(AsyncClient.status)
+    power = _blocking(AsyncClient.power)
+    racks = _blocking(AsyncClient.racks)
+    submit_job = _blocking(AsyncClient.submit_job)
+    job = _blocking(AsyncClient.job)
+    jobs = _blocking(AsyncClient.jobs)
+    job_log = _blocking(AsyncClient.job_log)
+    cancel_job = _blocking(AsyncClient.cancel_job)
+    finish_job = _blocking(AsyncClient.finish_job)
+    checkpoint_job = _blocking(AsyncClient.checkpoint_job)
+    move_job = _blocking(AsyncClient.move_job)
+    reserve_start = _blocking(AsyncClient.reserve_start)
+    report_occupancy = _blocking(AsyncClient.report_occupancy)
+    nodes = _blocking(AsyncClient.nodes)
+    drain_node = _blocking(AsyncClient.drain_node)
+    declare_dead = _blocking(AsyncClient.declare_dead)
+    add_member = _blocking(AsyncClient.add_member)
+    remove_member = _blocking(AsyncClient.remove_member)
+    audit = _blocking(AsyncClient.audit)

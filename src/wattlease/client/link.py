@@ -1,0 +1,118 @@
+"""One request to one controller, over kept-alive connections."""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+from urllib.parse import quote, urlencode
+
+import aiohttp
+import msgspec
+from msgspec import structs
+from yarl import URL
+
+from wattlease.api.errors import ApiError, Error
+from wattlease.api.routes import LEADER_HEADER, Route
+from wattlease.model.api import Request
+from wattlease.security.profile import Profile
+
+KEEP_ALIVE_S = 600.0
+
+
+class Message(NamedTuple):
+    method: str
+    target: str
+    body: bytes | None = None
+
+
+class Answer(NamedTuple):
+    outcome: bytes | ApiError
+    leader: str | None
+
+
+class NotConnectedError(ApiError):
+    """The request was certainly not sent."""
+
+
+def encode(route: Route, request: Request) -> Message:
+    fields: Mapping[str, Any] = structs.asdict(request)
+    for name in route.path_fields:
+        if not fields[name]:
+            raise ApiError("invalid", f"the {name} is empty")
+    rest = {name: value for name, value in fields.items() if name not in route.path_fields}
+    try:
+        path = route.path.format_map({name: _segment(fields[name]) for name in route.path_fields})
+        if route.has_body:
+            body = rest[route.body_field] if route.body_field else rest
+            return Message(route.method, path, msgspec.json.encode(body))
+        query = urlencode({name: _text(value) for name, value in rest.items() if value is not None})
+    except UnicodeError as error:
+        raise ApiError("invalid", "the request holds text that is not valid Unicode") from error
+    return Message(route.method, f"{path}?{query}" if query else path)
+
+
+def _segment(text: str) -> str:
+    # Dots are escaped so that an id of `..` is not taken for a step up.
+    return quote(text, safe="").replace(".", "%2E")
+
+
+def _text(value: object) -> str:
+    return str(value).lower() if isinstance(value, bool) else str(value)
+
+
+class Link:
+    def __init__(self, profile: Profile) -> None:
+        self._server_name = profile.server_name
+        self._headers = {
+            "Authorization": f"Bearer {profile.secret()}",
+            "Content-Type": "application/json",
+        }
+        self._tls = profile.tls()
+        self._session: aiohttp.ClientSession | None = None
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+            self._session = None
+
+    async def send(self, address: str, message: Message) -> Answer:
+        try:
+            async with self._open().request(
+                message.method,
+                URL(f"https://{address}{message.target}", encoded=True),
+                data=message.body,
+                server_hostname=self._server_name,
+                allow_redirects=False,
+            ) as response:
+                body = await response.read()
+        except aiohttp.ClientConnectorCertificateError as error:
+            reason = f"its certificate is not trusted: {error.certificate_error}"
+            return Answer(NotConnectedError("unavailable", reason), None)
+        except aiohttp.ClientConnectorError as error:
+            reason = f"cannot connect ({type(error.os_error).__name__})"
+            return Answer(NotConnectedError("unavailable", reason), None)
+        except (aiohttp.ClientError, OSError) as error:
+            return Answer(ApiError("unavailable", f"the connection broke: {error}"), None)
+        outcome = body if response.status == 200 else _error(response.status, body)
+        return Answer(outcome, response.headers.get(LEADER_HEADER))
+
+    def _open(self) -> aiohttp.ClientSession:
+        # A session binds to the running loop, so the constructor cannot make it.
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(
+                    ssl=self._tls, limit=0, keepalive_timeout=KEEP_ALIVE_S
+                ),
+                headers=self._headers,
+                timeout=aiohttp.ClientTimeout(total=None),
+                cookie_jar=aiohttp.DummyCookieJar(),
+            )
+        return self._session
+
+
+def _error(status: int, body: bytes) -> ApiError:
+    try:
+        error = msgspec.json.decode(body, type=Error)
+    except ValueError:
+        # Not the controller's own words: a proxy's, or the HTTP parser's.
+        text = f"HTTP {status}: {body[:200].decode(errors='replace')}"
+        return ApiError("unavailable" if status >= 500 else "invalid", text)
+    return ApiError(error.code, error.message)

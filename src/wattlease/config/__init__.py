@@ -1,0 +1,1 @@
+"""The site file, and quantities as people type them."""

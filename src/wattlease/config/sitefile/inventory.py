@@ -1,0 +1,98 @@
+"""The list of servers, in CSV as a spreadsheet saves it."""
+
+import csv
+import io
+import itertools
+import re
+import unicodedata
+from collections.abc import Iterator
+from pathlib import Path
+
+from wattlease.config.sitefile.document import SiteFileError, read_text
+from wattlease.config.sitefile.servers import Block, Roster
+from wattlease.model.site import Server
+
+DELIMITERS = ",;\t|"
+MAX_TITLE_ROWS = 30
+
+_REQUIRED = ("name", "type", "hall", "rack")
+_COLUMN_HEADED = {
+    **dict.fromkeys(("name", "server", "servername", "hostname", "node", "nodename"), "name"),
+    **dict.fromkeys(("type", "servertype"), "type"),
+    "hall": "hall",
+    "rack": "rack",
+    "host": "host",
+}
+
+Row = tuple[int, list[str]]
+"""A line number and the cells."""
+
+
+def read_inventory(path: Path, roster: Roster) -> list[Server]:
+    """The servers by hall, rack and name, so that sorting the sheet moves none to another relay."""
+    text = read_text(path)
+    delimiter, (header_line, header) = _find_header(path, text)
+    columns = _columns(header)
+    servers: list[Server] = []
+    for line, cells in _rows(path, text, delimiter, strict=True):
+        if line > header_line and any(cells) and cells != header:
+            try:
+                servers += roster.admit(_block(columns, cells))
+            except ValueError as error:
+                raise SiteFileError(path, line, str(error)) from error
+    if not servers:
+        raise SiteFileError(path, header_line, "no servers follow the header")
+    return sorted(servers, key=lambda server: (server.hall, server.rack, server.name))
+
+
+def _rows(path: Path, text: str, delimiter: str, strict: bool = False) -> Iterator[Row]:
+    """Unless `strict`, a quote that is never closed swallows every later row."""
+    lines = io.StringIO(text, newline="")
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=strict)
+    line = 1
+    try:
+        for cells in reader:
+            yield line, [unicodedata.normalize("NFC", cell).strip() for cell in cells]
+            line = reader.line_num + 1
+    except csv.Error as error:
+        raise SiteFileError(path, line, f"not valid CSV: {error}") from error
+
+
+def _columns(header: list[str]) -> list[str | None]:
+    return [_COLUMN_HEADED.get(re.sub(r"[\W_]", "", cell).lower()) for cell in header]
+
+
+def _find_header(path: Path, text: str) -> tuple[str, Row]:
+    """The row, and the delimiter, that give the most of the columns needed."""
+    candidates = (
+        (delimiter, row)
+        for delimiter in DELIMITERS
+        for row in itertools.islice(_rows(path, text, delimiter), MAX_TITLE_ROWS)
+    )
+    delimiter, (line, header) = max(
+        candidates,
+        key=lambda candidate: len(set(_columns(candidate[1][1])).intersection(_REQUIRED)),
+        default=(",", (1, [])),
+    )
+    columns = _columns(header)
+    if missing := [column for column in _REQUIRED if column not in columns]:
+        cause = f"the header must name the columns {', '.join(_REQUIRED)}; it lacks {missing[0]!r}"
+        raise SiteFileError(path, line, cause)
+    for column in filter(None, columns):
+        if columns.count(column) > 1:
+            both = [cell for cell, each in zip(header, columns, strict=True) if each == column]
+            raise SiteFileError(path, line, f"the columns {both} all give the {column}: keep one")
+    return delimiter, (line, header)
+
+
+def _block(columns: list[str | None], cells: list[str]) -> Block:
+    if any(cells[len(columns) :]):
+        raise ValueError("the row has more cells than the header: quote a cell that holds a comma")
+    given = dict(zip(columns, cells, strict=False))
+    for column in _REQUIRED:
+        if not given.get(column):
+            raise ValueError(f"the {column} is empty")
+    if re.search(r"\s", re.sub(r"\[.*?\]|,\s*", "", given["name"])):
+        raise ValueError(f"the name {given['name'][:80]!r} has a space in it")
+    host = given.get("host") or None
+    return Block(given["name"], given["type"], given["hall"], given["rack"], hosts=host)

@@ -1,0 +1,117 @@
+"""Reads a site file."""
+
+import re
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct, structs
+
+from wattlease.config.sitefile import rules
+from wattlease.config.sitefile.document import Document, SiteFileError
+from wattlease.config.sitefile.inventory import read_inventory
+from wattlease.config.sitefile.servers import Block, BlockError, Roster
+from wattlease.config.sitefile.tables import hint, read_table, read_tables
+from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
+from wattlease.model.timing import Ratings, Timing
+from wattlease.security.keys import roles
+
+SECTIONS = ("devices", "jobs", "store", "openadr", "slurm")
+"""Tables that are passed on as they are, to the code that uses them."""
+
+SectionCheck = Callable[[Site], object]
+"""Raises `ValueError`, best with the dotted key in its message."""
+
+_TABLES = ("server_types", "workloads", "servers", "controllers", "relays", "stores")
+_OTHER_KEYS = (*_TABLES, "ratings", "timing", *SECTIONS)
+
+
+class _Top(Struct):
+    name: str
+    format: Literal[1] = 1
+    inventory: str | None = None
+    ramp_mw_per_s: float | None = None
+    storage_gb_per_s: float | None = None
+
+
+def load(path: Path, checks: Mapping[str, SectionCheck] | None = None) -> Site:
+    """Raises `SiteFileError`. Each of `checks` is run if the file has the section of its name."""
+    document = Document(path)
+    top = _read_top(document)
+    site = _read_all_but_servers(document, top)
+    site = structs.replace(site, servers=_read_servers(document, top, site))
+    for place, cause in rules.breaches(site):
+        raise document.error(place, cause)
+    for section, check in (checks or {}).items():
+        if section in site.sections:
+            _check_section(document, section, check, site)
+    return site
+
+
+def load_for_server(path: Path, name: str) -> Site:
+    """The site as one server needs it: with no other server, and only its own two relays."""
+    site = load(path)
+    index = site.index_of.get(name)
+    if index is None:
+        raise SiteFileError(path, None, f"there is no server named {name!r}")
+    relay_named = {relay.name: relay for relay in site.relays}
+    relays = tuple(relay_named[relay] for relay in site.relays_of(index))
+    return structs.replace(site, servers=(site.servers[index],), relays=relays)
+
+
+def _read_top(document: Document) -> _Top:
+    known = (*_Top.__struct_fields__, *_OTHER_KEYS)
+    for key in document.root:
+        if key not in known:
+            raise document.error((key,), f"unknown key {key!r}: {hint(key, known)}")
+    plain = {key: value for key, value in document.root.items() if key not in _OTHER_KEYS}
+    return read_table(document, (), plain, _Top)
+
+
+def _read_all_but_servers(document: Document, top: _Top) -> Site:
+    root = document.root
+    sections = {key: root[key] for key in SECTIONS if key in root}
+    for key, table in sections.items():
+        if not isinstance(table, dict):
+            raise document.error((key,), f"{key} must be one table, headed [{key}]")
+    rates = {key: getattr(top, key) for key in ("ramp_mw_per_s", "storage_gb_per_s") if key in root}
+    return Site(
+        name=top.name,
+        server_types=read_tables(document, "server_types", ServerType),
+        workloads=read_tables(document, "workloads", Workload),
+        servers=(),
+        controllers=read_tables(document, "controllers", Controller),
+        relays=read_tables(document, "relays", Relay),
+        stores=read_tables(document, "stores", Store),
+        ratings=read_table(document, ("ratings",), root.get("ratings", {}), Ratings),
+        timing=read_table(document, ("timing",), root.get("timing", {}), Timing),
+        sections=sections,
+        **rates,
+    )
+
+
+def _read_servers(document: Document, top: _Top, site: Site) -> tuple[Server, ...]:
+    if not site.server_types:
+        raise document.error((), "there are no [[server_types]]")
+    roster = Roster(site.type_named, roles(site))
+    servers: list[Server] = []
+    for at, block in enumerate(read_tables(document, "servers", Block)):
+        try:
+            servers += roster.admit(block)
+        except BlockError as error:
+            raise document.error(("servers", at, error.key), str(error)) from error
+    if top.inventory is not None:
+        inventory = document.path.parent / top.inventory
+        if not inventory.is_file():
+            raise document.error(("inventory",), f"there is no file {str(inventory)!r}")
+        servers += read_inventory(inventory, roster)
+    return tuple(servers)
+
+
+def _check_section(document: Document, section: str, check: SectionCheck, site: Site) -> None:
+    try:
+        check(site)
+    except ValueError as error:
+        keys = re.search(rf"(?:\b{section}|\$)((?:\.[\w-]+)+)", str(error))
+        place = (section, *keys[1].split(".")[1:]) if keys else (section,)
+        raise document.error(place, str(error)) from error

@@ -1,0 +1,134 @@
+"""What must hold between a site's values. Each rule yields the place and cause of any breach."""
+
+import re
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+
+from wattlease.config.sitefile.document import Place
+from wattlease.config.sitefile.hosts import check_name
+from wattlease.config.sitefile.servers import check_label
+from wattlease.config.sitefile.tables import hint
+from wattlease.model.site import SERVERS_PER_RELAY, Site
+from wattlease.system import addresses
+
+MAX_CONTROLLERS = 7
+MAX_PEAK_W = 1e6
+
+_DAEMONS = ("controllers", "relays", "stores")
+
+Breaches = Iterator[tuple[Place, str]]
+
+
+def breaches(site: Site) -> Breaches:
+    for rule in (_names, _addresses, _server_types, _workloads, _counts, _rates, _timing):
+        yield from rule(site)
+
+
+def warnings(site: Site) -> Iterator[str]:
+    """What is allowed, for trials and changes, but no way to run a site."""
+    if len(site.controllers) not in (3, 5):
+        yield f"there are {len(site.controllers)} controllers: run 3 or 5"
+    if len(site.stores) < 3:
+        yield "with 2 stores, no checkpoint can be acknowledged while one is down: run 3 or more"
+    for key in _DAEMONS:
+        nodes = getattr(site, key)
+        if len({addresses.split(node.address)[0] for node in nodes}) < len(nodes):
+            yield f"some {key} share a host, and so fail together"
+
+
+def _attempt(place: Place, check: Callable[..., object], *arguments: object) -> Breaches:
+    try:
+        check(*arguments)
+    except ValueError as error:
+        yield place, str(error)
+
+
+def _names(site: Site) -> Breaches:
+    yield from _attempt(("name",), check_label, "site's name", site.name)
+    for keys in (("server_types",), ("workloads",), _DAEMONS):
+        seen: set[str] = set()
+        for key in keys:
+            for at, entry in enumerate(getattr(site, key)):
+                place = (key, at, "name")
+                yield from _attempt(place, check_label, "name", entry.name)
+                if len(keys) > 1:
+                    yield from _attempt(place, check_name, entry.name)
+                if entry.name.lower() in seen:
+                    yield place, f"the name {entry.name!r} is used twice"
+                seen.add(entry.name.lower())
+
+
+def _addresses(site: Site) -> Breaches:
+    user_of: dict[str, str] = {}
+    fields = [(key, "address") for key in _DAEMONS]
+    for key, field in (*fields, ("controllers", "api")):
+        for at, node in enumerate(getattr(site, key)):
+            place, address = (key, at, field), getattr(node, field)
+            yield from _attempt(place, addresses.split, address)
+            if address.startswith(("0.0.0.0:", "[::]:")):
+                yield place, f"{address} is no address at which others can reach {node.name}"
+            if address in user_of:
+                yield place, f"{address} is already used by {user_of[address]}"
+            user_of[address] = node.name
+    for at, store in enumerate(site.stores):
+        if store.hall is not None:
+            yield from _attempt(("stores", at, "hall"), check_label, "hall", store.hall)
+
+
+def _server_types(site: Site) -> Breaches:
+    for at, kind in enumerate(site.server_types):
+        rising = ["off_w", "idle_w", "min_cap_w", "safe_cap_w", "peak_w"]
+        given = [(key, watts) for key in rising if (watts := getattr(kind, key)) is not None]
+        for (low, low_w), (high, high_w) in pairwise(given):
+            if high_w < low_w:
+                yield (
+                    ("server_types", at, high),
+                    f"{high} ({high_w:g} W) is below {low} ({low_w:g} W)",
+                )
+        if not kind.idle_w < kind.peak_w <= MAX_PEAK_W:
+            yield ("server_types", at, "peak_w"), "peak_w must be above idle_w, and 1 MW at most"
+
+
+def _workloads(site: Site) -> Breaches:
+    for at, workload in enumerate(site.workloads):
+        place, kind = ("workloads", at), site.type_named.get(workload.server_type)
+        if kind is None:
+            cause = f"unknown server type {workload.server_type!r}"
+            yield (*place, "server_type"), f"{cause}: {hint(workload.server_type, site.type_named)}"
+        elif not kind.idle_w < workload.busy_w <= kind.peak_w:
+            span = f"{kind.name}'s idle_w ({kind.idle_w:g} W) and peak_w ({kind.peak_w:g} W)"
+            yield (*place, "busy_w"), f"busy_w ({workload.busy_w:g} W) must lie between {span}"
+        if workload.swing >= 1:
+            yield (*place, "swing"), 'swing is a share below 1, like 0.03 or "3%"'
+        if workload.swing_period_s == 0:
+            yield (*place, "swing_period_s"), "swing_period_s must be above 0"
+
+
+def _counts(site: Site) -> Breaches:
+    if not site.servers:
+        yield (), "there are no servers: add [[servers]] or an inventory"
+    if not site.workloads:
+        yield (), "there are no [[workloads]], and every job names one"
+    if not 1 <= len(site.controllers) <= MAX_CONTROLLERS:
+        yield ("controllers",), f"there are {len(site.controllers)} [[controllers]]: run 3 or 5"
+    needed = max(2, -(-len(site.servers) // SERVERS_PER_RELAY))
+    if len(site.relays) < needed:
+        cause = f"{len(site.servers)} servers need {needed} [[relays]], not {len(site.relays)}"
+        yield ("relays",), f"{cause}: at least two, and one for every {SERVERS_PER_RELAY} servers"
+    if len(site.stores) < 2:
+        yield ("stores",), "a checkpoint is kept on two machines: add [[stores]], 3 or more"
+
+
+def _rates(site: Site) -> Breaches:
+    for key in ("ramp_mw_per_s", "storage_gb_per_s"):
+        if getattr(site, key) == 0:
+            yield (key,), f"{key} must be above 0"
+    for key in ("cap_fail_rate", "cap_stuck_share", "meter_noise", "meter_bias"):
+        if getattr(site.ratings, key) >= 1:
+            yield ("ratings", key), f'{key} is a share below 1, like 0.03 or "3%"'
+
+
+def _timing(site: Site) -> Breaches:
+    for _, cause in _attempt((), site.timing.check, site.ratings):
+        named = re.match(r"timing\.(\w+)", cause)
+        yield ("timing", named[1] if named else "lease_s"), f"unsafe timing: {cause}"

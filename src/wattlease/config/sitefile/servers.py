@@ -1,0 +1,111 @@
+"""Collects a site's servers from tables and inventory rows, and checks each as it comes."""
+
+import sys
+from collections.abc import Collection
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from wattlease.config.sitefile import hosts
+from wattlease.config.sitefile.tables import hint
+from wattlease.model.site import Server
+
+MAX_LABEL_LENGTH = 100
+
+
+class Block(Struct, frozen=True):
+    """Servers of one type in one hall: a `[[servers]]` table, or a row of the inventory."""
+
+    names: str
+    type: str
+    hall: str
+    rack: str | None = None
+    rack_size: Annotated[int, Meta(ge=1)] = 20
+    """Without `rack`, each run of this many servers is a rack, named after its first."""
+    hosts: str | None = None
+
+
+class BlockError(ValueError):
+    def __init__(self, key: str, cause: str) -> None:
+        super().__init__(cause)
+        self.key = key
+
+
+def check_label(what: str, label: str) -> None:
+    if "\N{REPLACEMENT CHARACTER}" in label:
+        raise ValueError(
+            f"the {what} {label!r} has a byte that is not UTF-8: save the file as UTF-8"
+        )
+    if not (0 < len(label) <= MAX_LABEL_LENGTH and label.isprintable() and label == label.strip()):
+        raise ValueError(
+            f"the {what} {label[:MAX_LABEL_LENGTH]!r} must be 1 to {MAX_LABEL_LENGTH} printable "
+            "characters, with no space at either end"
+        )
+
+
+class Roster:
+    def __init__(self, types: Collection[str], other_nodes: Collection[str]) -> None:
+        self._types = types
+        # Host names ignore case, so two that differ only in it are one machine listed twice.
+        self._taken = {name.lower() for name in other_nodes}
+        self._halls: dict[str, str] = {}
+
+    def admit(self, block: Block) -> list[Server]:
+        """The block's servers. Raises `BlockError`."""
+        key = "type"
+        try:
+            kind = self._type(block.type)
+            key = "hall"
+            hall = self._hall(block.hall)
+            key = "names"
+            names = self._names(block.names)
+            key = "rack"
+            racks = _racks(block, names)
+            key = "hosts"
+            addresses = _hosts(block.hosts, names)
+        except ValueError as error:
+            raise BlockError(key, str(error)) from error
+        rows = zip(names, racks, addresses, strict=True)
+        return [Server(name, kind, hall, rack, host) for name, rack, host in rows]
+
+    def _type(self, name: str) -> str:
+        if name not in self._types:
+            raise ValueError(f"unknown server type {name[:80]!r}: {hint(name, self._types)}")
+        return sys.intern(name)
+
+    def _hall(self, hall: str) -> str:
+        check_label("hall", hall)
+        first = self._halls.setdefault(hall.casefold().replace(" ", ""), hall)
+        if first != hall:
+            raise ValueError(f"the hall {hall!r} is spelled {first!r} further up")
+        return first
+
+    def _names(self, text: str) -> list[str]:
+        names = hosts.expand(text)
+        for name in names:
+            hosts.check_name(name)
+            if name.lower() in self._taken:
+                raise ValueError(f"the name {name!r} is used twice")
+            self._taken.add(name.lower())
+        if len(self._taken) > hosts.MAX_SERVERS:
+            raise ValueError(f"a site has at most {hosts.MAX_SERVERS} nodes")
+        return names
+
+
+def _racks(block: Block, names: list[str]) -> list[str]:
+    if block.rack is None:
+        return [names[at - at % block.rack_size] for at in range(len(names))]
+    check_label("rack", block.rack)
+    return [sys.intern(block.rack)] * len(names)
+
+
+def _hosts(text: str | None, names: list[str]) -> list[str]:
+    if text is None:
+        return names
+    found = hosts.expand(text)
+    if len(found) not in (1, len(names)):
+        raise ValueError(f"there are {len(found)} hosts for {len(names)} names")
+    for host in found:
+        if not hosts.HOST.fullmatch(host):
+            raise ValueError(f"{host[:80]!r} is not a host name or an IP address")
+    return found * (len(names) // len(found))

@@ -1,0 +1,1 @@
+"""Where checkpoints' copies are, and their repair."""

@@ -1,0 +1,154 @@
+"""Bringing shards back to two copies.
+
+A lost store's shards are copied to all the others, not back to it alone, so that the repair runs
+at the whole site's bandwidth.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable
+from random import Random
+
+from msgspec import Struct
+
+from wattlease.control.copies.census import COPIES, Census
+from wattlease.control.copies.store_link import LIVE_S, Link
+from wattlease.model.copies import Fetch, Fetched, Relocation, ToStore
+from wattlease.model.jobs import Shard, ShardKey
+
+FETCHES_PER_STORE = 4
+RESEND_S = 1.0
+RETRY_S = 2.0
+LOOKS_PER_TICK = 500
+LOOKS_PER_ANSWER = 16
+
+
+class _Attempt(Struct):
+    order: Fetch
+    target: Link
+    boot: int | None
+    due_at: float
+    """When to repeat the order or, once the copy is made, the relocation."""
+
+    def stands(self, now: float) -> bool:
+        return self.target.boot == self.boot and not self.target.silent(now)
+
+
+class Repairs:
+    """Each shard in `_wanted` is in exactly one of the four stages below it."""
+
+    def __init__(
+        self,
+        census: Census,
+        links: dict[str, Link],
+        send: Callable[[str, ToStore], None],
+        relocate: Callable[[list[Relocation]], None],
+        rng: Random,
+    ) -> None:
+        self._census = census
+        self._links = links
+        self._send = send
+        self._relocate = relocate
+        self._rng = rng
+        self._yielding = False
+        self._load: dict[str, int] = {}
+        self._wanted: set[ShardKey] = set()
+        self._queue: deque[ShardKey] = deque()
+        self._resting: deque[tuple[float, ShardKey]] = deque()
+        self._fetching: dict[ShardKey, _Attempt] = {}
+        self._landed: dict[ShardKey, _Attempt] = {}
+
+    def want(self, keys: Iterable[ShardKey]) -> None:
+        for key in keys:
+            if key not in self._wanted:
+                self._wanted.add(key)
+                self._queue.append(key)
+
+    def tick(self, now: float, yielding: bool) -> None:
+        self._yielding = yielding
+        for _ in range(LOOKS_PER_TICK):
+            if not self._resting or self._resting[0][0] > now:
+                break
+            self._queue.append(self._resting.popleft()[1])
+        self._chase_fetches(now)
+        self._propose(now)
+        self._begin(LOOKS_PER_TICK, now)
+
+    def fetched(self, store: str, answer: Fetched, now: float) -> None:
+        key = answer.key
+        attempt = self._fetching.get(key)
+        if attempt is None or (attempt.target.name, attempt.boot) != (store, answer.boot):
+            return
+        self._end_fetch(key)
+        if answer.held:
+            self._census.found(store, key)
+            attempt.due_at = now
+            self._landed[key] = attempt
+        else:
+            self._resting.append((now + RETRY_S, key))
+        self._begin(LOOKS_PER_ANSWER, now)
+
+    def _end_fetch(self, key: ShardKey) -> None:
+        self._load[self._fetching.pop(key).target.name] -= 1
+
+    def _short(self, key: ShardKey) -> Shard | None:
+        shard = self._census.shard(key)
+        return shard if shard and len(self._census.holders(key, shard)) < COPIES else None
+
+    def _chase_fetches(self, now: float) -> None:
+        for key, attempt in list(self._fetching.items()):
+            if not attempt.stands(now) or self._short(key) is None:
+                self._end_fetch(key)
+                self._queue.append(key)
+            elif now >= attempt.due_at:
+                attempt.due_at = now + RESEND_S
+                self._send(attempt.target.name, attempt.order)
+
+    def _propose(self, now: float) -> None:
+        relocations = []
+        for key, attempt in list(self._landed.items()):
+            shard, target = self._short(key), attempt.target.name
+            if shard is None or target in shard.stores or not attempt.stands(now):
+                del self._landed[key]
+                self._queue.appendleft(key)
+            elif now >= attempt.due_at:
+                attempt.due_at = now + RETRY_S
+                best = dict.fromkeys([*self._census.holders(key, shard), target, *shard.stores])
+                relocations.append(Relocation(key, tuple(best)[:COPIES]))
+        if relocations:
+            self._relocate(relocations)
+
+    def _begin(self, looks: int, now: float) -> None:
+        live = [link for link in self._links.values() if link.heard_within(LIVE_S, now)]
+        for _ in range(min(looks, len(self._queue))):
+            key = self._queue.popleft()
+            shard = self._short(key)
+            if shard is None:
+                self._wanted.discard(key)
+            elif self._yielding or not self._order(key, shard, live, now):
+                self._queue.append(key)
+
+    def _order(self, key: ShardKey, shard: Shard, live: list[Link], now: float) -> bool:
+        if len(self._landed) >= LOOKS_PER_TICK:
+            return False
+        holders = self._census.holders(key, shard)
+        target = self._target(holders, live)
+        if target is None:
+            return False
+        # A store that the log no longer names may still have the last copy.
+        others = [link.name for link in live if link is not target]
+        sources = tuple(sorted(others, key=lambda name: name not in holders))
+        order = Fetch(key, shard.size, shard.digest, sources)
+        self._fetching[key] = _Attempt(order, target, target.boot, now + RESEND_S)
+        self._load[target.name] = self._load.get(target.name, 0) + 1
+        self._send(target.name, order)
+        return True
+
+    def _target(self, holders: list[str], live: list[Link]) -> Link | None:
+        halls = {self._links[name].hall for name in holders if name in self._links} - {None}
+        able = [link for link in live if link.has_room and link.name not in holders]
+        apart = [link for link in able if link.hall not in halls] or able
+        free = [link for link in apart if self._load.get(link.name, 0) < FETCHES_PER_STORE]
+        # Ties fall at random, so that a store which keeps failing is not asked for ever.
+        return min(
+            free, key=lambda link: self._load.get(link.name, 0) + self._rng.random(), default=None
+        )

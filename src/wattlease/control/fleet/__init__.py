@@ -1,0 +1,1 @@
+"""The servers: what they are, what runs on them, and what they draw."""

@@ -1,0 +1,177 @@
+"""The ledger's jobs and servers as arrays. Every replica keeps it, so a new leader starts warm."""
+
+from collections.abc import Iterable
+from functools import cached_property
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
+from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.fleet.traits import Traits, traits_of
+from wattlease.ledger.records import Job
+from wattlease.ledger.state import Ledger
+
+
+class Gangs:
+    """The placed jobs, numbered from 0. One more row, the last, stands for no job."""
+
+    def __init__(self, head: Ints) -> None:
+        self.head = head.copy()
+        self.heads = np.flatnonzero(head == np.arange(len(head)))
+        self.count = len(self.heads)
+        rows = np.full(len(head) + 1, self.count)
+        rows[self.heads] = np.arange(self.count)
+        self.row = rows[head]
+        self.size = self.sum(np.ones(len(head), bool))
+
+    def sum(self, values: Floats | Mask) -> Floats:
+        return sum_by(self.row, values, self.count + 1)[:-1]
+
+    def tally(self, servers: Mask) -> Ints:
+        """How many of each job's servers these are. Quick when they are few."""
+        return np.bincount(self.row[servers], minlength=self.count + 1)[:-1]
+
+    def spread(self, values: Floats, empty: float = 0.0) -> Floats:
+        return np.append(values, empty).astype(np.float32)[self.row]
+
+    def servers(self, jobs: Mask) -> Mask:
+        return np.append(jobs, False)[self.row]
+
+
+class Roster:
+    """Each array has one element a server, which describes the job on it."""
+
+    def __init__(self, inventory: Inventory, ledger: Ledger) -> None:
+        self.inventory = inventory
+        self.ledger = ledger
+        count = inventory.count
+        self.head = np.full(count, -1)
+        self.number = np.zeros(count, int)
+        self.token = np.zeros(count, np.uint32)
+        self.workload = np.zeros(count, int)
+        self.weight = np.zeros(count)
+        self.full_speed = np.zeros(count, bool)
+        self.pausable = np.zeros(count, bool)
+        self.movable = np.zeros(count, bool)
+        self.parkable = np.zeros(count, bool)
+        self.pause_s = np.zeros(count, np.float32)
+        self.save_s = np.zeros(count)
+        self.checkpoint_gb = np.zeros(count)
+        self.ends_s = np.full(count, NEVER)
+        """When its time limit ends it, on the calendar."""
+        self.unregistered = np.zeros(count, bool)
+        """It is busy with no job of the ledger's, and stands as a job of its own, numbered 0."""
+        self.checkpoint_every_s = np.zeros(count)
+        self.checkpoint_due = np.full(count, NEVER)
+        self.unparked = np.zeros(count, bool)
+        self.leaving = np.zeros(count, bool)
+        self.stopping = np.zeros(count, bool)
+        self.asleep = np.zeros(count, bool)
+        self.confirmed_off = np.zeros(count, bool)
+        self.waking = np.zeros(count, bool)
+        self.withdrawn = np.zeros(count, bool)
+        self.dead = np.zeros(count, bool)
+        self.waiting: dict[int, Job] = {}
+        self.interrupted: dict[int, Job] = {}
+        """Those of the waiting that have run before."""
+        self.adopting: dict[int, Job] = {}
+        """Those of the waiting that another scheduler has started."""
+        self.departing: dict[int, Job] = {}
+        self._misfits: dict[int, str] = {}
+        """Placed jobs that name what the site file lacks. A later entry may yet end them."""
+        self.servers_of: dict[int, list[int]] = {}
+        for job in ledger.state.jobs.values():
+            self.job_changed(job)
+        self.servers_changed([*ledger.state.asleep, *ledger.state.service])
+
+    @cached_property
+    def gangs(self) -> Gangs:
+        return Gangs(self.head)
+
+    def job_on(self, server: int) -> Job | None:
+        return self.ledger.state.jobs.get(int(self.number[server]))
+
+    def check(self) -> None:
+        """Raise `ValueError` if the ledger, now up to date, uses what the site file lacks."""
+        misfits = list(self._misfits.values())
+        for name, event in self.ledger.open_events.items():
+            if event.request.hall not in (None, *self.inventory.hall_index):
+                misfits.append(f"event {name!r} uses hall {event.request.hall!r}")
+        if misfits:
+            raise ValueError(
+                f"{misfits[0]}, which the site file no longer lists: put it back until that is over"
+            )
+
+    def job_changed(self, job: Job) -> None:
+        waits = job.state in ("queued", "parked")
+        for jobs, belongs in (
+            (self.waiting, waits),
+            (self.interrupted, waits and job.token and not job.spec.external),
+            (self.adopting, waits and job.spec.external),
+            (self.departing, job.state in ("leaving", "stopping")),
+        ):
+            if belongs:
+                jobs[job.number] = job
+            else:
+                jobs.pop(job.number, None)
+        if not job.placed:
+            self._misfits.pop(job.number, None)
+            self._vacate(job)
+            return
+        if not (servers := self.servers_of.get(job.number) or self._occupy(job)):
+            return
+        self.leaving[servers] = job.state == "leaving"
+        self.stopping[servers] = job.state == "stopping"
+        if job.spec.time_limit_s and job.started_at and not job.spec.external:
+            self.ends_s[servers] = job.started_at.timestamp() + job.spec.time_limit_s + job.lent_s
+        if job.spec.checkpoint != "none" and job.checkpoint_at is not None:
+            due = job.checkpoint_at.timestamp() + job.spec.checkpoint_every_s
+            self.checkpoint_due[servers[0]] = due
+
+    def set_unregistered(self, busy: Mask) -> None:
+        changed = np.flatnonzero(busy != self.unregistered)
+        if len(changed):
+            self.unregistered = busy.copy()
+            self.head[changed] = np.where(busy[changed], changed, -1)
+            self.workload[changed] = len(self.inventory.site.workloads)
+            self._describe(changed, Traits())
+
+    def servers_changed(self, names: Iterable[str]) -> None:
+        state, index_of = self.ledger.state, self.inventory.site.index_of
+        for name in names:
+            if (server := index_of.get(name)) is not None:
+                self.asleep[server] = name in state.asleep
+                self.confirmed_off[server] = state.asleep.get(name) == "off"
+                self.waking[server] = state.asleep.get(name) == "waking"
+                self.withdrawn[server] = name in state.service
+                self.dead[server] = state.service.get(name) == "dead"
+
+    def _occupy(self, job: Job) -> list[int]:
+        inventory, spec = self.inventory, job.spec
+        try:
+            servers = [inventory.site.index_of[name] for name in job.servers]
+            workload = inventory.workload_index[spec.workload]
+        except KeyError as missing:
+            self._misfits[job.number] = f"job {job.id!r} uses {missing}"
+            return []
+        self.servers_of[job.number] = servers
+        at = servers[0] if len(servers) == 1 else np.array(servers)
+        self.head[at], self.number[at], self.token[at] = servers[0], job.number, job.token
+        self.unparked[at] = job.why == "parked"
+        self.workload[at], self.unregistered[at] = workload, False
+        self.checkpoint_every_s[at] = spec.checkpoint_every_s
+        self._describe(at, traits_of(spec, inventory.site))
+        return servers
+
+    def _vacate(self, job: Job) -> None:
+        if (servers := self.servers_of.pop(job.number, None)) is None:
+            return
+        at = servers[0] if len(servers) == 1 else np.array(servers)
+        self.head[at], self.checkpoint_due[at], self.ends_s[at] = -1, NEVER, NEVER
+        self.number[at] = self.token[at] = self.leaving[at] = self.stopping[at] = 0
+        self._describe(at, Traits())
+
+    def _describe(self, at: int | Ints, traits: Traits) -> None:
+        for name, value in zip(Traits._fields, traits, strict=True):
+            getattr(self, name)[at] = value
+        self.__dict__.pop("gangs", None)

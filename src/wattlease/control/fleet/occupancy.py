@@ -1,0 +1,77 @@
+"""Load that belongs to no job in the ledger: seen by a meter, or reported by another scheduler."""
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
+from wattlease.control.fleet.allocations import Roster
+from wattlease.control.fleet.state import Fleet
+from wattlease.model.api import ReportOccupancy
+from wattlease.model.timing import LeaseTime
+
+WARM_SHARE = 0.05
+WARM_SIGMAS = 6.0
+"""A server is busy if it draws that share above idle, beyond its meter's bias and noise."""
+TAKEN_SHARE = 0.25
+"""It gets no job once it is this far from idle to its lowest cap. Less may be a wrong `idle_w`."""
+LULL_S = 30.0
+"""A job can be quiet for a while, so a server that was busy counts as busy for this long."""
+MISSED_POLLS = 3
+POLL_SLACK_S = 2.0
+
+
+class Occupancy:
+    def __init__(self, roster: Roster, fleet: Fleet) -> None:
+        self._roster = roster
+        self._fleet = fleet
+        self._inventory = inventory = roster.inventory
+        ratings = inventory.site.ratings
+        error = ratings.meter_bias + WARM_SIGMAS * ratings.meter_noise
+        self._busy_w = inventory.idle_w * (1 + WARM_SHARE + error)
+        self._taken_w = inventory.idle_w + TAKEN_SHARE * (inventory.min_cap_w - inventory.idle_w)
+        self._ours_at = np.full(inventory.count, LONG_AGO)
+        self._first_hot_at = np.full(inventory.count, NEVER)
+        self._busy_until = np.full(inventory.count, LONG_AGO)
+        self._reported = np.zeros(inventory.count, bool)
+        self._reported_at = LONG_AGO
+        self.ends_at: Floats = np.full(inventory.count, NEVER)
+        """By server: when the other scheduler's time limits will have emptied it."""
+
+    def hear(self, report: ReportOccupancy, now: LeaseTime) -> None:
+        index_of = self._inventory.site.index_of
+        self._reported[:], self._reported_at = False, now
+        ends_at = np.full(self._inventory.count, -NEVER)
+        for occupied in report.occupied:
+            at = [index_of[name] for name in occupied.servers if name in index_of]
+            end = NEVER if occupied.left_s is None else now + occupied.left_s
+            self._reported[at], ends_at[at] = True, np.maximum(ends_at[at], end)
+        self.ends_at = np.where(self._reported, ends_at, NEVER)
+
+    def scheduler_silent(self, now: LeaseTime) -> bool:
+        poll_s = self._inventory.scheduler_poll_s
+        return poll_s is not None and now - self._reported_at > MISSED_POLLS * poll_s + POLL_SLACK_S
+
+    def hot(self) -> Mask:
+        """The servers whose last reading is above idle."""
+        return np.greater(self._fleet.readings["draw_w"], self._busy_w)
+
+    def taken(self) -> Mask:
+        """The servers that have a job, or so much other load that they must not be given one."""
+        loud = self._reported | (self._fleet.readings["draw_w"] > self._taken_w)
+        return (self._roster.number != 0) | (self._roster.unregistered & loud)
+
+    def unregistered(self, off: Mask, now: LeaseTime) -> Mask:
+        readings, ratings = self._fleet.readings, self._inventory.site.ratings
+        heard = readings["heard"]
+        ours = (self._roster.number != 0) | (readings["token"] != 0)
+        np.copyto(self._ours_at, now, where=ours)
+        vacant = ~ours & ~off
+        # A meter goes on showing a job for a moment after it has gone.
+        lag_s = ratings.pause_settle_s + ratings.cap_check_s
+        hot = vacant & self.hot() & (heard > self._ours_at + lag_s)
+        first = np.flatnonzero(hot & (self._first_hot_at == NEVER))
+        self._first_hot_at[first] = heard[first]
+        # That may be so of one that went before this leader came, so a lull is allowed only later.
+        sure = np.flatnonzero(hot & (heard > self._first_hot_at + lag_s))
+        self._busy_until[sure] = heard[sure] + LULL_S
+        reported = self._reported & ((heard == LONG_AGO) | (not self.scheduler_silent(now)))
+        return vacant & ((heard < self._busy_until) | hot | reported)

@@ -1,0 +1,105 @@
+"""Learning what jobs really draw, and how much a cap really slows them."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
+from wattlease.control.fleet.allocations import Roster
+from wattlease.control.fleet.inventory import Inventory
+from wattlease.model.leases import MEAN_SAMPLES
+from wattlease.model.site import Workload
+from wattlease.model.timing import LeaseTime
+
+PRIOR_WEIGHT = 0.02
+"""The declared slowdown counts as much as one job seen at 87% of its power."""
+PROBE_S = 10.0
+PROBE_VALUE_SHARE = 0.05
+MEMORY = 0.9
+SLOWDOWN_RANGE = (0.01, 3.0)
+UNREGISTERED = Workload("", "", busy_w=1e9, slowdown=0.5)
+"""Load that belongs to no known job may want its server's peak."""
+
+
+class Profiles:
+    def __init__(self, inventory: Inventory) -> None:
+        self._inventory = inventory
+        workloads = (*inventory.site.workloads, UNREGISTERED)
+        self._declared_w = np.array([each.busy_w for each in workloads])
+        self.busy_w = self._declared_w.copy()
+        self.swing = np.array([each.swing for each in workloads])
+        self.swing_period_s = np.array([each.swing_period_s for each in workloads])
+        self._slow = self.swing_period_s > MEAN_SAMPLES * inventory.site.timing.renew_s
+        self._slow &= self.swing > 0
+        self._declared = np.array([each.slowdown for each in workloads])
+        self._products = np.zeros(len(self._declared))
+        self._squares = np.zeros(len(self._declared))
+        self.slowdown = self._declared.copy()
+        self._probed_since = np.full(len(self._declared), NEVER)
+
+    def new_span_w(self, workload: int) -> tuple[float, float]:
+        """The least and most that a job draws a server, until it has been watched."""
+        want_w, swing = max(self._declared_w[workload], self.busy_w[workload]), self.swing[workload]
+        return want_w * (1 - swing), want_w * (1 + swing)
+
+    def want_w(self, roster: Roster, readings: NDArray[np.void], measured: Mask) -> Floats:
+        """Each job's mean draw a server with no cap.
+
+        A job is taken to be like the rest of its workload unless it differs by more than a swing
+        or a meter's bias explains. That keeps noise out of the plan, so that it does not flap.
+        Until it has been watched through a whole swing, its phase is unknown: it is then taken to
+        be as declared, as far as the readings allow.
+        """
+        gangs, kinds = roster.gangs, len(self.busy_w)
+        workload = roster.workload[gangs.heads]
+        swing, slow = self.swing[workload], self._slow[workload]
+        seen = gangs.sum(measured)
+        mean_w, peak_w, watched_s = (
+            gangs.sum(readings[name] * measured) / np.maximum(seen, 1)
+            for name in ("want_w", "peak_w", "watched_s")
+        )
+        # An agent's mean follows a slow swing up and down, so only its peak tells anything.
+        seen_w = np.where(slow, peak_w / (1 + swing), mean_w)
+        whole = (seen > 0) & ((watched_s >= self.swing_period_s[workload]) | (swing == 0))
+        pool = sum_by(workload, seen * whole, kinds)
+        pooled_w = sum_by(workload, seen * whole * seen_w, kinds) / np.maximum(pool, 1)
+        self.busy_w = np.where(pool > 0, pooled_w, self.busy_w)
+
+        usual_w, bias = self.busy_w[workload], 2 * self._inventory.site.ratings.meter_bias
+        apart = np.abs(seen_w - usual_w) > usual_w * (swing * ~slow + bias)
+        declared_w = np.maximum(self._declared_w[workload], usual_w)
+        most_w = mean_w / np.maximum(1 - swing, 0.1)
+        refuted = np.where(slow, peak_w, mean_w) > declared_w * (1 + swing + bias)
+        refuted |= ~slow & (seen > 0) & (most_w * (1 + bias) < declared_w)
+        unsure_w = np.where(refuted, np.maximum(most_w, seen_w), declared_w)
+        return np.where(whole, np.where(apart, seen_w, usual_w), unsure_w)
+
+    def probes(self, roster: Roster, able: Mask, now: LeaseTime) -> Mask:
+        """One cheap job of each unmeasured workload, to be capped for a few seconds.
+
+        A workload that is declared to suffer much from a cap would never get one, and so the
+        declaration would never be corrected.
+        """
+        gangs = roster.gangs
+        probes = np.zeros(gangs.count, bool)
+        unknown = np.flatnonzero((self._squares == 0) & (now < self._probed_since + PROBE_S))
+        if not len(unknown):
+            return probes
+        value, workload = roster.weight[gangs.heads] * gangs.size, roster.workload[gangs.heads]
+        able = able & (value < PROBE_VALUE_SHARE * value.sum())
+        for kind in unknown:
+            if len(rows := np.flatnonzero(able & (workload == kind))):
+                probes[rows[np.argmin(value[rows])]] = True
+                self._probed_since[kind] = min(self._probed_since[kind], now)
+        return probes
+
+    def learn_slowdown(self, roster: Roster, share: Floats, speed: Floats, usable: Mask) -> None:
+        """Fit speed = share ** slowdown for each workload, from one figure a job."""
+        chosen = np.flatnonzero(usable & (speed > 0.01) & (share > 0.01) & (share < 0.98))
+        if not len(chosen):
+            return
+        workload = roster.workload[roster.gangs.heads[chosen]]
+        x, y = np.log(share[chosen]), np.log(speed[chosen])
+        self._products = MEMORY * self._products + sum_by(workload, x * y, len(self._declared))
+        self._squares = MEMORY * self._squares + sum_by(workload, x * x, len(self._declared))
+        fitted = (self._products + PRIOR_WEIGHT * self._declared) / (self._squares + PRIOR_WEIGHT)
+        self.slowdown = np.clip(fitted, *SLOWDOWN_RANGE)

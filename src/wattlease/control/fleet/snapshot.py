@@ -1,0 +1,178 @@
+"""The fleet at one moment, and the most that it can draw later. Levels are means over a swing."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.fleet.allocations import Gangs, Roster
+from wattlease.control.fleet.descent import (
+    Draws,
+    cap_course,
+    failure_margin_w,
+    meter_margin_w,
+    pause_course,
+    swing_margin_w,
+)
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.fleet.profiles import Profiles
+from wattlease.model.timing import LeaseTime, Ratings
+
+
+@dataclass
+class Picture:
+    now: LeaseTime
+    inventory: Inventory
+    roster: Roster
+    gangs: Gangs
+    profiles: Profiles
+    draws: Draws
+    job_want_w: Floats
+    measured: Mask
+    """Its job's draw was seen with no cap, so raising the cap has a known effect."""
+    responsive: Mask
+    silent: Mask
+    off: Mask
+    flags: Ints
+    phase: Ints
+    current: Mask
+    """It reports the instance that the ledger puts there."""
+    running: Mask
+    paused_by: Floats
+    """While it runs on to a safe point: when it will have got there."""
+    cap_w: Floats
+    """With `run`: its state once the orders already given have landed."""
+    run: Mask
+    top_w: Floats
+    """The highest level that it has reported or may have been granted."""
+    top_cap_w: Floats
+    top_run: Mask
+    was_w: Floats
+    """Its level before its last change, which began at `changed_at`."""
+    changed_at: Floats
+    verified: Mask
+    """Its meter has been read since that change settled."""
+    lapse_at: Floats
+    error_w: Floats
+    """By hall: what the meters show beyond these levels."""
+    idle_errors_w: Floats
+    """The part of that on servers that run nothing, which no order will change."""
+    overhead_w: float
+    """What the site meter shows beyond the servers."""
+    meter_fault: str | None
+    estimate_w: Floats
+    """The best guess at each server's draw now."""
+    metered: Mask
+    """That guess is a reading."""
+    hot: Mask
+    """Its last reading is above idle, whatever runs there."""
+    taken: Mask
+    stays_off: Mask
+    """It is off, and is not turned on while a commitment needs that."""
+    switchable: Mask
+    """It could be shut down, and turned on again."""
+    ends_at: Floats
+    """When a time limit ends what runs there."""
+    scheduler_silent: bool
+
+    @property
+    def ratings(self) -> Ratings:
+        return self.inventory.site.ratings
+
+    @cached_property
+    def has_job(self) -> Mask:
+        return self.gangs.row < self.gangs.count
+
+    @cached_property
+    def controlled(self) -> Mask:
+        return self.responsive & self.has_job & ~self.draws.blind
+
+    @cached_property
+    def rested(self) -> Mask:
+        """It may be trimmed. Each new cap restarts its agent's check, so trims must be rare."""
+        return self.changed_at + 2 * self.ratings.cap_check_s < self.now
+
+    def unmetered(self, scope: int) -> str | None:
+        """Why the scope's power is unknown, if it is settled on a site meter."""
+        return self.meter_fault if scope == WHOLE_SITE else None
+
+    def offset_w(self, scope: int) -> float:
+        if scope == WHOLE_SITE:
+            return float(self.error_w.sum()) + self.overhead_w
+        return float(self.error_w[scope])
+
+    def idle_error_w(self, scope: int) -> float:
+        errors_w = self.idle_errors_w
+        return max(float(errors_w.sum() if scope == WHOLE_SITE else errors_w[scope]), 0.0)
+
+    def held(self, at: LeaseTime, scope: int) -> tuple[Floats, float]:
+        """The most that each server draws at `at` by acknowledged orders alone, and a margin."""
+        held_w = self.top_w.copy()
+        falling = np.flatnonzero(~self.verified & (self.was_w > self.top_w))
+        drop_w = self.was_w[falling] - self.top_w[falling]
+        elapsed_s = at - self.changed_at[falling]
+        left, failed = cap_course(self.ratings, elapsed_s)
+        pausing = ~self.running[falling]
+        left[pausing] = pause_course(self.ratings, elapsed_s[pausing])
+        failed[pausing] = 0
+        held_w[falling] += drop_w * left
+        drop_w *= self.inventory.within(scope)[falling]
+        margin_w = failure_margin_w(drop_w, failed)
+        stopping = np.flatnonzero(self.paused_by < at)
+        idle_w, left = (
+            self.inventory.idle_w[stopping],
+            pause_course(self.ratings, at - self.paused_by[stopping]),
+        )
+        paused_w = idle_w + (self.draws.high_w[stopping] - idle_w) * left
+        held_w[stopping] = np.minimum(held_w[stopping], paused_w)
+        if self.silent.any():
+            silent = np.flatnonzero(self.silent)
+            drop_w = np.maximum(held_w[silent] - self.leaseless_w[silent], 0)
+            left, failed = cap_course(self.ratings, at - self.lapse_at[silent])
+            held_w[silent] -= drop_w * (1 - left)
+            drop_w *= (1 - left) * self.inventory.within(scope)[silent]
+            margin_w = float(np.hypot(margin_w, failure_margin_w(drop_w, failed)))
+        return held_w, margin_w
+
+    def bound_w(self, at: LeaseTime, scope: int) -> float:
+        held_w, margin_w = self.held(at, scope)
+        return self.inventory.total(held_w, scope) + margin_w + self.offset_w(scope)
+
+    @cached_property
+    def leaseless_w(self) -> Floats:
+        return self.draws.level_w(self.inventory.safe_cap_w, self.top_run)
+
+    @cached_property
+    def least_cap_w(self) -> Floats:
+        """The lowest cap that its job may be given."""
+        return np.where(self.roster.full_speed, self.inventory.peak_w, self.inventory.min_cap_w)
+
+    @cached_property
+    def job_swing_w(self) -> Floats:
+        """How far each job swings either side of its level, once its orders have landed."""
+        lapsed = self.lapse_at + self.ratings.cap_settle_s < self.now
+        unheard_w = np.where(
+            lapsed, np.minimum(self.top_cap_w, self.inventory.safe_cap_w), self.top_cap_w
+        )
+        cap_w = np.where(self.silent, unheard_w, self.cap_w)
+        return self.gangs.sum(
+            self.draws.swing_w(cap_w, np.where(self.silent, self.top_run, self.run))
+        )
+
+    @cached_property
+    def job_hall(self) -> Ints:
+        return self.inventory.hall[self.gangs.heads]
+
+    @cached_property
+    def job_period_s(self) -> Floats:
+        return self.profiles.swing_period_s[self.roster.workload[self.gangs.heads]]
+
+    def jobs_within(self, scope: int) -> Mask:
+        return self.inventory.within(scope)[self.gangs.heads]
+
+    def swing_margin_w(self, swings_w: Floats, scope: int) -> float:
+        return swing_margin_w(swings_w[self.jobs_within(scope)])
+
+    def meter_margin_w(self, level_w: Floats, scope: int) -> float:
+        return meter_margin_w(self.ratings, level_w * self.inventory.within(scope))

@@ -1,0 +1,100 @@
+"""What one leader has heard from each server, and what it has ordered."""
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.fleet.inventory import Inventory
+from wattlease.model import leases
+from wattlease.model.timing import LeaseTime
+
+READING = np.dtype(leases.READING_FIELDS)
+_WHOLE_ROW = np.dtype((np.void, READING.itemsize))
+
+
+class Fleet:
+    def __init__(self, inventory: Inventory, term: int, now: LeaseTime) -> None:
+        self._inventory = inventory
+        self._timing = inventory.site.timing
+        self.term = term
+        self.since = now
+        count = inventory.count
+        self.readings = np.zeros(count, READING)
+        self.readings["heard"] = LONG_AGO
+        self.via = inventory.first_relay.copy()
+        # Without `raise_from` a lease cannot raise, so these first orders only extend leases.
+        self.cap_w = inventory.peak_w.copy()
+        self.run = np.ones(count, bool)
+        self.table_number = 1
+        self.sequence = np.ones(count, np.uint32)
+        self.owed_since = np.full(count, now)
+        """When the oldest urgent order that it has not acknowledged was given."""
+        self.raise_from = np.zeros(count, np.uint32)
+        self.raise_until = np.zeros(count)
+        self.rise_cap_w = np.zeros(count, np.float32)
+        """The highest cap to which an unacknowledged raise may have taken it; 0 if none."""
+        self.changed = np.ones(count, bool)
+        self.off_at = np.full(count, LONG_AGO)
+        """When its power switch last read off. Nothing runs there until it reports again."""
+        self.dark = np.zeros(count, bool)
+        """Its switch read off when last asked."""
+        self.waking_since = np.full(count, NEVER)
+        self.unswitched = np.zeros(count, bool)
+        """Its switch was out of reach when last asked."""
+
+    def hear(self, relay: int, packed: bytes, offset_s: float) -> None:
+        """Merge a relay's readings. `offset_s` takes its clock to ours."""
+        rows = np.frombuffer(bytearray(packed), READING)
+        rows["heard"] += offset_s
+        servers = rows["server"].astype(np.intp)
+        whole = self.readings.view(_WHOLE_ROW)
+        known = whole[servers].view(READING)
+        newer = np.where(
+            rows["session"] == known["session"],
+            rows["counter"] > known["counter"],
+            rows["heard"] > known["heard"],
+        )
+        servers = servers[newer]
+        whole[servers] = rows.view(_WHOLE_ROW)[newer]
+        self.via[servers] = relay
+
+    def acknowledged(self, servers: Ints) -> Mask:
+        in_term = np.equal(self.readings["term"][servers], self.term)
+        return in_term & (self.readings["sequence"][servers] >= self.sequence[servers])
+
+    def reconcile(self, now: LeaseTime) -> None:
+        """Take in acknowledgements, and withdraw the raises that nobody claimed."""
+        owing = np.flatnonzero(self.owed_since < NEVER)
+        self.owed_since[owing[self.acknowledged(owing)]] = NEVER
+        rising = np.flatnonzero(self.rise_cap_w)
+        spent = self.readings["version"][rising] != self.raise_from[rising]
+        over = rising[self.acknowledged(rising) & spent]
+        self.rise_cap_w[over] = self.raise_from[over] = 0
+        patience_s = self._timing.reach_s
+        late = rising[
+            (self.raise_from[rising] != 0) & (self.raise_until[rising] + patience_s < now)
+        ]
+        if len(late):
+            seen = self.readings[late]
+            cap_w = np.minimum(self.cap_w[late], seen["cap_w"])
+            self.order(late, cap_w, seen["flags"] & leases.RUN != 0, now)
+
+    def order(
+        self, servers: Ints, cap_w: Floats, run: Mask, now: LeaseTime, urgent: bool = True
+    ) -> None:
+        """Give an order that can only lower. One that is not urgent waits for the next renewal."""
+        if not len(servers):
+            return
+        self.table_number += 1
+        self.cap_w[servers], self.run[servers] = cap_w, run
+        self.sequence[servers] = self.table_number
+        self.raise_from[servers] = 0
+        self.changed[servers] = True
+        if urgent:
+            self.owed_since[servers] = np.minimum(self.owed_since[servers], now)
+
+    def order_raise(self, servers: Ints, cap_w: Floats, now: LeaseTime) -> None:
+        """Let servers run at these caps, if they are still as they last reported."""
+        self.order(servers, cap_w, np.ones(len(servers), bool), now)
+        self.raise_from[servers] = self.readings["version"][servers]
+        self.raise_until[servers] = now + self._timing.raise_s
+        self.rise_cap_w[servers] = np.maximum(self.rise_cap_w[servers], cap_w)

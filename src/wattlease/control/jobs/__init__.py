@@ -1,0 +1,1 @@
+"""Starting, checkpointing, moving and parking jobs."""

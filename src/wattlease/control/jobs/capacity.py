@@ -1,0 +1,117 @@
+"""Where jobs can go: the free servers, and whether every commitment can bear a start."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from wattlease.control.arrays import Mask
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.office import Office
+from wattlease.control.power.arrivals import ends_at
+from wattlease.control.power.limits import Limit
+from wattlease.control.power.load import Arrival
+from wattlease.ledger.records import Job
+from wattlease.model import leases
+
+
+class Room:
+    """Valid for one round of decisions."""
+
+    def __init__(self, office: Office, picture: Picture) -> None:
+        self._office = office
+        self._picture = picture
+        inventory, roster = office.inventory, office.roster
+        free = picture.responsive & ~picture.taken & (office.fleet.readings["token"] == 0)
+        free &= ~roster.asleep & ~roster.withdrawn & (picture.flags & leases.LEASED != 0)
+        if office.commitments:
+            free &= picture.flags & leases.BLIND == 0
+        self._free: dict[tuple[int, int], list[int]] = {}
+        for server in np.flatnonzero(free).tolist():
+            key = int(inventory.hall[server]), int(inventory.type[server])
+            self._free.setdefault(key, []).append(server)
+        self._promised: Counter[tuple[int, int]] = Counter()
+        self._schedule = office.schedule(picture)
+        self.near = [x for x in office.commitments.near if self._schedule.is_near(x)]
+        self._limited = {limit.scope for limit in self.near}
+
+    @property
+    def empty(self) -> bool:
+        return not any(self._free.values())
+
+    def limited(self, hall: int) -> bool:
+        return not self._limited.isdisjoint((hall, WHOLE_SITE))
+
+    def kept_down(self, hall: int) -> bool:
+        """Whether parked jobs must stay away."""
+        return not self._schedule.kept_down.isdisjoint((hall, WHOLE_SITE))
+
+    def spare(self, workload: str, hall: int) -> int:
+        key = hall, self.type_of(workload)
+        return len(self._free.get(key, ())) - self._promised[key]
+
+    def keep_for_moves(self) -> None:
+        """Set aside the servers that jobs already on the move are heading for."""
+        roster, halls = self._office.roster, self._office.inventory.hall_index
+        for job in (*roster.departing.values(), *roster.interrupted.values()):
+            if job.hall in halls and job.spec.workload in self._office.inventory.workload_index:
+                self.keep(job, halls[job.hall])
+
+    def keep(self, job: Job, hall: int) -> None:
+        self._promised[hall, self.type_of(job.spec.workload)] += job.spec.servers
+
+    def has_storage_for(self, job: Job) -> bool:
+        """Whether its checkpoint can be written or read without delaying promised parking."""
+        return job.spec.checkpoint_gb < self._schedule.spare_gb
+
+    def promise(self, job: Job, halls: list[int]) -> int | None:
+        """For a move: the first of these halls that has the servers and can bear the job."""
+        if not self.has_storage_for(job):
+            return None
+        left = np.zeros(self._office.inventory.count, bool)
+        left[self._office.roster.servers_of[job.number]] = True
+        for hall in halls:
+            if self.spare(job.spec.workload, hall) < job.spec.servers:
+                continue
+            key = hall, self.type_of(job.spec.workload)
+            there = self._free[key][self._promised[key] :][: job.spec.servers]
+            if not self.objection([self.arrival(job, there)], gone=left):
+                self.keep(job, hall)
+                return hall
+        return None
+
+    def take(self, job: Job, halls: list[int]) -> Arrival | None:
+        """Servers for a job, in the first of these halls that has enough."""
+        count = job.spec.servers
+        for hall in halls:
+            if self.spare(job.spec.workload, hall) >= count:
+                key = hall, self.type_of(job.spec.workload)
+                free = self._free[key]
+                if job.why == "moved":
+                    names, left = self._office.inventory.names, set(job.servers)
+                    free.sort(key=lambda server: names[server] in left)
+                servers, self._free[key] = free[:count], free[count:]
+                return self.arrival(job, servers)
+        return None
+
+    def arrival(self, job: Job, servers: list[int]) -> Arrival:
+        return Arrival(job.spec, servers, ends_at(job.spec.time_limit_s, self._picture.now))
+
+    def objection(
+        self, arrivals: Sequence[Arrival], gone: Mask | None = None, returning: bool = True
+    ) -> Limit | None:
+        """A commitment that could not bear these jobs. `returning` keeps room for waiting ones."""
+        schedule = self._schedule
+        if not schedule.limits:
+            return None
+        outlook = schedule.outlook
+        if not returning:
+            outlook = replace(outlook, returning=list)
+            schedule = schedule.under(outlook)
+        return schedule.eroded_in(schedule.under(outlook.beside(arrivals, gone)))
+
+    def type_of(self, workload: str) -> int:
+        inventory = self._office.inventory
+        return inventory.type_index[inventory.site.workload_named[workload].server_type]

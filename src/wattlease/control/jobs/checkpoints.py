@@ -1,0 +1,242 @@
+"""Taking checkpoints: all shards or nothing, acknowledged only once the log has the manifest."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Mask, fitting
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.office import Office
+from wattlease.ledger.entries import JobCheckpointed, JobStaying
+from wattlease.ledger.records import Job
+from wattlease.model.jobs import Manifest
+from wattlease.model.leases import Phase
+from wattlease.model.tasks import Release, Save, Saved
+from wattlease.model.timing import LeaseTime
+
+ASK_AGAIN_S = 0.5
+VOUCH_S = 2.0
+RETRY_S = 3.0
+PATIENCE_S = 600.0
+"""How long a job may take to reach a safe point and write its files."""
+RESUME_PATIENCE_S = 60.0
+ROUTINE_S = 0.6
+"""Routine checkpoints in flight may add up to this many seconds of the storage's bandwidth."""
+SLOW_S = 10.0
+"""One that outlasts its transfer by this is waiting for its job, and no longer counts."""
+MAX_ATTEMPTS = 2000
+
+
+@dataclass
+class Attempt:
+    job: Job
+    token: int
+    number: int
+    hold: bool
+    began: LeaseTime
+    servers: list[int]
+    asked: dict[int, Save] = field(default_factory=dict)
+    saved: dict[int, Saved] = field(default_factory=dict)
+    asked_at: LeaseTime = LONG_AGO
+    whole_at: LeaseTime | None = None
+    logged: bool = False
+
+
+class Saves:
+    def __init__(self, office: Office) -> None:
+        self._office = office
+        self._number = office.fleet.term << 31
+        self.attempts: dict[int, Attempt] = {}
+        self._leaving_since: dict[int, LeaseTime] = {}
+        count = office.inventory.count
+        self._not_before = np.full(count, LONG_AGO)
+        self._released_at = np.full(count, LONG_AGO)
+        self._requested_token = np.zeros(count, np.uint32)
+        self._attempting = np.zeros(count, bool)
+        self.starved = False
+        """A leaving job is waiting for the power to write its checkpoint."""
+
+    def request(self, job: Job) -> None:
+        self._requested_token[self._office.roster.servers_of[job.number][0]] = job.token
+
+    def urgent(self, now: LeaseTime) -> bool:
+        """Whether a leaving job is using the storage, so that all else should wait."""
+        return any(attempt.hold for attempt in self._flying(now))
+
+    def _flying(self, now: LeaseTime) -> list[Attempt]:
+        attempts = self.attempts.values()
+        return [x for x in attempts if now - x.began < SLOW_S + self._transfer_s(x.job)]
+
+    def resting(self, now: LeaseTime) -> Mask:
+        """The servers whose job's last attempt failed a moment ago."""
+        return self._not_before > now
+
+    def tick(self, picture: Picture, limited: bool, parking: bool) -> None:
+        """While `parking`, the storage belongs to the jobs that are leaving."""
+        now = picture.now
+        able = picture.responsive & picture.current & picture.running & picture.run
+        able &= (picture.phase >= Phase.RUNNING) & (picture.phase <= Phase.HELD)
+        unfit = picture.gangs.servers(picture.gangs.tally(~able) > 0)
+        for attempt in list(self.attempts.values()):
+            if not (attempt.hold or attempt.whole_at) and (
+                parking or attempt.job.state == "leaving"
+            ):
+                self._give_up(attempt, "a job that is leaving goes first", now, rest_s=0.0)
+            else:
+                self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
+        self._begin_for_leaving(picture, unfit)
+        if not (parking or self.urgent(now)):
+            self._begin_routine(picture, unfit, limited)
+        self._ask(picture)
+        self._release_forgotten(picture)
+
+    def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
+        attempt = self.attempts.get(int(self._office.roster.number[server]))
+        if attempt is None or (attempt.token, attempt.number) != (saved.token, saved.number):
+            return
+        if attempt.logged:
+            return
+        if saved.shard is None:
+            self._give_up(attempt, "a shard could not be written", now)
+            return
+        attempt.saved[server] = saved
+        if len(attempt.saved) == len(attempt.servers):
+            self._log(attempt, now)
+
+    def _begin(self, job: Job, now: LeaseTime) -> None:
+        self._number += 1
+        servers = self._office.roster.servers_of[job.number]
+        hold = job.state == "leaving"
+        self.attempts[job.number] = Attempt(job, job.token, self._number, hold, now, servers)
+        self._attempting[servers] = True
+
+    def _begin_for_leaving(self, picture: Picture, unfit: Mask) -> None:
+        office, now = self._office, picture.now
+        leaving = [job for job in office.roster.departing.values() if job.state == "leaving"]
+        since = self._leaving_since
+        self._leaving_since = {job.number: since.get(job.number, now) for job in leaving}
+        for job in leaving:
+            if job.number in self.attempts or job.number in office.deciding:
+                continue
+            servers = office.roster.servers_of[job.number]
+            if not unfit[servers[0]] and self._not_before[servers[0]] <= now:
+                self._begin(job, now)
+            elif now - self._leaving_since[job.number] > RESUME_PATIENCE_S or (
+                job.why == "parked" and picture.silent[servers].any()
+            ):
+                self._not_before[servers] = now + RETRY_S
+                office.decide(job.number, JobStaying(job.number, job.token))
+
+    def _begin_routine(self, picture: Picture, unfit: Mask, limited: bool) -> None:
+        office, now = self._office, picture.now
+        roster = office.roster
+        overdue_s = office.clock.seconds(now) - roster.checkpoint_due
+        requested = self._requested_token == roster.token
+        # Under a limit a checkpoint costs watts as well as time, so it waits one more period.
+        wanted = requested | (overdue_s > (roster.checkpoint_every_s if limited else 0))
+        wanted &= ~(unfit | self._attempting | roster.leaving | roster.stopping | self.resting(now))
+        heads = np.flatnonzero(wanted & picture.has_job)
+        if not len(heads) or len(office.keeper.choose(now)) < 2:
+            return
+        heads = heads[np.lexsort((-overdue_s[heads], ~requested[heads]))]
+        flying = self._flying(now)
+        room_gb = ROUTINE_S * office.inventory.site.storage_gb_per_s
+        room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
+        count = max(fitting(roster.checkpoint_gb[heads], room_gb), not flying)
+        for head in heads[: min(count, MAX_ATTEMPTS - len(self.attempts))].tolist():
+            if (job := roster.job_on(head)) and job.spec.checkpoint != "none":
+                self._begin(job, now)
+
+    def _ask(self, picture: Picture) -> None:
+        """Ask the ranks that have not been asked, as far as there is power for their writes."""
+        office, now = self._office, picture.now
+        unasked = [
+            (attempt, server)
+            for attempt in self.attempts.values()
+            if len(attempt.asked) < len(attempt.servers)
+            for server in attempt.servers
+            if server not in attempt.asked
+        ]
+        self.starved = False
+        if not unasked:
+            return
+        servers = np.array([server for _, server in unasked])
+        under_cap_w = np.maximum(picture.cap_w[servers] - picture.draws.low_w[servers], 0)
+        extra_w = np.minimum(office.inventory.checkpoint_w[servers], under_cap_w)
+        count = office.governor.claim(servers, extra_w, now)
+        self.starved = any(attempt.hold for attempt, _ in unasked[count:])
+        for attempt, server in unasked[:count]:
+            save = Save(attempt.token, attempt.number, attempt.hold, office.keeper.choose(now))
+            attempt.asked[server], attempt.asked_at = save, now
+            office.grants.give(server, save)
+
+    def _go_on(self, attempt: Attempt, unfit: bool, now: LeaseTime) -> None:
+        job = attempt.job
+        if attempt.logged:
+            return
+        if job.token != attempt.token or job.state not in ("running", "leaving"):
+            self._end(attempt)
+        elif attempt.whole_at is not None:
+            self._log(attempt, now)
+        elif unfit:
+            self._give_up(attempt, "a rank is paused or silent", now)
+        elif now - attempt.began > PATIENCE_S + self._office.roster.save_s[
+            attempt.servers[0]
+        ] + self._transfer_s(job):
+            self._give_up(attempt, "it took too long", now)
+        elif now - attempt.asked_at > ASK_AGAIN_S:
+            attempt.asked_at = now
+            for server, save in attempt.asked.items():
+                if server not in attempt.saved:
+                    self._office.grants.give(server, save)
+
+    def _transfer_s(self, job: Job) -> float:
+        site = self._office.inventory.site
+        return 2 * len(site.stores) * job.spec.checkpoint_gb / site.storage_gb_per_s
+
+    def _log(self, attempt: Attempt, now: LeaseTime) -> None:
+        office = self._office
+        attempt.whole_at = attempt.whole_at or now
+        parts = [attempt.saved[server] for server in attempt.servers]
+        if not all(x.shard and office.keeper.vouches(x.shard, x.boots, now) for x in parts):
+            if now - attempt.whole_at > VOUCH_S:
+                self._give_up(attempt, "a store that holds a shard has gone", now)
+            return
+        shards = tuple(part.shard for part in parts if part.shard)
+        progress_s = min(part.progress_s for part in parts)
+        manifest = Manifest(attempt.number, attempt.token, progress_s, shards)
+        change = JobCheckpointed(attempt.job.number, manifest, attempt.hold)
+        attempt.logged = office.append(change, "", lambda: self._acknowledge(attempt))
+
+    def _acknowledge(self, attempt: Attempt) -> None:
+        self._end(attempt)
+        self._requested_token[attempt.servers[0]] = 0
+        if attempt.job.state != "stopping":  # Then the order to stop carries the news.
+            self._release(attempt.job, attempt.servers, attempt.number)
+
+    def _give_up(self, attempt: Attempt, why: str, now: LeaseTime, rest_s: float = RETRY_S) -> None:
+        job = attempt.job
+        self._office.host.log("checkpoint given up", job=job.id, why=why)
+        self._end(attempt)
+        self._not_before[attempt.servers] = now + rest_s
+        self._release(job, attempt.servers, attempt.number)
+
+    def _end(self, attempt: Attempt) -> None:
+        del self.attempts[attempt.job.number]
+        self._attempting[attempt.servers] = False
+
+    def _release(self, job: Job, servers: list[int], number: int) -> None:
+        release = Release(job.token, number, job.checkpoint.number if job.checkpoint else 0)
+        for server in servers:
+            self._office.grants.give(server, release)
+
+    def _release_forgotten(self, picture: Picture) -> None:
+        """Let go of ranks that wait on an attempt that is over, or was another leader's."""
+        roster, now = self._office.roster, picture.now
+        waiting = (picture.phase == Phase.HELD) | (picture.phase == Phase.SAVING)
+        waiting &= picture.responsive & picture.current & ~self._attempting & ~roster.stopping
+        servers = np.flatnonzero(waiting & (self._released_at < now - ASK_AGAIN_S))
+        self._released_at[servers] = now
+        for server in servers.tolist():
+            if (job := roster.job_on(server)) and job.number not in self._office.deciding:
+                self._release(job, [server], self._number)

@@ -1,0 +1,224 @@
+"""Answering requests about jobs."""
+
+from collections.abc import Callable, Collection
+from functools import partial
+from itertools import islice
+
+import msgspec
+import numpy as np
+
+from wattlease.control.arrays import Floats
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.views import caps_in_force_w
+from wattlease.control.jobs.capacity import Room
+from wattlease.control.jobs.checkpoints import Saves
+from wattlease.control.jobs.instances import Instances
+from wattlease.control.jobs.validation import check_job
+from wattlease.control.office import Office, Reply
+from wattlease.ledger import entries
+from wattlease.ledger.records import Job
+from wattlease.model import api, views
+from wattlease.model.api import ProblemError
+from wattlease.model.leases import PAUSING, Phase
+from wattlease.model.tasks import Log, ReadLog
+
+MAX_LOG_READS = 100
+FULL_SPEED = 0.999
+
+
+class JobDesk:
+    def __init__(
+        self,
+        office: Office,
+        instances: Instances,
+        saves: Saves,
+        seen: Callable[[], tuple[Picture, Floats]],
+    ) -> None:
+        self._office = office
+        self._instances = instances
+        self._saves = saves
+        self._seen = seen
+        self._log_reads: dict[int, Callable[[str], None]] = {}
+        self._binding_in: Picture | None = None
+        self._binding: dict[int, str | None] = {}
+
+    def find(self, name: str) -> Job:
+        if (job := self._office.ledger.job_named.get(name)) is None:
+            raise ProblemError("not_found", f"there is no job {name!r}")
+        return job
+
+    def submission(self, request: api.SubmitJob) -> entries.Change | None:
+        """The change that a submission calls for; None if it has been made."""
+        ledger = self._office.ledger
+        if request.id in ledger.job_named:
+            return None
+        check_job(request, self._office.inventory)
+        if taken := [name for name in request.servers if name in ledger.job_on]:
+            raise ProblemError("conflict", f"{taken[0]} runs job {ledger.job_on[taken[0]].id!r}")
+        counts = ledger.job_counts
+        finished = counts["done"] + counts["failed"] + counts["cancelled"]
+        if len(ledger.job_named) - finished >= api.MAX_LIVE_JOBS:
+            raise ProblemError("over_limit", f"{api.MAX_LIVE_JOBS} jobs are already unfinished")
+        if ledger.spec_bytes >= api.MAX_LIVE_SPEC_BYTES:
+            most = f"{api.MAX_LIVE_SPEC_BYTES >> 20} MiB"
+            raise ProblemError("over_limit", f"the unfinished jobs' descriptions fill {most}")
+        return entries.JobSubmitted(request.id, request.spec, request.servers)
+
+    def submitted(self, request: api.SubmitJob) -> views.JobView:
+        job = self.find(request.id)
+        if job.spec != request.spec:
+            raise ProblemError("conflict", f"job {request.id!r} exists with a different body")
+        return self.view(job)
+
+    def checkpoint(self, job: Job) -> None:
+        self._check_saves(job)
+        self._saves.request(job)
+
+    def move(self, request: api.MoveJob) -> entries.Change | None:
+        office, job = self._office, self.find(request.id)
+        inventory = office.inventory
+        scope = inventory.scope(request.hall)
+        if job.state in ("leaving", "stopping") and job.why == "moved":
+            return None
+        self._check_saves(job)
+        if job.spec.pause == "never" or job.spec.external:
+            raise ProblemError("conflict", f"job {job.id!r} may not be paused, so it may not move")
+        room = Room(office, self._seen()[0])
+        room.keep_for_moves()
+        home = int(inventory.hall[office.roster.servers_of[job.number][0]])
+        others = sorted(range(inventory.halls), key=lambda hall: (hall == home, room.limited(hall)))
+        hall = room.promise(job, others if request.hall is None else [scope])
+        if hall is None:
+            raise ProblemError(
+                "conflict", f"no {job.spec.servers} free servers there can take job {job.id!r} now"
+            )
+        return entries.JobLeaving(job.number, job.token, "moved", inventory.site.halls[hall])
+
+    def read_log(self, request: api.GetLog, reply: Reply) -> None:
+        office, job = self._office, self.find(request.id)
+        if not 0 <= request.rank < len(job.servers):
+            raise ProblemError("not_found", f"job {job.id!r} has not run a rank {request.rank}")
+        name = job.servers[request.rank]
+        server = office.inventory.site.index_of.get(name)
+        if server is None or not self._seen()[0].responsive[server]:
+            raise ProblemError("conflict", f"the log is on {name}, which is silent or off")
+        challenge = office.rng.getrandbits(62)
+        view = partial(views.JobLog, job.id, request.rank, name)
+        self._log_reads[challenge] = lambda text: reply(msgspec.json.encode(view(text)))
+        if len(self._log_reads) > MAX_LOG_READS:
+            del self._log_reads[next(iter(self._log_reads))]
+        office.grants.give(server, ReadLog(job.number, challenge))
+
+    def log_read(self, log: Log) -> None:
+        if answer := self._log_reads.pop(log.challenge, None):
+            answer(log.text)
+
+    def page(self, request: api.ListJobs) -> views.Page[views.JobView]:
+        jobs: Collection[Job] = self._office.ledger.state.jobs.values()
+        if request.affected:
+            jobs = self._costliest()
+        if request.state == "stranded":
+            jobs = [job for job in self._office.roster.departing.values() if self.stranded_on(job)]
+        elif request.state is not None:
+            jobs = [job for job in jobs if job.state == request.state]
+        chosen = islice(jobs, request.offset, request.offset + request.limit)
+        return views.Page([self.view(job) for job in chosen], len(jobs))
+
+    def _costliest(self) -> list[Job]:
+        """The jobs that are held back, by the value that each loses in a second."""
+        roster, jobs = self._office.roster, self._office.ledger.state.jobs
+        picture, speeds = self._seen()
+        rows = np.flatnonzero(speeds < FULL_SPEED)
+        heads = picture.gangs.heads[rows]
+        costs = roster.weight[heads] * picture.gangs.size[rows] * (1 - speeds[rows])
+        cost_of = dict(zip(roster.number[heads].tolist(), costs.tolist(), strict=True))
+        parked = (job for job in roster.waiting.values() if job.state == "parked")
+        for job in (*parked, *roster.departing.values()):
+            cost_of.setdefault(job.number, job.spec.weight * job.spec.servers)
+        numbers = sorted(cost_of, key=cost_of.__getitem__, reverse=True)
+        return [jobs[number] for number in numbers if number in jobs]
+
+    def stranded_on(self, job: Job) -> list[str]:
+        silent, names = self._seen()[0].silent, self._office.inventory.names
+        return sorted(names[server] for server in self._instances.unproved(job) if silent[server])
+
+    def view(self, job: Job) -> views.JobView:
+        office, saved = self._office, job.checkpoint
+        view = views.JobView(
+            id=job.id,
+            spec=job.spec,
+            state=job.state,
+            token=job.token,
+            servers=list(job.servers) if job.placed else [],
+            hall=None,
+            action="none",
+            why=job.note,
+            cap_w=None,
+            draw_kw=0.0,
+            speed=0.0,
+            checkpoint=None,
+            restarts=job.restarts,
+            submitted_by=job.submitted_by,
+        )
+        if saved is not None:
+            size, copies = sum(shard.size for shard in saved.shards), office.keeper.copies(job)
+            view.checkpoint = views.CheckpointView(saved.number, saved.progress_s, size, copies)
+        if job.placed:
+            self._describe(job, view)
+        elif job.state == "parked":
+            view.why = "parked at a checkpoint for an event; it returns when that is over"
+        elif job.state == "queued":
+            view.why = "waiting for free servers in one hall, and for room under commitments"
+        return view
+
+    def _describe(self, job: Job, view: views.JobView) -> None:
+        office = self._office
+        picture, speeds = self._seen()
+        servers = np.array(office.roster.servers_of[job.number])
+        head = servers[0]
+        hall = int(office.inventory.hall[head])
+        view.hall = office.inventory.site.halls[hall]
+        view.cap_w = float(caps_in_force_w(picture, servers).min())
+        view.draw_kw = float(picture.estimate_w[servers].sum()) / 1e3
+        row = picture.gangs.row[head]
+        view.speed = float(speeds[row]) if row < len(speeds) else 0.0
+        near = self._binding_event(hall, picture)
+        cause = f"to keep event {near}" if near else "waiting its turn to ramp back"
+        if silent := np.flatnonzero(picture.silent[servers]).tolist():
+            cause = f"{job.servers[silent[0]]} is silent, and caps itself"
+        if stranded := self.stranded_on(job):
+            view.action = "stranded"
+            view.why = (
+                f"no proof that it has stopped on {', '.join(stranded[:5])}: restore contact, "
+                "power the server off, or run `wattlease node declare-dead` once it is surely dead"
+            )
+        elif job.number in self._saves.attempts or job.state == "leaving":
+            view.action = "saving"
+            view.why = f"to be {job.why}" if job.state == "leaving" else "a checkpoint"
+        elif job.state == "stopping":
+            view.why = job.note or f"to be {job.why}"
+        elif not (picture.current & (picture.phase > Phase.READY))[servers].all():
+            view.action, view.why = "starting", cause if near or silent else "being launched"
+        elif unpaused := np.flatnonzero(picture.flags[servers] & PAUSING).tolist():
+            view.action, view.why = "pausing", f"not yet seen to stop on {job.servers[unpaused[0]]}"
+        elif view.speed < FULL_SPEED and (picture.phase[servers] < Phase.DONE).all():
+            view.action, view.why = "capped" if view.speed > 0 else "paused", cause
+
+    def _binding_event(self, hall: int, picture: Picture) -> str | None:
+        """Of the events for which a hall's jobs are held back, the one with the lowest target."""
+        if picture is not self._binding_in:
+            self._binding_in, self._binding = picture, {}
+        if hall not in self._binding:
+            commitments = self._office.commitments
+            covering = (limit for limit in commitments.near if limit.covers(hall))
+            acting = [limit for limit in covering if commitments.is_acting(limit.id, picture.now)]
+            self._binding[hall] = min(acting, key=lambda x: x.target_w).id if acting else None
+        return self._binding[hall]
+
+    def _check_saves(self, job: Job) -> None:
+        if job.state != "running":
+            raise ProblemError("conflict", f"job {job.id!r} is {job.state}, not running")
+        if job.spec.checkpoint == "none":
+            raise ProblemError(
+                "conflict", f"job {job.id!r} was submitted with no way to checkpoint"
+            )

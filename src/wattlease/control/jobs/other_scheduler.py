@@ -1,0 +1,69 @@
+"""Another scheduler's starts, which must pass the same test as our own."""
+
+from dataclasses import replace
+
+from wattlease.control.arrays import LONG_AGO
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.jobs.validation import server_type
+from wattlease.control.office import Office
+from wattlease.control.power.arrivals import GRANTED_S
+from wattlease.control.power.schedule import RECOVERY_S, Schedule
+from wattlease.model import api, views
+from wattlease.model.timing import LeaseTime
+
+BACKLOG_S = 600.0
+"""The jobs that queued up during an event start within the ramp limit, for this long after it."""
+
+
+class OtherScheduler:
+    def __init__(self, office: Office) -> None:
+        self._office = office
+        self._held_at = LONG_AGO
+
+    def reserve(
+        self, request: api.ReserveStart, picture: Picture, may_raise: bool
+    ) -> views.Reservation:
+        office, now = self._office, picture.now
+        kind = server_type(request.workload, office.inventory.site)
+        schedule = office.schedule(picture)
+        with_it = replace(schedule.outlook, arrivals=office.arrivals.let_in(picture, request))
+        if eroded := schedule.eroded_in(schedule.under(with_it)):
+            return views.Reservation(False, f"event {eroded.id!r} could not bear it")
+        # Long after an event it starts jobs as it likes, so the ramp is no reason to wait.
+        if self._is_held(now) or now < self._held_at + BACKLOG_S:
+            rise_w = request.servers * (kind.min_cap_w - kind.idle_w)
+            if not may_raise or not office.governor.claim_anywhere(rise_w, now, GRANTED_S):
+                return views.Reservation(False, "there is no room under the limit or the ramp now")
+        office.arrivals.granted(request, now)
+        return views.Reservation(True, "start it now")
+
+    def holds(self, picture: Picture) -> views.Holds:
+        calendar = self._office.clock.calendar
+        holds = [views.Hold(*map(calendar, span)) for span in self.spans(picture)]
+        return views.Holds(calendar(picture.now), holds)
+
+    def spans(self, picture: Picture) -> list[tuple[LeaseTime, LeaseTime]]:
+        """When jobs may run only if they were let in: merged, and in order."""
+        now, merged = picture.now, list[tuple[LeaseTime, LeaseTime]]()
+        spans = [(now, now + RECOVERY_S)] if self._is_held(now) else []
+        for since, until in sorted([*spans, *_guarded(self._office.schedule(picture))]):
+            if merged and since <= merged[-1][1]:
+                merged[-1] = merged[-1][0], max(merged[-1][1], until)
+            else:
+                merged.append((since, until))
+        return merged
+
+    def _is_held(self, now: LeaseTime) -> bool:
+        if held := bool(self._office.history.held.any() or self._office.commitments.begun(now)):
+            self._held_at = now
+        return held
+
+
+def _guarded(schedule: Schedule) -> list[tuple[LeaseTime, LeaseTime]]:
+    """A commitment that is far off needs no hold if it could bear any job on every server."""
+    return [
+        (max(last_end, schedule.now), limit.end + RECOVERY_S)
+        for limit, last_end in schedule.last_ends()
+        if schedule.is_near(limit)
+        or schedule.outlook.floor(limit.scope, False, crowded=True).power_w > limit.target_w
+    ]

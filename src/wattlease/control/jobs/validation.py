@@ -1,0 +1,60 @@
+"""Whether a submitted job makes sense on this site."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from wattlease.control.fleet.inventory import Inventory
+from wattlease.model.api import ProblemError, SubmitJob
+from wattlease.model.jobs import MAX_SPEC_BYTES, JobSpec
+from wattlease.model.site import ServerType, Site
+
+
+def server_type(workload: str, site: Site) -> ServerType:
+    if workload not in site.workload_named:
+        known = ", ".join(site.workload_named)
+        raise ProblemError("invalid", f"there is no workload {workload!r}; there are {known}")
+    return site.type_named[site.workload_named[workload].server_type]
+
+
+def check_job(request: SubmitJob, inventory: Inventory) -> None:
+    for mistakes in (_in_spec(request.spec), _in_place(request, inventory)):
+        for mistake in mistakes:
+            raise ProblemError("invalid", mistake)
+
+
+def _in_spec(spec: JobSpec) -> Iterator[str]:
+    if len(msgspec.msgpack.encode(spec)) > MAX_SPEC_BYTES:
+        yield f"the job's description is over {MAX_SPEC_BYTES} bytes"
+    if any("=" in name for name in spec.env):
+        yield "the name of an environment variable cannot contain ="
+    if spec.pause == "step" and spec.pause_s == 0:
+        yield 'pause = "step" needs pause_s, the longest time between safe points'
+    if spec.pause == "step" and (spec.external or spec.on_exit):
+        yield 'pause = "step" needs a program that calls wattlease.job'
+    if spec.external and spec.checkpoint != "none":
+        yield "an external job cannot checkpoint"
+    if (spec.checkpoint == "exit") != (spec.on_exit is not None):
+        yield 'on_exit and checkpoint = "exit" go together'
+    if on_exit := spec.on_exit:
+        if (on_exit.signal is None) == (on_exit.stop_file is None):
+            yield "on_exit needs exactly one of signal and stop_file"
+        for path in (*on_exit.files, on_exit.stop_file or ""):
+            if path.startswith("/") or ".." in path.split("/"):
+                yield f"on_exit names {path!r}, which is outside the job's folder"
+
+
+def _in_place(request: SubmitJob, inventory: Inventory) -> Iterator[str]:
+    spec, site = request.spec, inventory.site
+    kind = server_type(spec.workload, site).name
+    most = inventory.most_in_a_hall[kind]
+    if spec.servers > most:
+        yield f"no hall has {spec.servers} servers of type {kind}; the most is {most}"
+    if not len(set(request.servers)) == len(request.servers) == spec.servers * bool(spec.external):
+        yield "an external job, and no other, names each of its servers once"
+    for name in request.servers:
+        if name not in site.index_of:
+            yield f"there is no server {name!r}"
+    named = [site.servers[site.index_of[name]] for name in request.servers]
+    if any((server.type, server.hall) != (kind, named[0].hall) for server in named):
+        yield f"the servers of this job must all be of type {kind}, and in one hall"

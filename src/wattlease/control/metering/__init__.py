@@ -1,0 +1,1 @@
+"""Baselines, events' traces and the site meter."""

@@ -1,0 +1,106 @@
+"""Each scope's power at one moment: the best estimate, and the bounds that readings put on it."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.metering.history import Contact, Second, with_site
+from wattlease.control.metering.outage import run_down_w
+from wattlease.control.office import Office
+from wattlease.model import leases
+
+FRESH_RENEWALS = 1.5
+LEAST_READ = 0.5
+"""With fresh readings from less than this share of its servers, a scope is not measured."""
+NOISE_SIGMAS = 3.0
+RUNS_ON_S = 120.0
+RUNS_ON_SHARE = 0.8
+"""A job can end unseen. Only this share of silent ones surely draw, and only for that long."""
+SAMPLED = 500
+
+
+class Bounds(NamedTuple):
+    least_w: Floats
+    most_w: Floats
+
+
+class Sampler:
+    def __init__(self, office: Office) -> None:
+        self._office = office
+        self._inventory = office.inventory
+        self._timing, self._ratings = office.inventory.site.timing, office.inventory.site.ratings
+
+    def take(self, picture: Picture, work_share: float) -> Second:
+        office, now = self._office, picture.now
+        power_w = self._by_scope(picture.estimate_w)
+        estimated_w = self._by_scope(picture.estimate_w * ~picture.metered)
+        least_w, most_w = self._bounds(picture)
+        awake = ~picture.off & ~office.roster.asleep
+        fresh = office.fleet.readings["heard"] > now - FRESH_RENEWALS * self._timing.renew_s
+        unread = self._by_scope(fresh & awake) < LEAST_READ * self._by_scope(awake)
+        if not unread[-1]:
+            self._note_contact(power_w, awake)
+        elif office.fleet.readings["heard"].max() == LONG_AGO:
+            power_w = estimated_w = run_down_w(office, power_w, now)
+        office.site_meter.compare_with(least_w[-1], power_w[-1], most_w[-1], now)
+        most_w[unread] = NEVER
+        columns = power_w.tolist(), estimated_w.tolist(), least_w.tolist(), most_w.tolist()
+        power, estimated, least, most = columns
+        sample = Second(office.clock.seconds(now), power, estimated, work_share, least, most)
+        office.site_meter.correct(sample, now)
+        return sample
+
+    def _by_scope(self, values: Floats | Mask) -> Floats:
+        return with_site(self._inventory.by_hall(values))
+
+    def _bounds(self, picture: Picture) -> Bounds:
+        estimate_w = picture.estimate_w
+        least_w, most_w = estimate_w.copy(), estimate_w.copy()
+        unmetered = np.flatnonzero(~picture.metered)
+        least_w[unmetered], most_w[unmetered] = self._unmetered(picture, unmetered)
+        noise_w = NOISE_SIGMAS * self._ratings.meter_noise * np.sqrt(self._by_scope(least_w**2))
+        return Bounds(
+            self._by_scope(least_w) - noise_w, self._by_scope(most_w) + self._stuck_w(picture)
+        )
+
+    def _unmetered(self, picture: Picture, servers: Ints) -> Bounds:
+        """A changing server is between its last reading and its order. A silent one runs on."""
+        inventory, readings = self._inventory, self._office.fleet.readings[servers]
+        estimate_w, draw_w = picture.estimate_w[servers], readings["draw_w"]
+        dark = picture.off[servers] | self._office.roster.asleep[servers]
+        heard = ~dark & ~picture.silent[servers] & (readings["flags"] & leases.BLIND == 0)
+        rest_w = np.where(dark, inventory.off_w[servers], inventory.idle_w[servers])
+        running = heard & (readings["flags"] & leases.RUN != 0)
+        least_w = np.where(running, np.minimum(draw_w, readings["cap_w"]), rest_w)
+        least_w += self._running_on_w(picture, servers)
+        return Bounds(np.minimum(least_w, estimate_w), np.maximum(estimate_w, draw_w * heard))
+
+    def _running_on_w(self, picture: Picture, servers: Ints) -> Floats:
+        """The least that jobs add on silent servers, unless an order to pause may have landed."""
+        inventory, fleet, now = self._inventory, self._office.fleet, picture.now
+        readings = fleet.readings[servers]
+        silent_since = readings["heard"] + self._timing.silent_s
+        runs_on = (picture.silent & picture.current & (picture.ends_at > now))[servers]
+        runs_on &= fleet.run[servers] | (fleet.owed_since[servers] > silent_since)
+        runs_on &= readings["flags"] & (leases.RUN | leases.PAUSING | leases.STUCK) == leases.RUN
+        runs_on &= readings["heard"] > now - RUNS_ON_S
+        level_w = np.minimum(picture.draws.low_w, inventory.min_cap_w)[servers]
+        return (level_w - inventory.idle_w[servers]) * runs_on * RUNS_ON_SHARE
+
+    def _stuck_w(self, picture: Picture) -> Floats | float:
+        """What silent servers may draw beyond their safe caps: past the fault budget, anything."""
+        inventory, readings = self._inventory, self._office.fleet.readings
+        if not (silent := int(picture.silent.sum())):
+            return 0.0
+        paused = (readings["heard"] > LONG_AGO) & (readings["flags"] & leases.RUN == 0)
+        room_w = (inventory.peak_w - picture.estimate_w) * (picture.silent & ~paused)
+        unbudgeted = max(1 - inventory.silent_budget / silent, 0.0)
+        return self._by_scope(room_w) * min(unbudgeted + self._ratings.cap_stuck_share, 1.0)
+
+    def _note_contact(self, power_w: Floats, awake: Mask) -> None:
+        office = self._office
+        if len(heard := office.fleet.readings["heard"][awake]):
+            heard_s = office.clock.seconds(float(np.median(heard[:: 1 + len(heard) // SAMPLED])))
+            office.history.contact = Contact(heard_s, power_w.tolist())

@@ -1,0 +1,162 @@
+"""The site's own meter, which is believed only while the servers' meters bear it out."""
+
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, NEVER
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.metering.history import History, MeterTrust, Second
+from wattlease.model.timing import LeaseTime
+
+AVERAGED_READINGS = 5
+CHANGING_SHARE = 0.2
+"""The overhead is trimmed only while fewer servers than this are changing their draw."""
+TIMED_READINGS = 5
+LATE_S = 2.0
+"""A reading stands for its polling period and this much more."""
+STALE_S = 9.0
+"""Promises rest on the last known overhead until a reading is this late: past any failover."""
+LAG_S = 3.0
+"""The most by which the meter is taken to lag the servers' meters."""
+PROBATION_S = 10.0
+METER_ERROR = 0.015
+OVERHEAD_OF_LOAD = 0.5
+OVERHEAD_OF_PEAK = 0.25
+"""Cooling and losses come to no more than these shares of the servers' load and peak, added."""
+MOVED = 0.02
+"""A meter that works shows a change in the load of this share."""
+UNREAD = "the site meter has not been read, so the site's power is unknown"
+
+
+class Servers(NamedTuple):
+    """What the servers' own meters said of the site at one moment."""
+
+    at: LeaseTime
+    least_w: float
+    power_w: float
+    most_w: float
+
+
+class SiteMeter:
+    def __init__(self, inventory: Inventory, history: History) -> None:
+        self._fitted, self._history = inventory.site_metered, history
+        self._ratings = inventory.site.ratings
+        self._peak_w = inventory.total(inventory.peak_w, WHOLE_SITE)
+        self._period_s = MeterTrust().period_s
+        self._read_at: deque[LeaseTime] = deque(maxlen=TIMED_READINGS)
+        self._servers: deque[Servers] = deque()
+        self.overhead_w = 0.0
+        self._beyond_w = 0.0
+        """The same by the last reading alone."""
+        self._calm_w: float | None = None
+        """The same by the last reading under a steady load, when lag made no difference."""
+        self._averaged = AVERAGED_READINGS
+        self._believed_at: LeaseTime | None = None
+        self._contradiction: str | None = None
+        self._contradicted_at = LONG_AGO
+        self._unchanged = NEVER, 0.0
+        """The last reading, and the servers' power when the meter first gave it."""
+
+    def take_over(self, now: LeaseTime) -> None:
+        """Requests are judged before this leader has read the meter, if it ever can."""
+        trust = self._history.meter if self._fitted else MeterTrust()
+        self.overhead_w = self._beyond_w = trust.overhead_w
+        self._period_s = trust.period_s
+        if trust.unread_s is not None:
+            self._believed_at, self._calm_w = now - trust.unread_s, trust.overhead_w
+        if trust.contradiction:
+            self._contradiction, self._contradicted_at = trust.contradiction, now
+
+    def fault(self, now: LeaseTime) -> str | None:
+        """Why the whole site's power is unknown, so that nothing can be promised of it."""
+        if not self._fitted or self._contradiction:
+            return self._contradiction
+        if self._believed_at is None:
+            return UNREAD
+        if now - self._believed_at > self._period_s + STALE_S:
+            return f"the site meter has given no usable reading for {now - self._believed_at:.0f} s"
+        return None
+
+    def fresh(self, now: LeaseTime) -> bool:
+        believed_at = self._believed_at
+        recent = believed_at is not None and now - believed_at < self._period_s + LATE_S
+        return recent and not self._contradiction
+
+    def compare_with(self, least_w: float, power_w: float, most_w: float, now: LeaseTime) -> None:
+        if not self._fitted:
+            return
+        self._servers.append(Servers(now, float(least_w), float(power_w), float(most_w)))
+        while self._servers[0].at < now - LAG_S:
+            self._servers.popleft()
+        unread_s = None if self._believed_at is None else now - self._believed_at
+        self._history.meter = MeterTrust(
+            self.overhead_w, unread_s, self._contradiction, self._period_s
+        )
+
+    def read(self, power_w: float, picture: Picture, now: LeaseTime) -> None:
+        if not self._servers:
+            return
+        self._read_at.append(now)
+        self._period_s = min(np.diff(self._read_at).tolist(), default=self._period_s)
+        at, _, servers_w, _ = zip(*self._servers, strict=True)
+        then_w = float(np.interp(now - self._ratings.meter_lag_s, at, servers_w))
+        if self._unchanged[0] != power_w:
+            self._unchanged = power_w, then_w
+        frozen = all(map(self._ignores, servers_w))
+        if contradiction := self._implausible(power_w, frozen):
+            self._contradiction, self._contradicted_at = contradiction, now
+        elif now - self._contradicted_at > PROBATION_S and not self._ignores(then_w):
+            self._believe(power_w - then_w, picture, now)
+
+    def correct(self, sample: Second, now: LeaseTime) -> None:
+        """Put the meter's word for the site in place of the servers' sum."""
+        if not self._fitted:
+            return
+        if not self.fresh(now):
+            sample.power_w[WHOLE_SITE] += self.overhead_w
+            sample.estimated_w[WHOLE_SITE] += max(self.overhead_w, 0.0)
+            sample.most_w[WHOLE_SITE] = NEVER
+            return
+        power_w = sample.power_w[WHOLE_SITE] = self._servers[-1].power_w + self._beyond_w
+        least_w = power_w - self._moving_w
+        sample.least_w[WHOLE_SITE] = min(max(least_w, sample.least_w[WHOLE_SITE]), power_w)
+        sample.estimated_w[WHOLE_SITE], sample.most_w[WHOLE_SITE] = 0.0, power_w
+
+    @property
+    def _moving_w(self) -> float:
+        """How far the load has just moved, and so how much the meter's lag can hide."""
+        return float(np.ptp([each.power_w for each in self._servers]))
+
+    def _ignores(self, servers_w: float) -> bool:
+        """Whether the meter repeats a value that the servers have moved away from."""
+        power_w, then_w = self._unchanged
+        if self._calm_w is None:
+            return False
+        apart_w = abs(servers_w - then_w), abs(servers_w + self._calm_w - power_w)
+        return min(apart_w) > MOVED * power_w
+
+    def _implausible(self, power_w: float, frozen: bool) -> str | None:
+        least_w = min(each.least_w for each in self._servers)
+        most_w = max(each.most_w for each in self._servers)
+        lowest_w = least_w * (1 - METER_ERROR - self._ratings.meter_bias)
+        highest_w = most_w * (1 + OVERHEAD_OF_LOAD) + OVERHEAD_OF_PEAK * self._peak_w
+        reads = f"the site meter reads {power_w / 1e3:,.1f} kW"
+        servers = f"the servers' own meters show {self._servers[-1].power_w / 1e3:,.1f} kW"
+        if frozen:
+            return f"{reads} whatever the load does, while {servers}"
+        if not lowest_w <= power_w <= highest_w:
+            return f"{reads}, but {servers}: check its register, scale_w and other_load_w"
+        return None
+
+    def _believe(self, beyond_w: float, picture: Picture, now: LeaseTime) -> None:
+        if self.fault(now):
+            self.overhead_w, self._averaged = beyond_w, 0
+        if (picture.responsive & ~picture.metered).mean() < CHANGING_SHARE:
+            self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
+            self.overhead_w += (beyond_w - self.overhead_w) / self._averaged
+        if self._moving_w < MOVED * self._servers[-1].power_w:
+            self._calm_w = beyond_w
+        self._beyond_w, self._believed_at, self._contradiction = beyond_w, now, None

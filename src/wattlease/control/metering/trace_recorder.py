@@ -1,0 +1,200 @@
+"""Logging each event's trace, from before anything is done for it until its scope is back."""
+
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta
+
+from wattlease.control.arrays import LONG_AGO
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.metering.claims import Claims
+from wattlease.control.metering.costs import Costs, Departure, Exits
+from wattlease.control.metering.history import BASELINE_S, Second
+from wattlease.control.metering.throughput import Progress
+from wattlease.control.office import Office
+from wattlease.control.power.limits import lead_s
+from wattlease.ledger.entries import EventWatched
+from wattlease.ledger.records import Event, Point, StartLoad
+from wattlease.ledger.traces import summed
+from wattlease.ledger.verdicts import READING_AGE_S, SAMPLE_S
+from wattlease.model.timing import LeaseTime
+from wattlease.model.views import Departures
+
+LOG_EVERY_S = 4.0
+COSTS_EVERY_S = 20.0
+ENTRIES_PER_TICK = 25
+"""The rest wait their turn, so that a crowd of events cannot hold the leader up."""
+JUDGED_AFTER_S = READING_AGE_S + 1.5 * SAMPLE_S
+"""This long after a window, the last sample that speaks of it is complete."""
+MAX_RECOVERY_S = 1200.0
+WORK_BACK_S = 60.0
+"""A trace waits this long for work that faults keep down once its scope has been let go."""
+SAME_S = 1e-3
+
+
+@dataclass
+class Recording:
+    """What the log has not yet been told of one event."""
+
+    scope: int
+    from_s: float
+    """The calendar time at which its trace begins."""
+    costed_at: LeaseTime
+    logged_at: LeaseTime = LONG_AGO
+    costs: Costs = field(default_factory=Costs)
+    departures: list[Departures] = field(default_factory=list)
+
+
+class TraceRecorder:
+    def __init__(self, office: Office, now: LeaseTime) -> None:
+        self._office = office
+        site = office.inventory.site
+        self._lead = timedelta(seconds=lead_s(site.timing, site.ratings))
+        self._recordings: dict[str, Recording] = {}
+        self._claims = Claims(office)
+        self._exits = Exits(office)
+        self._departed: list[Departure] = []
+        self._progress: Progress | None = None
+        self._ticked_at = now
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._recordings)
+
+    def note(self, progress: Progress, now: LeaseTime) -> None:
+        self._progress = progress
+        self._departed += self._exits.poll(now)
+
+    def tick(self, now: LeaseTime) -> None:
+        calendar = self._office.clock.calendar(now)
+        traced, unbegun = self._sort_out(calendar, now)
+        self._recordings = {x.request.id: self._recording(x, calendar, now) for x in traced}
+        self._claims.among(traced)
+        self._charge(traced, calendar, now - self._ticked_at)
+        for event in traced:
+            self._note_departures(event, calendar)
+        self._departed, self._ticked_at = [], now
+        due = [event for event in traced if self._is_due(event, calendar, now)]
+        due.sort(key=lambda event: self._recordings[event.request.id].logged_at)
+        for event in due[:ENTRIES_PER_TICK]:
+            self._log(event, calendar, now)
+        for event in unbegun[:ENTRIES_PER_TICK]:
+            self._decide(EventWatched(event.request.id, [], {}, 0.0, False, closed=True))
+
+    def points(self, event: Event) -> list[Point]:
+        """What has been seen of an open event since its last logged point."""
+        if (recording := self._recordings.get(event.request.id)) is None:
+            return []
+        origin_s = event.origin.timestamp()
+        logged_s = origin_s + event.points[-1].offset_s if event.points else 0.0
+        seconds = self._office.history.since(max(recording.from_s, logged_s + SAME_S))
+        return [self._point(event, recording.scope, origin_s, second) for second in seconds]
+
+    def recovery_s(self, event: Event) -> float | None:
+        end_s = event.end.timestamp()
+        if event.recovery_s is not None or event.end <= event.due:
+            return event.recovery_s
+        full_s = (second.full_work_s for second in self._office.history.since(end_s))
+        return next((max(at_s - end_s, 0.0) for at_s in full_s if at_s is not None), None)
+
+    def _sort_out(self, calendar: datetime, now: LeaseTime) -> tuple[list[Event], list[Event]]:
+        """The open events to trace, and those that were cancelled before anything was done."""
+        office = self._office
+        traced: list[Event] = []
+        unbegun: list[Event] = []
+        horizon, held = calendar + self._lead, office.history.held.any()
+        for name, event in office.ledger.open_events.items():
+            if event.cancelled_at is not None:
+                begun = event.points or name in self._recordings or self._begins(event) < event.end
+                (traced if begun else unbegun).append(event)
+            elif (event.start <= horizon and self._begins(event) <= calendar) or (
+                held and office.is_acting(name, now)
+            ):
+                traced.append(event)
+        return traced, unbegun
+
+    def _begins(self, event: Event) -> datetime:
+        return min(event.start, event.due - self._lead)
+
+    def _recording(self, event: Event, calendar: datetime, now: LeaseTime) -> Recording:
+        if known := self._recordings.get(event.request.id):
+            return known
+        from_s = min(calendar, self._begins(event)).timestamp() - SAMPLE_S - BASELINE_S
+        return Recording(self._office.inventory.scope(event.request.hall), from_s, now)
+
+    def _charge(self, traced: list[Event], calendar: datetime, elapsed_s: float) -> None:
+        """Each lost second goes to one event: a live one first, and a hall's before the site's."""
+        if (progress := self._progress) is None:
+            return
+        lost_s = (1 - progress.speeds) * elapsed_s
+        charged: set[int] = set()
+        for event in sorted(traced, key=lambda x: (x.end < calendar, x.request.hall is None)):
+            recording = self._recordings[event.request.id]
+            if not charged & {recording.scope, WHOLE_SITE}:
+                charged.add(recording.scope)
+                within = (progress.halls == recording.scope) | (recording.scope == WHOLE_SITE)
+                recording.costs.add(progress.numbers, lost_s * within)
+                lost_s[within] = 0
+
+    def _note_departures(self, event: Event, calendar: datetime) -> None:
+        recording = self._recordings[event.request.id]
+        if calendar < event.end:
+            leaving = (each for each in self._departed if each.leaves(recording.scope))
+            recording.departures += [each.counted for each in leaving]
+
+    def _is_due(self, event: Event, calendar: datetime, now: LeaseTime) -> bool:
+        name = event.request.id
+        to_judge = not event.judged and (calendar - event.end).total_seconds() > JUDGED_AFTER_S
+        its_turn = now - self._recordings[name].logged_at >= LOG_EVERY_S
+        waiting = ("watch", name) in self._office.deciding
+        return not waiting and (its_turn or to_judge or self._is_over(event, calendar))
+
+    def _is_over(self, event: Event, calendar: datetime) -> bool:
+        name, after_s = event.request.id, (calendar - event.end).total_seconds()
+        if after_s <= JUDGED_AFTER_S or name in self._office.commitments:
+            return False
+        held, scope = self._office.history.held, self._recordings[name].scope
+        back = not (held.any() if scope == WHOLE_SITE else held[scope])
+        timed = (
+            event.end <= event.due or after_s > WORK_BACK_S or self.recovery_s(event) is not None
+        )
+        return (back and timed) or after_s > MAX_RECOVERY_S / 2
+
+    def _log(self, event: Event, calendar: datetime, now: LeaseTime) -> None:
+        recording, closed = self._recordings[event.request.id], self._is_over(event, calendar)
+        recording.logged_at, lost_s = now, {}
+        if closed or now - recording.costed_at >= COSTS_EVERY_S or not recording.costs.all_taken:
+            recording.costed_at, lost_s = now, recording.costs.take()
+        departures, recording.departures = summed(recording.departures), []
+        watched = EventWatched(
+            event.request.id,
+            self.points(event),
+            lost_s,
+            blur_s=SAMPLE_S / 2,
+            site_meter=recording.scope == WHOLE_SITE and self._office.site_meter.fresh(now),
+            closed=closed and recording.costs.all_taken,
+            origin=event.origin,
+            start_load=self._start_load(event, recording.scope, calendar),
+            departures=departures,
+            recovery_s=self.recovery_s(event),
+        )
+        self._decide(watched)
+
+    def _decide(self, watched: EventWatched) -> None:
+        self._office.decide(("watch", watched.id), watched)
+
+    def _start_load(self, event: Event, scope: int, calendar: datetime) -> StartLoad | None:
+        logged = event.start_load is not None and event.start_load.start == event.start
+        if logged or not event.start <= calendar:
+            return None
+        periods = self._office.history.baseline_periods(scope, event.start.timestamp())
+        return StartLoad(event.start, periods)
+
+    def _point(self, event: Event, scope: int, origin_s: float, second: Second) -> Point:
+        return Point(
+            second.calendar_s - origin_s,
+            second.power_w[scope],
+            second.estimated_w[scope],
+            second.work_share,
+            second.least_w[scope] if second.least_w else None,
+            second.most_w[scope] if second.most_w else None,
+            self._claims.shared_w(event, second),
+        )

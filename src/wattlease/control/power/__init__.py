@@ -1,0 +1,1 @@
+"""Admitting events, and keeping them by lowering and raising caps."""

@@ -1,0 +1,171 @@
+"""Whether one more commitment fits into the schedule, and the deepest one that does."""
+
+from bisect import bisect_left
+from dataclasses import replace
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats
+from wattlease.control.metering.history import BASELINE_S
+from wattlease.control.power.floors import Floor
+from wattlease.control.power.limits import Limit
+from wattlease.control.power.schedule import NEAR_S, PARK_HORIZON_S, Need, Schedule, Slot, eroded
+
+QUICKEST_REACH_S = 0.1
+"""An urgent event may be tried with this little time for its orders: acknowledgements decide."""
+OFFER_SLACK = 0.003
+OFFER_FAILOVERS = 3
+"""An offer's parking still fits after this many failovers' time."""
+
+
+class Firm(NamedTuple):
+    drop_w: float
+    limited_by: str
+
+
+class Admission:
+    """For one request. A drop that is `booked` is owed from the load at its start."""
+
+    def __init__(self, schedule: Schedule, asked: Limit, booked: bool = False) -> None:
+        self._schedule = schedule
+        self._outlook = schedule.outlook
+        self._picture = picture = schedule.outlook.picture
+        self._site = picture.inventory.site
+        self._asked = asked
+        self._left_s = asked.due - picture.now
+        self._wander_w = self._baseline_swing_w() if booked else 0.0
+
+    def accepts(self, drop: bool) -> bool:
+        picture, asked, left_s = self._picture, self._asked, self._left_s
+        reach_s = max(left_s - self._site.ratings.pause_settle_s, QUICKEST_REACH_S)
+        # An urgent event forbids raising from now on, so what is already shed stays shed.
+        urgent = left_s <= self._schedule.lead_s and not picture.scheduler_silent
+        held_w = picture.held(asked.due, asked.scope)[0] if urgent else None
+        target_w = asked.target_w - self._wander_w * drop
+        return not self._objection(replace(asked, target_w=target_w), left_s, reach_s, 0.0, held_w)
+
+    def need(self) -> Need | None:
+        """What would be parked for it."""
+        floor = self._floor(self._left_s, self._site.timing.reach_s)
+        if floor.power_w <= self._asked.target_w or self._left_s <= self._schedule.lead_s:
+            return None
+        return Need(self._asked, floor, floor.parking.needed(self._asked.target_w))
+
+    def offer(self) -> Firm:
+        """The drop that will still be accepted a moment from now, even across a failover."""
+        picture, asked, timing = self._picture, self._asked, self._site.timing
+        if fault := picture.unmetered(asked.scope):
+            return Firm(0.0, fault)
+        quickest_s = min(self._left_s, timing.reach_s + self._site.ratings.pause_settle_s)
+        sure_s = max(self._left_s - timing.failover_s, quickest_s)
+        after_s = OFFER_FAILOVERS * timing.failover_s
+
+        def objection(target_w: float) -> str:
+            draft = replace(asked, target_w=target_w, end=asked.end + after_s)
+            return self._objection(draft, sure_s, timing.reach_s, after_s)
+
+        floor = self._floor(sure_s, timing.reach_s)
+        target_w = floor.power_w
+        if why := objection(target_w):
+            floor = self._floor(sure_s, timing.reach_s, gentle=True)
+            if objection(target_w := floor.power_w):
+                return Firm(0.0, why)
+        elif self._left_s > self._schedule.lead_s and picture.inventory.may_sleep:
+            levels_w = np.unique(floor.parking.power_w[floor.parking.power_w < target_w]).tolist()
+            deepest = bisect_left(levels_w, True, key=lambda level_w: not objection(level_w))
+            target_w = (*levels_w, target_w)[deepest]
+        swing_w = picture.swing_margin_w(picture.job_swing_w, asked.scope)
+        slack_w = OFFER_SLACK * asked.baseline_w + swing_w / 4 + 1.1 * self._wander_w
+        causes = [why, self._unheard, floor.limited_by(target_w)]
+        drop_w = max(asked.baseline_w - target_w - slack_w, 0.0)
+        return Firm(drop_w, "; ".join(filter(None, causes)))
+
+    @property
+    def _unheard(self) -> str:
+        silent = self._picture.scheduler_silent
+        return "the scheduler's adapter is silent, so any job may start" if silent else ""
+
+    def _floor(
+        self, left_s: float, reach_s: float, held_w: Floats | None = None, gentle: bool = False
+    ) -> Floor:
+        return self._outlook.floor(
+            self._asked.scope,
+            self._schedule.is_near(self._asked),
+            left_s,
+            reach_s,
+            gentle=gentle,
+            crowded=self._picture.scheduler_silent,
+            held_w=held_w,
+        )
+
+    def _objection(
+        self,
+        draft: Limit,
+        left_s: float,
+        reach_s: float,
+        after_s: float,
+        held_w: Floats | None = None,
+    ) -> str:
+        """Why these terms cannot be promised; empty if they can."""
+        floor, need = self._floor(left_s, reach_s, held_w), None
+        if floor.power_w > draft.target_w:
+            need = Need(draft, floor, floor.parking.needed(draft.target_w), NEAR_S)
+        elif not (self._before or self._beside):
+            return ""
+        gentle = not need and self._floor(left_s, reach_s, gentle=True).power_w <= draft.target_w
+        other, own = self._fit(draft, need, not gentle, after_s)
+        if own and not own.holds:
+            return "too few jobs can be parked in time"
+        return f"event {other.id!r} needs jobs to run meanwhile, to park or end" if other else ""
+
+    def _fit(
+        self, draft: Limit, need: Need | None, blocks: bool, after_s: float
+    ) -> tuple[Limit | None, Slot | None]:
+        """The commitment that it erodes, and its own slot."""
+        before = self._schedule.lay_out(self._before, None, after_s)
+        needs = [*self._beside, need] if need else self._beside
+        after = self._schedule.lay_out(needs, draft if blocks else None, after_s)
+        own = next((slot for slot in after if slot.need is need), None)
+        return eroded(before, (slot for slot in after if slot is not own)), own
+
+    @cached_property
+    def _before(self) -> list[Need]:
+        return self._affected(self._schedule.needs)
+
+    @cached_property
+    def _beside(self) -> list[Need]:
+        return self._affected(self._delayed)
+
+    @cached_property
+    def _delayed(self) -> list[Need]:
+        ending = np.isfinite(self._picture.ends_at).any() or self._outlook.arrivals(-1)
+        return list(self._schedule.needs_beside(self._asked)) if ending else self._schedule.needs
+
+    @cached_property
+    def _span(self) -> tuple[float, float]:
+        """The times between which commitments can push one another's parking about."""
+        since, until = self._asked.due, self._asked.end
+        floors = {need.limit.key: need.floor for need in self._schedule.needs}
+        for need in self._delayed:
+            if floors.get(need.limit.key) is not need.floor:
+                until = max(until, need.limit.due)
+        dues = [need.limit.due for need in self._delayed]
+        for due in dues:
+            until = due if until < due < until + PARK_HORIZON_S else until
+        for due in reversed(dues):
+            since = due if since - PARK_HORIZON_S < due < since else since
+        return since, until
+
+    def _affected(self, needs: list[Need]) -> list[Need]:
+        since, until = self._span
+        return [need for need in needs if since <= need.limit.due <= until]
+
+    def _baseline_swing_w(self) -> float:
+        """How far swings alone can lower one baseline from another."""
+        picture = self._picture
+        over_s = BASELINE_S % picture.job_period_s
+        unaveraged = np.minimum(over_s, picture.job_period_s - over_s) / BASELINE_S
+        swings_w = picture.gangs.sum(picture.draws.high_w - picture.draws.low_w)
+        return picture.swing_margin_w(swings_w * unaveraged, self._asked.scope)

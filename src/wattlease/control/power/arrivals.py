@@ -1,0 +1,112 @@
+"""Jobs that the schedule must count though the ledger has them on no server."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import cache
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER
+from wattlease.control.fleet.allocations import Roster
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.power.load import Arrival
+from wattlease.model.api import ReserveStart
+from wattlease.model.jobs import JobSpec
+from wattlease.model.timing import LeaseTime
+
+OFFER_LIFE_S = 1.0
+"""No start that an offer did not count is logged within this of it."""
+GRANTED_S = 5.0
+"""A start that another scheduler was granted is in its reports by then."""
+
+
+@dataclass(frozen=True)
+class Granted:
+    request: ReserveStart
+    at: LeaseTime
+
+
+def ends_at(time_limit_s: float | None, now: LeaseTime) -> LeaseTime:
+    return NEVER if time_limit_s is None else now + time_limit_s
+
+
+class Arrivals:
+    def __init__(self, roster: Roster, now: LeaseTime) -> None:
+        self._offered_at = now
+        self._announced_at: dict[int, LeaseTime] = {}
+        self.announced: list[Arrival] = []
+        """Starts that wait only for earlier offers to be taken or left."""
+        self._roster = roster
+        self._placing: dict[int, Arrival] = {}
+        self._granted: list[Granted] = []
+        self.version = 0
+
+    @property
+    def placing(self) -> bool:
+        return bool(self._placing)
+
+    def offered(self, now: LeaseTime) -> None:
+        self._offered_at = now
+
+    def announce(self, starts: dict[int, Arrival], now: LeaseTime) -> set[int]:
+        """Of these jobs, those that can start without undoing an offer that has just been made."""
+        since = self._announced_at = {job: self._announced_at.get(job, now) for job in starts}
+        ready = {job for job in starts if min(since[job], self._offered_at) + OFFER_LIFE_S <= now}
+        announced = [arrival for job, arrival in starts.items() if job not in ready]
+        self.version += [x.servers for x in announced] != [x.servers for x in self.announced]
+        self.announced = announced
+        return ready
+
+    def appended(self, job: int, arrival: Arrival) -> None:
+        """A placement counts from the moment that it is in the log, committed or not."""
+        self._placing[job] = arrival
+        self.version += 1
+
+    def applied(self, job: int) -> None:
+        self._placing.pop(job, None)
+        self.version += 1
+
+    def granted(self, request: ReserveStart, now: LeaseTime) -> None:
+        self._granted = [each for each in self._granted if now < each.at + GRANTED_S]
+        self._granted.append(Granted(request, now))
+        self.version += 1
+
+    def let_in(self, picture: Picture, *more: ReserveStart) -> Callable[[int], Sequence[Arrival]]:
+        """For each scope: placements on their way, and other schedulers' starts at their worst."""
+        head = picture.gangs.head
+        placing = [each for each in self._placing.values() if head[each.servers[0]] < 0]
+        requests = [x.request for x in self._granted if picture.now < x.at + GRANTED_S]
+        return cache(lambda scope: [*placing, *_at_worst([*requests, *more], picture, scope)])
+
+    def returning(self) -> list[Arrival]:
+        """The waiting jobs that have run before, each where it last was."""
+        site, taken = self._roster.inventory.site, set[int]()
+        arrivals = []
+        for job in self._roster.interrupted.values():
+            servers = [site.index_of.get(name, -1) for name in job.servers]
+            known = min(servers) >= 0 and job.spec.workload in site.workload_named
+            if known and taken.isdisjoint(servers):
+                taken.update(servers)
+                arrivals.append(Arrival(job.spec, servers))
+        return arrivals
+
+
+def _at_worst(requests: list[ReserveStart], picture: Picture, scope: int) -> list[Arrival]:
+    """They may land anywhere: inside the scope, and if they share, beside the largest gangs."""
+    inventory, gangs, roster = picture.inventory, picture.gangs, picture.roster
+    unused, arrivals = inventory.within(scope).copy(), []
+    for request in requests:
+        kind = inventory.site.workload_named[request.workload].server_type
+        fits = unused & (inventory.type == inventory.type_index[kind])
+        spec = JobSpec(request.workload, pause=request.pause)
+        places = [np.flatnonzero(fits & ~picture.has_job)[: request.servers]]
+        if request.shares:
+            hosts = np.flatnonzero((fits & roster.pausable)[gangs.heads])
+            hosts = hosts[np.argsort(-gangs.size[hosts], kind="stable")[: request.servers]]
+            places.append(gangs.heads[hosts])
+        for servers in places:
+            if len(servers):
+                unused[servers] = False
+                end = ends_at(request.time_limit_s, picture.now + GRANTED_S)
+                arrivals.append(Arrival(spec, servers.tolist(), end))
+    return arrivals

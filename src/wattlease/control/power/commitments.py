@@ -1,0 +1,142 @@
+"""The limits that the ledger's events, and acceptances in the making, put on this leader."""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterator
+
+from wattlease.control.clock import Clock
+from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.power.limits import Limit, lead_s
+from wattlease.control.power.schedule import PARK_HORIZON_S
+from wattlease.ledger.records import Event
+from wattlease.ledger.state import Ledger
+from wattlease.model.timing import LeaseTime
+
+EARLY_S = 0.06
+"""A meter that samples 20 times a second must see the target met by the deadline."""
+LINGER_S = 0.25
+"""A limit is kept this long past its window, for the difference between calendars."""
+CALENDAR_SLIP_S = 0.01
+"""Limits are worked out afresh once the calendar has moved this far against the lease clock."""
+
+
+class Commitments:
+    def __init__(self, inventory: Inventory, ledger: Ledger, clock: Clock, now: LeaseTime) -> None:
+        self._inventory = inventory
+        self._ledger = ledger
+        self._clock = clock
+        self._lead_s = lead_s(inventory.site.timing, inventory.site.ratings)
+        self._offset_s = clock.seconds(0)
+        self._proposed: dict[str, Event] = {}
+        self._parts: dict[str, list[Limit]] = {}
+        self.limits: list[Limit] = []
+        """Every part of a window that has not ended, the first due first."""
+        self.near: list[Limit] = []
+        """Those for which something may have to be done before the next `advance`."""
+        self.acting: set[str] = set()
+        """The events for which jobs have left or servers slept."""
+        self.version = 0
+        self._rebuild(list(ledger.open_events), now)
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._parts
+
+    def __len__(self) -> int:
+        return len(self._parts)
+
+    def of(self, name: str) -> list[Limit]:
+        return self._parts.get(name, [])
+
+    def begun(self, now: LeaseTime) -> list[Limit]:
+        return [limit for limit in self.near if self.has_begun(limit, now)]
+
+    def has_begun(self, limit: Limit, now: LeaseTime) -> bool:
+        return max(limit.due - self._lead_s, limit.waits_until) <= now < limit.end
+
+    def is_acting(self, name: str, now: LeaseTime) -> bool:
+        """Whether jobs are being held back, moved or parked for a live event."""
+        return name in self.acting or any(self.has_begun(limit, now) for limit in self.of(name))
+
+    def propose(self, event: Event, now: LeaseTime) -> None:
+        """Keep these terms from now on, beside any that the ledger has under the same id."""
+        self._proposed[event.request.id] = event
+        self._rebuild([event.request.id], now)
+
+    def withdraw(self, name: str, now: LeaseTime) -> None:
+        self._proposed.pop(name, None)
+        self._rebuild([name], now)
+
+    def changed(self, name: str, now: LeaseTime) -> None:
+        self._rebuild([name], now)
+
+    def advance(self, now: LeaseTime) -> None:
+        """Follow the calendar, and drop what has ended."""
+        if abs(self._clock.seconds(0) - self._offset_s) > CALENDAR_SLIP_S:
+            self._offset_s = self._clock.seconds(0)
+            self._rebuild([*self._ledger.open_events, *self._proposed], now)
+        elif ended := [limit.id for limit in self.near if limit.end <= now]:
+            self._rebuild(ended, now)
+        self._find_near(now)
+
+    def follow_load(self, fallen_w: Callable[[Event], float]) -> Iterator[tuple[Event, float]]:
+        """Lower each near booked drop's limit by the fall in its load, and yield that fall."""
+        for limit in self.near:
+            event = self._ledger.open_events.get(limit.id)
+            if event is None or event.fallen_w is not None or event.target_w is None:
+                continue
+            fall_w = fallen_w(event)
+            if event.request.drop_mw and limit.revision == event.revision:
+                limit.target_w = event.target_w - fall_w
+                limit.baseline_w = event.baseline_w - fall_w
+            yield event, fall_w
+
+    def parts(self, event: Event) -> list[Limit]:
+        """An event's window on this leader's clock: one limit for each target in it."""
+        lease_time, scope = self._clock.lease_time, self._inventory.scope(event.request.hall)
+        baseline_w = event.baseline_w - ((event.target_w or 0.0) - event.owed_w)
+        return [
+            Limit(
+                event.request.id,
+                event.revision,
+                scope,
+                owed_w,
+                baseline_w,
+                lease_time(event.start if since == event.due else event.due),
+                lease_time(since) - EARLY_S,
+                lease_time(until) + LINGER_S,
+            )
+            for since, until, owed_w in event.spans()
+        ]
+
+    def _rebuild(self, names: list[str], now: LeaseTime) -> None:
+        for name in dict.fromkeys(names):
+            logged, proposed = self._ledger.open_events.get(name), self._proposed.get(name)
+            if logged and proposed and logged.revision >= proposed.revision:
+                proposed = None
+            old, new = self._parts.pop(name, []), []
+            for event in (logged, proposed):
+                if event and event.target_w is not None and event.cancelled_at is None:
+                    new += self._carried_on(self.parts(event), old, now)
+            if new := [limit for limit in new if now < limit.end]:
+                self._parts[name] = new
+            else:
+                self.acting.discard(name)
+        self.limits = sorted(
+            (x for each in self._parts.values() for x in each), key=lambda x: x.due
+        )
+        self.version += 1
+        self._find_near(now)
+
+    def _carried_on(self, new: list[Limit], old: list[Limit], now: LeaseTime) -> list[Limit]:
+        """Once shedding has begun, not even a step of every calendar ends a window early."""
+        for back, limit in enumerate(reversed(new), 1):
+            same_terms = [each for each in old if each.revision == limit.revision]
+            if len(same_terms) >= back:
+                known = same_terms[-back]
+                limit.credit_j, limit.waits_until = known.credit_j, known.waits_until
+                if known.due - self._lead_s <= now:
+                    limit.due, limit.end = min(limit.due, known.due), max(limit.end, known.end)
+        return new
+
+    def _find_near(self, now: LeaseTime) -> None:
+        until = now + PARK_HORIZON_S
+        self.near = self.limits[: bisect_left(self.limits, until, key=lambda limit: limit.due)]

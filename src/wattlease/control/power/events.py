@@ -1,0 +1,280 @@
+"""Answering grid events. One that is due soon is shed first, and promised once servers confirm."""
+
+from dataclasses import dataclass, field, replace
+from datetime import timedelta
+
+import msgspec
+
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.office import Office, Reply
+from wattlease.control.power.admission import Admission, Firm
+from wattlease.control.power.amending import amended, is_repeat
+from wattlease.control.power.event_views import event_view
+from wattlease.control.power.floors import watts
+from wattlease.control.power.limits import Limit, levels
+from wattlease.control.power.schedule import NEAR_S, Schedule
+from wattlease.ledger import entries
+from wattlease.ledger.records import Event
+from wattlease.model import api, views
+from wattlease.model.api import MAX_LIVE_EVENTS, MAX_NOTICE_S, EventRequest, ProblemError
+from wattlease.model.timing import LeaseTime
+
+LATE_S = 5.0
+OUTAGE_S = 900.0
+RECHECK_S = 1.0
+MAX_WAITING_CLIENTS = 100
+MAX_UNCONFIRMED = 20
+encode = msgspec.json.Encoder().encode
+
+
+@dataclass
+class Pending:
+    """A new event, or with a revision an amendment. It is refused if `event` has no target."""
+
+    event: Event
+    actor: str
+    since: LeaseTime
+    replies: list[Reply] = field(default_factory=list)
+    confirm: bool = True
+    """Whether it is deeper than what was promised before, so that servers must confirm it."""
+    logged: bool = False
+
+
+class Events:
+    def __init__(self, office: Office) -> None:
+        self._office = office
+        self._commitments = office.commitments
+        self._pending: dict[str, Pending] = {}
+
+    @property
+    def awaiting_servers(self) -> bool:
+        return any(not pending.logged for pending in self._pending.values())
+
+    def time_shedding(self, picture: Picture) -> None:
+        """Decide which of the events that are within their lead can still wait."""
+        for limit in self._commitments.near:
+            if limit.due - self._office.lead_s <= picture.now < limit.start:
+                limit.waits_until = self._office.schedule(picture).waits_until(limit)
+
+    def follow_load(self, picture: Picture) -> None:
+        """A booked drop is owed from the load at its start, which the log is then told."""
+        office, now = self._office, picture.now
+        baselines_w: dict[tuple[int, float], float | None] = {}
+
+        def fallen_w(event: Event) -> float:
+            start = office.clock.lease_time(event.start)
+            if start > now + NEAR_S and event.request.id not in self._commitments.acting:
+                return 0.0
+            key = office.inventory.scope(event.request.hall), office.clock.seconds(min(start, now))
+            if key not in baselines_w:
+                baselines_w[key] = office.history.baseline_w(*key)
+            return max(event.baseline_w - (baselines_w[key] or event.baseline_w), 0.0)
+
+        for event, fall_w in self._commitments.follow_load(fallen_w):
+            name = event.request.id
+            if office.clock.lease_time(event.start) <= now and name not in self._pending:
+                office.decide(("rebase", name), entries.EventRebased(name, fall_w))
+
+    def answer_again(self, request: EventRequest, reply: Reply, now: LeaseTime) -> bool:
+        """Deal with an id that is already known. False if it is new."""
+        logged, pending = self._office.ledger.state.events.get(request.id), self._pending
+        event = logged or (pending[request.id].event if request.id in pending else None)
+        if event is None:
+            return False
+        if request not in (event.request, event.first_request):
+            raise ProblemError("conflict", f"event {request.id!r} exists with a different body")
+        if logged:
+            reply(encode(event_view(event, self._office, now)))
+        else:
+            self._wait(pending[request.id], reply)
+        return True
+
+    def submit(self, request: EventRequest, actor: str, reply: Reply, picture: Picture) -> None:
+        if len(self._commitments) >= MAX_LIVE_EVENTS:
+            raise ProblemError("over_limit", f"{MAX_LIVE_EVENTS} events are already booked")
+        if sum(not pending.logged for pending in self._pending.values()) >= MAX_UNCONFIRMED:
+            raise ProblemError("unavailable", f"{MAX_UNCONFIRMED} events are being shed for")
+        event, _ = self.judge(request, actor, picture)
+        self._begin(Pending(event, actor, picture.now, [reply]), picture)
+
+    def judge(self, request: EventRequest, actor: str, picture: Picture) -> tuple[Event, Limit]:
+        """The answer that a request would get, and the limit that it asks for."""
+        office, now = self._office, picture.now
+        scope, calendar = office.inventory.scope(request.hall), office.clock.calendar(now)
+        start = request.start or calendar
+        # A request that had to wait for a leader was sent no later than its start.
+        baseline_w = (request.baseline_mw or 0) * 1e6
+        baseline_w = baseline_w or office.baseline_w(picture, scope, start.timestamp())
+        event = Event(request, start, baseline_w, actor)
+        if not request.baseline_mw:
+            event.baseline_periods = office.history.baseline_periods(scope, start.timestamp())
+        self._check_times(event, now)
+        event.target_w = (request.limit_mw or 0) * 1e6 or baseline_w - (request.drop_mw or 0) * 1e6
+        if request.baseline_mw or start <= calendar + timedelta(seconds=RECHECK_S):
+            event.fallen_w = 0.0
+        limit = self._commitments.parts(event)[-1]
+        self._admit(event, limit, picture)
+        return event, limit
+
+    def amend(self, request: api.AmendEvent, actor: str, reply: Reply, picture: Picture) -> None:
+        office, now = self._office, picture.now
+        old, pending = office.ledger.state.events.get(request.id), self._pending.get(request.id)
+        if pending and pending.event.revision and is_repeat(request, pending.event):
+            self._wait(pending, reply)
+            return
+        if pending:
+            raise ProblemError("unavailable", f"event {request.id!r} is being decided")
+        if old is None:
+            raise ProblemError("not_found", f"there is no event {request.id!r}")
+        if is_repeat(request, old):
+            reply(encode(views.Amendment(True, None, None, event_view(old, office, now))))
+            return
+        event = amended(old, request, office.clock.calendar(now))
+        self._check_times(event, now, late=event.due != old.due)
+        deeper = event.owed_w < old.owed_w or event.due != old.due
+        if deeper:
+            self._admit(event, self._commitments.parts(event)[-1], picture)
+        elif event.end > old.end:
+            self._admit_longer(event, picture)
+        self._begin(Pending(event, actor, now, [reply], deeper), picture)
+
+    def settle(self, picture: Picture) -> None:
+        """Log the acceptances that acknowledgements now cover, and refuse those out of time."""
+        now = picture.now
+        for pending in list(self._pending.values()):
+            if pending.logged:
+                continue
+            event, limit = pending.event, self._asked(pending)
+            if event.target_w is None or not pending.confirm:
+                pass
+            elif limit is None or now > limit.due:
+                self._refuse(event, 0.0, "too few servers confirmed their orders in time")
+            elif not self._commitments.has_begun(limit, now):
+                pass
+            elif picture.bound_w(limit.due, limit.scope) > levels(limit, picture).ceiling_w:
+                if now - pending.since < RECHECK_S or self._still_feasible(limit, pending, picture):
+                    continue
+                self._refuse_with_offer(event, limit, picture)
+            self._log(pending, now)
+
+    def _wait(self, pending: Pending, reply: Reply) -> None:
+        pending.replies = [*pending.replies[-MAX_WAITING_CLIENTS:], reply]
+
+    def _asked(self, pending: Pending) -> Limit | None:
+        parts = self._commitments.of(pending.event.request.id)
+        return parts[-1] if parts and parts[-1].revision == pending.event.revision else None
+
+    def _begin(self, pending: Pending, picture: Picture) -> None:
+        """From here on the terms count, though they are not yet in the log."""
+        event, now = pending.event, picture.now
+        self._pending[event.request.id] = pending
+        self._commitments.propose(event, now)
+        self.time_shedding(picture)
+        limit = self._asked(pending)
+        if not (pending.confirm and limit and self._commitments.has_begun(limit, now)):
+            self._log(pending, now)
+
+    def offer(self, event: Event, limit: Limit, picture: Picture) -> Firm:
+        return self.admission(event, limit, self._office.offering(picture)).offer()
+
+    def admission(self, event: Event, limit: Limit, schedule: Schedule) -> Admission:
+        """Beside every other commitment, and the earlier parts of its own window."""
+        if event.revision or limit.id in self._pending:
+            earlier = [x for x in self._commitments.parts(event)[:-1] if x.end > schedule.now]
+            schedule = schedule.of([*(x for x in schedule.limits if x.id != limit.id), *earlier])
+        return Admission(schedule, limit, booked=event.fallen_w is None)
+
+    def _fits(self, event: Event, limit: Limit, picture: Picture) -> bool:
+        admission = self.admission(event, limit, self._office.schedule(picture))
+        return admission.accepts(drop=event.request.drop_mw is not None)
+
+    def _admit(self, event: Event, limit: Limit, picture: Picture) -> None:
+        now = picture.now
+        just_elected = now < self._office.fleet.since + LATE_S
+        if limit.due <= now:
+            self._refuse(event, 0.0, f"the deadline passed {now - limit.due:.1f} s ago")
+        elif fault := picture.unmetered(limit.scope):
+            if just_elected:
+                raise ProblemError("unavailable", fault)
+            self._refuse(event, 0.0, fault)
+        elif not self._fits(event, limit, picture):
+            if picture.scheduler_silent and just_elected:
+                raise ProblemError("unavailable", "the scheduler's adapter has not reported yet")
+            self._refuse_with_offer(event, limit, picture)
+
+    def _admit_longer(self, event: Event, picture: Picture) -> None:
+        """The target is promised already, so only the added time is in question."""
+        schedule, name = self._office.schedule(picture), event.request.id
+        longer = schedule.of(
+            [*(x for x in schedule.limits if x.id != name), *self._commitments.parts(event)]
+        )
+        limit = self._commitments.parts(event)[-1]
+        if fault := picture.unmetered(limit.scope):
+            self._refuse(event, 0.0, fault)
+        elif other := schedule.eroded_in(longer):
+            self._refuse(event, 0.0, f"event {other.id!r} needs that time to park or end jobs")
+        elif not longer.is_sure(name):
+            self._refuse(event, 0.0, "it is at risk as it stands, so it cannot be made longer")
+
+    def _still_feasible(self, limit: Limit, pending: Pending, picture: Picture) -> bool:
+        afresh = replace(limit, due=picture.now + limit.due - pending.since)
+        return self._fits(pending.event, afresh, picture)
+
+    def _check_times(self, event: Event, now: LeaseTime, late: bool = True) -> None:
+        calendar = self._office.clock.calendar(now)
+        if event.start - calendar > timedelta(seconds=MAX_NOTICE_S):
+            raise ProblemError("invalid", "start is more than a year away")
+        if event.end <= event.due:
+            raise ProblemError("invalid", "hold_s must be a microsecond or more")
+        late_s = (calendar - event.start).total_seconds() - event.request.deadline_s
+        # A request that waited for the cluster is owed an answer. One sent late is a mistake.
+        just_back = now - self._office.fleet.since < 2 * LATE_S
+        if late and late_s > (OUTAGE_S if just_back else LATE_S):
+            raise ProblemError("invalid", f"the deadline passed {late_s:.0f} s ago: check start")
+
+    def _refuse_with_offer(self, event: Event, limit: Limit, picture: Picture) -> None:
+        feasible_w, limited_by = self.offer(event, limit, picture)
+        floor, left_s = watts(limit.baseline_w - feasible_w), limit.due - picture.now
+        reason = f"within {left_s:.1f} s power is firm down to {floor}: {limited_by}"
+        self._refuse(event, feasible_w, reason)
+
+    def _refuse(self, event: Event, feasible_w: float, reason: str) -> None:
+        event.target_w, event.feasible_w, event.reason = None, feasible_w, reason
+
+    def _log(self, pending: Pending, now: LeaseTime) -> None:
+        office, event, name = self._office, pending.event, pending.event.request.id
+        if event.target_w is None:
+            self._commitments.withdraw(name, now)
+
+        def answer() -> None:
+            del self._pending[name]
+            self._commitments.withdraw(name, now)
+            body = self._answer(event, now)
+            for reply in pending.replies:
+                reply(body)
+
+        pending.logged = office.append(_entry(event), pending.actor, answer)
+
+    def _answer(self, event: Event, now: LeaseTime) -> bytes:
+        office, name = self._office, event.request.id
+        logged = office.ledger.state.events.get(name, event)
+        view = event_view(logged, office, now)
+        if not event.revision:
+            office.host.log("event answered", id=name, result=view.result, reason=view.reason)
+            return encode(view)
+        accepted = logged.revision == event.revision
+        reason = None if accepted else event.reason or "it was cancelled or ended meanwhile"
+        office.host.log("amendment answered", id=name, accepted=accepted, reason=reason)
+        feasible_mw = None if accepted else (event.feasible_w or 0.0) / 1e6
+        return encode(views.Amendment(accepted, feasible_mw, reason, view))
+
+
+def _entry(event: Event) -> entries.Change:
+    name = event.request.id
+    if not event.revision:
+        return entries.EventAnswered(event)
+    if event.target_w is None:
+        return entries.Noted("amendment refused", name)
+    return entries.EventAmended(
+        name, event.revision, event.request, event.start, event.target_w, event.steps
+    )

@@ -1,0 +1,112 @@
+"""Floors for one picture of the fleet, each worked out once however many commitments need it."""
+
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Mask
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.power.floors import Floor
+from wattlease.control.power.limits import lead_s
+from wattlease.control.power.load import Arrival, Load
+from wattlease.control.power.parking import Rates
+from wattlease.model.timing import LeaseTime
+
+MOST_END_TIMES = 6
+"""For each scope. Further commitments count on no more jobs ending than the last of these."""
+
+
+@dataclass
+class Outlook:
+    picture: Picture
+    rates: Rates
+    arrivals: Callable[[int], Sequence[Arrival]]
+    """For a scope: the jobs that have been let in, and are not yet in the ledger."""
+    returning: Callable[[], Sequence[Arrival]]
+    """Jobs that were parked or crashed. A commitment that is far off leaves room for them."""
+    gone: Mask | None = None
+    """Servers whose jobs are to be thought away."""
+    _loads: dict[tuple[int, bool], Load] = field(default_factory=dict, init=False)
+    _floors: dict[Hashable, Floor] = field(default_factory=dict, init=False)
+    _ends: dict[tuple[int, bool], tuple[Floats, list[int]]] = field(
+        default_factory=dict, init=False
+    )
+
+    @cached_property
+    def steady_s(self) -> float:
+        """The time that a booked event has to shed in: its lead, less two failovers."""
+        site = self.picture.inventory.site
+        return lead_s(site.timing, site.ratings) - 2 * site.timing.failover_s
+
+    def beside(self, arrivals: Sequence[Arrival], gone: Mask | None = None) -> "Outlook":
+        return replace(self, arrivals=lambda scope: [*self.arrivals(scope), *arrivals], gone=gone)
+
+    def floor(
+        self,
+        scope: int,
+        near: bool,
+        left_s: float = NEVER,
+        reach_s: float = NEVER,
+        *,
+        gentle: bool = False,
+        crowded: bool = False,
+        held_w: Floats | None = None,
+    ) -> Floor:
+        """With every job still there. A `gentle` floor pauses none that could be parked."""
+        left_s = min(left_s, self.steady_s)
+        reach_s = min(reach_s, self.picture.inventory.site.timing.reach_s)
+        key = scope, near, left_s, reach_s, gentle, crowded, held_w is None
+        if key not in self._floors:
+            load = self._load(scope, near)
+            self._floors[key] = Floor(
+                self.picture,
+                load.crowded(self.picture) if crowded else load,
+                scope,
+                self.rates,
+                left_s,
+                reach_s,
+                spared=load.parkable if gentle else None,
+                held_w=NEVER if held_w is None else held_w,
+            )
+        return self._floors[key]
+
+    def floor_after(self, scope: int, near: bool, at: LeaseTime) -> Floor:
+        """Without the jobs whose time limits end them before `at`."""
+        load = self._load(scope, near)
+        if (scope, near) not in self._ends:
+            ending = load.busy & self.picture.inventory.within(scope) & (load.ends_at < NEVER)
+            self._ends[scope, near] = np.sort(load.ends_at[ending]), [0]
+        ends_at, counts = self._ends[scope, near]
+        count = int(np.searchsorted(ends_at, at))
+        if count not in counts and len(counts) <= MOST_END_TIMES:
+            counts.append(count)
+            self._floors[scope, near, count] = Floor(
+                self.picture,
+                load.without(load.ends_at < at),
+                scope,
+                self.rates,
+                self.steady_s,
+                self.picture.inventory.site.timing.reach_s,
+            )
+        count = max(each for each in counts if each <= count)
+        return self._floors[scope, near, count] if count else self.floor(scope, near)
+
+    def _load(self, scope: int, near: bool) -> Load:
+        if (scope, near) not in self._loads:
+            load = self._present.beside(self.arrivals(scope), self.picture)
+            if not near:
+                back = [x for x in self._returning if not load.busy[x.servers].any()]
+                load = load.later(self.picture).beside(back, self.picture)
+            self._loads[scope, near] = load
+        return self._loads[scope, near]
+
+    @cached_property
+    def _present(self) -> Load:
+        load = Load.of(self.picture)
+        return load if self.gone is None else load.without(self.gone)
+
+    @cached_property
+    def _returning(self) -> Sequence[Arrival]:
+        return self.returning()

@@ -1,0 +1,103 @@
+"""The lowest power that a scope can be held to, with the whole fault budget spent.
+
+A floor starts from every job at full draw, since any of them may be by the time shedding begins.
+Only a request that is shed at once can count on what has been shed already.
+"""
+
+from functools import cached_property
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Mask, largest, largest_sum
+from wattlease.control.fleet.descent import Descent, meter_margin_w, swing_margin_w
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.power.load import Load
+from wattlease.control.power.parking import Parking, Rates
+
+
+def watts(power_w: float) -> str:
+    return f"{power_w / 1e6:.4g} MW" if abs(power_w) >= 1e6 else f"{power_w / 1e3:.4g} kW"
+
+
+class Floor:
+    """By caps and pauses, `left_s` after the orders. `parking` goes on from there."""
+
+    def __init__(
+        self,
+        picture: Picture,
+        load: Load,
+        scope: int,
+        rates: Rates,
+        left_s: float,
+        reach_s: float,
+        *,
+        spared: Mask | None = None,
+        held_w: Floats | float = NEVER,
+    ) -> None:
+        inventory, draws, busy = picture.inventory, load.draws, load.busy
+        self._picture, self._load, self._rates = picture, load, rates
+        self._inside = inside = inventory.within(scope)
+        descent = Descent(inventory.site, draws, left_s, reach_s)
+        least_cap_w = np.where(load.full_speed, inventory.peak_w, inventory.min_cap_w)
+        full_w, least_w, safe_w = (
+            draws.level_w(cap_w, busy)
+            for cap_w in (inventory.peak_w, least_cap_w, inventory.safe_cap_w)
+        )
+        capped_w = descent.capped_w(full_w, full_w - least_w)
+        paused_w = descent.paused_w(draws.rest_w, load.pause_s)
+        pauses = busy & load.pausable & ~draws.blind & (paused_w < capped_w)
+        if spared is not None:
+            pauses &= ~spared
+        self._reached_w = np.minimum(np.where(pauses, paused_w, capped_w), held_w)
+        # A few servers' swings do not average out, so a silent one counts at its job's peak.
+        peak_w, safe_peak_w = (
+            level_w + draws.swing_w(cap_w, busy) * pauses
+            for level_w, cap_w in ((full_w, inventory.peak_w), (safe_w, inventory.safe_cap_w))
+        )
+        self._cut_w = np.minimum(descent.cut_w(peak_w, safe_peak_w), held_w)
+        lost_w = np.maximum(self._cut_w - self._reached_w, 0) * inside
+
+        drop_w, running = (full_w - least_w) * inside, busy & ~pauses & inside
+        cut_off = max(inventory.silent_budget, int(picture.silent.sum()))
+        full_swing_w, least_swing_w = (
+            draws.swing_w(cap_w, running) * inside for cap_w in (inventory.peak_w, least_cap_w)
+        )
+        swing_w = descent.cut_w(full_swing_w, least_swing_w)
+        running_w = float(self._reached_w[running].sum(dtype=float))
+        self._parts = {
+            "jobs that cannot be paused in time": running_w,
+            "paused, idle and switched-off servers": inventory.total(self._reached_w, scope)
+            - running_w
+            + picture.idle_error_w(scope),
+            "cover for cut-off servers": max(
+                float(lost_w[picture.silent].sum()), largest_sum(lost_w, inventory.silent_budget)
+            ),
+            "cover for failed caps and meter error": descent.margin_w(
+                drop_w * ~pauses, largest(drop_w, cut_off)
+            )
+            + meter_margin_w(inventory.site.ratings, self._reached_w * inside),
+            "cover for jobs' swings": swing_margin_w(load.gangs.sum(swing_w)),
+            "the rest of the site": picture.overhead_w if scope == WHOLE_SITE else 0.0,
+        }
+        self.power_w = sum(self._parts.values())
+
+    @cached_property
+    def parking(self) -> Parking:
+        other_w = self.power_w - self._parts["cover for cut-off servers"]
+        return Parking(
+            self._picture,
+            self._load,
+            self._inside,
+            self._rates,
+            other_w,
+            self._reached_w,
+            self._cut_w,
+        )
+
+    def limited_by(self, down_to_w: float) -> str:
+        """What makes up the floor, with jobs parked if `down_to_w` is under it."""
+        ranked = sorted(self._parts.items(), key=lambda part: -part[1])
+        text = ", ".join(f"{name} {watts(w)}" for name, w in ranked if w >= 1)
+        parked_w = self.power_w - down_to_w
+        return f"{text}; less {watts(parked_w)} by switching servers off" if parked_w >= 1 else text

@@ -1,0 +1,258 @@
+"""One cycle of power control: plan, lower what must fall, raise what the limits and ramp allow."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.state import Fleet
+from wattlease.control.power.limits import Levels, Limit, binding, levels
+from wattlease.control.power.planner import Market, Plan
+from wattlease.control.power.raising import Raises, wanted_raises
+from wattlease.control.power.ramp import Ramp
+from wattlease.control.power.shedding import Shed
+from wattlease.model.timing import LeaseTime
+
+REPLANS = 3
+
+
+def _hidden_w(picture: Picture, raises: Raises, scope: int) -> Floats:
+    """After each raise: the most that one cap, which no meter has checked yet, could let through.
+
+    A paused server does not show that its cap failed. On a small site one is more than the slack.
+    """
+    draws, inside = picture.draws, picture.inventory.within(scope)
+    gap_w = np.maximum(draws.high_w - picture.cap_w, 0) * (
+        inside & picture.has_job & ~draws.capless
+    )
+    unchecked = picture.top_run & ~(picture.running & picture.verified)
+    resumed_w = gap_w[raises.servers] * ~picture.run[raises.servers]
+    hidden_w: Floats = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
+    return hidden_w
+
+
+def _full_swings_w(picture: Picture) -> Floats:
+    draws, gangs = picture.draws, picture.gangs
+    return gangs.size * (draws.high_w - draws.low_w)[gangs.heads] / 2
+
+
+class Errand(NamedTuple):
+    """What parking needs of the governor, by server."""
+
+    spared: Mask
+    """Its job may have to run in order to be parked."""
+    next_up: Mask
+    """Its job is being parked now, so its resume has the ramp before any other rise."""
+    starved: bool
+    """Checkpoints are waiting for the ramp."""
+
+
+class Governor:
+    def __init__(self, inventory: Inventory, fleet: Fleet, ramp: Ramp, now: LeaseTime) -> None:
+        self._inventory = inventory
+        self._fleet = fleet
+        self._ramp = ramp
+        self._cycled_at = now
+        self._unseen: list[tuple[LeaseTime, float]] = []
+        self._spare_w: dict[int, float] = {}
+        self.waiting_w: Floats = np.zeros(inventory.count)
+        """By server: the rises that are wanted and not yet ordered or not yet acknowledged."""
+        self.waiting = True
+        self.raised_at = now
+        self.over: set[str] = set()
+        """The events that may be over their targets, inside their windows."""
+        self.doing = "taking over"
+
+    def cycle(
+        self, picture: Picture, limits: list[Limit], parking: Errand, may_raise: bool
+    ) -> None:
+        now, gangs = picture.now, picture.gangs
+        wanted = [levels(limit, picture) for limit in binding(limits, now)]
+        shed = Shed(picture)
+        if wanted:
+            market = Market(picture, min(each.at for each in wanted), spared=parking.spared)
+            plan, wanted = self._plan(picture, market, wanted)
+            self._probe(picture, plan, shed)
+            for each in wanted:
+                if not shed.caps_can_land(each):
+                    shed.bridge(market, each)
+        else:
+            peak_w, nobody = self._inventory.peak_w[gangs.heads], np.zeros(gangs.count, bool)
+            plan = Plan(peak_w, nobody, np.ones(gangs.count), np.zeros(self._inventory.halls))
+        under_aim = [
+            each.limit for each in wanted if shed.settled_w(each) < each.aim_w - 2 * each.band_w
+        ]
+        halls = range(self._inventory.halls)
+        fine = np.array([hall for hall in halls if any(x.covers(hall) for x in under_aim)], int)
+        raises = wanted_raises(picture, self._fleet, plan, fine, parking.next_up)
+        for each in wanted:
+            self._lower(shed, market, plan, each, wanted, raises)
+        lowered = self._order_lowerings(picture, shed, plan)
+        raises = raises[~lowered[raises.servers]]
+        self.waiting_w = picture.top_w * (self._fleet.rise_cap_w > 0)
+        self.waiting_w[raises.servers] = raises.level_w
+        self.waiting = bool(len(raises.servers))
+        raises = self._within_limits(raises, picture, shed, wanted)
+        self._ramp.leave_room(_full_swings_w(picture), picture.job_period_s)
+        resuming = (parking.next_up & ~picture.run)[raises.servers]
+        if parking.starved or resuming.any():
+            raises = raises[resuming]
+        if may_raise and len(raises.servers):
+            self._raise(raises, now)
+        self._cycled_at = now
+
+    def sure_ramp_w(self, picture: Picture) -> float:
+        return self._ramp.sure_w_per_s(_full_swings_w(picture), picture.job_period_s)
+
+    def aims_w(self, wanted: list[Levels]) -> tuple[Floats, float]:
+        """The lowest aim for each hall, and for the site."""
+        aims_w = np.full(self._inventory.halls + 1, NEVER)
+        for each in wanted:
+            aims_w[each.limit.scope] = min(aims_w[each.limit.scope], each.aim_w)
+        return aims_w[:WHOLE_SITE], float(aims_w[WHOLE_SITE])
+
+    def claim(self, servers: Ints, each_w: Floats, now: LeaseTime) -> int:
+        """Room for a rise that takes no lease, such as a boot. Returns how many servers get it."""
+        count = len(servers)
+        inside = {scope: self._inventory.within(scope)[servers] for scope in self._spare_w}
+        for scope, spare_w in self._spare_w.items():
+            count = min(count, fitting(each_w * inside[scope], spare_w))
+        count = self._ramp.take(each_w[:count], np.zeros(count), now) if count else 0
+        for scope in self._spare_w:
+            self._spare_w[scope] -= float((each_w * inside[scope])[:count].sum())
+        return count
+
+    def claim_anywhere(self, rise_w: float, now: LeaseTime, within_s: float) -> bool:
+        """The same for a start that another scheduler will place, and we will see only later."""
+        self._unseen = [claim for claim in self._unseen if now < claim[0]]
+        needed_w = rise_w + sum(claimed_w for _, claimed_w in self._unseen)
+        if any(spare_w < needed_w for spare_w in self._spare_w.values()):
+            return False
+        if not self._ramp.take(np.array([rise_w]), np.zeros(1), now):
+            return False
+        self._unseen.append((now + within_s, rise_w))
+        return True
+
+    def _plan(
+        self, picture: Picture, market: Market, now: list[Levels]
+    ) -> tuple[Plan, list[Levels]]:
+        """A job that the plan resumes brings its swing with it, which lowers the aim."""
+        gangs, wanted, swings_w = picture.gangs, now, picture.job_swing_w
+        for _ in range(REPLANS):
+            plan = market.solve(*self.aims_w(wanted))
+            planned_w = picture.draws.swing_w(gangs.spread(plan.cap_w), gangs.servers(~plan.paused))
+            swings_w = np.maximum(swings_w, gangs.sum(planned_w))
+            was, wanted = (
+                wanted,
+                [
+                    replace(levels(each.limit, picture, swings_w), ceiling_w=each.ceiling_w)
+                    for each in now
+                ],
+            )
+            if all(
+                old.aim_w - new.aim_w < new.band_w for old, new in zip(was, wanted, strict=True)
+            ):
+                break
+        return plan, wanted
+
+    def _probe(self, picture: Picture, plan: Plan, shed: Shed) -> None:
+        unfit = picture.gangs.tally(
+            ~(picture.controlled & picture.measured) | picture.draws.capless
+        )
+        able = (unfit == 0) & (plan.hall_price[picture.job_hall] > 0) & ~plan.paused
+        able &= ~picture.roster.full_speed[picture.gangs.heads]
+        probes = picture.profiles.probes(picture.roster, able, picture.now)
+        if probes.any():
+            plan.cap_w[probes] = self._inventory.min_cap_w[picture.gangs.heads[probes]]
+            shed.take(plan, probes)
+
+    def _lower(
+        self,
+        shed: Shed,
+        market: Market,
+        plan: Plan,
+        these: Levels,
+        wanted: list[Levels],
+        raises: Raises,
+    ) -> None:
+        # Room is made for only a second's worth of raises, or a handover would overshoot.
+        inside = self._inventory.within(these.limit.scope)[raises.servers]
+        next_w = min(float(raises.level_w[inside].sum()), self._ramp.budget_w)
+        next_w = max(next_w, float(raises.level_w[inside][:1].sum()))
+        needed_w = shed.settled_w(these) + next_w - these.aim_w
+        if needed_w > these.band_w:
+            shed.toward(plan, these, needed_w, urgent=False)
+        if not shed.caps_can_land(these):
+            return
+        hall_aims_w, site_aim_w = self.aims_w(wanted)
+        aims_w = np.append(hall_aims_w, site_aim_w)
+        # Cover comes from caps: a silent server caps itself, so more pauses would need more cover.
+        for attempt in range(2):
+            if (excess_w := shed.excess_w(these)) <= 0:
+                return
+            needed_w = excess_w * 1.1 * 1.5**attempt + these.band_w
+            aims_w[these.limit.scope] = shed.settled_w(these) - needed_w
+            deeper = market.solve_caps(aims_w[:WHOLE_SITE], aims_w[WHOLE_SITE], plan.paused)
+            shed.toward(deeper, these, needed_w, urgent=True)
+        shed.bridge(market, these)
+
+    def _order_lowerings(self, picture: Picture, shed: Shed, plan: Plan) -> Mask:
+        fleet, now, gangs = self._fleet, picture.now, picture.gangs
+        pauses = picture.run & ~shed.run
+        falls = pauses | (shed.cap_w < picture.cap_w)
+        lowered = np.flatnonzero(falls)
+        fleet.order(lowered, shed.cap_w[lowered], shed.run[lowered], now)
+        if len(lowered):
+            paused = int(pauses.sum())
+            self.doing = f"to keep a limit: capped {len(lowered) - paused} servers, paused {paused}"
+        # These change no draw now: backstops, and the lowest cap wherever nothing runs.
+        idle = ~picture.has_job | ~shed.run
+        backstop_w = np.maximum(gangs.spread(plan.cap_w), picture.draws.high_w)
+        bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
+        loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
+        # An order to pause must not outlast its job, or it would freeze an adopted one.
+        vacated = (picture.roster.number == 0) & ~fleet.run
+        quiet = np.flatnonzero(loose | vacated)
+        cap_w = np.minimum(bound_w[quiet], shed.cap_w[quiet])
+        fleet.order(quiet, cap_w, fleet.run[quiet] | vacated[quiet], now, urgent=False)
+        return falls | loose | vacated
+
+    def _within_limits(
+        self, raises: Raises, picture: Picture, shed: Shed, wanted: list[Levels]
+    ) -> Raises:
+        self._spare_w, self.over = {}, set()
+        for each in wanted:
+            limit, scope = each.limit, each.limit.scope
+            bound_w = picture.bound_w(each.at, scope)
+            if picture.now >= limit.due:
+                held_w = self._inventory.total(picture.held(picture.now, scope)[0], scope)
+                under_w = each.aim_w - held_w - picture.offset_w(scope)
+                elapsed_s = picture.now - max(self._cycled_at, limit.due)
+                limit.credit_j += (under_w - each.owed_w) * elapsed_s
+                if (
+                    bound_w > max(each.top_w, each.ceiling_w)
+                    or shed.settled_w(each) > limit.target_w
+                ):
+                    self.over.add(limit.id)
+            spare_w = each.ceiling_w - each.band_w - bound_w
+            self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
+            room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
+            inside = self._inventory.within(scope)[raises.servers]
+            safe_w = each.top_w - bound_w - _hidden_w(picture, raises, scope)
+            fits = np.cumsum(raises.level_w * inside) <= np.minimum(room_w, safe_w)
+            raises = raises[fits | ~inside]
+        return raises
+
+    def _raise(self, raises: Raises, now: LeaseTime) -> None:
+        raises = raises[: self._ramp.take(raises.quick_w, raises.slow_w, now)]
+        if not len(raises.servers):
+            return
+        self._fleet.order_raise(raises.servers, raises.cap_w, now)
+        for scope in self._spare_w:
+            inside = self._inventory.within(scope)[raises.servers]
+            self._spare_w[scope] -= float(raises.level_w[inside].sum())
+        self.raised_at = now
+        self.doing = f"raising servers within the ramp limit: {len(raises.servers)}"

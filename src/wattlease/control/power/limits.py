@@ -1,0 +1,123 @@
+"""A commitment on the leader's own clock, and the levels that keep it."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Floats
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.model.site import TARGET_SLACK
+from wattlease.model.timing import LeaseTime, Ratings, Timing
+
+FULL_SLACK_HOLD_S = 30.0
+EARN_SLACK_S = 3.0
+"""The slack over the target is of use only in a window that has had time to be under it."""
+AIM_UNDER = 0.008
+"""The aim lies this share of the drop under the target, so that delivery is not short of 100%."""
+REPAY_S = 3.0
+MOST_GOVERNED = 4
+
+
+def lead_s(timing: Timing, ratings: Ratings) -> float:
+    """How early shedding begins: enough for failovers, and then for silent servers to cap."""
+    return 4 * timing.failover_s + timing.reach_s + timing.self_cap_s(ratings)
+
+
+def quick_s(timing: Timing, ratings: Ratings) -> float:
+    """How long caps take to be ordered and to settle."""
+    return timing.reach_s + ratings.cap_settle_s
+
+
+@dataclass
+class Limit:
+    """One part of an event's window, with one target."""
+
+    id: str
+    revision: int
+    scope: int
+    target_w: float
+    baseline_w: float
+    start: LeaseTime
+    due: LeaseTime
+    end: LeaseTime
+    waits_until: LeaseTime = LONG_AGO
+    """It is within its lead, but to shed before this is needless."""
+    credit_j: float = 0.0
+    """The energy by which the window so far has been under the aim."""
+
+    @property
+    def key(self) -> tuple[str, float]:
+        """The same in two schedules, for the same part of an event."""
+        return self.id, round(self.due, 1)
+
+    def covers(self, hall: int) -> bool:
+        return self.scope in (WHOLE_SITE, hall)
+
+    def meets(self, scope: int) -> bool:
+        """Whether it has servers in common with a scope."""
+        return scope == WHOLE_SITE or self.covers(scope)
+
+
+def binding(limits: list[Limit], now: LeaseTime) -> list[Limit]:
+    """A few limits for each scope which, if they are kept, keep all of these. First due first."""
+    by_scope: dict[int, list[Limit]] = {}
+    for limit in limits:
+        by_scope.setdefault(limit.scope, []).append(limit)
+    return [limit for each in by_scope.values() for limit in _deepening(each, now)]
+
+
+def _deepening(limits: list[Limit], now: LeaseTime) -> list[Limit]:
+    if len(limits) <= MOST_GOVERNED:
+        return limits
+    due = [limit for limit in limits if limit.due <= now]
+    kept = [min(due, key=lambda limit: limit.target_w)] if due else []
+    for limit in limits[len(due) :]:
+        if kept and limit.target_w >= kept[-1].target_w and kept[-1].end >= limit.due:
+            continue
+        if len(kept) < MOST_GOVERNED:
+            kept.append(limit)
+        else:
+            target_w, end = min(limit.target_w, kept[-1].target_w), max(limit.end, kept[-1].end)
+            kept[-1] = replace(kept[-1], target_w=target_w, end=end)
+    return kept
+
+
+@dataclass
+class Levels:
+    limit: Limit
+    at: LeaseTime
+    """From when they apply."""
+    aim_w: float
+    owed_w: float
+    """The part of the aim, 0 or less, that makes up for earlier excess."""
+    band_w: float
+    """A miss of the aim that is not worth an order."""
+    rise_w: float
+    """No raise may take the worst case above this."""
+    ceiling_w: float
+    """A worst case above this is cut by the quickest means."""
+    top_w: float
+    """A level above this could break the promise."""
+
+
+def levels(limit: Limit, picture: Picture, job_swing_w: Floats | None = None) -> Levels:
+    """With jobs swinging as they do now, or by `job_swing_w`."""
+    swings_w = picture.job_swing_w if job_swing_w is None else job_swing_w
+    scope, hold_s = limit.scope, max(limit.end - limit.due, 1e-3)
+    meter_w = picture.meter_margin_w(picture.draws.level_w(picture.cap_w, picture.run), scope)
+    swing_w = picture.swing_margin_w(swings_w, scope)
+    # A window may be cancelled at any time, so its mean is kept under the target from the start.
+    open_s = max(picture.now - limit.due, 0.0)
+    lasting_w = picture.swing_margin_w(swings_w * (open_s < picture.job_period_s / 2), scope)
+    under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
+    band_w = max(under_w / 3, meter_w / 2)
+    top_w = limit.target_w * (1 + TARGET_SLACK) - swing_w - meter_w
+    aim_w = min(limit.target_w - under_w - meter_w - lasting_w, top_w - 2 * band_w)
+    earned = min(open_s / EARN_SLACK_S, 1) * min(hold_s / FULL_SLACK_HOLD_S, 1)
+    promised_w = limit.target_w - meter_w - swing_w
+    ceiling_w = max(aim_w + max((top_w - aim_w) * earned, 2 * band_w), promised_w)
+    rise_w = aim_w + float(np.clip(limit.credit_j / REPAY_S, band_w, ceiling_w - aim_w - band_w))
+    owed_w = float(np.clip(limit.credit_j / REPAY_S + band_w, aim_w - top_w, 0))
+    at = max(limit.due, picture.now)
+    return Levels(limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w)

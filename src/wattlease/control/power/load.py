@@ -1,0 +1,123 @@
+"""What may be running when a commitment falls due: the jobs now, and those let in since."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, fields, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask
+from wattlease.control.fleet.allocations import Gangs
+from wattlease.control.fleet.descent import Draws
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.traits import Traits, traits_of
+from wattlease.model.jobs import JobSpec
+from wattlease.model.timing import LeaseTime
+
+
+class Arrival(NamedTuple):
+    """A job that is not yet in the ledger on these servers, and counts as if it were."""
+
+    spec: JobSpec
+    servers: list[int]
+    ends_at: LeaseTime = NEVER
+
+
+@dataclass(frozen=True)
+class Load:
+    """One element a server."""
+
+    gangs: Gangs
+    draws: Draws
+    busy: Mask
+    sleepable: Mask
+    """It can be switched off once it is empty."""
+    paused: Mask
+    leaving: Mask
+    ends_at: Floats
+    weight: Floats
+    full_speed: Mask
+    pausable: Mask
+    movable: Mask
+    parkable: Mask
+    pause_s: Floats
+    save_s: Floats
+    checkpoint_gb: Floats
+
+    @classmethod
+    def of(cls, picture: Picture) -> "Load":
+        roster, inventory = picture.roster, picture.inventory
+        rest_w = np.where(picture.stays_off, inventory.off_w, inventory.idle_w)
+        traits = {name: getattr(roster, name) for name in Traits._fields}
+        traits["checkpoint_gb"] = roster.checkpoint_gb * ~roster.stopping
+        traits["save_s"] = roster.save_s * ~roster.stopping
+        return cls(
+            gangs=picture.gangs,
+            draws=replace(picture.draws, rest_w=rest_w),
+            busy=picture.has_job | picture.running,
+            sleepable=picture.switchable,
+            paused=picture.has_job & ~picture.run & ~roster.stopping,
+            leaving=roster.leaving | roster.stopping,
+            ends_at=picture.ends_at,
+            **traits,
+        )
+
+    def later(self, picture: Picture) -> "Load":
+        """Long after now, when every server is on again and no job is still held back."""
+        inventory = picture.inventory
+        return replace(
+            self,
+            draws=replace(self.draws, rest_w=inventory.idle_w),
+            sleepable=self.sleepable | (picture.roster.asleep & inventory.may_sleep),
+            paused=np.zeros(inventory.count, bool),
+        )
+
+    def without(self, gone: Mask) -> "Load":
+        """With the jobs ended all of whose servers are among these."""
+        gone = self.gangs.servers(self.gangs.tally(gone) == self.gangs.size)
+        gangs = Gangs(np.where(gone, -1, self.gangs.head))
+        draws = replace(self.draws, blind=self.draws.blind & ~gone)
+        return replace(self, gangs=gangs, draws=draws, busy=self.busy & ~gone)
+
+    def beside(self, arrivals: Iterable[Arrival], picture: Picture) -> "Load":
+        """With these jobs too. One that shares a server leaves only caps for both."""
+        site, inventory = picture.inventory.site, picture.inventory
+        servers: list[int] = []
+        rows: list[tuple[float, ...]] = []
+        for spec, its_servers, ends_at in arrivals:
+            span_w = picture.profiles.new_span_w(inventory.workload_index[spec.workload])
+            servers += its_servers
+            rows += [(its_servers[0], ends_at, *span_w, *traits_of(spec, site))] * len(its_servers)
+        if not servers:
+            return self
+        at: Ints = np.array(servers)
+        heads, ends_at_s, low_w, high_w, *traits = np.array(rows).T
+        new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
+        head, draws = self.gangs.head.copy(), self.draws
+        draws = replace(draws, low_w=draws.low_w.copy(), high_w=draws.high_w.copy())
+        shared = self.busy[at]
+        for name, values in zip(Traits._fields, traits, strict=True):
+            new[name][at] = values
+        head[at[~shared]] = np.where(self.busy[heads.astype(int)], at, heads)[~shared]
+        for draw_w, values in ((draws.low_w, low_w), (draws.high_w, high_w)):
+            values = np.clip(values, inventory.idle_w[at] + 1, inventory.peak_w[at])
+            draw_w[at] = np.where(shared, inventory.peak_w[at], values)
+        new["busy"][at], new["paused"][at], new["leaving"][at] = True, False, False
+        new["ends_at"][at] = np.maximum(ends_at_s, np.where(shared, self.ends_at[at], -NEVER))
+        tied = np.isin(head, head[at[shared]]) & (head >= 0)
+        for name in ("pausable", "movable", "parkable"):
+            new[name][tied] = False
+        return Load(Gangs(head), draws, **new)
+
+    def crowded(self, picture: Picture) -> "Load":
+        """The worst that another scheduler could do unasked: unknown jobs on every server."""
+        inventory = picture.inventory
+        nowhere = np.zeros(inventory.count, bool)
+        return replace(
+            self,
+            draws=replace(self.draws, low_w=inventory.peak_w, high_w=inventory.peak_w),
+            busy=~nowhere,
+            sleepable=nowhere,
+            pausable=nowhere,
+            parkable=nowhere,
+        )

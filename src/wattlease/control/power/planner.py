@@ -1,0 +1,160 @@
+"""The cheapest way to stay within limits: take each watt where it costs the least value.
+
+A watt has a price. At that price each job runs at the power where its last watt just earns it, or
+pauses if no power does. The price is found by bisection: for each limited hall, then for the site.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.model.timing import LeaseTime
+
+STICKINESS = 0.05
+"""A paused job resumes only once the price is this far under what paused it."""
+WORTH_AN_ORDER = 0.015
+"""A change under this share of a job's draw is a trim: made only for the aim's sake, and seldom."""
+BISECTIONS = 22
+LAST_RESORT = 10.0
+"""On the log of a price, this outweighs any difference between jobs."""
+FREE = -1e3
+"""The log of the price where there is no limit."""
+
+
+@dataclass
+class Plan:
+    """One element a job."""
+
+    cap_w: Floats
+    paused: Mask
+    speed: Floats
+    hall_price: Floats
+    """Value a second for each watt; 0 where no limit binds."""
+
+
+class Market:
+    """The jobs, as the planner sees them at `at`, and as if those `gone` had left.
+
+    Jobs on `spared` servers must run in order to be parked, so they are the last to be paused.
+    """
+
+    def __init__(
+        self, picture: Picture, at: LeaseTime, gone: Mask | None = None, spared: Mask | None = None
+    ) -> None:
+        inventory, roster, gangs = picture.inventory, picture.roster, picture.gangs
+        heads, draws = gangs.heads, picture.draws
+        self._halls = inventory.halls
+        self._hall = picture.job_hall
+        self._idle_w = inventory.idle_w[heads]
+        self._min_cap_w, self._peak_w = inventory.min_cap_w[heads], inventory.peak_w[heads]
+        self._full_speed = roster.full_speed[heads]
+        self._low_w, self._high_w = draws.low_w[heads], draws.high_w[heads]
+        self._span_w = picture.job_want_w - self._idle_w
+        self._slowdown = picture.profiles.slowdown[roster.workload[heads]]
+        self.value = roster.weight[heads] * gangs.size
+        self._least = self._share_at(picture.least_cap_w[heads])
+        # A gang runs at its slowest server's speed, so what a silent one loses, all may give up.
+        lapsing = picture.silent & (picture.lapse_at < at + 2 * inventory.site.timing.renew_s)
+        self._most = np.where(
+            gangs.tally(lapsing) > 0, self._share_at(inventory.safe_cap_w[heads]), 1.0
+        )
+        stalled = gangs.tally(picture.silent & ~picture.top_run) > 0
+        controlled = gangs.size - gangs.tally(picture.has_job & ~picture.controlled)
+        stuck = gangs.tally(picture.controlled & draws.capless)
+        if gone is not None:
+            controlled[gone] = stuck[gone] = 0
+        self._cappable_w = (controlled - stuck) * self._span_w
+        self._stuck_w = stuck * self._span_w
+        held_w, _ = picture.held(at, 0)
+        rest_w = np.where(picture.controlled, inventory.idle_w, held_w)
+        self._fixed_w = inventory.by_hall(rest_w) + picture.error_w
+        self._overhead_w = picture.overhead_w
+
+        exponent = np.clip(self._slowdown, 0.01, 0.98)
+        self._elasticity = 1 / (1 - exponent)
+        self._full_price = np.log(self.value * exponent / np.maximum(self._cappable_w, 1e-3))
+        worth = [
+            self.value * share**self._slowdown / (self._cappable_w * share + self._stuck_w + 1e-3)
+            for share in (self._least, self._most)
+        ]
+        was_paused = gangs.tally(picture.controlled & ~picture.run) > 0
+        tie_break = (heads * 0.6180339887 % 1) * 0.01
+        self.pause_price = np.log(np.maximum(*worth)) - STICKINESS * was_paused + tie_break
+        self.pause_price[stalled] -= LAST_RESORT
+        self.spared = roster.leaving[heads] | (False if spared is None else spared[heads])
+        self.pause_price[self.spared] += LAST_RESORT
+        self.pause_price[~roster.pausable[heads]] = NEVER
+
+    def _share_at(self, cap_w: Floats) -> Floats:
+        level_w = (np.minimum(self._low_w, cap_w) + np.minimum(self._high_w, cap_w)) / 2
+        return np.clip((level_w - self._idle_w) / self._span_w, 1e-6, 1.0)
+
+    def solve(self, hall_aim_w: Floats, site_aim_w: float) -> Plan:
+        price = self._clear(hall_aim_w, site_aim_w, None)
+        paused = price[self._hall] > self.pause_price
+        if not paused.any():
+            return self._plan(price, hall_aim_w, site_aim_w, paused)
+        # The last job paused gave more than was needed, which caps can hand back.
+        plan = self.solve_caps(hall_aim_w, site_aim_w, paused)
+        plan.hall_price = np.where(price > FREE, np.exp(price), 0.0)
+        return plan
+
+    def solve_caps(self, hall_aim_w: Floats, site_aim_w: float, paused: Mask) -> Plan:
+        """The best caps when exactly these jobs are paused."""
+        return self._plan(
+            self._clear(hall_aim_w, site_aim_w, paused), hall_aim_w, site_aim_w, paused
+        )
+
+    def _plan(self, price: Floats, hall_aim_w: Floats, site_aim_w: float, paused: Mask) -> Plan:
+        share = self._share(price[self._hall])
+        level_w = self._idle_w + share * self._span_w
+        cap_w = np.where(level_w > self._low_w, 2 * level_w - self._low_w, level_w)
+        limited = np.isfinite(hall_aim_w)[self._hall] | np.isfinite(site_aim_w)
+        # Under a limit even a job at full speed is capped at its usual peak, in case it wants more.
+        free_w = np.where(limited, np.ceil(self._high_w), NEVER)
+        cap_w = np.where(limited & (share < 1) & ~self._full_speed, np.ceil(cap_w), free_w)
+        cap_w = np.clip(np.where(paused, 0, cap_w), self._min_cap_w, self._peak_w)
+        speed = np.where(paused, 0.0, share**self._slowdown)
+        return Plan(cap_w, paused, speed, np.where(price > FREE, np.exp(price), 0.0))
+
+    def _share(self, price: Floats) -> Floats:
+        exponent = ((self._full_price - price) * self._elasticity).clip(-30, 0)
+        wanted = np.exp(exponent, dtype=np.float32)
+        return np.minimum(np.maximum(wanted, self._least), self._most)
+
+    def _jobs_w(self, price: Floats, paused: Mask | None) -> Floats:
+        runs = price <= self.pause_price if paused is None else ~paused
+        return (self._cappable_w * self._share(price) + self._stuck_w) * runs
+
+    def _draw_w(self, hall_price: Floats, paused: Mask | None) -> Floats:
+        job_w = self._jobs_w(hall_price[self._hall], paused)
+        return self._fixed_w + sum_by(self._hall, job_w, self._halls)
+
+    def _clear(self, hall_aim_w: Floats, site_aim_w: float, paused: Mask | None) -> Floats:
+        """The lowest log price in each hall that keeps within every aim, or else the highest."""
+        price = np.full(self._halls, FREE)
+        if not len(self.value):
+            return price
+        lowest = float(min(self._full_price.min(), self.pause_price.min())) - 0.1
+        highest = float(np.log(self.value / self._span_w).max()) + 25
+        over = self._draw_w(price, paused) > hall_aim_w
+        if over.any():
+            low, high = np.full(self._halls, lowest), np.full(self._halls, highest)
+            for _ in range(BISECTIONS):
+                middle = (low + high) / 2
+                fits = self._draw_w(middle, paused) <= hall_aim_w
+                low, high = np.where(fits, low, middle), np.where(fits, middle, high)
+            price = np.where(over, high, price)
+        jobs_aim_w = site_aim_w - self._overhead_w - self._fixed_w.sum()
+        job_price = price[self._hall]
+        if self._jobs_w(job_price, paused).sum() <= jobs_aim_w:
+            return price
+        for _ in range(BISECTIONS):
+            site_price = (lowest + highest) / 2
+            if self._jobs_w(np.maximum(job_price, site_price), paused).sum() <= jobs_aim_w:
+                highest = site_price
+            else:
+                lowest = site_price
+        return np.maximum(price, highest)

@@ -1,0 +1,146 @@
+"""Choosing what to lower, so that each limit is met in time even if the fault budget is spent."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
+from wattlease.control.fleet.descent import Descent
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.power.limits import Levels, quick_s
+from wattlease.control.power.planner import WORTH_AN_ORDER, Market, Plan
+
+LEAST_REACH_S = 0.05
+LONGEST_GRACE_S = 0.2
+"""An excess that is already due is cut within this, however slow pauses are."""
+ROUNDS = 20
+
+
+class Shed:
+    """Lowerings under consideration. `cap_w` and `run` start as the orders already given."""
+
+    def __init__(self, picture: Picture) -> None:
+        self._picture = picture
+        self.cap_w = picture.cap_w.copy()
+        self.run = picture.run.copy()
+
+    def level_w(self) -> Floats:
+        return self._picture.draws.level_w(self.cap_w, self.run)
+
+    def settled_w(self, levels: Levels) -> float:
+        """Where the scope comes to rest, with silent servers at their worst."""
+        picture, scope = self._picture, levels.limit.scope
+        held_w, _ = picture.held(levels.at, scope)
+        level_w = np.where(picture.silent, held_w, self.level_w())
+        return picture.inventory.total(level_w, scope) + picture.offset_w(scope)
+
+    def take(self, plan: Plan, jobs: Mask) -> None:
+        gangs = self._picture.gangs
+        chosen = gangs.servers(jobs)
+        np.minimum(self.cap_w, gangs.spread(plan.cap_w), out=self.cap_w, where=chosen)
+        self.run &= ~gangs.servers(jobs & plan.paused)
+
+    def toward(self, plan: Plan, levels: Levels, needed_w: float, urgent: bool) -> None:
+        """Move just enough jobs to the plan, those furthest above it first."""
+        picture, gangs = self._picture, self._picture.gangs
+        planned_w = picture.draws.level_w(gangs.spread(plan.cap_w), ~gangs.servers(plan.paused))
+        saved_w = gangs.sum(np.maximum(self.level_w() - planned_w, 0) * picture.controlled)
+        saved_w *= picture.jobs_within(levels.limit.scope)
+        share = saved_w / (gangs.size * picture.job_want_w)
+        if not urgent:
+            restless = gangs.tally(picture.controlled & ~picture.rested) > 0
+            share[restless & (share < WORTH_AN_ORDER)] = 0
+        above = np.flatnonzero(share > 0)
+        above = above[np.argsort(-share[above], kind="stable")]
+        jobs = np.zeros(gangs.count, bool)
+        jobs[above[: enough(saved_w[above], needed_w)]] = True
+        self.take(plan, jobs)
+
+    def caps_can_land(self, levels: Levels) -> bool:
+        site = self._picture.inventory.site
+        return levels.at - self._picture.now >= quick_s(site.timing, site.ratings)
+
+    def excess_w(self, levels: Levels) -> float:
+        return self._worst(levels)[0] - levels.ceiling_w
+
+    def bridge(self, market: Market, levels: Levels) -> None:
+        """Get the worst case under the ceiling by the quickest means, the least harmful first."""
+        picture = self._picture
+        inside = picture.inventory.within(levels.limit.scope)
+        pausable = picture.roster.pausable & inside
+        spared = picture.gangs.servers(market.spared)
+        descent = self._descent(levels)
+        paused_w = descent.paused_w(picture.inventory.idle_w, picture.roster.pause_s)
+        least_w = picture.draws.level_w(picture.least_cap_w, picture.top_run)
+        capped_w = descent.capped_w(picture.top_w, np.maximum(picture.top_w - least_w, 0))
+        for servers, lowest_w, lower in (
+            (pausable & ~spared, paused_w, self._pause),
+            (inside, capped_w, self._cap),
+            (pausable & spared, paused_w, self._pause),
+        ):
+            if self._lower_cheapest(market, levels, servers, lowest_w, lower):
+                return
+        # The promise outranks a job's wish for full speed.
+        self._pause(inside)
+
+    def _lower_cheapest(
+        self,
+        market: Market,
+        levels: Levels,
+        servers: Mask,
+        lowest_w: Floats,
+        lower: Callable[[Mask], None],
+    ) -> bool:
+        """Lower the jobs that are worth least a watt. True if that was enough."""
+        picture, gangs = self._picture, self._picture.gangs
+        last_w, eagerness = NEVER, 1.0
+        untried = servers & picture.controlled
+        for _ in range(ROUNDS):
+            worst_w, reached_w = self._worst(levels)
+            if (excess_w := worst_w - levels.ceiling_w) <= 0:
+                return True
+            # Until more servers are lowered than may fall silent, lowering more gains nothing.
+            eagerness = 2 * eagerness if excess_w > 0.7 * last_w else 1.1
+            last_w = excess_w
+            saved_w = gangs.sum(np.maximum(reached_w - lowest_w, 0) * untried)
+            useful = np.flatnonzero(saved_w > 1e-3)
+            if not len(useful):
+                break
+            useful = useful[np.argsort((market.value[useful] / saved_w[useful]), kind="stable")]
+            needed_w = (excess_w + levels.band_w) * eagerness
+            jobs = np.zeros(gangs.count, bool)
+            jobs[useful[: enough(saved_w[useful], needed_w)]] = True
+            lower(chosen := gangs.servers(jobs))
+            untried &= ~chosen
+        return False
+
+    def _pause(self, servers: Mask) -> None:
+        self.run &= ~(servers & self._picture.roster.pausable)
+        np.copyto(self.cap_w, self._picture.inventory.min_cap_w, where=servers)
+
+    def _cap(self, servers: Mask) -> None:
+        np.minimum(self.cap_w, self._picture.least_cap_w, out=self.cap_w, where=servers)
+
+    def _descent(self, levels: Levels) -> Descent:
+        picture, site = self._picture, self._picture.inventory.site
+        pause_s = min(site.ratings.pause_settle_s, LONGEST_GRACE_S)
+        left_s = max(levels.at - picture.now, LEAST_REACH_S + pause_s)
+        return Descent(site, picture.draws, left_s, min(site.timing.reach_s, left_s - pause_s))
+
+    def _worst(self, levels: Levels) -> tuple[float, Floats]:
+        """The scope's worst case, and each server's level if its order arrives."""
+        picture, scope, descent = self._picture, levels.limit.scope, self._descent(levels)
+        inventory = picture.inventory
+        held_w, margin_w = picture.held(picture.now + descent.left_s, scope)
+        ordered = picture.responsive & inventory.within(scope)
+        drop_w = np.maximum(picture.top_w - picture.draws.level_w(self.cap_w, picture.top_run), 0)
+        drop_w *= ordered & (held_w >= picture.top_w)
+        capped_w = descent.capped_w(held_w, drop_w)
+        paused_w = descent.paused_w(inventory.idle_w, picture.roster.pause_s)
+        paused = ordered & ~self.run & ~picture.draws.blind & (paused_w < capped_w)
+        reached_w = np.where(paused, paused_w, capped_w)
+        lost_w = (descent.cut_w(held_w, picture.leaseless_w) - reached_w) * ordered
+        may_fall_silent = inventory.silent_budget - int(picture.silent.sum())
+        margin_w = float(np.hypot(margin_w, descent.margin_w(drop_w * ~paused, drop_w[:0])))
+        total_w = inventory.total(reached_w, scope) + largest_sum(lost_w, may_fall_silent)
+        return total_w + margin_w + picture.offset_w(scope), reached_w

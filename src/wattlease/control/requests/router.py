@@ -1,0 +1,185 @@
+"""A client's request from its arrival to its answer: forwarded, confirmed, queued and run."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
+
+from wattlease import raft
+from wattlease.control import wire
+from wattlease.control.arrays import LONG_AGO, NEVER
+from wattlease.control.clock import Clock
+from wattlease.control.forwarding import Answers
+from wattlease.control.office import Reply
+from wattlease.control.requests.backlog import ANSWER_BYTES_PER_S, Backlog, Ticket
+from wattlease.model import api
+from wattlease.model.api import Caller, Outcome, Problem, Request
+from wattlease.model.lanes import HANDLING, Handling, Lane
+from wattlease.model.timing import LeaseTime
+
+PATIENCE_S = 1.5
+"""A request waits this long, which covers an election, before it fails as unavailable."""
+QUEUE_S = 1.0
+"""Of that, it waits this long for its turn."""
+FORWARD_AGAIN_S = 0.25
+SWEEP_S = FORWARD_AGAIN_S / 4
+MAX_WAITING = 2500
+"""For one caller in one lane, so that no flood can take another's places."""
+
+Handle = Callable[[Request, Caller, Reply, LeaseTime], None]
+
+
+class Route(NamedTuple):
+    leader: str
+    term: int
+
+
+@dataclass
+class _Waiting:
+    request: Request
+    caller: Caller
+    reply: Reply
+    arrived_at: LeaseTime
+    forwarded: bool
+    """It came from another controller, and goes no further."""
+    sent_to: Route | None = None
+    sent_at: LeaseTime = LONG_AGO
+    queued_at: LeaseTime = NEVER
+    pieces: dict[int, dict[int, bytes]] = field(default_factory=dict)
+    """Of its answer: by the boot of the controller that sent them, and then by index."""
+
+    @property
+    def handling(self) -> Handling:
+        return HANDLING[type(self.request)]
+
+    @property
+    def place(self) -> tuple[Lane, str]:
+        return self.handling.lane, self.caller.name
+
+
+class Requests:
+    def __init__(
+        self, node: raft.Node, clock: Clock, send: Callable[[str, object], None], boot: int
+    ) -> None:
+        self._node, self._clock, self._send = node, clock, send
+        self._boot = self._number = boot
+        self._waiting: dict[int, _Waiting] = {}
+        self._counts: Counter[tuple[Lane, str]] = Counter()
+        self._answers = Answers(boot, send)
+        self._sweep_at = LONG_AGO
+        self.backlog = Backlog()
+        self.route: Route | None = None
+        """Where requests go, if a leader is serving."""
+
+    @property
+    def wake_at(self) -> LeaseTime:
+        return min(self._sweep_at if self._waiting else NEVER, self._answers.wake_at)
+
+    def tick(self, now: LeaseTime) -> None:
+        self._answers.tick(now)
+        if self._waiting and now >= self._sweep_at:
+            self._sweep(now)
+
+    def take(self, request: Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
+        self._admit(_Waiting(request, caller, reply, now, forwarded=False), now)
+
+    def receive(self, peer: str, message: wire.Forwarding, now: LeaseTime) -> None:
+        match message:
+            case wire.Ask() if self._answers.is_new(peer, message):
+                caller = Caller(message.actor, message.role)
+                reply = partial(self._answers.give, peer, message)
+                self._admit(_Waiting(message.request, caller, reply, now, forwarded=True), now)
+            case wire.Answer():
+                self._finish(message.number, message.problem or message.body)
+            case wire.Piece() if message.number in self._waiting:
+                self._assemble(message, now)
+
+    def follow(self, route: Route | None, now: LeaseTime) -> None:
+        self.route = route
+        self.backlog.clear()
+        self._sweep(now)
+
+    def confirmed(self, number: int, now: LeaseTime) -> None:
+        """A quorum has shown that this controller still led after the request arrived."""
+        if waiting := self._waiting.get(number):
+            waiting.queued_at = now
+            ticket = Ticket(self._due(waiting), number, waiting.handling.light)
+            self.backlog.add(*waiting.place, ticket)
+
+    def serve(self, lane: Lane, handle: Handle, now: LeaseTime) -> None:
+        """Run one step's worth of a lane's requests."""
+        for number in self.backlog.take(lane, now):
+            waiting = self._waiting[number]
+            waiting.queued_at = NEVER
+            handle(waiting.request, waiting.caller, partial(self._served, number, lane, now), now)
+
+    def _admit(self, waiting: _Waiting, now: LeaseTime) -> None:
+        if self._counts[waiting.place] >= MAX_WAITING:
+            waiting.reply(_busy(waiting))
+            return
+        self._number += 1
+        self._waiting[self._number] = waiting
+        self._counts[waiting.place] += 1
+        self._dispatch(self._number, waiting, now)
+
+    def _dispatch(self, number: int, waiting: _Waiting, now: LeaseTime) -> None:
+        route = self.route
+        if route is None or (waiting.forwarded and route.leader != self._node.name):
+            return
+        if waiting.sent_to not in (None, route) and waiting.handling.resend != "freely":
+            # The next leader cannot tell whether the last one ran it.
+            self._finish(number, Problem("unavailable", "the leader changed during the request"))
+            return
+        if route.leader != self._node.name:
+            (actor, role), oldest = waiting.caller, next(iter(self._waiting))
+            ask = wire.Ask(number, actor, waiting.request, role, self._boot, oldest)
+            self._send(route.leader, ask)
+        elif waiting.sent_to != route:
+            self._node.read(number, now)
+        if waiting.sent_to != route:
+            waiting.queued_at = NEVER
+        waiting.sent_to, waiting.sent_at = route, now
+
+    def _sweep(self, now: LeaseTime) -> None:
+        self._sweep_at = now + SWEEP_S
+        for number, waiting in list(self._waiting.items()):
+            if now >= waiting.arrived_at + PATIENCE_S:
+                why = "the leader has not answered" if self.route else "there is no leader"
+                problem = Problem("unavailable", f"{why}: is a quorum of controllers up?")
+                self._finish(number, problem)
+            elif waiting.sent_to == self.route and now >= waiting.queued_at + QUEUE_S:
+                self._finish(number, _busy(waiting))
+            elif waiting.sent_to != self.route or now - waiting.sent_at > FORWARD_AGAIN_S:
+                self._dispatch(number, waiting, now)
+
+    def _due(self, waiting: _Waiting) -> LeaseTime:
+        if not isinstance(waiting.request, api.SubmitEvent):
+            return waiting.arrived_at + PATIENCE_S
+        event = waiting.request.event
+        start = self._clock.lease_time(event.start) if event.start else waiting.arrived_at
+        return start + event.deadline_s
+
+    def _assemble(self, piece: wire.Piece, now: LeaseTime) -> None:
+        waiting = self._waiting[piece.number]
+        waiting.sent_at = now
+        pieces = waiting.pieces.setdefault(piece.boot, {})
+        pieces[piece.index] = piece.data
+        if len(pieces) == piece.count:
+            self._finish(piece.number, b"".join(pieces[index] for index in range(piece.count)))
+
+    def _served(self, number: int, lane: Lane, now: LeaseTime, outcome: Outcome) -> None:
+        if isinstance(outcome, bytes):
+            self.backlog.charge(lane, len(outcome) / ANSWER_BYTES_PER_S, now)
+        self._finish(number, outcome)
+
+    def _finish(self, number: int, outcome: Outcome) -> None:
+        if waiting := self._waiting.pop(number, None):
+            self._counts[waiting.place] -= 1
+            self.backlog.discard(*waiting.place, number)
+            waiting.reply(outcome)
+
+
+def _busy(waiting: _Waiting) -> Problem:
+    lane = waiting.handling.lane
+    return Problem("unavailable", f"the leader has more {lane} requests than it has time for")

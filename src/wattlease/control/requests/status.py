@@ -1,0 +1,133 @@
+"""The site at a glance."""
+
+from heapq import nsmallest
+
+from msgspec.structs import astuple
+
+from wattlease.control.arrays import NEVER
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.views import ServerViews
+from wattlease.control.leader import Leader
+from wattlease.control.power.event_views import event_view
+from wattlease.control.power.floors import watts
+from wattlease.control.power.limits import Limit
+from wattlease.control.power.schedule import Slot
+from wattlease.control.requests.offers import Offers
+from wattlease.model import api, views
+from wattlease.model.timing import LeaseTime
+
+RECENT_IDS = 1000
+RECENT_EVENTS = 10
+LISTED_EVENTS = 200
+FRESH_S = 1.0
+"""Risks are worked out at most this often, however many clients ask."""
+
+
+class Reports:
+    def __init__(self, leader: Leader) -> None:
+        self._leader = leader
+        self._office = leader.office
+        self._servers: ServerViews | None = None
+        self._offers = Offers(leader)
+        self._forecast_at, self._forecast_version = -NEVER, -1
+        self._risks: list[views.Risk] = []
+        self._holding = False
+
+    def servers(self, now: LeaseTime) -> ServerViews:
+        picture = self._leader.recent(now)
+        if self._servers is None or self._servers.picture is not picture:
+            self._servers = ServerViews(self._office, picture)
+        return self._servers
+
+    def offer(self, hall: str | None, now: LeaseTime) -> views.Offer:
+        return self._offers.standing(hall, now)
+
+    def preview(self, request: api.EventRequest, now: LeaseTime) -> views.Preview:
+        return self._offers.preview(request, now)
+
+    def status(self, controllers: list[views.ControllerView], now: LeaseTime) -> views.Status:
+        office, leader = self._office, self._leader
+        inventory, governor, ledger = office.inventory, office.governor, office.ledger
+        servers = self.servers(now)
+        picture, site = servers.picture, inventory.site
+        hall_w = inventory.by_hall(picture.estimate_w).tolist()
+        counts = servers.counts(inventory.hall, inventory.halls)
+        single, lost = office.keeper.counts()
+        live = nsmallest(LISTED_EVENTS, ledger.open_events.values(), key=lambda event: event.start)
+        risks, holding = self._forecast(picture)
+        calm_at = governor.raised_at + site.ratings.cap_settle_s + site.timing.raise_s
+        return views.Status(
+            site=site.name,
+            at=office.clock.calendar(now),
+            leader=next(each.name for each in controllers if each.role == "leader"),
+            term=leader.term,
+            power_mw=(sum(hall_w) + picture.overhead_w) / 1e6,
+            estimated_mw=float(picture.estimate_w[picture.silent | picture.draws.blind].sum())
+            / 1e6,
+            baseline_mw=office.baseline_w(picture, WHOLE_SITE) / 1e6,
+            target_mw=self._target_mw(WHOLE_SITE, now),
+            steady=leader.settled and not governor.waiting and now > calm_at,
+            at_risk=bool(risks),
+            holding_starts=holding,
+            doing=governor.doing,
+            work_share=leader.watch.work_share,
+            servers=views.ServerCounts(*map(sum, zip(*map(astuple, counts), strict=True))),
+            lapses=int(office.fleet.readings["lapses"].sum()),
+            halls=[
+                views.HallView(name, hall_w[hall] / 1e6, self._target_mw(hall, now), counts[hall])
+                for hall, name in enumerate(site.halls)
+            ],
+            jobs={state: count for state, count in ledger.job_counts.items() if count},
+            stranded_jobs=sum(
+                bool(leader.jobs.stranded_on(x)) for x in office.roster.departing.values()
+            ),
+            single_copies=single,
+            lost_copies=lost,
+            controllers=controllers,
+            relays=[views.PeerView(x.name, office.grants.up(x, now)) for x in office.grants.links],
+            stores=[views.PeerView(*pair) for pair in office.keeper.up(now).items()],
+            accepted_ids=ledger.accepted_ids(RECENT_IDS),
+            events=[
+                event_view(x, office, now) for x in (*live, *ledger.newest_closed(RECENT_EVENTS))
+            ],
+            risks=risks,
+            unregistered_servers=int(office.roster.unregistered.sum()),
+            scheduler_silent=picture.scheduler_silent,
+            site_meter_fault=picture.meter_fault,
+        )
+
+    def _target_mw(self, scope: int, now: LeaseTime) -> float | None:
+        limits = self._office.commitments.begun(now)
+        return min(
+            (x.target_w / 1e6 for x in limits if x.scope == scope and x.due <= now), default=None
+        )
+
+    def _forecast(self, picture: Picture) -> tuple[list[views.Risk], bool]:
+        """The commitments that the schedule cannot vouch for, and whether any start needs leave."""
+        office, version = self._office, self._office.commitments.version
+        if picture.now - self._forecast_at > FRESH_S or version != self._forecast_version:
+            self._forecast_at, self._forecast_version = picture.now, version
+            slots = office.schedule(picture).slots
+            self._risks = [
+                self._risk(slot.need.limit, _why_unsure(slot))
+                for slot in slots
+                if not slot.holds and slot.need.limit.due - office.lead_s > picture.now
+            ][:LISTED_EVENTS]
+            self._holding = bool(self._leader.scheduler.spans(picture))
+        over = [
+            self._risk(limit, "power may be over its target now")
+            for name in sorted(office.governor.over)
+            for limit in office.commitments.of(name)[:1]
+        ]
+        return [*over, *self._risks], self._holding
+
+    def _risk(self, limit: Limit, why: str) -> views.Risk:
+        hall = None if limit.scope == WHOLE_SITE else self._office.inventory.site.halls[limit.scope]
+        return views.Risk(limit.id, hall, why)
+
+
+def _why_unsure(slot: Slot) -> str:
+    if slot.need.short_w > 0:
+        return f"with the fault budget spent, it would be {watts(slot.need.short_w)} short"
+    return f"with the fault budget spent, parking would end {slot.late_s:.0f} s late"

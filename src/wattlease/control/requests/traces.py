@@ -1,0 +1,69 @@
+"""Recent power and events' traces, as clients see them."""
+
+from datetime import UTC, datetime, timedelta
+
+from wattlease.control.metering.power_recorder import Watch
+from wattlease.control.office import Office
+from wattlease.control.power.event_views import event_view
+from wattlease.ledger.figures import figures_of
+from wattlease.ledger.records import Event, Point
+from wattlease.model import api, views
+from wattlease.model.timing import LeaseTime
+
+
+class Traces:
+    def __init__(self, office: Office, watch: Watch) -> None:
+        self._office = office
+        self._watch = watch
+
+    def power(self, request: api.GetPower) -> list[views.Sample]:
+        scope = self._office.inventory.scope(request.hall)
+        return [
+            views.Sample(
+                datetime.fromtimestamp(second.calendar_s, UTC),
+                second.power_w[scope] / 1e6,
+                second.estimated_w[scope] / 1e6,
+                second.work_share,
+            )
+            for second in self._office.history.recent(request.seconds)
+        ]
+
+    def trace(self, event: Event, now: LeaseTime) -> views.Trace:
+        office, recorder = self._office, self._watch.recorder
+        view, points = event_view(event, office, now), event.points
+        if not event.closed:
+            points = [*points, *recorder.points(event)]
+        figures = event.figures or figures_of(event, points, view.state in views.LIVE_STATES)
+        if not event.closed and (recovery_s := recorder.recovery_s(event)) is not None:
+            figures.recovery_s = recovery_s
+        # Format 1 dropped an old event's figures with its samples.
+        lost = bool(view.targets) and not points and event.figures is None
+        return views.Trace(
+            view,
+            [_sample(event, point) for point in points],
+            self._costs(event),
+            complete=event.closed and not lost,
+            site_meter=event.site_meter,
+            site=office.inventory.site.name,
+            figures=figures,
+            baseline_periods=event.baseline_periods,
+            start_periods=event.start_load.periods if event.start_load else [],
+            departures=event.departures,
+        )
+
+    def _costs(self, event: Event) -> list[views.JobCost]:
+        return [
+            views.JobCost(job.id, job.spec.servers, job.spec.weight, lost_s)
+            for number, lost_s in event.lost_s.items()
+            if (job := self._office.ledger.state.jobs.get(number))
+        ]
+
+
+def _sample(event: Event, point: Point) -> views.Sample:
+    return views.Sample(
+        event.origin + timedelta(seconds=point.offset_s),
+        point.power_w / 1e6,
+        point.estimated_w / 1e6,
+        point.work_share,
+        point.shared_w / 1e6,
+    )

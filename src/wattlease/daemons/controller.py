@@ -1,0 +1,239 @@
+"""The controller daemon: a replica, with its disk, its links and the API."""
+
+import asyncio
+import gc
+import ssl
+import sys
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import closing
+from datetime import UTC, datetime
+from functools import partial, reduce
+from operator import or_
+from pathlib import Path
+from random import Random
+from typing import get_args
+
+import msgspec
+
+from wattlease.api.server import serve
+from wattlease.control.host import Health
+from wattlease.control.replica import Replica
+from wattlease.control.wire import ToController
+from wattlease.daemons.switching import Switchboard
+from wattlease.model.api import Outcome, Problem, Request
+from wattlease.model.copies import FromStore
+from wattlease.model.leases import Digest
+from wattlease.model.ports import Switches
+from wattlease.model.site import Site
+from wattlease.persistence import genesis
+from wattlease.persistence.logdisk import LogDisk
+from wattlease.persistence.logwriter import LogWriter
+from wattlease.raft import Member, Write
+from wattlease.security.credentials import TLS_FILE, TOKENS_FILE
+from wattlease.security.digest_validator import Remit
+from wattlease.security.keys import Keyring, Role
+from wattlease.security.tokens import TokenRole, Tokens
+from wattlease.system import clock
+from wattlease.system.files import CredentialError, read_private
+from wattlease.system.logs import Log
+from wattlease.system.service import Ticker, run_service, start_task, stop_daemon
+from wattlease.transport.gate import Gate
+from wattlease.transport.links import Links, Peer
+
+MEMBERS_S = 0.25
+THREAD_TURN_S = 0.0005
+"""The log's thread takes the interpreter back after each call to SQLite; by default in 5 ms."""
+
+_FROM_OTHER_ROLES = (Digest, *get_args(FromStore))
+_FromController = reduce(or_, (it for it in get_args(ToController) if it not in _FROM_OTHER_ROLES))
+_ACCEPTS: dict[Role, object] = {"controller": _FromController, "relay": Digest, "store": FromStore}
+_STOPPING = Problem("unavailable", "this controller is stopping")
+
+
+class Controller:
+    """The replica's host, and what the API and other services ask."""
+
+    def __init__(
+        self,
+        site: Site,
+        keys: Keyring,
+        disk: LogDisk,
+        tokens: Tokens,
+        switches: Switches | None = None,
+        gate: Gate | None = None,
+    ) -> None:
+        self.site, self.name, self.tokens, self.log = site, keys.name, tokens, Log(keys.name)
+        stored = disk.load()
+        self.links = Links(keys, _ACCEPTS, self._deliver, self.log, gate, self._link_closed)
+        self._writer = LogWriter(disk, self._written)
+        self._switchboard = Switchboard(switches, self._switch_read, self.log)
+        self.has_switches = switches is not None
+        self._asking: set[asyncio.Future[Outcome]] = set()
+        self._members: tuple[Member, ...] | None = None
+        self._open = True
+        self._remit = Remit(site)
+        self._replica = Replica(site, self.name, stored, self, Random(), clock.now())
+        self._ticker = Ticker(self, self._fail)
+        self._follow_members()
+
+    @property
+    def wake_at(self) -> float:
+        return self._replica.wake_at
+
+    def tick(self, now: float) -> None:
+        self._replica.tick(now)
+        self._replica.ticked(clock.now())
+
+    async def request(self, request: Request, actor: str, role: TokenRole = "read") -> Outcome:
+        if not self._open:
+            return _STOPPING
+        try:
+            msgspec.msgpack.encode(request)
+        except (OverflowError, ValueError) as error:
+            # Such as an integer past 64 bits, which would fail only on the way to the leader.
+            return Problem("invalid", f"the request holds a value that cannot be sent: {error}")
+        answer: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
+        self._asking.add(answer)
+        try:
+            take = partial(self._replica.request, role=role)
+            self._step(take, request, actor, partial(_settle, answer))
+            return await answer
+        finally:
+            self._asking.discard(answer)
+
+    def health(self) -> Health:
+        return self._replica.health(clock.now())
+
+    def counts(self) -> dict[str, int]:
+        return dict(self.links.drops)
+
+    def site_meter(self, power_w: float) -> None:
+        self._step(self._replica.site_meter, power_w)
+
+    def send(self, to: str, message: object) -> None:
+        self.links.send(to, message)
+
+    def write(self, write: Write) -> None:
+        self._writer.write(write)
+
+    def read_switch(self, server: str) -> None:
+        self._switchboard.read(server)
+
+    def turn_on(self, server: str) -> None:
+        self._switchboard.turn_on(server)
+
+    def calendar(self) -> datetime:
+        return datetime.now(UTC)
+
+    def close(self) -> None:
+        self._open = False
+        self._ticker.close()
+        self.links.close()
+        self._switchboard.close()
+        self._writer.close()
+        for answer in self._asking:
+            _settle(answer, _STOPPING)
+
+    def _step(self, call: Callable[..., None], *arguments: object) -> None:
+        """Every call into the replica. One that fails may have left it half changed."""
+        if not self._open:
+            return
+        try:
+            call(*arguments, clock.now())
+        except Exception as error:
+            self._fail(error)
+        else:
+            self._ticker.rearm()
+
+    def _fail(self, error: Exception) -> None:
+        self._open = False
+        self._ticker.close()
+        stop_daemon(error)
+
+    def _deliver(self, sender: str, message: ToController) -> None:
+        if isinstance(message, Digest) and not self._remit.covers(sender, message):
+            self.links.drops["wrong_message"] += 1
+            self.log.rarely("message_refused", peer=sender, why="malformed, or not its servers")
+        else:
+            self._step(self._replica.receive, sender, message)
+
+    def _link_closed(self, peer: str) -> None:
+        self._step(self._replica.link_closed, peer)
+
+    def _written(self, write_id: int) -> None:
+        self._step(self._replica.written, write_id)
+
+    def _switch_read(self, server: str, on: bool | None) -> None:
+        self._step(self._replica.switch_read, server, on)
+
+    def _follow_members(self) -> None:
+        """The site file's controllers are dialled too, as an old disk may name none that live."""
+        if not self._open:
+            return
+        asyncio.get_running_loop().call_later(MEMBERS_S, self._follow_members)
+        if self._members != self._replica.members:
+            self._members = self._replica.members
+            peers = {Peer("relay", relay.name): relay.address for relay in self.site.relays}
+            peers |= {Peer("controller", each.name): each.address for each in self.site.controllers}
+            peers |= {Peer("controller", each.name): each.address for each in self._members}
+            peers.pop(Peer("controller", self.name))
+            self.links.dial(peers)
+
+
+Service = Callable[[Controller], Coroutine[None, None, None]]
+"""Runs beside the controller until cancelled. If it raises, the controller stops."""
+
+
+def run_controller(
+    site: Site,
+    keys: Keyring,
+    folder: Path,
+    node_folder: Path,
+    *,
+    switches: Switches | None = None,
+    services: Sequence[Service] = (),
+    gate: Gate | None = None,
+) -> None:
+    """Serve as the controller that `keys` names, with its log in `folder`, until SIGTERM."""
+    log, tokens = Log(keys.name), Tokens.load(node_folder / TOKENS_FILE)
+    log.capture_logging()
+    own = {node.name: node for node in site.controllers}[keys.name]
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    _load_certificate(tls, node_folder / TLS_FILE)
+    sys.setswitchinterval(THREAD_TURN_S)
+
+    def reload() -> None:
+        keys.reload()
+        tokens.reload(node_folder / TOKENS_FILE)
+        _load_certificate(tls, node_folder / TLS_FILE)
+
+    async def main(stop: asyncio.Event) -> None:
+        with closing(Controller(site, keys, disk, tokens, switches, gate)) as controller:
+            await controller.links.listen(own.address)
+            api = await serve(controller, own.api, tls)
+            tasks = [start_task(service(controller)) for service in services]
+            gc.freeze()
+            log("started", role="controller", cluster=keys.cluster_id, generation=keys.current)
+            await stop.wait()
+        for task in tasks:
+            task.cancel()
+        await api.cleanup()
+
+    with closing(LogDisk(folder)) as disk:
+        genesis.claim(folder, keys.cluster_id)
+        run_service(log, main, reload)
+
+
+def _settle(answer: asyncio.Future[Outcome], outcome: Outcome) -> None:
+    if not answer.done():
+        answer.set_result(outcome)
+
+
+def _load_certificate(tls: ssl.SSLContext, path: Path) -> None:
+    read_private(path)
+    try:
+        # A failed load can leave a context without a usable key, so try a spare one first.
+        for context in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), tls):
+            context.load_cert_chain(path)
+    except ssl.SSLError as error:
+        raise CredentialError(f"{path} must hold a private key and its certificate") from error

@@ -1,0 +1,34 @@
+"""Runs guards: one on a real server, or many in a drill."""
+
+from wattlease.agent.guard import Guard
+from wattlease.model.ports import Power, Runner, Watchdog
+from wattlease.model.site import Site
+from wattlease.system import clock
+from wattlease.system.loop import Alarm, Loop
+
+
+class Guards:
+    def __init__(self, loop: Loop, site: Site) -> None:
+        self._loop, self._site = loop, site
+        self._alarms: dict[str, Alarm] = {}
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._alarms
+
+    def add(self, name: str, power: Power, runner: Runner, watchdog: Watchdog) -> None:
+        """Start a guard. Its first tick is made at once, so that a booting server is capped."""
+        if name in self._alarms:
+            raise ValueError(f"{name} already has a guard")
+        site = self._site
+        kind = site.type_named[site.servers[site.index_of[name]].type]
+        guard = Guard(kind, site.ratings, site.timing, power, runner, watchdog)
+
+        def tick() -> None:
+            guard.tick(clock.now())
+            alarm.ring_at(guard.wake_at)
+
+        alarm = self._alarms[name] = Alarm(self._loop, tick)
+        tick()
+
+    def remove(self, name: str) -> None:
+        self._alarms.pop(name).cancel()

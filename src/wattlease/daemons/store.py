@@ -1,0 +1,58 @@
+"""The store daemon. It dials the controllers, and listens for shards."""
+
+import asyncio
+import resource
+import threading
+from pathlib import Path
+
+from wattlease.config import sitefile
+from wattlease.model.copies import FromStore, ToStore
+from wattlease.model.site import Site
+from wattlease.security.keys import Keyring
+from wattlease.shards.disk import ShardDisk
+from wattlease.shards.scrub import StoreSettings, retry_suspects, scrub
+from wattlease.shards.server import ShardServer
+from wattlease.shards.throttle import Throttle
+from wattlease.system.logs import Log
+from wattlease.system.service import run_service
+from wattlease.transport.gate import Gate
+from wattlease.transport.links import Links, Peer
+
+
+def run_store(
+    site: Site,
+    keys: Keyring,
+    folder: Path,
+    gate: Gate | None = None,
+    throttle: Throttle | None = None,
+) -> None:
+    """Serve until SIGTERM. Nothing needs saving then: a stop is no different from a crash."""
+    log = Log(keys.name)
+    settings = sitefile.section(site, "store", StoreSettings) or StoreSettings()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    disk = ShardDisk(folder, keys.cluster_id, log)
+
+    async def serve(stop: asyncio.Event) -> None:
+        loop = asyncio.get_running_loop()
+
+        def send(controller: str, message: FromStore) -> None:
+            if not stop.is_set():
+                loop.call_soon_threadsafe(links.send, controller, message)
+
+        server = ShardServer(site, keys, disk, send, gate, throttle)
+        links = Links(
+            keys, accepts={"controller": ToStore}, deliver=server.receive, log=log, gate=gate
+        )
+        server.listen()
+        links.dial({Peer("controller", each.name): each.address for each in site.controllers})
+        stopped = threading.Event()
+        for task in (scrub, retry_suspects):
+            threading.Thread(target=task, args=(server, settings, stopped), daemon=True).start()
+        log("store_started", copies=len(server.copies()))
+        await stop.wait()
+        stopped.set()
+        links.close()
+        server.close()
+
+    run_service(log, serve, reload=keys.reload)

@@ -1,0 +1,1 @@
+"""A controller's log on disk, and its backups."""

@@ -1,0 +1,1 @@
+"""Reports that prove what an event delivered."""

@@ -1,0 +1,45 @@
+"""The variables that a rank starts with. Nothing comes from the agent's own."""
+
+import zlib
+
+from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT
+from wattlease.model.tasks import Start
+from wattlease.runner.folders import Launch, RankFolder
+from wattlease.runner.settings import JobSettings
+
+
+def gang_port(start: Start, settings: JobSettings) -> int:
+    """The first of two ports. Every rank works out the same, and a new instance gets others."""
+    pairs = (settings.last_port - settings.first_port + 1) // 2
+    return settings.first_port + 2 * ((zlib.crc32(start.job_id.encode()) + start.token) % pairs)
+
+
+def job_environment(launch: Launch, folder: RankFolder) -> dict[str, str]:
+    start = launch.start
+    usual = {
+        "PATH": "/usr/local/bin:/usr/bin:/bin",
+        "LANG": "C.UTF-8",
+        "HOME": str(folder.work),
+        "USER": launch.account.name,
+        # The names that torch.distributed and its like look for.
+        "RANK": str(start.rank),
+        "WORLD_SIZE": str(len(start.hosts)),
+        "MASTER_ADDR": start.hosts[0],
+        "MASTER_PORT": str(launch.port),
+    }
+    restored = start.shard is not None and start.spec.checkpoint == "api"
+    ours = {
+        FOLDER_VARIABLE: str(folder.folder),
+        "WATTLEASE_FORMAT": str(FORMAT),
+        "WATTLEASE_JOB": start.job_id,
+        "WATTLEASE_TOKEN": str(start.token),
+        "WATTLEASE_RANK": str(start.rank),
+        "WATTLEASE_SIZE": str(len(start.hosts)),
+        "WATTLEASE_HOSTS": ",".join(start.hosts),
+        "WATTLEASE_PORT": str(launch.port),
+        "WATTLEASE_MEETING_PORT": str(launch.port + 1),
+        "WATTLEASE_PAUSE": start.spec.pause,
+        "WATTLEASE_PROGRESS_S": repr(start.progress_s),
+        "WATTLEASE_RESTORE": str(folder.restore) if restored else "",
+    }
+    return usual | start.spec.env | ours

@@ -1,0 +1,173 @@
+"""Ways to find, freeze and kill all of a rank's processes."""
+
+import errno
+import os
+import re
+import signal
+from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from wattlease.job.mailbox import FOLDER_VARIABLE
+from wattlease.runner import procfs
+from wattlease.runner.procfs import Process
+
+STOP_PASSES = 4
+
+
+class Group(ABC):
+    @abstractmethod
+    def alive(self) -> bool: ...
+
+    @abstractmethod
+    def freeze(self) -> bool:
+        """Freeze whatever still runs. True once nothing does."""
+
+    @abstractmethod
+    def thaw(self) -> None: ...
+
+    @abstractmethod
+    def end(self) -> bool:
+        """Be rid of the processes. True once none is left to us."""
+
+
+class SignalledGroup(Group):
+    """Frozen by SIGSTOP to each process, since launchers such as mpirun leave the process group."""
+
+    def __init__(self) -> None:
+        self._stopped: list[Process] = []
+
+    @abstractmethod
+    def members(self) -> list[Process]:
+        """Parents first. It reads the whole process table."""
+
+    def freeze(self) -> bool:
+        # Stopped processes cannot fork, so a look at the known ones is enough.
+        again = [procfs.look_again(process.pid, process.started) for process in self._stopped]
+        if again and all(process and process.state == "T" for process in again):
+            return True
+        self._stopped = []
+        signalled: set[int] = set()
+        for _ in range(STOP_PASSES):
+            members = self.members()
+            awake = [process for process in members if process.state != "T"]
+            if not awake:
+                self._stopped = members
+                return True
+            # One that sleeps in the kernel, or is traced, stops before it runs again.
+            if all(process.pid in signalled and process.state != "R" for process in awake):
+                return True
+            procfs.send(awake, signal.SIGSTOP)
+            signalled.update(process.pid for process in awake)
+        return False
+
+    def thaw(self) -> None:
+        # Children first, so that no parent wakes to find a stopped child.
+        procfs.send(reversed(self.members()), signal.SIGCONT)
+
+
+class Family(SignalledGroup):
+    """The keeper's descendants. It adopts orphans, so even a daemon stays among them."""
+
+    def __init__(self, keeper: tuple[int, int], folder: Path) -> None:
+        super().__init__()
+        self._keeper = keeper
+        self._folder = str(folder)
+
+    def alive(self) -> bool:
+        return procfs.look_again(*self._keeper) is not None or bool(self.members())
+
+    def members(self) -> list[Process]:
+        table = procfs.everything()
+        if procfs.look_again(*self._keeper):
+            return procfs.descendants([self._keeper[0]], table)
+        # If the keeper was killed, only their environment tells its orphans from other processes.
+        marked = [p for p in table if procfs.has_variable(p.pid, FOLDER_VARIABLE, self._folder)]
+        return list(dict.fromkeys(marked + procfs.descendants((p.pid for p in marked), table)))
+
+    def end(self) -> bool:
+        procfs.send(self.members(), signal.SIGKILL)
+        return not self.alive()
+
+
+class Cgroup(Group):
+    """A cgroup v2 with the job in one child, and in another the keeper, which is never frozen."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.job = path / "job"
+        self.keeper = path / "keeper"
+
+    @classmethod
+    def create(cls, name: str) -> "Cgroup | None":
+        """None where no cgroup v2 with a freezer is writable."""
+        tables = (Path("/proc/self", table).read_bytes() for table in ("mounts", "cgroup"))
+        parent = cgroup_parent(*map(os.fsdecode, tables))
+        if parent is None:
+            return None
+        group = cls(parent / name)
+        try:
+            group.job.mkdir(parents=True, exist_ok=True)
+            group.keeper.mkdir(exist_ok=True)
+            (group.job / "cgroup.freeze").write_bytes(b"0")
+        except OSError:
+            group.remove()
+            return None
+        return group
+
+    def alive(self) -> bool:
+        return "populated 1" in self._read(self.path / "cgroup.events")
+
+    def freeze(self) -> bool:
+        self._set_frozen("1")
+        return "frozen 0" not in self._read(self.job / "cgroup.events")
+
+    def thaw(self) -> None:
+        self._set_frozen("0")
+
+    def end(self) -> bool:
+        # Frozen processes cannot fork or hand on their pids, and SIGKILL still reaches them.
+        self._set_frozen("1")
+        for pid in self._read(self.job / "cgroup.procs").split():
+            procfs.send(filter(None, [procfs.look(int(pid))]), signal.SIGKILL)
+        if self.alive():
+            return False
+        self.remove()
+        return True
+
+    def remove(self) -> None:
+        for path in (self.job, self.keeper, self.path):
+            with suppress(OSError):
+                path.rmdir()
+
+    def _set_frozen(self, value: str) -> None:
+        with _unless_removed():
+            (self.job / "cgroup.freeze").write_text(value, "ascii")
+
+    @staticmethod
+    def _read(path: Path) -> str:
+        with _unless_removed():
+            return path.read_text("ascii")
+        return ""
+
+
+@contextmanager
+def _unless_removed() -> Iterator[None]:
+    """The other daemon may remove an empty cgroup before, or while, we use it."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENODEV):
+            raise
+
+
+def cgroup_parent(mount_table: str, membership: str) -> Path | None:
+    """The agent's own cgroup, which its unit delegates to it."""
+    mounts = [line.split() for line in mount_table.splitlines()]
+    points = [point for _, point, kind, *_ in mounts if kind == "cgroup2"]
+    if not points:
+        return None
+    top = Path(re.sub(r"\\([0-7]{3})", lambda escape: chr(int(escape[1], 8)), points[-1]))
+    own = re.search(r"^0::/(.*)$", membership, re.MULTILINE)
+    return top / own[1] if own else None

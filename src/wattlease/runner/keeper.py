@@ -1,0 +1,150 @@
+"""The parent of a rank's processes: `python -m wattlease.runner.keeper FOLDER`.
+
+An agent that restarts is no longer its job's parent, and could learn neither its output nor its
+exit code. So this small process stands between them, and ends only after the job's last process.
+"""
+
+import ctypes
+import os
+import select
+import signal
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from wattlease.job.mailbox import replace_file
+from wattlease.runner import procfs
+from wattlease.runner.environment import job_environment
+from wattlease.runner.exit_mode import ExitMode, shell_code
+from wattlease.runner.folders import CANNOT_START, Launch, RankFolder, hand_over, make_folder
+from wattlease.runner.groups import Cgroup
+
+PR_SET_CHILD_SUBREAPER = 36
+PR_SET_NO_NEW_PRIVS = 38
+READ_BYTES = 1 << 16
+
+
+def keep(folder: RankFolder) -> int:
+    launch = msgspec.json.decode(folder.launch.read_bytes(), type=Launch)
+    _prctl(PR_SET_CHILD_SUBREAPER)
+    _furnish(folder, launch)
+    output, job_output = os.pipe()
+    child = os.fork()
+    if child == 0:
+        _become_job(folder, launch, job_output)
+    # The keeper's own copy of `job_output` stays open, so the pipe never reads as ended.
+    return _watch(folder, child, output)
+
+
+def _furnish(folder: RankFolder, launch: Launch) -> None:
+    if launch.start.shard is not None:
+        hand_over(folder.download, launch.account)
+        exits = launch.start.spec.checkpoint == "exit"
+        folder.download.rename(folder.work if exits else folder.restore)
+    for path in (folder.work, folder.outbox):
+        make_folder(path, 0o700)
+        os.chown(path, launch.account.uid, launch.account.gid)
+
+
+def _become_job(folder: RankFolder, launch: Launch, output: int) -> NoReturn:
+    code = CANNOT_START
+    try:
+        os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        os.dup2(output, 1)
+        os.dup2(output, 2)
+        _confine(folder, launch)
+        environment = job_environment(launch, folder)
+        if launch.start.spec.checkpoint == "exit":
+            code = ExitMode(launch.start, environment).run()
+        else:
+            os.execvpe(launch.start.spec.command[0], launch.start.spec.command, environment)
+    except Exception as error:
+        command = " ".join(launch.start.spec.command[:1])
+        reason = f"cannot run {command!r} as {launch.account.name}: {error}"
+        print(f"wattlease: {reason}", file=sys.stderr, flush=True)
+    finally:
+        os._exit(code)
+
+
+def _confine(folder: RankFolder, launch: Launch) -> None:
+    if launch.cgroup is not None:
+        (Cgroup(Path(launch.cgroup)).job / "cgroup.procs").write_bytes(b"0")
+    # A pause or a stop that came before this process existed has signalled nobody.
+    while launch.start.spec.pause == "freeze" and folder.paused.exists():
+        time.sleep(0.05)
+    if folder.stopping.exists():
+        raise InterruptedError("it was stopped before it began")
+    _shed_inheritance()
+    if os.geteuid() == 0:
+        os.setgroups(launch.account.groups)
+        os.setgid(launch.account.gid)
+        os.setuid(launch.account.uid)
+    _prctl(PR_SET_NO_NEW_PRIVS)
+    os.chdir(folder.work)
+
+
+def _shed_inheritance() -> None:
+    """A job must not get the favours that keep the agent alive and prompt, nor its signals."""
+    os.setpgid(0, 0)
+    os.umask(0o022)
+    os.nice(max(0, -os.nice(0)))
+    oom_score = Path("/proc/self/oom_score_adj")
+    oom_score.write_bytes(b"%d" % max(0, int(oom_score.read_bytes())))
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())
+    for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
+        signal.signal(number, signal.SIG_DFL)
+
+
+def _watch(folder: RankFolder, child: int, output: int) -> int:
+    """Log until the first process ends, then kill what it left behind."""
+    woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    codes: dict[int, int] = {}
+    while _reap(child, codes):
+        if codes:
+            procfs.send(procfs.descendants([os.getpid()], procfs.everything()), signal.SIGKILL)
+        for ready in select.select([output, woken], [], [], 0.1 if codes else None)[0]:
+            text = os.read(ready, READ_BYTES)
+            if ready == output:
+                folder.append_log(text)
+    while select.select([output], [], [], 0)[0]:
+        folder.append_log(os.read(output, READ_BYTES))
+    return codes[child]
+
+
+def _reap(child: int, codes: dict[int, int]) -> bool:
+    """Collect those that have ended. False once no process is left."""
+    with suppress(ChildProcessError):
+        while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            if ended[0] == child:
+                codes.setdefault(child, shell_code(os.waitstatus_to_exitcode(ended[1])))
+        return True
+    return False
+
+
+def _prctl(option: int) -> None:
+    arguments = map(ctypes.c_ulong, (1, 0, 0, 0))
+    if ctypes.CDLL(None, use_errno=True).prctl(option, *arguments) != 0:
+        raise OSError(ctypes.get_errno(), f"prctl({option}) failed")
+
+
+def main() -> None:
+    folder = RankFolder(Path(sys.argv[1]))
+    # The agent writes a byte once its record names us. If it died first, nobody would find the job.
+    if not os.read(0, 1):
+        return
+    try:
+        code = keep(folder)
+    except OSError as error:
+        folder.note(f"cannot start the job: {error}")
+        code = CANNOT_START
+    replace_file(folder.exit, str(code).encode(), durable=True)
+
+
+if __name__ == "__main__":
+    main()

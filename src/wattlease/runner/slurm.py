@@ -1,0 +1,125 @@
+"""A Slurm job's processes on this server. Slurm owns them: we only freeze and thaw."""
+
+import os
+import re
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import NamedTuple
+
+from wattlease.runner import procfs
+from wattlease.runner.groups import SignalledGroup
+from wattlease.runner.procfs import Process
+
+PREFIX = "slurm:"
+STEP_DAEMON = "slurmstepd"
+EXTERN_STEP = 0xFFFFFFFC
+"""The step into which pam_slurm_adopt puts ssh sessions."""
+LEFT_AWAKE = (STEP_DAEMON, "sshd", "sshd-session")
+"""Their peers give up on them if they do not answer."""
+
+_STEP_SOCKET = re.compile(r"/([^/]+)_(\d+)\.(\d+)(?:\.\d+)?$")
+
+
+class StepDaemon(NamedTuple):
+    """As its socket names it, which is also how `scontrol listpids` finds a node's steps."""
+
+    process: Process
+    node: str
+    job: str
+    step: int
+
+
+def step_daemons(table: list[Process]) -> list[StepDaemon]:
+    return [
+        StepDaemon(process, found[1], found[2], int(found[3]))
+        for process in table
+        if process.name == STEP_DAEMON
+        for found in map(_STEP_SOCKET.search, procfs.socket_paths(process.pid))
+        if found
+    ]
+
+
+def job_cgroups(job: str, cgroups: Iterable[str]) -> tuple[str, ...]:
+    """The job's own cgroups, each ending in a slash, given some that its steps are in."""
+    above_steps = re.compile(rf".*/job_{job}/|.*/(?=step_[^/]+/)")
+    return tuple({found[0] for path in cgroups if (found := above_steps.match(f"{path}/"))})
+
+
+class SlurmJob(SignalledGroup):
+    """It uses signals, as Slurm's own suspend does.
+
+    Moving a process to a cgroup of ours would take it out of Slurm's limits and accounts.
+    """
+
+    def __init__(self, external: str, node: str, complain: Callable[[str], None]) -> None:
+        super().__init__()
+        if not re.fullmatch(rf"{PREFIX}\d+", external):
+            raise ValueError(f"{external!r} is not of the form {PREFIX}JOBID")
+        self._id = external.removeprefix(PREFIX)
+        self._node = node
+        self._complain = complain
+        self._complained = False
+        self._seen: set[tuple[int, int]] = set()
+
+    def alive(self) -> bool:
+        """Between two steps a job has no process here, so only Slurm can say that it is over."""
+        return True
+
+    def members(self) -> list[Process]:
+        table = procfs.everything()
+        daemons = [daemon for daemon in step_daemons(table) if daemon.job == self._id]
+        ours = [daemon for daemon in daemons if daemon.node == self._node]
+        elsewhere = [daemon for daemon in daemons if daemon.node != self._node]
+        pids = self._tracked(_trees(ours, table), table) | self._marked(elsewhere, table)
+        pids.update(each.pid for each in table if (each.pid, each.started) in self._seen)
+        pids.update(each.pid for each in procfs.descendants(pids, table))
+        pids -= {os.getpid(), *_placeholders(ours, table)}
+        found = [each for each in table if each.pid in pids and each.name not in LEFT_AWAKE]
+        self._seen = {(each.pid, each.started) for each in found}
+        return sorted(found, key=lambda each: (each.started, each.pid))
+
+    def freeze(self) -> bool:
+        """Never true of no process at all: the job may be working where we cannot see it."""
+        self._stopped = []  # An srun on another server can start a new step here at any time.
+        frozen = super().freeze()
+        if not (self._seen or self._complained):
+            self._complained = True
+            with suppress(OSError):
+                self._complain(f"cannot pause: found no process of Slurm job {self._id} here")
+        return frozen and bool(self._seen)
+
+    def end(self) -> bool:
+        return True
+
+    def _tracked(self, steps: list[Process], table: list[Process]) -> set[int]:
+        """What any of Slurm's proctrack plugins would count, whichever the site uses."""
+        sessions = {each.session for each in steps} - {0}
+        tops = job_cgroups(self._id, (path for each in steps for path in procfs.cgroups(each.pid)))
+        return {
+            each.pid
+            for each in table
+            if each.session in sessions
+            or (tops and any(f"{path}/".startswith(tops) for path in procfs.cgroups(each.pid)))
+        } | {each.pid for each in steps}
+
+    def _marked(self, elsewhere: list[StepDaemon], table: list[Process]) -> set[int]:
+        """Daemons, and ranks that a launcher started by ssh, if they kept the job's variables."""
+        marked = [each for each in table if procfs.has_variable(each.pid, "SLURM_JOB_ID", self._id)]
+        if elsewhere:  # Several slurmd share this host.
+            return {
+                each.pid
+                for each in set(marked) - set(_trees(elsewhere, table))
+                if procfs.has_variable(each.pid, "SLURMD_NODENAME", self._node)
+            }
+        return {each.pid for each in marked}
+
+
+def _trees(daemons: list[StepDaemon], table: list[Process]) -> list[Process]:
+    roots = [daemon.process for daemon in daemons]
+    return roots + procfs.descendants((root.pid for root in roots), table)
+
+
+def _placeholders(daemons: list[StepDaemon], table: list[Process]) -> list[int]:
+    """The extern step runs `sleep` on every node of a job, which is no sign of the job's work."""
+    externs = {daemon.process.pid for daemon in daemons if daemon.step == EXTERN_STEP}
+    return [each.pid for each in table if each.parent in externs and each.name == "sleep"]

@@ -1,1 +1,0 @@
-"""Daemons, transport, disks and job processes. No policy."""

@@ -1,0 +1,119 @@
+"""The folder that holds a cluster's secrets, and what each node is given from it."""
+
+import os
+import re
+from collections.abc import Iterable
+from pathlib import Path
+from typing import get_args
+
+from wattlease.model.site import Controller, Site
+from wattlease.security import certificates
+from wattlease.security.keys import NODE_KEY_FILE, ClusterKey, roles
+from wattlease.security.profile import Profile
+from wattlease.security.tokens import TokenRole, Tokens
+from wattlease.system import addresses
+from wattlease.system.files import (
+    CredentialError,
+    make_private_folder,
+    read_private,
+    write_private,
+)
+
+AUTHORITY_FILE = "ca.pem"
+TLS_FILE = "tls.pem"
+TOKENS_FILE = "tokens.json"
+
+_TOKEN_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}")
+
+
+class Credentials:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.ca_file = folder / AUTHORITY_FILE
+        self.ca_key_file = folder / "ca.key"
+        self.cluster_key_file = folder / "cluster.key"
+
+    def cluster_key(self) -> ClusterKey:
+        return ClusterKey.load(self.cluster_key_file)
+
+    def node_folder(self, name: str) -> Path:
+        return self.folder / "nodes" / name
+
+    def token_file(self, name: str) -> Path:
+        return self.folder / "tokens" / f"{name}.token"
+
+    def profile_file(self, name: str) -> Path:
+        """What `--config` takes, to act with the token of this name."""
+        return self.folder / "tokens" / f"{name}.toml"
+
+    def token(self, name: str) -> str:
+        return read_private(self.token_file(name)).decode().strip()
+
+    def tokens(self) -> Tokens:
+        return Tokens.load(self.folder / TOKENS_FILE)
+
+    def issue(self, site: Site, names: Iterable[str]) -> None:
+        """Write these nodes' folders. Only a controller's certificate differs from last time."""
+        cluster_key, role_of, wanted = self.cluster_key(), roles(site), set(names)
+        if unknown := sorted(wanted - role_of.keys()):
+            raise CredentialError(f"the site file has no node named {unknown[0]!r}")
+        for name in wanted:
+            # These can be issued again, and a sync for each of 120,000 would take minutes.
+            keys = cluster_key.issue(site, role_of[name], name)
+            keys.save(self.node_folder(name) / NODE_KEY_FILE, sync=False)
+        for controller in site.controllers:
+            if controller.name in wanted:
+                self._equip(controller)
+        for identity in self.tokens().identities:
+            self._write_profile(site, identity.name)
+
+    def add_token(self, site: Site, name: str, role: TokenRole) -> None:
+        if not _TOKEN_NAME.fullmatch(name):
+            raise CredentialError(f"{name!r} cannot name a token: use letters, digits and _.@-")
+        tokens = self.tokens()
+        write_private(self.token_file(name), f"{tokens.add(name, role)}\n".encode())
+        self._write_profile(site, name)
+        self._publish(site, tokens)
+
+    def revoke_token(self, site: Site, name: str) -> None:
+        tokens = self.tokens()
+        tokens.revoke(name)
+        self._publish(site, tokens)
+        self.token_file(name).unlink(missing_ok=True)
+        self.profile_file(name).unlink(missing_ok=True)
+
+    def _write_profile(self, site: Site, name: str) -> None:
+        apis = tuple(controller.api for controller in site.controllers)
+        profile = Profile(apis, f"../{AUTHORITY_FILE}", token_file=self.token_file(name).name)
+        profile.write(self.profile_file(name))
+
+    def _publish(self, site: Site, tokens: Tokens) -> None:
+        tokens.save(self.folder / TOKENS_FILE)
+        for controller in site.controllers:
+            tokens.save(self.node_folder(controller.name) / TOKENS_FILE)
+
+    def _equip(self, controller: Controller) -> None:
+        folder, authority = self.node_folder(controller.name), self.ca_file.read_bytes()
+        hosts = [addresses.split(controller.api)[0], controller.name]
+        certificate = certificates.new_certificate(read_private(self.ca_key_file), authority, hosts)
+        write_private(folder / TLS_FILE, certificate)
+        write_private(folder / AUTHORITY_FILE, authority)
+        self.tokens().save(folder / TOKENS_FILE)
+
+
+def create(site: Site, folder: Path, *, servers: bool = True) -> Credentials:
+    """Make a new cluster's identity, with one token for each role and every node's folder."""
+    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        raise CredentialError(f"{folder} is not an empty folder, and keys are never overwritten")
+    make_private_folder(folder)
+    os.chmod(folder, 0o700)
+    credentials = Credentials(folder)
+    ClusterKey.new(site.name).save(credentials.cluster_key_file)
+    authority_key, authority = certificates.new_authority(site.name)
+    write_private(credentials.ca_key_file, authority_key)
+    write_private(credentials.ca_file, authority)
+    Tokens().save(folder / TOKENS_FILE)
+    for role in get_args(TokenRole):
+        credentials.add_token(site, role, role)
+    credentials.issue(site, [n for n, role in roles(site).items() if servers or role != "agent"])
+    return credentials

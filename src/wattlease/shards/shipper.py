@@ -1,0 +1,260 @@
+"""An agent's way to the stores. A transfer has a thread of its own; an idle shipper has none."""
+
+import contextlib
+import random
+import threading
+from collections.abc import Callable, Iterator
+from itertools import islice
+
+from blake3 import blake3
+
+from wattlease.model.jobs import Shard, ShardKey
+from wattlease.model.site import Site
+from wattlease.security.keys import Keyring
+from wattlease.shards import pack
+from wattlease.shards.wire import (
+    MAX_SHARD_BYTES,
+    Channel,
+    Digest,
+    Get,
+    Put,
+    Ready,
+    Receipt,
+    RefusedError,
+)
+from wattlease.system.logs import Log
+from wattlease.transport.gate import Gate
+
+COPIES = 2
+
+
+class _GivenUpError(Exception):
+    """No other store would do better."""
+
+
+class StoreTransfer:
+    def __init__(self, shipper: "StoreShipper", key: ShardKey, token: int) -> None:
+        self.shard: Shard | None = None
+        self.boots: tuple[int, ...] = ()
+        self.fenced = False
+        """A store refused the token."""
+        self.error = ""
+        self._shipper = shipper
+        self._key = key
+        self._token = token
+        self._cancelled = False
+        self._channels: list[Channel] = []
+        self._failures: list[str] = []
+        self._finished = threading.Event()
+
+    @property
+    def finished(self) -> bool:
+        return self._finished.is_set()
+
+    def wait(self, timeout_s: float | None = None) -> bool:
+        return self._finished.wait(timeout_s)
+
+    def cancel(self) -> None:
+        self._cancelled = True
+        for channel in self._channels.copy():
+            channel.abort()
+
+    def begin(self, work: Callable[[], None]) -> None:
+        try:
+            threading.Thread(target=self._run, args=(work,), daemon=True).start()
+        except RuntimeError as error:
+            self.error = str(error)
+            self._finished.set()
+
+    def _run(self, work: Callable[[], None]) -> None:
+        try:
+            work()
+        except (OSError, pack.PackError, _GivenUpError) as error:
+            self.error = "; ".join([str(error), *self._failures])
+            if not self._cancelled:
+                Log(self._shipper.keys.name)("transfer_failed", key=self._key, error=self.error)
+        finally:
+            for channel in self._channels:
+                channel.close()
+            self._finished.set()
+
+    def _check_wanted(self) -> None:
+        if self._cancelled:
+            raise _GivenUpError("cancelled")
+
+    @contextlib.contextmanager
+    def _trying(self, store: str) -> Iterator[None]:
+        """One store's failure is only noted, unless it shows that the others would fail too."""
+        self._check_wanted()
+        try:
+            yield
+        except OSError as error:
+            self._failures.append(f"{store}: {error}")
+            if isinstance(error, RefusedError) and error.reason == "stale":
+                self.fenced = True
+                raise _GivenUpError("a newer instance of the job exists, or it ended") from error
+
+    def _ask(self, store: str, request: Put | Get) -> Channel:
+        shipper = self._shipper
+        if store not in shipper.addresses:
+            raise OSError("it is not in the site file")
+        channel = Channel.dial(shipper.addresses[store], shipper.keys, shipper.gate)
+        self._channels.append(channel)
+        self._check_wanted()
+        channel.greet(store, request)
+        channel.expect(Ready)
+        return channel
+
+
+class _Upload(StoreTransfer):
+    def run(self, path: str, stores: tuple[str, ...]) -> None:
+        try:
+            with pack.open_folder(path) as folder:
+                self._upload(folder, stores)
+        finally:
+            if self.fenced and self._shipper.on_stale is not None:
+                self._shipper.on_stale(self._key, self._token)
+
+    def _upload(self, folder: int, stores: tuple[str, ...]) -> None:
+        extent = pack.measure(folder)
+        if extent.size > MAX_SHARD_BYTES:
+            raise _GivenUpError(f"a shard may have {MAX_SHARD_BYTES} bytes, not {extent.size}")
+        willing = self._willing(stores, Put(self._key, self._token, extent.size))
+        boots: dict[str, int] = {}
+        digests: set[bytes] = set()
+        while len(boots) < COPIES:
+            channels = list(islice(willing, COPIES - len(boots)))
+            if len(boots) + len(channels) < COPIES:
+                raise _GivenUpError("fewer than two stores would take the shard")
+            digest = self._send(pack.pack(folder, extent), channels)
+            for channel in channels:
+                with self._trying(channel.peer):
+                    boots[channel.peer] = channel.expect(Receipt).boot
+                    digests.add(digest)
+        if len(digests) > 1:
+            raise _GivenUpError("the files changed between the first copy and the second")
+        self.boots = tuple(boots.values())
+        self.shard = Shard(extent.size, digests.pop(), tuple(boots))
+
+    def _willing(self, stores: tuple[str, ...], put: Put) -> Iterator[Channel]:
+        for store in dict.fromkeys(stores):
+            channel = None
+            with self._trying(store):
+                channel = self._ask(store, put)
+            if channel is not None:
+                yield channel
+
+    def _send(self, chunks: Iterator[bytes], channels: list[Channel]) -> bytes:
+        """Send one stream to all the channels, and take those that fail off the list."""
+        sent = blake3()
+        for chunk in chunks:
+            sent.update(chunk)
+            self._send_each(chunk, channels)
+            if not channels:
+                break
+        self._send_each(Digest(sent.digest()), channels)
+        return sent.digest()
+
+    def _send_each(self, item: bytes | Digest, channels: list[Channel]) -> None:
+        working = []
+        for channel in channels:
+            with self._trying(channel.peer):
+                if isinstance(item, Digest):
+                    channel.send(item)
+                else:
+                    channel.write(item)
+                working.append(channel)
+        channels[:] = working
+
+
+class _Reader:
+    """A shard's bytes and no more, with their digest."""
+
+    def __init__(self, channel: Channel, size: int) -> None:
+        self.left = size
+        self.seen = blake3()
+        self._channel = channel
+
+    def read(self, count: int) -> bytes:
+        if count > self.left:
+            raise pack.PackError("it ends too soon")
+        data = self._channel.read(count)
+        self.left -= count
+        self.seen.update(data)
+        return data
+
+
+class _Download(StoreTransfer):
+    def run(self, shard: Shard, path: str, earlier: StoreTransfer | None) -> None:
+        if earlier is not None:
+            # It may still be writing to the same folder.
+            earlier.wait()
+        self._check_wanted()
+        holders = random.sample(shard.stores, len(shard.stores))
+        with pack.open_folder(path) as folder:
+            for store in dict.fromkeys([*holders, *self._shipper.addresses]):
+                try:
+                    with self._trying(store):
+                        self._download(store, shard, folder)
+                        self.shard = shard
+                        return
+                finally:
+                    if self.shard is None:
+                        pack.empty(folder)
+        raise _GivenUpError("no store gave an intact copy")
+
+    def _download(self, store: str, shard: Shard, folder: int) -> None:
+        channel = self._ask(store, Get(self._key, self._token, shard.size, shard.digest))
+        reader, fault = _Reader(channel, shard.size), None
+        try:
+            pack.Unpacker(reader.read).unpack(folder)
+            if reader.left:
+                raise pack.PackError("more follows its end")
+        except pack.PackError as error:
+            fault = error
+        # The store learns that its copy is corrupt only if it sends all of it.
+        while reader.left:
+            reader.read(min(reader.left, pack.CHUNK_BYTES))
+        if reader.seen.digest() != shard.digest:
+            raise OSError("its copy does not match the digest")
+        if fault is not None:
+            raise fault
+
+
+class StoreShipper:
+    """`on_stale` hears, on the transfer's thread, of each upload that a fence rejects."""
+
+    def __init__(
+        self,
+        site: Site,
+        keys: Keyring,
+        gate: Gate | None = None,
+        on_stale: Callable[[ShardKey, int], None] | None = None,
+    ) -> None:
+        self.addresses = {store.name: store.address for store in site.stores}
+        self.keys = keys
+        self.gate = gate
+        self.on_stale = on_stale
+        self._transfers: list[StoreTransfer] = []
+        self._last_download: StoreTransfer | None = None
+
+    def upload(
+        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]
+    ) -> StoreTransfer:
+        upload = _Upload(self, key, token)
+        return self._begin(upload, lambda: upload.run(folder, stores))
+
+    def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> StoreTransfer:
+        """The folder is left empty unless the transfer succeeds."""
+        download, earlier = _Download(self, key, token), self._last_download
+        self._last_download = download
+        return self._begin(download, lambda: download.run(shard, folder, earlier))
+
+    def close(self) -> None:
+        for transfer in self._transfers:
+            transfer.cancel()
+
+    def _begin(self, transfer: StoreTransfer, work: Callable[[], None]) -> StoreTransfer:
+        self._transfers = [*(each for each in self._transfers if not each.finished), transfer]
+        transfer.begin(work)
+        return transfer

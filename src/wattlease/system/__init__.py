@@ -1,0 +1,1 @@
+"""The operating system: clocks, files, logs, name lookup and event loops."""

@@ -1,0 +1,1 @@
+"""Links and datagrams between the daemons."""

@@ -1,0 +1,264 @@
+"""Best-effort messages between controllers, relays and stores, over TCP links that mend themselves.
+
+TCP alone would back off for many seconds across a partition. So each end sends keep-alives, gives
+a silent connection up, and dials afresh at a steady pace.
+"""
+
+import asyncio
+import os
+from collections import Counter
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple, cast
+
+import msgspec
+
+from wattlease.security.keys import Keyring, Role
+from wattlease.system import addresses
+from wattlease.system.logs import Log
+from wattlease.system.service import start_task, stop_daemon
+from wattlease.transport.frames import MAX_FRAME_BYTES, NONCE_BYTES, LinkError, Session
+from wattlease.transport.gate import Gate
+
+BEAT_S = 0.2
+SILENT_BEATS = 4
+"""Beats, not seconds, so that a process that was itself stalled does not blame its peers."""
+DIAL_TIMEOUT_S = 0.25
+REDIAL_S = 0.05
+MAX_BACKLOG_BYTES = 4 << 20
+"""A message is dropped if this much already waits for the same peer."""
+MAX_UNPROVEN = 512
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Peer(NamedTuple):
+    role: Role
+    name: str
+
+
+class Links:
+    """`accepts` gives, for each role that may connect, the type of message that it may send."""
+
+    def __init__(
+        self,
+        keys: Keyring,
+        accepts: Mapping[Role, Any],
+        deliver: Callable[[str, Any], None],
+        log: Log,
+        gate: Gate | None = None,
+        closed: Callable[[str], None] = lambda _: None,
+    ) -> None:
+        self.drops: Counter[str] = Counter()
+        self._closed = closed
+        self._keys, self._deliver, self._log, self._gate = keys, deliver, log, gate
+        self._decoders = {role: msgspec.msgpack.Decoder(kind) for role, kind in accepts.items()}
+        self._loop = asyncio.get_running_loop()
+        self._unproven: dict[_Connection, None] = {}
+        self._proven: dict[str, list[_Connection]] = {}
+        self._diallers: dict[tuple[Peer, str], asyncio.Task[None]] = {}
+        self._server: asyncio.Server | None = None
+        self._timer = self._loop.call_later(BEAT_S, self._beat)
+
+    async def listen(self, address: str) -> None:
+        host, port = addresses.split(address)
+        self._server = await self._loop.create_server(self._accept, host, port, backlog=1024)
+
+    def dial(self, peers: Mapping[Peer, str]) -> None:
+        """Keep a connection to each of these addresses, and to no others."""
+        for unwanted in self._diallers.keys() - peers.items():
+            self._diallers.pop(unwanted).cancel()
+        for wanted in peers.items() - self._diallers.keys():
+            self._diallers[wanted] = start_task(self._keep_dialling(*wanted))
+
+    def connected(self, name: str) -> bool:
+        return name in self._proven
+
+    def send(self, name: str, message: object) -> None:
+        """Never blocks or raises for the network's sake. The message may be lost."""
+        if name not in self._proven:
+            self.drops["not_connected"] += 1
+        elif (delay_s := self._delay_s(name)) == 0:
+            self._send_now(name, _encode(message))
+        elif delay_s is not None:
+            self._loop.call_later(delay_s, self._send_now, name, _encode(message))
+
+    def close(self) -> None:
+        self._timer.cancel()
+        self.dial({})
+        if self._server is not None:
+            self._server.close()
+        for connection in self._connections():
+            connection.abort()
+
+    def _connections(self) -> list["_Connection"]:
+        return [*self._unproven, *(each for same in self._proven.values() for each in same)]
+
+    def _delay_s(self, name: str) -> float | None:
+        return 0.0 if self._gate is None else self._gate.send(self._keys.name, name)
+
+    def _lets_in(self, name: str) -> bool:
+        return self._gate is None or self._gate.receive(self._keys.name, name)
+
+    def _send_now(self, name: str, body: bytes) -> None:
+        # The newest connection is the one least likely to lead to a peer's earlier life.
+        connections = self._proven.get(name)
+        if not connections or not connections[-1].send(body):
+            self.drops["unsent"] += 1
+
+    def _accept(self) -> "_Connection":
+        if len(self._unproven) >= MAX_UNPROVEN:
+            self.drops["crowded"] += 1
+            next(iter(self._unproven)).abort()
+        return _Connection(self, None)
+
+    async def _keep_dialling(self, peer: Peer, address: str) -> None:
+        try:
+            host, port = addresses.split(address)
+        except ValueError as error:
+            # It may come from the log, and then a restart would meet it again.
+            self._log("dial_failed", peer=peer.name, why=str(error))
+            return
+        while True:
+            if self._delay_s(peer.name) is not None:
+                await self._dial_once(_Connection(self, peer), host, port)
+            await asyncio.sleep(REDIAL_S)
+
+    async def _dial_once(self, connection: "_Connection", host: str, port: int) -> None:
+        try:
+            async with asyncio.timeout(DIAL_TIMEOUT_S):
+                await self._loop.create_connection(lambda: connection, host, port)
+            await connection.wants_successor.wait()
+        except (OSError, UnicodeError) as error:
+            self._log.rarely("dial_failed", host=host, port=port, why=str(error) or "timed out")
+        finally:
+            if not connection.wants_successor.is_set():
+                connection.abort()
+
+    def _beat(self) -> None:
+        self._timer = self._loop.call_later(BEAT_S, self._beat)
+        generations = self._keys.generations
+        for connection in self._connections():
+            connection.silent_beats += 1
+            retired = connection.session.generation not in generations
+            if connection.silent_beats > SILENT_BEATS or retired:
+                connection.abort()
+            elif connection.name is not None:
+                if connection.idle and self._delay_s(connection.name) is not None:
+                    connection.send(b"")
+                connection.idle = True
+                if connection.session.generation != self._keys.current:
+                    connection.wants_successor.set()
+
+    def _admit(self, connection: "_Connection", peer: Peer) -> None:
+        if peer.role not in self._decoders:
+            raise LinkError("wrong_role", f"{peer.role} {peer.name!r} may not connect here")
+        self._unproven.pop(connection, None)
+        connection.name = peer.name
+        others = self._proven.setdefault(peer.name, [])
+        if not others:
+            self._log("link_up", peer=peer.name)
+        others.append(connection)
+        for older in others[:-1]:
+            if older.dialled == connection.dialled:
+                older.abort()
+
+    def _forget(self, connection: "_Connection") -> None:
+        self._unproven.pop(connection, None)
+        name, connection.name = connection.name, None
+        if name is not None:
+            self._proven[name].remove(connection)
+            if not self._proven[name]:
+                del self._proven[name]
+                self._log("link_down", peer=name)
+                self._closed(name)
+
+    def _on_frame(self, connection: "_Connection", peer: Peer, body: bytes) -> None:
+        if connection.name is None:
+            self._admit(connection, peer)
+        if not body:
+            return
+        try:
+            message = self._decoders[peer.role].decode(body)
+        except (ValueError, RecursionError) as error:
+            # The link stays, as the peer may be a newer version with a message unknown here.
+            self.drops["wrong_message"] += 1
+            self._log.rarely("message_refused", peer=peer.name, why=str(error)[:200])
+            return
+        try:
+            self._deliver(peer.name, message)
+        except Exception as error:
+            # asyncio would only close this connection, and hide a broken invariant.
+            stop_daemon(error)
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self, links: Links, peer: Peer | None) -> None:
+        self.session = Session(links._keys, os.urandom(NONCE_BYTES), peer)
+        self.dialled = peer is not None
+        self.name: str | None = None
+        """The peer's, from when it has proved it until the connection ends."""
+        self.wants_successor = asyncio.Event()
+        """It has ended, or has older keys: then it serves on until the next one is up."""
+        self.silent_beats = 0
+        self.idle = True
+        self._links = links
+        self._transport: asyncio.Transport | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        # asyncio and uvloop both set TCP_NODELAY on every connection.
+        self._transport = cast(asyncio.Transport, transport)
+        self._links._unproven[self] = None
+        self._shake_hands()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self.abort()
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            self._read(data)
+        except LinkError as error:
+            self._links.drops[error.kind] += 1
+            source = self._transport and self._transport.get_extra_info("peername")
+            self._links._log.rarely("link_refused", source=source, why=str(error))
+            self.abort()
+
+    def send(self, body: bytes) -> bool:
+        transport = self._transport
+        if transport is None or transport.is_closing() or len(body) > MAX_FRAME_BYTES:
+            return False
+        if transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
+            return False
+        transport.write(self.session.seal(body))
+        self.idle = False
+        return True
+
+    def abort(self) -> None:
+        transport, self._transport = self._transport, None
+        if transport is not None:
+            transport.abort()
+        self._links._forget(self)
+        self.wants_successor.set()
+
+    def _read(self, data: bytes) -> None:
+        links, session = self._links, self.session
+        # Any bytes show life, since a large frame may take long to arrive whole.
+        alive = session.proven
+        for body in session.feed(data):
+            self._shake_hands()
+            if session.peer is None or self._transport is None:
+                return
+            peer = Peer(*session.peer)
+            alive = links._lets_in(peer.name)
+            if alive:
+                links._on_frame(self, peer, body)
+            elif self.name is None:
+                self.abort()
+        self._shake_hands()
+        if alive:
+            self.silent_beats = 0
+
+    def _shake_hands(self) -> None:
+        outgoing = self.session.handshake_bytes()
+        if outgoing and self._transport is not None and not self._transport.is_closing():
+            self._transport.write(outgoing)

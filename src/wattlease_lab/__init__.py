@@ -1,0 +1,1 @@
+"""The test rig: a simulated site, faults and checkers. The product runs without it."""

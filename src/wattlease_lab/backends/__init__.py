@@ -1,0 +1,1 @@
+"""Where a scenario runs: on a virtual clock, on this machine, or on many."""

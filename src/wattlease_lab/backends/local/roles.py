@@ -1,0 +1,57 @@
+"""What each process of a local cluster runs: a production daemon, wired to the plant."""
+
+import os
+from pathlib import Path
+
+from wattlease.daemons.controller import run_controller
+from wattlease.daemons.relay import run_relay
+from wattlease.daemons.store import run_store
+from wattlease.security.keys import NODE_KEY_FILE, Keyring
+from wattlease.shards.throttle import Throttle
+from wattlease.system import clock
+from wattlease_lab.backends.local.blueprint import Blueprint, Unit
+from wattlease_lab.backends.local.packs import AgentPack, GuardPack
+from wattlease_lab.backends.local.panel import Panel
+from wattlease_lab.plant.board import Board
+from wattlease_lab.plant.switches import PlantSwitches
+
+NICENESS = {"guard": 10, "store": 10, "agent": 10, "relay": 16}
+"""Controllers would have machines of their own, so hundreds of others must not crowd them out.
+
+A pack of agents has about five times the work of a relay, so it gets more of a full machine.
+"""
+
+
+class Roles:
+    """Made before forking, so that the children share it."""
+
+    def __init__(self, blueprint: Blueprint) -> None:
+        self._blueprint = blueprint
+        self._board = Board.open(Path(blueprint.board))
+        self._panel = Panel(blueprint.site, blueprint.panel)
+
+    def run(self, unit: Unit) -> None:
+        os.nice(NICENESS.get(unit.role, 0) if self._blueprint.packed else 0)
+        self._panel.reseed(f"{self._blueprint.seed} {unit} {clock.now()}")
+        if unit.role in ("agent", "guard"):
+            pack = AgentPack if unit.role == "agent" else GuardPack
+            pack(self._blueprint, unit, self._board, self._panel).run()
+        else:
+            self._run_daemon(unit)
+
+    def _run_daemon(self, unit: Unit) -> None:
+        blueprint, gate = self._blueprint, self._panel
+        site, name = blueprint.site, blueprint.name_of(unit)
+        secrets, disk = (
+            blueprint.folders.credentials.node_folder(name),
+            blueprint.folders.disk(name),
+        )
+        keys = Keyring.load(secrets / NODE_KEY_FILE)
+        if unit.role == "controller":
+            switches = PlantSwitches(self._board, site.index_of, clock.now)
+            run_controller(site, keys, disk, secrets, switches=switches, gate=gate)
+        elif unit.role == "relay":
+            run_relay(site, keys, gate)
+        else:
+            throttle = Throttle(site.storage_gb_per_s / len(site.stores), blueprint.byte_scale)
+            run_store(site, keys, disk, gate, throttle)

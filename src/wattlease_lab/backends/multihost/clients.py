@@ -1,0 +1,82 @@
+"""The clients of a drill on separate machines: events, arriving jobs, moves and status reads."""
+
+import asyncio
+import gc
+from math import inf
+from pathlib import Path
+from random import Random
+
+from wattlease.client.asynchronous import ApiError, AsyncClient
+from wattlease_lab.backends.local.run import SETTLE_S
+from wattlease_lab.backends.multihost.machine_log import CLIENTS, Closed, Diary, Summary
+from wattlease_lab.backends.multihost.prepared import TAIL_S, Prepared, zero_of
+from wattlease_lab.backends.multihost.status_poller import compare_clocks
+from wattlease_lab.driver.clients import GridPartner, submit_jobs
+from wattlease_lab.driver.pipe import ClusterError
+from wattlease_lab.driver.readers import Readers
+from wattlease_lab.scenario.genesis import Genesis
+
+
+class _Mover:
+    """Asks for random jobs to be moved. A refusal is no fault: there may be no room."""
+
+    def __init__(self, genesis: Genesis, client: AsyncClient) -> None:
+        self._jobs = [job.id for job in genesis.running if job.spec.pause != "never"]
+        self._client, self._rng = client, Random(f"{genesis.scenario.seed} moves")
+        self.asked = self.refused = 0
+
+    async def play(self, every_s: float) -> None:
+        while self._jobs:
+            await asyncio.sleep(every_s)
+            self.asked += 1
+            try:
+                await self._client.move_job(self._rng.choice(self._jobs))
+            except ApiError:
+                self.refused += 1
+
+
+async def run_clients(
+    prepared: Prepared, out: Path, start: float, move_every_s: float | None
+) -> None:
+    """Raises `ClusterError` if the site is not steady by the start."""
+    genesis, cluster_id = (
+        Genesis(prepared.plan.scenario),
+        prepared.credentials.cluster_key().cluster_id,
+    )
+    diary = Diary(zero_of(start), out, CLIENTS, cluster_id, start)
+    async with (
+        Readers(prepared.site, prepared.profile("read")) as readers,
+        AsyncClient(prepared.profile("grid"), timeout_s=inf) as grid,
+        AsyncClient(prepared.profile("operator"), timeout_s=inf) as user,
+        AsyncClient(prepared.profile("operator")) as operator,
+    ):
+        await _warm_up(readers, diary, prepared.plan.lead_s)
+        readers.witness, lapses = diary, _lapses(readers)
+        partner, mover = GridPartner(grid, diary, lambda _: None), _Mover(genesis, operator)
+        async with asyncio.TaskGroup() as group:
+            work = [grid.warm(), submit_jobs(user, diary, genesis.arrivals)]
+            work += [compare_clocks(prepared.profile("read"), diary)]
+            work += [partner.play(event) for event in genesis.scenario.events]
+            work += [mover.play(move_every_s)] if move_every_s else []
+            tasks = [group.create_task(each) for each in work]
+            await diary.until(genesis.scenario.duration_s + TAIL_S / 2)
+            for task in tasks:
+                task.cancel()
+        elections, lapses = max(len(readers.terms) - 1, 0), _lapses(readers) - lapses
+    diary.write(Summary(diary.now_s(), elections, lapses, mover.asked, mover.refused))
+    diary.write(Closed(diary.now_s()))
+
+
+async def _warm_up(readers: Readers, diary: Diary, lead_s: float) -> None:
+    def check() -> None:
+        if diary.now_s() > 0:
+            why = readers.last_error if readers.status is None else readers.status.servers
+            raise ClusterError(f"the site was not steady by the start: {why}")
+
+    await readers.until_steady(lead_s + SETTLE_S, check)
+    gc.freeze()
+    await diary.until(0)
+
+
+def _lapses(readers: Readers) -> int:
+    return readers.status.lapses if readers.status else 0

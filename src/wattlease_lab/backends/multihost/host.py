@@ -1,0 +1,114 @@
+"""One machine's processes: started on its disks, hit by faults, and restarted as systemd would."""
+
+import asyncio
+import os
+from collections.abc import Callable, Coroutine
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import msgspec
+
+from wattlease_lab.backends.local import plant_orders
+from wattlease_lab.backends.local.blueprint import Unit
+from wattlease_lab.backends.local.disks import Disks
+from wattlease_lab.backends.local.launch_orders import Exited
+from wattlease_lab.backends.local.nodes import Nodes
+from wattlease_lab.backends.local.panel import Panel, shared_memory
+from wattlease_lab.backends.multihost.blueprint import BuildHalls, MachineBlueprint, MachineFolders
+from wattlease_lab.backends.multihost.layout import Machine
+from wattlease_lab.backends.multihost.machine_log import Diary
+from wattlease_lab.backends.multihost.prepared import Prepared
+from wattlease_lab.driver.pipe import Helper
+from wattlease_lab.record import ProcessExit
+
+RESTART_S = 1.0
+METER_SUFFIX, PLANT_SUFFIX, DRAWS_SUFFIX = ".meter", ".plant", ".draws"
+
+Spawn = Callable[[Coroutine[None, None, None]], None]
+
+
+class Host:
+    blueprint: MachineBlueprint
+    nodes: Nodes
+    panel: Panel
+    plant: Helper
+
+    def __init__(
+        self, prepared: Prepared, machine: Machine, data: Path, diary: Diary, spawn: Spawn
+    ) -> None:
+        self.site, self.plan, self.machine = prepared.site, prepared.plan, machine
+        self.servers = machine.servers(self.site)
+        self.folders = MachineFolders(
+            str(data.resolve()), str(diary.path.parent.resolve()), str(prepared.credentials.folder)
+        )
+        self.disks = Disks(self.site, self.folders)
+        self._diary, self._spawn = diary, spawn
+
+    async def start(self, stack: AsyncExitStack) -> None:
+        scenario, site = self.plan.scenario, self.site
+        panel_file, panel_path = shared_memory("panel")
+        stack.callback(os.close, panel_file)
+        self.panel = Panel(site, panel_path)
+        self.plant = await self._helper(stack, "plant", "plant_host", self._on_plant)
+        launcher = await self._helper(stack, "launcher", "launcher", self._on_exit)
+        halls = [site.halls[number] for number in self.machine.halls]
+        build = BuildHalls(scenario, self.folders, halls, self._beside_diary(DRAWS_SUFFIX))
+        self.blueprint = MachineBlueprint(
+            site=site,
+            folders=self.folders,
+            board=await self.plant.ask(build, str),
+            panel=panel_path,
+            agents_per_process=self.plan.agents_per_process,
+            byte_scale=scenario.site.byte_scale,
+            seed=scenario.seed,
+            real_jobs=False,
+            own_daemons=self.machine.daemons(site),
+            first_server=self.servers.start,
+            end_server=self.servers.stop,
+        )
+        self.nodes = Nodes(self.blueprint, self.panel, launcher, self.plant)
+        stack.callback(self.nodes.close)
+        await launcher.ask(self.blueprint, list[int])
+        await self.nodes.start(self.blueprint.units())
+
+    async def begin_record(self) -> float:
+        """Gives the lease time that the plant takes for 0."""
+        files = self._beside_diary(METER_SUFFIX), self._beside_diary(PLANT_SUFFIX)
+        return await self.plant.ask(plant_orders.Begin(*files, self.plan.lead_s), float)
+
+    async def end_record(self) -> None:
+        await self.plant.ask(plant_orders.Finish(), dict[int, tuple[int, int]])
+
+    def _beside_diary(self, suffix: str) -> str:
+        return str(self._diary.path.resolve().with_suffix(suffix))
+
+    async def _helper(
+        self, stack: AsyncExitStack, name: str, module: str, on_notice: Callable[[bytes], None]
+    ) -> Helper:
+        helper = await Helper.start(f"{__package__}.{module}", self.folders.log(name), on_notice)
+        stack.push_async_callback(helper.close)
+        self._spawn(_fail_with(helper))
+        return helper
+
+    def _on_plant(self, body: bytes) -> None:
+        self._spawn(
+            self.nodes.switch(msgspec.json.decode(body, type=plant_orders.Switched).changes)
+        )
+
+    def _on_exit(self, body: bytes) -> None:
+        exited = msgspec.json.decode(body, type=Exited)
+        name = self.blueprint.name_of(exited.unit)
+        self._diary.write(ProcessExit(self._diary.now_s(), name, exited.exit_code))
+        if name in self.blueprint.own_daemons:
+            self._spawn(self._restart(name, exited.unit))
+
+    async def _restart(self, name: str, unit: Unit) -> None:
+        await asyncio.sleep(RESTART_S)
+        while set(self.nodes.faults.get(name, ())) - {"cut"}:
+            await asyncio.sleep(RESTART_S)
+        await self.nodes.start([unit])
+
+
+async def _fail_with(helper: Helper) -> None:
+    await asyncio.shield(helper.ended)
+    raise helper.failure

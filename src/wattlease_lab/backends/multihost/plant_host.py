@@ -1,0 +1,33 @@
+"""The helper that steps the plant of one machine's halls, if it has any."""
+
+from contextlib import suppress
+from pathlib import Path
+from typing import cast
+
+from wattlease_lab.backends.local import plant_host, plant_orders
+from wattlease_lab.backends.multihost import copies, draws
+from wattlease_lab.backends.multihost.blueprint import BuildHalls
+from wattlease_lab.plant.board import Board
+from wattlease_lab.plant.plant import Plant
+from wattlease_lab.plant.record import Sample
+from wattlease_lab.scenario.genesis import Genesis
+
+
+class HallsHost(plant_host.PlantHost):
+    def _make_plant(self, genesis: Genesis, build: plant_orders.Build) -> Plant:
+        order, hardware = cast(BuildHalls, build), genesis.hardware()
+        shape = hardware.shape(order.halls)
+        self._draws_file = Path(order.draws_file)
+        self._own = slice(shape.servers[0], shape.servers[-1] + 1) if shape.servers else None
+        board = Board.create(shape, self._zero, Path(self.board_path))
+        return Plant(board, hardware, genesis.running, copies.defer, self._zero, order.halls)
+
+    def _look(self, sample: Sample) -> list[object]:
+        if self._recorder is not None and self._own is not None:
+            draws.append(self._draws_file, sample.t_s, self._plant, self._own)
+        return []
+
+
+if __name__ == "__main__":
+    with suppress(EOFError, BrokenPipeError):
+        plant_host.main(HallsHost, BuildHalls)

@@ -1,0 +1,65 @@
+"""The records of the machines' plants, brought to one clock."""
+
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator, Sequence
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from wattlease.model.site import Site
+from wattlease_lab import record
+from wattlease_lab.backends.multihost import draws
+from wattlease_lab.backends.multihost.host import DRAWS_SUFFIX, METER_SUFFIX, PLANT_SUFFIX
+from wattlease_lab.backends.multihost.layout import Machine, SpreadError
+from wattlease_lab.backends.multihost.machine_log import Began, Life
+from wattlease_lab.backends.multihost.outside import DOWN_KINDS
+from wattlease_lab.faults.leaseless import LeaseWatch
+from wattlease_lab.plant.record import Sample, merge_samples
+
+_DOWN_KINDS = {"kill", "pause", "cut", "wipe", "rollback", "crash", *DOWN_KINDS}
+
+
+class PlantRecord:
+    def __init__(self, machine: Machine, lives: Iterable[Life]) -> None:
+        began = [(life, each) for life in lives for each in life.entries if isinstance(each, Began)]
+        if not began:
+            raise SpreadError(f"there is no record of the halls on {machine.name}")
+        self.machine, self._path, self._late_s = machine, began[0][0].path, began[0][1].t_s
+        self.meter = record.read_meter(self._path.with_suffix(METER_SUFFIX))
+        self.meter.t_s[:] += self._late_s
+        own = record.read_history(self._path.with_suffix(PLANT_SUFFIX))
+        # Jobs that already run are listed at 0, however late this plant was told of it.
+        self.lines = [replace(line, t_s=line.t_s and line.t_s + self._late_s) for line in own]
+
+    def samples(self) -> list[Sample]:
+        sums = len(record.METER_COLUMNS)
+        return [msgspec.convert(_named(row, sums), Sample) for row in self.meter.rows.tolist()]
+
+    def lease_audits(self, site: Site, faults: Sequence[record.Fault]) -> Iterator[record.Line]:
+        """`faults` are every machine's, in order."""
+        watch, own = LeaseWatch(site), self.machine.servers(site)
+        due = deque(fault for fault in faults if fault.kind in _DOWN_KINDS)
+        down: Counter[str] = Counter()
+        every = np.zeros((3, len(site.servers)))
+        for t_s, rows in draws.read(self._path.with_suffix(DRAWS_SUFFIX)):
+            now_s = t_s + self._late_s
+            while due and due[0].t_s <= now_s:
+                fault = due.popleft()
+                names = [name for name in fault.names if site.index_of.get(name, own[0]) in own]
+                (down.update if fault.phase == "begin" else down.subtract)(names)
+                watch.set_down(set(+down), fault.t_s)
+            every[:, own.start : own.stop] = rows
+            if audit := watch.audit(now_s, every[0], every[1] > 0, every[2].astype(np.uint64)):
+                yield audit
+
+
+def _named(row: list[float], sums: int) -> dict[str, object]:
+    counts = [int(value) for value in row[4:sums]]
+    return dict(zip(Sample.__struct_fields__, [*row[:4], *counts, row[sums:]], strict=True))
+
+
+def site_meter(plants: Sequence[PlantRecord], end_s: float) -> record.Meter:
+    lines = [msgspec.to_builtins(line) for plant in plants for line in plant.lines]
+    samples = merge_samples([plant.samples() for plant in plants], lines)
+    return record.Meter.from_rows([sample.values() for sample in samples if sample.t_s <= end_s])

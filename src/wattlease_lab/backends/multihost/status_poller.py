@@ -1,0 +1,65 @@
+"""What a machine learns through the public API, since nothing sends it orders."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from wattlease.client.asynchronous import ApiError, AsyncClient
+from wattlease.client.link import Link, Message
+from wattlease.model.site import Site
+from wattlease.security.profile import Profile
+from wattlease_lab.backends.multihost.layout import Machine
+from wattlease_lab.backends.multihost.machine_log import Diary, Skew
+from wattlease_lab.checks.findings import offer_id
+from wattlease_lab.scenario.schema import Event
+
+ASK_S = 0.5
+POLL_S = 0.02
+CLOCK_READS = 50
+_WHOAMI = Message("GET", "/v1/whoami")
+
+
+class Lookout:
+    def __init__(self, site: Site, machine: Machine, profile: Profile) -> None:
+        self._name_of: dict[str | None, str] = {node.api: node.name for node in site.controllers}
+        self._own = [site.controllers[number].api for number in machine.controllers]
+        self._link = Link(profile)
+        self._client = AsyncClient(profile, timeout_s=ASK_S)
+
+    async def aclose(self) -> None:
+        await asyncio.gather(self._link.close(), self._client.close())
+
+    async def leader(self) -> str | None:
+        """As this machine's own controllers see it, which takes no quorum."""
+        for address in self._own:
+            with suppress(TimeoutError):
+                answer = await asyncio.wait_for(self._link.send(address, _WHOAMI), ASK_S)
+                if answer.leader in self._name_of:
+                    return self._name_of[answer.leader]
+        return None
+
+    async def until_accepted(self, event: Event) -> None:
+        """Never returns if the event, and its offer, are refused."""
+        for event_id in (event.id, *([offer_id(event.id)] if event.take_offer else [])):
+            if await self._result(event_id) == "accepted":
+                return
+        await asyncio.Event().wait()
+
+    async def _result(self, event_id: str) -> str:
+        while True:
+            with suppress(ApiError):
+                return (await self._client.event(event_id)).result
+            await asyncio.sleep(POLL_S)
+
+
+async def compare_clocks(profile: Profile, diary: Diary) -> None:
+    """A status is a little old, so the freshest of many bounds this calendar's lead."""
+    ages_s = []
+    async with AsyncClient(profile, timeout_s=ASK_S) as client:
+        for _ in range(CLOCK_READS):
+            with suppress(ApiError):
+                at = (await client.status()).at
+                ages_s.append(time.time() - at.timestamp())
+            await asyncio.sleep(POLL_S)
+    if ages_s:
+        diary.write(Skew(diary.now_s(), min(ages_s)))

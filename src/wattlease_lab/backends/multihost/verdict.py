@@ -1,0 +1,164 @@
+"""Merges what the machines and the clients saw into one record, and judges it as any drill's."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import TypeVar, get_args
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from wattlease_lab import record
+from wattlease_lab.backends.local.run import FIGURES_FILE, FORMAT, Result
+from wattlease_lab.backends.multihost import costs
+from wattlease_lab.backends.multihost.copies import Checkpoint, Holdings
+from wattlease_lab.backends.multihost.machine_log import (
+    CLIENTS,
+    Closed,
+    Injected,
+    Listed,
+    Logged,
+    Skew,
+    Spent,
+    Summary,
+    read_lives,
+)
+from wattlease_lab.backends.multihost.outside import Outside
+from wattlease_lab.backends.multihost.plants import PlantRecord, site_meter
+from wattlease_lab.backends.multihost.prepared import TAIL_S, Prepared
+from wattlease_lab.checks import judge
+from wattlease_lab.checks.completeness import LONGEST_GAP_S
+from wattlease_lab.checks.findings import Finding, offer_id
+from wattlease_lab.driver import logged
+from wattlease_lab.driver.script import terms_of
+from wattlease_lab.plant.hardware import FIRST_CHECKPOINT
+from wattlease_lab.scenario.genesis import Genesis
+
+MACHINES_FILE = "machines.json"
+
+Kind = TypeVar("Kind")
+
+
+class MachineFigures(Struct):
+    """Cores and memory are the whole machine's, the kernel's network work included."""
+
+    starts: int
+    cores: float | None
+    memory_mb: float | None
+    clock_ahead_s: float | None
+
+
+class _Merge:
+    def __init__(self, prepared: Prepared, folders: Sequence[Path], outside: Outside) -> None:
+        self._plan, self._site, self._outside = prepared.plan, prepared.site, outside
+        self._machines = prepared.plan.layout.machines
+        self._lives = read_lives(folders, prepared.credentials.cluster_key().cluster_id)
+        self._end_s = self._plan.scenario.duration_s + TAIL_S / 2
+        self._plants = [
+            PlantRecord(each, (life for life in self._lives if life.opened.writer == each.name))
+            for each in self._machines
+            if each.halls
+        ]
+
+    def entries(self, kind: type[Kind], writer: str | None = None) -> list[Kind]:
+        lives = (life for life in self._lives if writer in (None, life.opened.writer))
+        return [entry for life in lives for entry in life.entries if isinstance(entry, kind)]
+
+    def whole_record(self) -> record.Record:
+        seen = record.merge(self._witnessed(), *(plant.lines for plant in self._plants))
+        faults = [line for line in seen if isinstance(line, record.Fault)]
+        holdings = Holdings({each.name: self.entries(Listed, each.name) for each in self._machines})
+        first = self._first_checkpoints()
+        logs = [line.numbers for line in self.entries(Logged)]
+        committed = logged.on_majority(logs, len(self._site.controllers))
+        history = record.merge(
+            map(holdings.resolve, seen),
+            *(plant.lease_audits(self._site, faults) for plant in self._plants),
+            (holdings.audit(first, seen, committed, t_s) for t_s in self._audit_times_s()),
+        )
+        kept = [line for line in history if line.t_s <= self._end_s]
+        return record.Record(site_meter(self._plants, self._end_s), kept)
+
+    def _witnessed(self) -> Iterator[record.Line]:
+        layout, site = self._plan.layout, self._site
+        yield from self._outside.lines(layout, site)
+        for kind in get_args(record.Line):
+            for line in self.entries(kind):
+                if kind is not record.ProcessExit or not self._outside.explains(line, layout, site):
+                    yield line
+
+    def _first_checkpoints(self) -> dict[str | int, Checkpoint]:
+        running = Genesis(self._plan.scenario).running
+        return {job.id: (job.number, FIRST_CHECKPOINT, job.spec.servers) for job in running}
+
+    def _audit_times_s(self) -> list[float]:
+        """Also when a store's machine comes back, before newer checkpoints can hide a loss."""
+        starts_s = [look.t_s for look in self.entries(Listed) if look.since_s is None]
+        return [*(t_s for t_s in starts_s if t_s > 0), self._end_s]
+
+    def gaps(self) -> Iterator[Finding]:
+        """What the sum of the records would hide."""
+        for writer in (CLIENTS, *(machine.name for machine in self._machines)):
+            if not self.entries(Closed, writer):
+                yield Finding("incomplete", f"the record of {writer} does not reach the end")
+        for plant in self._plants:
+            t_s = plant.meter.between(0, self._end_s).t_s
+            if (gap_s := np.diff([0.0, *t_s, self._end_s]).max()) > LONGEST_GAP_S:
+                name = plant.machine.name
+                yield Finding("incomplete", f"the meter on {name} has a gap of {gap_s:.2f} s")
+
+    def missed_faults(self) -> Iterator[Finding]:
+        answers = self.entries(record.EventAnswer)
+        accepted = {answer.id for answer in answers if answer.result == "accepted"}
+        injected = {line.number for line in self.entries(Injected)}
+        for number, fault in enumerate(self._plan.scenario.faults):
+            event = fault.on_accept
+            if number not in injected and (event is None or {event, offer_id(event)} & accepted):
+                yield Finding("incomplete", f"no machine injected faults[{number}]")
+
+    def result(self, written: record.Record) -> Result:
+        scenario = self._plan.scenario
+        judgement = judge(written, terms_of(scenario))
+        findings = [*judgement.findings, *self.gaps(), *self.missed_faults()]
+        summary = next(iter(self.entries(Summary)), Summary(0.0, 0, 0, 0, 0))
+        return Result(
+            format=FORMAT,
+            scenario=scenario.name,
+            seed=scenario.seed,
+            servers=scenario.servers,
+            agents_per_process=self._plan.agents_per_process,
+            passed=not findings,
+            promises=judgement.promises,
+            findings=findings,
+            figures=judgement.figures,
+            usage=costs.total(self.entries(Spent)),
+            elections=summary.elections,
+            lapses=summary.lapses,
+            warm_up_s=-self._lives[0].opened.t_s,
+        )
+
+    def machine_figures(self, name: str) -> MachineFigures:
+        spent = self.entries(Spent, name)
+        span_s = sum(line.span_s for line in spent)
+        return MachineFigures(
+            sum(life.opened.writer == name for life in self._lives),
+            sum(line.cpu_s["machine"] for line in spent) / span_s if spent else None,
+            max((line.machine_mb for line in spent), default=None),
+            min((line.ahead_s for line in self.entries(Skew, name)), default=None),
+        )
+
+
+def judge_records(
+    prepared: Prepared, folders: Sequence[Path], outside: Outside, out: Path
+) -> Result:
+    merge = _Merge(prepared, folders, outside)
+    whole = merge.whole_record()
+    out.mkdir(parents=True, exist_ok=True)
+    record.write_record(whole, out)
+    # From the files, so that what is judged is what anyone else can check.
+    result = merge.result(record.read_record(out))
+    names = [CLIENTS, *(machine.name for machine in prepared.plan.layout.machines)]
+    machines = {name: merge.machine_figures(name) for name in names}
+    for name, content in ((FIGURES_FILE, result), (MACHINES_FILE, machines)):
+        (out / name).write_bytes(msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+    return result

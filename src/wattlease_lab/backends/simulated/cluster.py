@@ -1,0 +1,103 @@
+"""A whole site in one process: every daemon's core, over the plant."""
+
+import numpy as np
+
+from wattlease import raft
+from wattlease.ledger.state import encode
+from wattlease.model.site import SILENT_SHARE, TARGET_SLACK
+from wattlease_lab.backends.simulated.controllers import ControllerProcess
+from wattlease_lab.backends.simulated.network import Network
+from wattlease_lab.backends.simulated.oracles import LogOracle
+from wattlease_lab.backends.simulated.parts import Parts
+from wattlease_lab.backends.simulated.relays import RelayProcess
+from wattlease_lab.backends.simulated.servers import Server
+from wattlease_lab.backends.simulated.storage import Storage
+from wattlease_lab.backends.simulated.world import World
+from wattlease_lab.plant.board import Board
+from wattlease_lab.plant.plant import Plant
+from wattlease_lab.plant.record import Sample
+from wattlease_lab.record import Line, parse_line
+from wattlease_lab.scenario.genesis import Genesis
+
+STEP_S = 0.048
+"""A little over 20 Hz, and out of step with every timer."""
+ORACLE_STEPS = 2
+FAILED_CAPS = 2
+
+
+class Cluster:
+    def __init__(self, world: World, genesis: Genesis, parts: Parts, forgiving: bool) -> None:
+        """With `forgiving`, an acknowledgement also counts the copies that a fault destroyed."""
+        self.world, self.genesis, self.parts = world, genesis, parts
+        self.site = site = genesis.site
+        hardware = genesis.hardware()
+        self.network = Network(world)
+        self.log_oracle = LogOracle(site)
+        self.storage = storage = Storage(
+            world, self.network, site, parts.store, hardware.byte_scale
+        )
+        holders = storage.holders_but_for_faults if forgiving else storage.holders
+        self.board = Board.create(hardware.shape(), world.now)
+        self.plant = Plant(self.board, hardware, genesis.running, holders, world.now)
+
+        members = [raft.Member(each.name, each.address) for each in site.controllers]
+        disk = raft.genesis(members, encode(genesis.seed(storage.seed, world.calendar())))
+        self.controllers = [ControllerProcess(self, each.name, disk.copy()) for each in members]
+        self.relays = [RelayProcess(self, index) for index in range(len(site.relays))]
+        self.stores = list(storage.stores.values())
+        self.servers = [Server(self, index) for index in range(len(site.servers))]
+        self.agents = [server.agent for server in self.servers]
+        daemons = [*self.controllers, *self.relays, *self.stores]
+        self.network.processes = {each.name: each for each in (*daemons, *self.agents)}
+        self.samples: list[Sample] = []
+        self.overhead_w = 0.0
+        """What the site draws beside its servers. No sample includes it."""
+        self.history: list[Line] = []
+        rng = world.rng("start")
+        for daemon in daemons:
+            world.after(rng.random(), daemon.revive)
+        for server in self.servers:
+            server.boot()
+        self._step()
+
+    def begin(self) -> None:
+        """Make this time 0."""
+        self.world.zero = self.world.now
+        for sample in self.samples:
+            sample.t_s -= self.world.now
+        self.plant.begin(self.world.now)
+
+    def leader(self) -> ControllerProcess | None:
+        claims = [
+            each for each in self.controllers if each.responsive and each.health.role == "leader"
+        ]
+        return max(claims, key=lambda each: each.health.term, default=None)
+
+    def sure_floor_w(self, hall: int | None) -> float:
+        """A generous level that caps and pauses alone could hold now, within the fault budget."""
+        inside = np.array([hall is None or x.hall == str(hall) for x in self.site.servers])
+        least_w, most_w = (each[inside] for each in self.plant.span_w())
+        unmoved = int(len(inside) * SILENT_SHARE) + FAILED_CAPS
+        servers_w = float(least_w.sum() + np.sort(most_w - least_w)[-unmoved:].sum())
+        return (servers_w + (self.overhead_w if hall is None else 0.0)) * (1 + TARGET_SLACK)
+
+    def record(self, line: Line) -> None:
+        self.history.append(line)
+        self.world.note("history", repr(line))
+
+    def follow_plant(self) -> None:
+        for fields in self.plant.take_lines():
+            self.record(parse_line(fields))
+        for index, up in self.plant.take_changes():
+            server = self.servers[index]
+            self.world.note(server.name, "booted" if up else "went off")
+            (server.boot if up else server.go_down)()
+
+    def _step(self) -> None:
+        self.world.after(STEP_S, self._step)
+        self.samples.append(self.plant.step(self.world.now))
+        self.follow_plant()
+        if len(self.samples) % ORACLE_STEPS == 0:
+            for server in self.servers:
+                if server.up:
+                    server.oracle.check(server.agent.responsive)

@@ -1,0 +1,72 @@
+"""What an accepted event owes, worked out from what its client sent and was told."""
+
+from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
+
+from wattlease.model.views import EventView
+from wattlease_lab.record import EventSent
+
+
+class Span(NamedTuple):
+    from_s: float
+    to_s: float
+    target_mw: float
+
+
+@dataclass
+class Commitment:
+    sent: EventSent
+    answer: EventView
+    start_s: float
+    deadline_s: float
+    hold_s: float
+    targets: list[tuple[float, float]]
+    """When each target takes over, and its MW."""
+    revision: int = 0
+    cancelled_s: float = inf
+    floor_mw: float = inf
+    """At its start: a level that any controller could hold, with the fault budget spent."""
+    fallen_mw: float = 0.0
+    """How far the true load fell between its booking and its start."""
+    last_view: EventView | None = field(default=None, repr=False)
+
+    @classmethod
+    def of(cls, sent: EventSent, answer: EventView) -> "Commitment":
+        target_mw = sent.limit_mw or answer.baseline_mw - (sent.drop_mw or 0.0)
+        return cls(sent, answer, sent.start_s, sent.deadline_s, sent.hold_s, [(-inf, target_mw)])
+
+    @property
+    def due_s(self) -> float:
+        return self.start_s + self.deadline_s
+
+    @property
+    def end_s(self) -> float:
+        return min(self.due_s + self.hold_s, self.cancelled_s)
+
+    @property
+    def fixed(self) -> bool:
+        """Its target does not follow the load."""
+        return bool(self.revision) or self.answer.request.baseline_mw is not None
+
+    @property
+    def out_of_reach(self) -> bool:
+        """So little load was left that only the stated target is owed, and an honest verdict."""
+        return self.fallen_mw > 0 and self.targets[0][1] - self.fallen_mw < self.floor_mw
+
+    def spans(self) -> list[Span]:
+        until_s = [*(since_s for since_s, _ in self.targets[1:]), inf]
+        spans = (
+            Span(max(since_s, self.due_s), min(to_s, self.end_s), target_mw)
+            for (since_s, target_mw), to_s in zip(self.targets, until_s, strict=True)
+        )
+        return [span for span in spans if span.from_s < span.to_s]
+
+    def retarget(self, target_mw: float, sent_s: float, answered_s: float, within_s: float) -> None:
+        """An easier target counts from its request, and a deeper one from its acceptance."""
+        if answered_s < self.due_s:
+            self.targets = [(-inf, target_mw)]
+            return
+        self.targets = [each for each in self.targets if each[0] <= sent_s]
+        deeper = target_mw < self.targets[-1][1]
+        self.targets.append((answered_s + within_s if deeper else sent_s, target_mw))

@@ -1,0 +1,172 @@
+"""A controller daemon: the replica's host, with a disk that loses what it has not synced."""
+
+from collections import deque
+from collections.abc import Callable
+from datetime import datetime
+from random import Random
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from wattlease.control.host import Health
+from wattlease.control.requests.handler import REQUEST_CRASHED
+from wattlease.control.wire import Answer, ToController
+from wattlease.model.api import Outcome, Request
+from wattlease.raft import Stored, Write
+from wattlease.raft.messages import Accepted, Append, Rejected
+from wattlease_lab.backends.simulated.world import Clock, Process
+from wattlease_lab.plant.switches import press_switch, read_switch
+
+if TYPE_CHECKING:
+    from wattlease_lab.backends.simulated.cluster import Cluster
+
+SYNC_S = (0.001, 0.008)
+SWITCH_S = (0.005, 0.1)
+
+_decode = msgspec.msgpack.Decoder(ToController).decode
+
+
+class ControllerProcess(Process):
+    has_switches = True
+
+    def __init__(self, cluster: "Cluster", name: str, disk: Stored) -> None:
+        world, rng = cluster.world, cluster.world.rng(name)
+        super().__init__(world, name, Clock(world, cluster.site.timing.drift, rng), rng)
+        self._cluster = cluster
+        self._unsynced: deque[Write] = deque()
+        self.disk = disk
+        self.slow_disk_s = 0.0
+        self.calendar_ahead_s = 0.0
+        self.cost_s: Callable[[bytes], float] = lambda _: 0.0
+        """How long a leader takes to make an answer."""
+        self.on_entry: Callable[[bytes], None] | None = None
+        """Told of each entry that this controller begins to write."""
+
+    def start(self) -> None:
+        cluster, rng = self._cluster, Random(self.rng.random())
+        self.core = cluster.parts.replica(
+            cluster.site, self.name, self.disk.copy(), self, rng, self.clock.read()
+        )
+        # No run writes enough to reach the usual size, and snapshots must be met too.
+        if rng.random() < 0.5:
+            self.core.compact_bytes = 0
+
+    def stop(self) -> None:
+        self._sync(self.rng.randint(0, len(self._unsynced)))
+        self._unsynced.clear()
+        # A killed process's connections close, and a machine that loses power says nothing.
+        if self.rng.random() < 0.5:
+            for peer in self._cluster.controllers:
+                if peer is not self and self._cluster.network.open(self.name, peer.name):
+                    delay_s = self.rng.uniform(*SYNC_S)
+                    self.world.after(delay_s, peer.call, peer.life, peer.link_closed, self.name)
+
+    def site_meter(self, power_w: float) -> None:
+        self.core.site_meter(power_w, self.clock.read())
+
+    def link_closed(self, peer: str) -> None:
+        self.core.link_closed(peer, self.clock.read())
+
+    @property
+    def wake_at(self) -> float:
+        return self.core.wake_at
+
+    @property
+    def health(self) -> Health:
+        return self.core.health(self.clock.read())
+
+    @property
+    def caught_up(self) -> bool:
+        return self.alive and self.health.role != "recovering" and not self._unsynced
+
+    def tick(self) -> None:
+        self.core.tick(self.clock.read())
+        self.core.ticked(self.clock.read() + self.busy_s)
+
+    def receive(self, sender: str, data: bytes) -> None:
+        message = _decode(data)
+        if isinstance(message, Accepted | Rejected):
+            sent_at = self.clock.true(message.sent_at)
+            self._cluster.log_oracle.answered(message.head.term, sender, sent_at)
+        self.core.receive(sender, message, self.clock.read())
+
+    def request(self, request: Request, reply: Callable[[Outcome], None]) -> None:
+        def answer(outcome: Outcome) -> None:
+            self.effect()
+            self._make(outcome)
+            if self.busy_s:
+                self.world.after(self.busy_s, reply, outcome)
+            else:
+                reply(outcome)
+
+        self.core.request(request, "simulator", answer, self.clock.read())
+
+    def _make(self, outcome: Outcome) -> None:
+        if isinstance(outcome, bytes) and self.core.leader and (cost_s := self.cost_s(outcome)):
+            self.compute(cost_s)
+
+    def send(self, to: str, message: object) -> None:
+        if isinstance(message, Answer):
+            self._make(message.body)
+        if isinstance(message, Append):
+            self._cluster.log_oracle.leads(self.name, message.head.term, self.world.now)
+        self._cluster.network.send(self, to, message)
+
+    def write(self, write: Write) -> None:
+        self.effect()
+        self._unsynced.append(write)
+        if len(self._unsynced) == 1:
+            self._begin_sync()
+        for entry in write.entries:
+            if self.on_entry and entry.data:
+                self.on_entry(entry.data)
+
+    def _begin_sync(self) -> None:
+        delay_s = self.rng.uniform(*SYNC_S) + self.rng.random() * self.slow_disk_s
+        self.later(delay_s, self._synced, len(self._unsynced))
+
+    def _synced(self, count: int) -> None:
+        write_id = self._unsynced[count - 1].id
+        self._sync(count)
+        if self._unsynced:
+            self._begin_sync()
+        self.core.written(write_id, self.clock.read())
+
+    def _sync(self, count: int) -> None:
+        committed = self.disk.commit_index
+        for _ in range(count):
+            self.disk.apply(self._unsynced.popleft())
+        self._cluster.log_oracle.stored(self.name, self.disk, committed)
+
+    def read_switch(self, server: str) -> None:
+        self.effect()
+        self.world.after(self.rng.uniform(*SWITCH_S), self._look_at_switch, self.life, server)
+
+    def _look_at_switch(self, life: int, server: str) -> None:
+        cluster = self._cluster
+        on = read_switch(cluster.board, cluster.site.index_of[server])
+        if self.name in cluster.network.cut:
+            on = None
+        self.world.after(
+            self.rng.uniform(*SWITCH_S), self.call, life, self._switch_read, server, on
+        )
+
+    def _switch_read(self, server: str, on: bool | None) -> None:
+        self.core.switch_read(server, on, self.clock.read())
+
+    def turn_on(self, server: str) -> None:
+        self.effect()
+        cluster, world = self._cluster, self.world
+        if self.name not in cluster.network.cut:
+            index = cluster.site.index_of[server]
+            world.after(
+                self.rng.uniform(*SWITCH_S), lambda: press_switch(cluster.board, index, world.now)
+            )
+
+    def calendar(self) -> datetime:
+        return self.world.calendar(self.calendar_ahead_s)
+
+    def log(self, event: str, **fields: object) -> None:
+        self.world.note(self.name, event, **fields)
+        if event == REQUEST_CRASHED:
+            raise RuntimeError(fields)

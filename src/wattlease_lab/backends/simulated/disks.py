@@ -1,0 +1,65 @@
+"""Old, empty and corrupt disks."""
+
+from wattlease.model.jobs import ShardKey
+from wattlease.raft import Stored
+from wattlease.store.memory import MemoryDisk
+from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.controllers import ControllerProcess
+from wattlease_lab.backends.simulated.storage import CORRUPT, StoreProcess
+from wattlease_lab.backends.simulated.world import Process
+
+Image = Stored | MemoryDisk
+
+
+class Disks:
+    """With `careful`, it keeps to what the promises assume, and leaves other damage undone.
+
+    They assume one bad controller's disk at a time, and that a shard's last copy survives.
+    """
+
+    def __init__(self, cluster: Cluster, careful: bool) -> None:
+        self._cluster, self._careful = cluster, careful
+        self._unrepaired: ControllerProcess | None = None
+        self._at_zero = {each.name: self.image(each) for each in cluster.controllers}
+        self._at_zero |= {each.name: self.image(each) for each in cluster.stores}
+
+    def image(self, process: ControllerProcess | StoreProcess) -> Image:
+        return process.disk.clone() if isinstance(process, StoreProcess) else process.disk.copy()
+
+    def wipe(self, process: Process) -> None:
+        self.replace(process, MemoryDisk() if isinstance(process, StoreProcess) else Stored())
+
+    def roll_back(self, process: Process) -> None:
+        if process.name in self._at_zero:
+            self.replace(process, self._at_zero[process.name])
+
+    def replace(self, process: Process, image: Image) -> None:
+        """The process is dead. Relays and agents keep nothing on a disk."""
+        if isinstance(process, ControllerProcess) and isinstance(image, Stored):
+            other = self._unrepaired
+            if self._careful and other and other is not process and not other.caught_up:
+                return
+            self._unrepaired, process.disk = process, image.copy()
+        elif isinstance(process, StoreProcess) and isinstance(image, MemoryDisk):
+            lost = [copy for copy in process.disk.blobs if not image.blobs.get(copy)]
+            if not self._ruin(process, [key for key, _ in lost]):
+                return
+            full, process.disk = process.disk.full, image.clone()
+            process.disk.full = full
+        else:
+            return
+        self._cluster.world.note(process.name, "its disk was replaced")
+
+    def corrupt(self, store: StoreProcess, share: float) -> None:
+        for copy in list(store.disk.blobs):
+            if store.rng.random() < share and self._ruin(store, [copy[0]]):
+                store.disk.blobs[copy] = CORRUPT
+
+    def _ruin(self, store: StoreProcess, keys: list[ShardKey]) -> bool:
+        storage, needed = self._cluster.storage, self._cluster.plant.unfinished()
+        for key in keys if self._careful else ():
+            superseded = key.number < needed.get(key.job, (0, 0))[0]
+            if not superseded and storage.intact(key) == [store.name]:
+                return False
+        storage.ruined.update((store.name, key) for key in keys)
+        return True

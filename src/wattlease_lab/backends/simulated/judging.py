@@ -1,0 +1,61 @@
+"""Holds a run's record to the drill's checkers, and to what only the simulator's client knows."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from wattlease_lab.backends.simulated import allowances, offers, windows
+from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.grid import Grid
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.checks import Judgement, judge
+from wattlease_lab.checks.findings import Finding, Terms
+from wattlease_lab.driver.script import terms_of
+from wattlease_lab.record import EventSent, Fault, InstanceStop, Record
+
+
+def judge_run(
+    plan: Plan, record: Record, cluster: Cluster, grid: Grid, disowned: list[InstanceStop]
+) -> Judgement:
+    if plan.standard == "drill":
+        return judge(record, terms_of(plan.scenario))
+    judgement = judge(*_with_allowances(plan, record, grid, disowned))
+    site, zero = cluster.site, cluster.world.zero
+    elected_s = [at - zero for at in cluster.log_oracle.elected_at.values()] if zero else []
+    judgement.findings += [
+        *windows.check(record.meter, grid.commitments, site.ratings),
+        *offers.check(grid.refused_offers, grid.acceptances_s, elected_s, record.meter, site),
+        *_check_errors(plan, grid),
+        *_check_elections(plan, record, elected_s),
+    ]
+    return judgement
+
+
+def _with_allowances(
+    plan: Plan, record: Record, grid: Grid, disowned: list[InstanceStop]
+) -> tuple[Record, Terms]:
+    terms = terms_of(plan.scenario)
+    *history, audit = record.history
+    if plan.standard == "wild":
+        history = allowances.without_late(history, set(grid.turned_down))
+    history = allowances.with_disowned(history, disowned)
+    history = allowances.as_limits(history, (x for x in grid.commitments if x.fixed))
+    windows.note_falls(Record(record.meter, history), grid.commitments, terms)
+    history = allowances.as_limits(history, (x for x in grid.commitments if x.out_of_reach))
+    # The client knows of more offers than the record shows, so `offers` checks them all.
+    sent = {line.id for line in history if isinstance(line, EventSent)}
+    expected = tuple(replace(x, take_offer=False) for x in terms.events if x.id in sent)
+    return Record(record.meter, [*history, audit]), replace(terms, reads_per_s=0.0, events=expected)
+
+
+def _check_errors(plan: Plan, grid: Grid) -> Iterator[Finding]:
+    if plan.standard == "budget":
+        for name, problem in grid.turned_down.items():
+            yield Finding("incomplete", f"{name} got an error: {problem.message}")
+
+
+def _check_elections(plan: Plan, record: Record, elected_s: list[float]) -> Iterator[Finding]:
+    spared = all(fault.target in ("agent", "store") for fault in record.lines(Fault))
+    elections = sum(at_s > 0 for at_s in elected_s)
+    if plan.floods and spared and not plan.mishaps and elections:
+        yield Finding("process", f"{elections} elections, with no fault but a flood of reads")

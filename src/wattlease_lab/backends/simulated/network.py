@@ -1,0 +1,79 @@
+"""A network that loses, delays, repeats and reorders messages, and can be cut in any way."""
+
+from collections import Counter
+
+import msgspec
+from msgspec import Struct
+
+from wattlease_lab.backends.simulated.world import Process, World
+
+LATENCY_S = (0.0001, 0.001)
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Weather(Struct, frozen=True):
+    """What happens to each message, on any link or on those of `node`."""
+
+    loss: float = 0.0
+    delay_s: float = 0.0
+    """The most that is added to every message."""
+    repeat: float = 0.0
+    straggle: float = 0.0
+    """The share that is held back for up to `straggle_s`."""
+    straggle_s: float = 0.0
+    node: str | None = None
+    receivers: frozenset[str] | None = None
+    """If given, only what is sent to these."""
+    held_until: float = 0.0
+    """Nothing arrives before this time, and then everything does."""
+
+
+class Network:
+    """Messages travel as bytes, so that no two processes share an object."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._rng = world.rng("network")
+        self.processes: dict[str, Process] = {}
+        self.weather: list[Weather] = []
+        self.cut: Counter[str] = Counter()
+        self.blocked: Counter[tuple[str, str]] = Counter()
+        """By sender and receiver."""
+
+    def open(self, sender: str, receiver: str) -> bool:
+        if self.cut and (sender in self.cut or receiver in self.cut):
+            return False
+        return not self.blocked or (sender, receiver) not in self.blocked
+
+    def connects(self, one: str, other: str) -> bool:
+        """Whether a stream between them would make progress."""
+        both_ways = self.open(one, other) and self.open(other, one)
+        return both_ways and self.processes[other].responsive
+
+    def send(self, sender: Process, receiver: str, message: object) -> None:
+        sender.effect()
+        data = _encode(message)
+        if self.open(sender.name, receiver) and receiver in self.processes:
+            for delay_s in self._delays(sender.name, receiver):
+                deliver = self.processes[receiver].deliver
+                self._world.after(sender.busy_s + delay_s, deliver, sender.name, data)
+
+    def _delays(self, sender: str, receiver: str) -> list[float]:
+        """One for each copy that arrives."""
+        chance = self._rng.random
+        delays_s = [self._rng.uniform(*LATENCY_S)]
+        for weather in self.weather:
+            spared = weather.receivers is not None and receiver not in weather.receivers
+            if spared or weather.node not in (None, sender, receiver):
+                continue
+            if chance() < weather.repeat:
+                delays_s *= 2
+            delays_s = [
+                max(delay_s, weather.held_until - self._world.now + delay_s)
+                + chance() * weather.delay_s
+                + (chance() * weather.straggle_s if chance() < weather.straggle else 0.0)
+                for delay_s in delays_s
+                if chance() >= weather.loss
+            ]
+        return delays_s

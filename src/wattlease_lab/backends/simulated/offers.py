@@ -1,0 +1,58 @@
+"""An offer that is taken at once must be accepted, unless its terms no longer stand."""
+
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from wattlease.model.site import Site
+from wattlease_lab.checks.findings import Finding
+from wattlease_lab.record import EventAnswer, EventSent, Meter
+
+
+class Quote(NamedTuple):
+    source: str
+    asked_s: float
+    offer_mw: float
+
+
+class RefusedOffer(NamedTuple):
+    quote: Quote
+    sent: EventSent
+    answer: EventAnswer
+
+
+def check(
+    refused: Iterable[RefusedOffer],
+    acceptances_s: list[tuple[float, float]],
+    elected_s: list[float],
+    meter: Meter,
+    site: Site,
+) -> Iterator[Finding]:
+    """`acceptances_s`: when each accepted request was sent, and when it was answered."""
+    for each in refused:
+        quote, sent, answer = each
+        overtaken = any(
+            sent_s <= answer.t_s and answered_s >= quote.asked_s
+            for sent_s, answered_s in acceptances_s
+        )
+        if not (overtaken or _lost_to_failover(each, elected_s, meter, site)):
+            yield Finding(
+                "offer",
+                f"{sent.id}: {quote.offer_mw:.6g} MW was offered ({quote.source}) at "
+                f"{quote.asked_s:.2f} s and refused at {answer.t_s:.2f} s, with "
+                f"{answer.feasible_mw} MW on offer ({answer.reason})",
+            )
+
+
+def _lost_to_failover(
+    refused: RefusedOffer, elected_s: list[float], meter: Meter, site: Site
+) -> bool:
+    """A new leader had no time to reach every server, and to pause jobs if none had been."""
+    quote, sent, answer = refused
+    since_s = max(sent.t_s, answer.t_s - site.timing.failover_s)
+    took_over_s = max((at_s for at_s in elected_s if since_s <= at_s <= answer.t_s), default=None)
+    if took_over_s is None:
+        return False
+    power_w = meter.between(sent.t_s, answer.t_s).power_w(sent.hall)
+    shed = len(power_w) > 0 and power_w[-1] <= (answer.baseline_mw - quote.offer_mw) * 1e6
+    needed_s = site.timing.reach_s + (0.0 if shed else site.ratings.pause_settle_s)
+    return sent.start_s + sent.deadline_s - took_over_s < needed_s

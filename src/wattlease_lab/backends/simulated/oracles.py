@@ -1,0 +1,127 @@
+"""Direct checks of what no record shows. They watch messages and commands, never a core's state."""
+
+from collections import defaultdict
+from math import inf
+
+from wattlease.model.leases import LEASED, Lease, Report
+from wattlease.model.site import ServerType, Site
+from wattlease.raft import Entry, Stored
+from wattlease_lab.backends.simulated.world import LATENESS_S, ViolationError, World
+
+_SLACK_S = 5 * LATENESS_S[1]
+_KEPT_REQUESTS = 200
+
+
+class LogOracle:
+    """No two controllers commit different entries, and no term has two leaders."""
+
+    def __init__(self, site: Site) -> None:
+        self._followers_needed = len(site.controllers) // 2
+        self._committed: dict[int, int] = {}
+        self._leaders: dict[int, str] = {}
+        self.elected_at: dict[int, float] = {}
+        """By term."""
+        self._answered: defaultdict[int, dict[str, float]] = defaultdict(dict)
+
+    def leads(self, name: str, term: int, now: float) -> None:
+        self.elected_at.setdefault(term, now)
+        if self._leaders.setdefault(term, name) != name:
+            raise ViolationError("reads", f"{name} and {self._leaders[term]} both led term {term}")
+
+    def stored(self, name: str, disk: Stored, after_index: int) -> None:
+        first = disk.snapshot.index + 1
+        for entry in disk.entries[max(0, after_index + 1 - first) :]:
+            if entry.index <= disk.commit_index:
+                self._agree(name, entry)
+
+    def _agree(self, name: str, entry: Entry) -> None:
+        if self._committed.setdefault(entry.index, entry.term) != entry.term:
+            raise ViolationError("reads", f"{name} committed a different entry {entry.index}")
+
+    def answered(self, term: int, follower: str, sent_at: float) -> None:
+        """A leader has heard an answer to the heartbeat that it sent at this true time."""
+        answered = self._answered[term]
+        answered[follower] = max(sent_at, answered.get(follower, -inf))
+
+    def confirmed_at(self, term: int) -> float:
+        """When this term's leader last sent a heartbeat that a quorum answered."""
+        times = [inf, *sorted(self._answered[term].values(), reverse=True)]
+        return times[self._followers_needed] if self._followers_needed < len(times) else -inf
+
+
+class LeaseOracle:
+    """Holds one server's commands to the lease promise, to within a few milliseconds.
+
+    A cap may be above the safe one only until the lease ends, counted from the request and from
+    the leader's last quorum. Power rises only on a raise that names the version which the agent
+    last reported, if it has lowered nothing since.
+    """
+
+    def __init__(
+        self, world: World, site: Site, name: str, kind: ServerType, log: LogOracle
+    ) -> None:
+        self._world, self._timing, self._name, self._kind, self._log = (
+            world,
+            site.timing,
+            name,
+            kind,
+            log,
+        )
+        self._sent_at: dict[tuple[int, int], float] = {}
+        self._version: int | None = None
+        self._lease_end = -inf
+        self._may_rise = False
+        self.cap_w = kind.peak_w
+        """The last that was asked for, whether or not the hardware obeyed."""
+
+    @property
+    def leased(self) -> bool:
+        return self._world.now < self._lease_end
+
+    def booted(self) -> None:
+        self.cap_w, self._lease_end = self._kind.peak_w, self._world.now
+
+    def reported(self, report: Report) -> None:
+        self._sent_at[report.session, report.counter] = self._world.now
+        if len(self._sent_at) > _KEPT_REQUESTS:
+            del self._sent_at[next(iter(self._sent_at))]
+        self._version = report.version
+        if report.flags & LEASED and self._world.now > self._lease_end + _SLACK_S:
+            raise ViolationError("lease", f"{self._name} reported a lease that had ended")
+
+    def delivering(self, lease: Lease) -> None:
+        sent_at = self._sent_at.get((lease.session, lease.counter), -inf)
+        if lease.term:
+            quorum_end = self._log.confirmed_at(lease.term) + self._timing.lease_s
+            end = min(sent_at + lease.lease_s, quorum_end)
+            self._lease_end = max(self._lease_end, end)
+            self._may_rise = lease.raise_from == self._version
+
+    def delivered(self) -> None:
+        self._may_rise = False
+
+    def capped(self, cap_w: float) -> None:
+        if cap_w > self.cap_w:
+            self.rose(f"raised its cap to {cap_w:.0f} W")
+        elif cap_w < self.cap_w:
+            self.lowered()
+        self.cap_w = cap_w
+
+    def lowered(self) -> None:
+        self._version = None
+
+    def rose(self, how: str) -> None:
+        if self._world.now > self._lease_end + _SLACK_S:
+            raise ViolationError("lease", f"{self._name} {how} without a lease")
+        if not self._may_rise:
+            raise ViolationError("lease", f"{self._name} {how} on no raise, or on an outdated one")
+
+    def check(self, attended: bool) -> None:
+        """`attended`: its agent has been running, so there was no need to wait for the guard."""
+        late_s = self._world.now - self._lease_end
+        allowed_s = _SLACK_S + (0.0 if attended else self._timing.guard_s)
+        if late_s > allowed_s and self.cap_w > self._kind.leaseless_cap_w:
+            raise ViolationError(
+                "lease",
+                f"{self._name} had a {self.cap_w:.0f} W cap {late_s:.3f} s after its lease ended",
+            )

@@ -1,0 +1,136 @@
+"""What one simulated run is made of."""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from wattlease_lab.scenario.schema import Scenario, ScenarioError, check
+
+MishapKind = Literal[
+    "weather",
+    "bad_link",
+    "stall",
+    "flap",
+    "doze",
+    "amnesia",
+    "partition",
+    "one_way",
+    "links",
+    "trip",
+    "ambush",
+    "blackout",
+    "calendar",
+    "slow_disk",
+    "full_disk",
+    "old_disk",
+    "corrupt",
+    "zombie",
+    "reseat",
+    "rolling",
+]
+
+
+class Mishap(Struct, frozen=True):
+    """A fault that a scenario file cannot name. Its details are drawn as it begins."""
+
+    kind: MishapKind
+    at_s: float
+    for_s: float
+
+
+class Order(Struct, frozen=True):
+    """An operator's request about some job or server."""
+
+    kind: Literal["move", "checkpoint", "cancel", "drain"]
+    at_s: float
+
+
+class Amend(Struct, frozen=True, omit_defaults=True):
+    """New terms that the grid asks for, if its event is still live."""
+
+    at_s: float
+    hold_s: float | None = None
+    depth: float | None = None
+    """The new drop, as a multiple of the first."""
+    within_s: float | None = None
+    later_s: float | None = None
+    """How far the start moves."""
+    deadline_s: float | None = None
+
+
+class Resubmit(Struct, frozen=True):
+    """The grid cancels its event and asks for the same limit again, while jobs wait behind it."""
+
+    at_s: float
+    times: int
+    gap_s: float
+    """From each cancel's answer until the next request."""
+
+
+class EventOptions(Struct, frozen=True, omit_defaults=True):
+    """What the grid does with an event, beyond what a scenario file can say."""
+
+    quote: Literal["refusal", "preview", "standing"] = "refusal"
+    """Where `take_offer` finds its offer. With the last two, only the offer is requested."""
+    retakes: int = 0
+    """How often a refused offer's own offer is taken."""
+    keeps_start: bool = False
+    """An offer is taken with the start of the first request, which needs some notice."""
+    baseline_mw: float | None = None
+    amendments: tuple[Amend, ...] = ()
+    resubmit: Resubmit | None = None
+
+
+MeterFault = Literal["one_phase", "frozen", "silent"]
+FloodRequest = Literal["jobs", "nodes", "preview"]
+
+
+class SiteMeter(Struct, frozen=True):
+    overhead_mw: float = 0.0
+    """Cooling and the like, which only this meter sees."""
+    fault: MeterFault | None = None
+    fails_s: float | None = None
+    """None if it has always been wrong."""
+
+
+class Flood(Struct, frozen=True):
+    """Clients that each send a costly read as soon as the last one is answered."""
+
+    at_s: float
+    for_s: float
+    clients: int
+    request: FloodRequest = "jobs"
+
+
+class Plan(Struct, frozen=True):
+    scenario: Scenario
+    standard: Literal["drill", "budget", "wild"] = "drill"
+    """`drill`: judged as a drill is. The others must also heal; `wild` may miss a target."""
+    mishaps: tuple[Mishap, ...] = ()
+    orders: tuple[Order, ...] = ()
+    skips: tuple[tuple[float, float], ...] = ()
+    """When every calendar jumps ahead, and by how many seconds."""
+    options: dict[str, EventOptions] = {}
+    """By event id."""
+    site_meter: SiteMeter | None = None
+    floods: tuple[Flood, ...] = ()
+    kinds: tuple[str, ...] = ()
+    """The names of the variations that were drawn, for whoever reads a failure."""
+
+
+def reseeded(plan: Plan, seed: int) -> Plan:
+    return replace(plan, scenario=replace(plan.scenario, seed=seed))
+
+
+def load_plan(path: Path) -> Plan:
+    try:
+        plan = msgspec.json.decode(path.read_bytes(), type=Plan)
+        check(plan.scenario)
+    except OSError as error:
+        raise ScenarioError(f"{path}: {error.strerror}") from error
+    except (msgspec.DecodeError, ScenarioError) as error:
+        raise ScenarioError(f"{path}: {error}") from error
+    return plan

@@ -1,0 +1,175 @@
+"""One simulated run, from a plan to the verdict on its record."""
+
+import traceback
+from hashlib import blake2s
+
+import msgspec
+from msgspec import Struct
+
+from wattlease.model.api import SubmitJob
+from wattlease_lab import record as lines
+from wattlease_lab.backends.simulated import floods, healing
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.commitments import Commitment
+from wattlease_lab.backends.simulated.disks import Disks
+from wattlease_lab.backends.simulated.faults import Faults
+from wattlease_lab.backends.simulated.grid import PLAIN
+from wattlease_lab.backends.simulated.judging import judge_run
+from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.sim_faults import Mishaps
+from wattlease_lab.backends.simulated.site_meter import SimSiteMeter
+from wattlease_lab.backends.simulated.world import Trace, ViolationError, World
+from wattlease_lab.checks.baseline import BASELINE_S
+from wattlease_lab.checks.figures import Figures
+from wattlease_lab.checks.findings import Finding, Rule
+from wattlease_lab.record import Meter, Record
+from wattlease_lab.scenario.genesis import Genesis
+
+WARM_UP_S = 300
+HEAL_S = 300
+VERDICTS_S = 30
+READ_EVERY_S = {"drill": 0.15, "budget": 0.45, "wild": 0.45}
+
+EXCUSED: dict[str, tuple[Rule, ...]] = {
+    "drill": (),
+    "budget": ("baseline",),
+    "wild": ("baseline", "deadline", "delivery", "offer", "fault"),
+}
+"""Reported as misses. A few servers' meters cannot hold a baseline to 1% while one is silent."""
+
+
+class Outcome(Struct):
+    seed: int
+    standard: str
+    servers: int
+    kinds: tuple[str, ...]
+    violations: list[Finding]
+    misses: list[Finding]
+    figures: Figures | None
+    simulated_s: float
+    fingerprint: str
+    """Of the record. A replay of the same seed on the same release has the same one."""
+
+
+class Run:
+    def __init__(self, plan: Plan, parts: Parts = PRODUCTION, trace: Trace | None = None) -> None:
+        self._plan, self._scenario = plan, plan.scenario
+        self.world = World(plan.scenario.seed, trace)
+        self.cluster = Cluster(self.world, Genesis(plan.scenario), parts, plan.standard != "drill")
+        self._clients = Clients(self.cluster, self._on_accept)
+        if plan.site_meter:
+            SimSiteMeter(self.cluster, plan.site_meter)
+        self._disowned: list[lines.InstanceStop] = []
+        self.record = Record(Meter.from_rows([]), [])
+
+    @property
+    def commitments(self) -> list[Commitment]:
+        return self._clients.grid.commitments
+
+    def play(self) -> Outcome:
+        try:
+            self._warm_up()
+            self._schedule()
+            self.world.run_for(self._scenario.duration_s + 0.1)
+            if self._plan.standard != "drill":
+                self._heal()
+                self._await_verdicts()
+        except ViolationError as violation:
+            return self._conclude(violation.finding)
+        except Exception as error:  # Whatever a core raises is a result, and must not end a sweep.
+            place = "".join(traceback.format_tb(error.__traceback__)[-4:])
+            return self._conclude(Finding("process", f"{error!r}\n{place}"))
+        return self._conclude(None)
+
+    def _warm_up(self) -> None:
+        first_s = min((event.at_s for event in self._scenario.events), default=BASELINE_S)
+        needed_s, steady_s = 1 + max(0.0, BASELINE_S - first_s), 0.0
+        self._clients.read_status(READ_EVERY_S[self._plan.standard])
+        while steady_s < needed_s:
+            self.world.run_for(0.5)
+            status = self._clients.status
+            leased = all(server.oracle.leased for server in self.cluster.servers)
+            steady_s = steady_s + 0.5 if status and status.steady and leased else 0.0
+            if self.world.now > WARM_UP_S:
+                doing = status.doing if status else "no status read was answered"
+                raise ViolationError("process", f"the site never became steady: {doing}")
+        self.cluster.begin()
+
+    def _schedule(self) -> None:
+        plan, cluster, clients, at = self._plan, self.cluster, self._clients, self.world.at
+        disks = Disks(cluster, careful=plan.standard != "drill")
+        self._faults = Faults(cluster, disks)
+        mishaps = Mishaps(cluster, self._faults, disks, clients)
+        self._disowned = mishaps.zombies.disowned
+        for event in self._scenario.events:
+            at(event.at_s, clients.grid.begin, event, plan.options.get(event.id, PLAIN))
+        for flood in plan.floods:
+            at(flood.at_s, floods.begin, cluster, clients, flood)
+        for job in cluster.genesis.arrivals:
+            at(job.at_s, clients.submit, SubmitJob(job.id, job.spec))
+        for fault in self._scenario.faults:
+            if fault.at_s is not None:
+                at(fault.at_s, self._faults.inject, fault)
+        for mishap in plan.mishaps:
+            at(mishap.at_s, mishaps.begin, mishap)
+        for order in plan.orders:
+            at(order.at_s, clients.give, order)
+        for at_s, by_s in plan.skips:
+            at(at_s, self.world.skip, by_s)
+
+    def _on_accept(self, event_id: str) -> None:
+        for fault in self._scenario.faults:
+            if fault.on_accept == event_id:
+                self._faults.inject(fault)
+
+    def _heal(self) -> None:
+        clients, ailments = self._clients, ["the jobs were never listed"]
+        for _ in range(HEAL_S):
+            self.world.run_for(0.9)
+            clients.list_jobs()
+            self.world.run_for(0.1)
+            if clients.jobs is not None:
+                ailments = list(healing.ailments(self.cluster, clients, clients.jobs))
+            owing = any(
+                each.due_s < self.world.t_s + HEAL_S and self.world.t_s < each.end_s
+                for each in clients.grid.commitments
+            )
+            if not (ailments or owing or clients.waiting or self._faults.in_force):
+                return
+        ailments = ailments or ["a request has no answer, or a fault found no leader to hit"]
+        raise ViolationError("process", f"not healed after {HEAL_S} s: {'; '.join(ailments[:5])}")
+
+    def _await_verdicts(self) -> None:
+        """A verdict follows its window by some seconds, and cannot be checked before that."""
+        for _ in range(VERDICTS_S):
+            if not self._clients.grid.read_verdicts():
+                return
+            self.world.run_for(1)
+        raise ViolationError("process", f"a verdict is still pending {VERDICTS_S} s after healing")
+
+    def _conclude(self, stopped_by: Finding | None) -> Outcome:
+        cluster, plan = self.cluster, self._plan
+        counts = healing.copies(cluster, self._clients)
+        audit = lines.CopiesAudit(self.world.t_s, counts.count(0), counts.count(1))
+        meter = Meter.from_rows([sample.values() for sample in cluster.samples])
+        meter.power_w()[:] += cluster.overhead_w
+        self.record = Record(meter, [*lines.merge(cluster.history), audit])
+        judgement = judge_run(plan, self.record, cluster, self._clients.grid, self._disowned)
+        findings = judgement.findings
+        if stopped_by:
+            findings = [stopped_by, *(each for each in findings if each.rule != "incomplete")]
+        fingerprint = blake2s(meter.rows.tobytes(), digest_size=8)
+        fingerprint.update(msgspec.json.encode(self.record.history))
+        return Outcome(
+            self._scenario.seed,
+            plan.standard,
+            self._scenario.servers,
+            plan.kinds,
+            [each for each in findings if each.rule not in EXCUSED[plan.standard]],
+            [each for each in findings if each.rule in EXCUSED[plan.standard]],
+            judgement.figures,
+            self.world.now,
+            fingerprint.hexdigest(),
+        )

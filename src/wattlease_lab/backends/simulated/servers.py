@@ -1,0 +1,170 @@
+"""A server: its agent and its guard, over the plant."""
+
+from random import Random
+from typing import TYPE_CHECKING, cast
+
+import msgspec
+
+from wattlease.agent.core import Ports
+from wattlease.model.jobs import StopReason
+from wattlease.model.leases import Lease, Report
+from wattlease.model.tasks import Start
+from wattlease_lab.backends.simulated.oracles import LeaseOracle
+from wattlease_lab.backends.simulated.shipper import SimTransfer
+from wattlease_lab.backends.simulated.world import Clock, Process, ViolationError
+from wattlease_lab.plant.files import MemoryFiles
+from wattlease_lab.plant.server import PlantServer
+from wattlease_lab.plant.shipper import PlantShipper
+
+if TYPE_CHECKING:
+    from wattlease_lab.backends.simulated.cluster import Cluster
+
+_decode = msgspec.msgpack.Decoder(Lease).decode
+
+
+class Server:
+    def __init__(self, cluster: "Cluster", index: int) -> None:
+        world, site = cluster.world, cluster.site
+        self.cluster, self.index, self.name = cluster, index, site.servers[index].name
+        self.kind = site.type_named[site.servers[index].type]
+        self.rng = world.rng(self.name)
+        self.clock = Clock(world, site.timing.drift, self.rng)
+        self.files = MemoryFiles()
+        self.oracle = LeaseOracle(world, site, self.name, self.kind, cluster.log_oracle)
+        self.agent = AgentProcess(self)
+        self.guard = GuardProcess(self)
+        self.up = False
+
+    def boot(self) -> None:
+        self.up = True
+        self.clock.restart(self.rng.uniform(10, 30))
+        self.oracle.booted()
+        self.guard.revive()
+        self.agent.revive()
+
+    def go_down(self) -> None:
+        self.up = False
+        self.guard.kill()
+        self.agent.kill()
+
+
+class WatchedServer(PlantServer):
+    """Each command is an effect that a kill can come before, and the oracle sees it."""
+
+    def __init__(self, server: Server, process: Process) -> None:
+        cluster = server.cluster
+        super().__init__(cluster.board, server.index, cluster.world.clock, server.rng, server.files)
+        self._process, self._oracle, self._server = process, server.oracle, server
+
+    def _effect(self, what: str, **fields: object) -> None:
+        self._process.effect()
+        self._process.world.note(self._process.name, what, **fields)
+
+    def set_cap(self, cap_w: float) -> None:
+        self._effect("set_cap", cap_w=round(cap_w))
+        self._oracle.capped(cap_w)
+        super().set_cap(cap_w)
+
+    def write(self, attended_until: float) -> None:
+        self._process.effect()
+        super().write(attended_until)
+
+    def shut_down(self) -> None:
+        self._effect("shut_down")
+        if self._server.index in self._server.cluster.plant.unregistered():
+            problem = f"{self._server.name} was switched off while it ran unregistered work"
+            raise ViolationError("unpausable", problem)
+        super().shut_down()
+
+    def launch(self, start: Start) -> None:
+        self._effect("launch", job=start.job_id, token=start.token, rank=start.rank)
+        self._oracle.rose(f"launched {start.job_id}")
+        super().launch(start)
+
+    def pause(self) -> None:
+        self._effect("pause")
+        self._oracle.lowered()
+        super().pause()
+
+    def resume(self) -> None:
+        self._effect("resume")
+        if self.paused:
+            self._oracle.rose("resumed its job")
+        super().resume()
+
+    def save(self, number: int, hold: bool) -> None:
+        self._effect("save", number=number, hold=hold)
+        super().save(number, hold)
+
+    def release(self) -> None:
+        self._effect("release")
+        super().release()
+
+    def stop(self, why: StopReason) -> None:
+        self._effect("stop", why=why)
+        super().stop(why)
+
+
+class AgentProcess(Process):
+    def __init__(self, server: Server) -> None:
+        super().__init__(server.cluster.world, server.name, server.clock, server.rng)
+        self._server = server
+        self.hardware = WatchedServer(server, self)
+
+    def start(self) -> None:
+        server, cluster, hardware = self._server, self._server.cluster, self.hardware
+        site = cluster.site
+        self.shipper = cluster.parts.shipper(self, server.files, cluster.storage)
+        shipper = PlantShipper(self.shipper, hardware, lambda it: cast(SimTransfer, it).fenced)
+        self._core = cluster.parts.agent(
+            server.kind,
+            site.ratings,
+            site.timing,
+            site.relays_of(server.index),
+            Ports(hardware, hardware, shipper, hardware, hardware.boot),
+            self._send,
+            Random(self.rng.random()),
+            self.clock.read(),
+        )
+
+    def stop(self) -> None:
+        self._server.cluster.plant.agent_died(self._server.index)
+
+    @property
+    def wake_at(self) -> float:
+        return self._core.wake_at
+
+    def tick(self) -> None:
+        self._core.tick(self.clock.read())
+
+    def receive(self, sender: str, data: bytes) -> None:
+        lease, oracle = _decode(data), self._server.oracle
+        oracle.delivering(lease)
+        try:
+            self._core.receive(sender, lease, self.clock.read())
+        finally:
+            oracle.delivered()
+
+    def _send(self, relay: str, report: Report) -> None:
+        self._server.cluster.network.send(self, relay, report)
+        self._server.oracle.reported(report)
+
+
+class GuardProcess(Process):
+    def __init__(self, server: Server) -> None:
+        super().__init__(server.cluster.world, f"{server.name} guard", server.clock, server.rng)
+        self._server = server
+
+    def start(self) -> None:
+        server, site = self._server, self._server.cluster.site
+        hardware = WatchedServer(server, self)
+        self._core = server.cluster.parts.guard(
+            server.kind, site.ratings, site.timing, hardware, hardware, hardware
+        )
+
+    @property
+    def wake_at(self) -> float:
+        return self._core.wake_at
+
+    def tick(self) -> None:
+        self._core.tick(self.clock.read())

@@ -1,0 +1,49 @@
+"""Many seeds, on several cores."""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+
+from msgspec import Struct
+
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.run import Outcome, Run
+
+
+class Totals(Struct):
+    runs: int = 0
+    within_budget: int = 0
+    simulated_s: float = 0.0
+    accepted: int = 0
+    refused: int = 0
+    missed: int = 0
+    """Accepted events that missed their deadline, past the fault budget."""
+    checkpoints: int = 0
+    moved_or_parked: int = 0
+    failed_seeds: list[int] = []
+
+    def add(self, outcome: Outcome) -> None:
+        self.runs += 1
+        self.within_budget += outcome.standard != "wild"
+        self.simulated_s += outcome.simulated_s
+        self.missed += sum(miss.rule == "deadline" for miss in outcome.misses)
+        if outcome.violations:
+            self.failed_seeds.append(outcome.seed)
+        if figures := outcome.figures:
+            self.accepted += sum(event.result == "accepted" for event in figures.events)
+            self.refused += sum(event.result == "refused" for event in figures.events)
+            self.checkpoints += figures.checkpoints
+            self.moved_or_parked += figures.stops.get("moved", 0) + figures.stops.get("parked", 0)
+
+
+def _play(draw: Callable[[int], Plan], seed: int) -> Outcome:
+    return Run(draw(seed)).play()
+
+
+def sweep(draw: Callable[[int], Plan], seeds: range, jobs: int) -> Iterator[Outcome]:
+    """In the order of the seeds."""
+    pool = ProcessPoolExecutor(jobs)
+    try:
+        yield from pool.map(partial(_play, draw), seeds)
+    finally:
+        pool.shutdown(cancel_futures=True)

@@ -1,0 +1,91 @@
+"""What a record alone cannot judge: amendments, fallen load, given baselines and verdicts."""
+
+from collections.abc import Iterator
+from math import isclose
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wattlease.model.site import TARGET_SLACK
+from wattlease.model.timing import Ratings
+from wattlease_lab.backends.simulated.commitments import Commitment
+from wattlease_lab.checks import booked
+from wattlease_lab.checks.findings import Finding, Terms
+from wattlease_lab.record import Floats, Meter, Record
+
+LEAST_TARGET_W = 1.0
+VISIBLE_S = 2.5
+"""Servers report once a second, from meters that lag: a shorter excess can go unseen."""
+
+
+def note_falls(record: Record, commitments: list[Commitment], terms: Terms) -> None:
+    """Only a drop from the controller's own baseline, as first booked, follows the load."""
+    fallen_mw = {each.sent.id: each.fallen_mw for each in booked.under(record, terms)}
+    for each in commitments:
+        each.fallen_mw = 0.0 if each.fixed else fallen_mw.get(each.sent.id, 0.0)
+
+
+def check(meter: Meter, commitments: list[Commitment], ratings: Ratings) -> Iterator[Finding]:
+    error = ratings.meter_bias + 2 * ratings.meter_noise
+    for each in commitments:
+        yield from _check_baseline(each)
+        if each.revision:
+            yield from _check_amended(meter, each)
+        yield from _check_last_view(meter, each, error)
+
+
+def _check_baseline(commitment: Commitment) -> Iterator[Finding]:
+    answer = commitment.answer
+    given_mw = answer.request.baseline_mw
+    if given_mw is not None and not isclose(given_mw, answer.baseline_mw):
+        stated = f"{answer.baseline_mw:.6g} MW, not the grid's {given_mw:.6g} MW"
+        yield Finding("target", f"{answer.id}: the answer's baseline is {stated}")
+
+
+def _loads(meter: Meter, commitment: Commitment, fallen_mw: float) -> tuple[Floats, Floats]:
+    """The samples of the window: their times, and power as a share of the target then."""
+    parts = [
+        (meter.between(from_s, to_s), max((target_mw - fallen_mw) * 1e6, LEAST_TARGET_W))
+        for from_s, to_s, target_mw in commitment.spans()
+    ]
+    times_s = [part.t_s for part, _ in parts]
+    shares = [part.power_w(commitment.sent.hall) / target_w for part, target_w in parts]
+    return np.concatenate([[], *times_s]), np.concatenate([[], *shares])
+
+
+def _check_amended(meter: Meter, commitment: Commitment) -> Iterator[Finding]:
+    t_s, share = _loads(meter, commitment, 0.0)
+    name, what = commitment.sent.id, "its amended target"
+    if share.max(initial=0) > 1 + TARGET_SLACK:
+        when = f"at {t_s[share.argmax()]:.2f} s"
+        yield Finding("deadline", f"{name}: power was {share.max() - 1:.1%} over {what} {when}")
+    if len(share) and share.mean() > 1:
+        yield Finding("delivery", f"{name}: mean power was {share.mean() - 1:.2%} over {what}")
+
+
+def _check_last_view(meter: Meter, commitment: Commitment, error: float) -> Iterator[Finding]:
+    """A verdict rests on meters, so it is wrong only where the truth is beyond their error."""
+    view = commitment.last_view
+    if view is None:
+        return
+    if view.revision != commitment.revision:
+        told = f"its client was told of {commitment.revision}"
+        yield Finding("reads", f"{view.id} has had {view.revision} amendments, and {told}")
+    elif view.verdict == "kept":
+        t_s, share = _loads(meter, commitment, commitment.fallen_mw)
+        if (over_s := _longest_s(t_s, share > (1 + TARGET_SLACK) * (1 + error))) >= VISIBLE_S:
+            truth = f"up to {share.max() - 1:.1%} over for {over_s:.1f} s"
+            yield Finding("reads", f'{view.id}: the verdict is "kept", and power was {truth}')
+    elif view.verdict == "missed" and _clearly_kept(meter, commitment, view.fallen_mw, error):
+        yield Finding("reads", f'{view.id}: the verdict is "missed", and the window was kept')
+
+
+def _clearly_kept(meter: Meter, commitment: Commitment, fallen_mw: float, error: float) -> bool:
+    _, share = _loads(meter, commitment, max(fallen_mw, commitment.fallen_mw))
+    return bool(share.max(initial=0) * (1 + error) <= 1 + TARGET_SLACK)
+
+
+def _longest_s(t_s: Floats, true: NDArray[np.bool_]) -> float:
+    """The longest stretch of samples for which something is true."""
+    edges = np.flatnonzero(np.diff(true, prepend=False, append=False))
+    return float((t_s[edges[1::2] - 1] - t_s[edges[::2]]).max(initial=0.0))

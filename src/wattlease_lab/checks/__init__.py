@@ -1,0 +1,80 @@
+"""The checkers, one a concern. They read only a record, so drills and the simulator share them."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from wattlease_lab.checks import (
+    answers,
+    baseline,
+    completeness,
+    faults,
+    instances,
+    leases,
+    progress,
+    ramp,
+    reads,
+    targets,
+    unpausable,
+)
+from wattlease_lab.checks.figures import Figures, measure
+from wattlease_lab.checks.findings import BREAKS, PROMISES, Finding, Terms
+from wattlease_lab.record import (
+    EventAnswer,
+    InstanceStart,
+    LeaseAudit,
+    Record,
+    StatusRead,
+)
+
+CHECKERS = (
+    completeness.check,
+    faults.check,
+    targets.check,
+    answers.check,
+    baseline.check,
+    progress.check,
+    instances.check,
+    unpausable.check,
+    reads.check,
+    ramp.check,
+    leases.check,
+)
+
+Verdict = Literal["kept", "broken", "not tested"]
+
+
+class Judgement(Struct):
+    findings: list[Finding]
+    promises: dict[int, Verdict]
+    figures: Figures | None
+    """None if the record could not be read."""
+
+    @property
+    def passed(self) -> bool:
+        return not self.findings
+
+
+def judge(record: Record, terms: Terms) -> Judgement:
+    if findings := list(completeness.unusable(record)):
+        return Judgement(findings, dict.fromkeys(PROMISES, "not tested"), None)
+    findings = [finding for check in CHECKERS for finding in check(record, terms)]
+    figures = measure(record, terms)
+    verdicts: dict[int, Verdict] = {
+        number: "kept" if tested else "not tested"
+        for number, tested in _tested(record, figures).items()
+    }
+    for finding in findings:
+        verdicts |= dict.fromkeys(BREAKS.get(finding.rule, ()), "broken")
+    return Judgement(findings, verdicts, figures)
+
+
+def _tested(record: Record, figures: Figures) -> dict[int, bool]:
+    return {
+        1: any(event.peak_mw is not None for event in figures.events),
+        2: bool(record.lines(EventAnswer)),
+        3: bool(record.lines(InstanceStart)),
+        4: bool(record.lines(InstanceStart)),
+        5: bool(record.lines(StatusRead)),
+        6: bool(record.lines(LeaseAudit)),
+    }

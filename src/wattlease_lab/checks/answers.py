@@ -1,0 +1,39 @@
+"""Answers: as the scenario expects, with an offer in each refusal, and no offer taken back."""
+
+from collections.abc import Iterator
+
+from wattlease_lab.checks.findings import Expected, Finding, Terms, offer_id
+from wattlease_lab.checks.windows import exchanges
+from wattlease_lab.record import EventAnswer, Record
+
+_RESULT = {"accept": "accepted", "refuse": "refused"}
+
+
+def check(record: Record, terms: Terms) -> Iterator[Finding]:
+    answers = {event.sent.id: event.answer for event in exchanges(record.history)}
+    for answer in answers.values():
+        if answer.result == "refused" and not _states_offer(answer):
+            yield Finding("refusal", f"{answer.id}: refused with no feasible amount or no reason")
+    for expected in terms.events:
+        if expected.id in answers:
+            yield from _check_expected(expected, answers)
+
+
+def _states_offer(answer: EventAnswer) -> bool:
+    return answer.feasible_mw is not None and answer.feasible_mw >= 0 and bool(answer.reason)
+
+
+def _check_expected(expected: Expected, answers: dict[str, EventAnswer]) -> Iterator[Finding]:
+    answer = answers[expected.id]
+    if _RESULT.get(expected.expect, answer.result) != answer.result:
+        detail = f" ({answer.reason})" if answer.reason else ""
+        yield Finding(
+            "expect", f"{answer.id}: {answer.result}, but {expected.expect} was expected{detail}"
+        )
+    second = answers.get(offer_id(expected.id))
+    if expected.take_offer and second and second.result == "refused":
+        yield Finding(
+            "offer",
+            f"{answer.id}: {answer.feasible_mw} MW was offered and then refused, "
+            f"with {second.feasible_mw} MW on offer ({second.reason})",
+        )

@@ -1,0 +1,80 @@
+"""Stated baselines, against the scope's true mean over the last ten free seconds."""
+
+from collections.abc import Iterator
+from itertools import product
+
+import numpy as np
+
+from wattlease_lab.checks.findings import Finding, Terms
+from wattlease_lab.checks.held import Held, held_by
+from wattlease_lab.checks.windows import exchanges
+from wattlease_lab.record import Meter, Record
+
+BASELINE_S = 10.0
+_STEPS = np.linspace(0, 1, 9).tolist()
+
+
+def tolerance(servers: int) -> float:
+    return 0.01 if servers < 1000 else 0.005
+
+
+def true_baselines_mw(record: Record) -> dict[str, float]:
+    """By event id. An event with no free sample before it is left out.
+
+    Where the edges of an earlier event leave a range, this is its nearest to the stated one.
+    """
+    events = exchanges(record.history)
+    accepted = [event for event in events[:-1] if event.accepted]
+    held = [(event, held_by(record, event)) for event in accepted]
+    baselines = {}
+    for event in events:
+        spans = [
+            span
+            for earlier, span in held
+            if earlier.sent.t_s < event.sent.t_s and earlier.shares_scope(event.sent.hall)
+        ]
+        if means_mw := list(free_means_mw(record.meter, event.sent.hall, event.sent.t_s, spans)):
+            stated_mw = event.answer.baseline_mw
+            baselines[event.sent.id] = min(max(stated_mw, min(means_mw)), max(means_mw))
+    return baselines
+
+
+def free_means_mw(meter: Meter, hall: int | None, at_s: float, held: list[Held]) -> Iterator[float]:
+    """Over the last free seconds before a time, for each of many ways to place the edges."""
+    from_s = _needed_from_s(at_s, held)
+    held = [span for span in held if span.to_s[1] > from_s]
+    before = meter.between(from_s, at_s)
+    t_s, power_w = before.t_s, before.power_w(hall)
+    edges_s = np.minimum([(span.from_s, span.to_s) for span in held], at_s).reshape(-1, 2, 2)
+    earliest_s, range_s = edges_s[..., 0], edges_s[..., 1] - edges_s[..., 0]
+    for steps in product(_STEPS, _STEPS) if held else [(0, 0)]:
+        placed_s = earliest_s + range_s * steps
+        lasts_s = np.diff(t_s, append=t_s[-1:])
+        lasts_s[((t_s >= placed_s[:, :1]) & (t_s < placed_s[:, 1:])).any(axis=0)] = 0
+        lasts_s[np.cumsum(lasts_s[::-1])[::-1] > BASELINE_S + 1e-6] = 0
+        if lasts_s.any():
+            yield float(np.average(power_w, weights=lasts_s)) / 1e6
+
+
+def _needed_from_s(at_s: float, held: list[Held]) -> float:
+    """A time after which there are enough free seconds, wherever the edges are."""
+    free_until_s = at_s
+    for span in sorted(held, key=lambda span: span.to_s[1], reverse=True):
+        if free_until_s - span.to_s[1] > BASELINE_S + 1:
+            break
+        free_until_s = min(free_until_s, span.from_s[0])
+    return free_until_s - BASELINE_S - 1
+
+
+def check(record: Record, terms: Terms) -> Iterator[Finding]:
+    true_mw = true_baselines_mw(record)
+    for event in exchanges(record.history):
+        name, stated_mw = event.sent.id, event.answer.baseline_mw
+        if name not in true_mw:
+            yield Finding("incomplete", f"{name}: the meter has no free second before the request")
+        elif abs(stated_mw - true_mw[name]) > tolerance(terms.servers) * true_mw[name]:
+            yield Finding(
+                "baseline",
+                f"{name}: the stated baseline is {stated_mw:.6g} MW and the true one "
+                f"{true_mw[name]:.6g} MW, more than {tolerance(terms.servers):.1%} apart",
+            )

@@ -1,0 +1,97 @@
+"""Whether the record covers the whole run, since a gap could hide anything."""
+
+from collections.abc import Iterator
+from math import ceil, inf
+
+import numpy as np
+
+from wattlease_lab.checks.findings import Finding, Terms, offer_id
+from wattlease_lab.record import (
+    CopiesAudit,
+    EventAnswer,
+    EventSent,
+    Fault,
+    Meter,
+    ProcessExit,
+    Record,
+    RequestFailed,
+    StatusRead,
+)
+
+SAMPLES_PER_S = 20
+LONGEST_GAP_S = 0.5
+_ELECTION_S = 5
+_SILENCING = ("leader", "follower", "controller", "network")
+
+
+def unusable(record: Record) -> Iterator[Finding]:
+    """What keeps the other checkers from reading the record at all."""
+    meter = record.meter
+    if len(meter) < 2:
+        yield Finding("incomplete", "the meter has no samples")
+    elif not np.isfinite(meter.rows).all():
+        yield Finding("incomplete", "the meter has a value that is not a number")
+    elif (np.diff(meter.t_s) < 0).any():
+        yield Finding("incomplete", "the meter's times go backwards")
+    elif any(not 0 <= (sent.hall or 0) < meter.halls for sent in record.lines(EventSent)):
+        yield Finding("incomplete", "the meter has no column for an event's hall")
+
+
+def check(record: Record, terms: Terms) -> Iterator[Finding]:
+    gaps = (
+        *_meter_gaps(record.meter, terms),
+        *_event_gaps(record, terms),
+        *_history_gaps(record, terms),
+    )
+    yield from (Finding("incomplete", gap) for gap in gaps)
+    for ended in record.lines(ProcessExit):
+        yield Finding(
+            "process", f"{ended.name} exited by itself with {ended.exit_code} at {ended.t_s:.2f} s"
+        )
+
+
+def _meter_gaps(meter: Meter, terms: Terms) -> Iterator[str]:
+    t_s = meter.between(0, terms.duration_s).t_s
+    if len(t_s) + 1 < SAMPLES_PER_S * terms.duration_s:
+        yield f"the meter has {len(t_s)} samples in {terms.duration_s:g} s, under 20 a second"
+    edges_s = np.concatenate([[0.0], t_s, [terms.duration_s]])
+    widest = int(np.diff(edges_s).argmax())
+    if edges_s[widest + 1] - edges_s[widest] > LONGEST_GAP_S:
+        yield f"the meter has no sample from {edges_s[widest]:.2f} to {edges_s[widest + 1]:.2f} s"
+
+
+def _event_gaps(record: Record, terms: Terms) -> Iterator[str]:
+    sent = {line.id for line in record.lines(EventSent)}
+    answers = {line.id: line for line in record.lines(EventAnswer)}
+    due = {event.id for event in terms.events}
+    for event in terms.events:
+        if event.take_offer and event.id in answers and (answers[event.id].feasible_mw or 0) > 0:
+            due.add(offer_id(event.id))
+    for failed in record.lines(RequestFailed):
+        yield f"the request for {failed.id} failed as {failed.code}: {failed.message}"
+    yield from (f"{name} was never sent" for name in sorted((due | answers.keys()) - sent))
+    yield from (f"{name} was never answered" for name in sorted(sent - answers.keys()))
+
+
+def _history_gaps(record: Record, terms: Terms) -> Iterator[str]:
+    if not record.history or not isinstance(record.history[-1], CopiesAudit):
+        yield "the history does not end with the audit of copies"
+    calm = _calm_seconds(record, terms)
+    reads = sum(int(read.sent_s) in calm for read in record.lines(StatusRead))
+    if reads < terms.reads_per_s * len(calm):
+        yield f"only {reads} status reads were answered in {len(calm)} s with every controller up"
+
+
+def _calm_seconds(record: Record, terms: Terms) -> set[int]:
+    """The seconds in which no fault gives a read cause to fail."""
+    calm = set(range(int(terms.duration_s)))
+    faults = [fault for fault in record.lines(Fault) if fault.target in _SILENCING]
+    for begin in (fault for fault in faults if fault.phase == "begin"):
+        ends_s = (
+            end.t_s
+            for end in faults
+            if end.phase == "end" and end.names == begin.names and end.t_s >= begin.t_s
+        )
+        end_s = min(min(ends_s, default=inf), terms.duration_s)
+        calm -= set(range(int(begin.t_s), ceil(end_s) + _ELECTION_S))
+    return calm

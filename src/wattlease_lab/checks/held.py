@@ -1,0 +1,87 @@
+"""When an event held its scope down, as closely as the meter can tell.
+
+Nothing in a record marks the moment at which shedding begins or a ramp back ends, and jobs and
+faults move power too. So each of the two is given as the earliest and the latest that it can be.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from math import inf
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease_lab.checks.windows import Exchange
+from wattlease_lab.record import RECOVERED_SHARE, Fault, Floats, Meter, Record
+
+_DESCENT_S = 3.0
+_HALF_DESCENT_S = 0.5
+_PLATEAU_S = 3
+_SETTLE_S = 3.0
+_WORK_RISE = 0.0005
+_POWER_RISE = 0.02
+"""As a share of the event's depth."""
+
+
+class Held(NamedTuple):
+    from_s: tuple[float, float]
+    to_s: tuple[float, float]
+
+
+def held_by(record: Record, event: Exchange) -> Held:
+    meter = record.meter
+    last_s, hall = float(meter.t_s[-1]), event.sent.hall
+    lived = meter.between(event.sent.t_s, event.end_s)
+    baseline_w = event.answer.baseline_mw * 1e6
+    depth_w = baseline_w - float(lived.power_w(hall).min(initial=baseline_w))
+    half_w = baseline_w - depth_w / 2
+    power_back_s = _plateau_s(
+        meter, event.end_s, lambda part: part.power_w(hall), half_w, _POWER_RISE * depth_w
+    )
+    # The last 1% of work is the cheapest power, so recovery alone does not end the ramp.
+    work_back_s = _plateau_s(
+        meter, event.end_s, lambda part: part.work_share, RECOVERED_SHARE, _WORK_RISE
+    )
+    earliest_s = min(power_back_s, work_back_s, last_s)
+    back_s = max(power_back_s if power_back_s < inf else 0, work_back_s, _all_on_s(record, event))
+    latest_s = min(back_s + _SETTLE_S, last_s)
+    return Held(_shedding_began_s(lived, event, half_w), (earliest_s, latest_s))
+
+
+def _all_on_s(record: Record, event: Exchange) -> float:
+    """When the servers that it switched off are on again. Empty ones cost no work meanwhile."""
+    since = record.meter.between(event.sent.t_s, inf)
+    crashed: Counter[str] = Counter()
+    unpowered = np.zeros(len(since))
+    for fault in record.lines(Fault):
+        if fault.kind == "crash":
+            (crashed.update if fault.phase == "begin" else crashed.subtract)(fault.names)
+            unpowered[since.t_s >= fault.t_s] = len(+crashed)
+    switched_off = since.column("off_servers") - unpowered
+    back = (since.t_s >= event.end_s) & (switched_off <= switched_off[:1].clip(0))
+    return float(since.t_s[back].min(initial=inf))
+
+
+def _shedding_began_s(lived: Meter, event: Exchange, half_w: float) -> tuple[float, float]:
+    """Shortly before power last passed half way down, or any time from the event's start."""
+    sent_s, before_due = event.sent.t_s, lived.between(-inf, event.due_s)
+    high = np.flatnonzero(before_due.power_w(event.sent.hall) >= half_w)
+    half_way_s = float(before_due.t_s[high[-1]]) if len(high) else sent_s
+    earliest_s = min(event.sent.start_s, half_way_s - _DESCENT_S)
+    return max(sent_s, earliest_s), max(sent_s, half_way_s - _HALF_DESCENT_S)
+
+
+def _plateau_s(
+    meter: Meter, from_s: float, column: Callable[[Meter], Floats], above: float, rise: float
+) -> float:
+    """The first second at which a column is high enough, and rises no further for a while."""
+
+    def level(at_s: float) -> float:
+        # The best sample of a second, since routine checkpoints dent the others.
+        return float(column(meter.between(at_s - 1, at_s)).max(initial=0.0))
+
+    for at_s in np.arange(from_s, meter.t_s[-1], 1.0).tolist():
+        now, *later = (level(at_s + ahead_s) for ahead_s in range(_PLATEAU_S + 1))
+        if now >= above and max(later) <= now + rise:
+            return float(at_s)
+    return inf

@@ -1,0 +1,16 @@
+"""Servers that can hold no lease are at their safe cap. `faults.leaseless` writes the evidence."""
+
+from collections.abc import Iterator
+
+from wattlease_lab.checks.findings import Finding, Terms
+from wattlease_lab.record import LeaseAudit, Record
+
+
+def check(record: Record, terms: Terms) -> Iterator[Finding]:
+    for audit in record.lines(LeaseAudit):
+        if audit.over:
+            yield Finding(
+                "lease",
+                f"at {audit.t_s:.2f} s, {audit.over} of {audit.leaseless} servers with no lease "
+                f"drew above their safe cap, such as {', '.join(audit.examples)}",
+            )

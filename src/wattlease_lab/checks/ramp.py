@@ -1,0 +1,43 @@
+"""The largest rise of the site's power within any one second."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from wattlease_lab.checks.findings import Finding, Terms
+from wattlease_lab.record import Fault, Floats, Record
+
+POWER_BACK_S = 2.0
+_SPAN_S = 1 + 1e-9
+"""One second, however its ends were rounded."""
+
+
+def steepest_rise(record: Record) -> tuple[float, float]:
+    """The rise in MW, and the time at which it topped out."""
+    t_s = record.meter.t_s
+    rise_w = _rises_w(t_s, record.meter.power_w())
+    for fault in record.lines(Fault):
+        if fault.kind == "crash" and fault.phase == "end":
+            rise_w[(t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)] = 0
+    top = int(rise_w.argmax())
+    return float(rise_w[top]) / 1e6, float(t_s[top])
+
+
+def _rises_w(t_s: Floats, power_w: Floats) -> Floats:
+    """The most by which each sample exceeds one of the second before it."""
+    rise_w, apart = np.zeros_like(power_w), 1
+    while (near := t_s[apart:] - t_s[:-apart] <= _SPAN_S).any():
+        step_w = np.where(near, power_w[apart:] - power_w[:-apart], 0.0)
+        rise_w[apart:] = np.maximum(rise_w[apart:], step_w)
+        apart += 1
+    return rise_w
+
+
+def check(record: Record, terms: Terms) -> Iterator[Finding]:
+    rise_mw, at_s = steepest_rise(record)
+    if rise_mw > terms.ramp_mw_per_s:
+        yield Finding(
+            "ramp",
+            f"power rose by {rise_mw:.4g} MW in the second before {at_s:.2f} s, "
+            f"and the limit is {terms.ramp_mw_per_s:g} MW",
+        )

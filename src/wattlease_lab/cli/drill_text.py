@@ -1,0 +1,85 @@
+"""A drill's figures and its verdict, as a terminal shows them."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from rich.console import RenderableType
+
+from wattlease.cli.terminal import facts, stack, styled, table
+from wattlease_lab.backends.local.run import Result
+from wattlease_lab.backends.local.usage import Usage
+from wattlease_lab.checks.figures import EventFigures, Figures
+from wattlease_lab.checks.findings import PROMISES
+
+FINDINGS_PER_RULE = 5
+_STYLE = {"kept": "green", "broken": "bold red", "not tested": "dim"}
+
+
+def render(result: Result) -> RenderableType:
+    parts: list[RenderableType] = [
+        styled(f"{result.scenario}: {result.servers:,} servers, seed {result.seed}", "bold")
+    ]
+    if result.figures is not None:
+        for event in result.figures.events:
+            parts += ["", _event(event)]
+        parts += ["", _site(result, result.figures)]
+    verdicts = (
+        (number, styled(verdict, _STYLE[verdict]), PROMISES[number])
+        for number, verdict in result.promises.items()
+    )
+    parts += ["", table(("", "verdict", "promise"), verdicts), "", *_findings(result)]
+    parts.append(styled("PASSED", "bold green") if result.passed else styled("FAILED", "bold red"))
+    return stack(*parts)
+
+
+def _shown(value: float | None, template: str) -> str | None:
+    return None if value is None else template.format(value)
+
+
+def _event(event: EventFigures) -> RenderableType:
+    never = None if event.peak_mw is None else "not in this run"
+    true_baseline = _shown(event.true_baseline_mw, " (true {:.5g} MW)") or ""
+    return facts(
+        ("event", f"{event.id}: {event.result} in {event.answer_s * 1000:.0f} ms"),
+        ("baseline", f"{event.baseline_mw:.5g} MW{true_baseline}"),
+        ("offer", _shown(event.feasible_mw, "{:.5g} MW")),
+        ("target", _shown(event.target_mw, "{:.5g} MW")),
+        ("peak in window", _shown(event.peak_mw, "{:.5g} MW")),
+        ("time to target", _shown(event.time_to_target_s, "{:.2f} s") or never),
+        ("delivery", _shown(event.delivery, "{:.1%}")),
+        ("work lost", _shown(event.work_lost, "{:.2%}")),
+        ("recovery", _shown(event.recovery_s, "{:.1f} s") or never),
+    )
+
+
+def _site(result: Result, figures: Figures) -> RenderableType:
+    slowest = _shown(
+        figures.status_read_p99_s and figures.status_read_p99_s * 1e3, ", p99 {:.0f} ms"
+    )
+    return facts(
+        ("ramp", f"{figures.ramp_mw_per_s:.3g} MW/s"),
+        ("standby loss", _shown(figures.standby_loss, "{:.2%}")),
+        ("status reads", f"{figures.status_reads}{slowest or ''}"),
+        ("elections", result.elections),
+        ("leases lapsed", result.lapses),
+        ("checkpoints", f"{figures.checkpoints}; {figures.single_copies} end with one copy"),
+        ("jobs stopped", ", ".join(f"{count} {why}" for why, count in figures.stops.items())),
+        *(_usage(result.usage) if result.usage else ()),
+    )
+
+
+def _usage(usage: Usage) -> Iterator[tuple[str, str]]:
+    yield "leader", f"{usage.leader_cores:.2f} cores, {usage.leader_mb:.0f} MB"
+    yield "controllers", f"{usage.controllers_cores:.2f} cores"
+    yield "relays", f"{usage.relays_cores:.2f} cores"
+
+
+def _findings(result: Result) -> Iterator[RenderableType]:
+    seen: Counter[str] = Counter()
+    for finding in result.findings:
+        seen[finding.rule] += 1
+        if seen[finding.rule] <= FINDINGS_PER_RULE:
+            yield styled(f"{finding.rule}: {finding.message}", "red")
+    for rule, count in seen.items():
+        if count > FINDINGS_PER_RULE:
+            yield styled(f"{rule}: {count - FINDINGS_PER_RULE} more, in figures.json", "red")

@@ -1,0 +1,193 @@
+"""`wattlease simulate`: run the production cores on a virtual clock, and check every promise."""
+
+import os
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from wattlease.cli.terminal import (
+    Exit,
+    Format,
+    facts,
+    fail,
+    plain,
+    show,
+    stack,
+    styled,
+    table,
+    warn,
+)
+
+if TYPE_CHECKING:
+    from rich.console import RenderableType
+
+    from wattlease_lab.backends.simulated.plan import Plan
+    from wattlease_lab.backends.simulated.run import Outcome
+    from wattlease_lab.backends.simulated.sweep import Totals
+    from wattlease_lab.checks.figures import EventFigures
+
+SHOWN_FINDINGS = 10
+MOST_RUNS = 1_000_000
+_EVENT_HEADINGS = (
+    "event",
+    "answer",
+    "baseline",
+    "offer",
+    "target",
+    "peak",
+    "to target",
+    "recovery",
+    "delivery",
+    "work lost",
+)
+
+
+def command(
+    seed: Annotated[
+        int | None, typer.Option(help="The first seed. By default 1, or the scenario's own.")
+    ] = None,
+    runs: Annotated[int, typer.Option(min=1, max=MOST_RUNS, help="How many seeds.")] = 1,
+    jobs: Annotated[int, typer.Option(min=1, max=1024, help="How many run at once.")] = 1,
+    month: Annotated[bool, typer.Option("--month", help="40 events over 30 days.")] = False,
+    scenario: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="A drill's scenario, not a random one.")
+    ] = None,
+    plan: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="A plan.json from --out, edited or not.")
+    ] = None,
+    without: Annotated[
+        list[str] | None, typer.Option(metavar="NAME", help="Leave a variation out of the draw.")
+    ] = None,
+    out: Annotated[
+        Path | None, typer.Option(help="A folder for one run's record and its plan.")
+    ] = None,
+    trace: Annotated[bool, typer.Option("--trace", help="Log one run to stderr.")] = False,
+    output: Annotated[Format, typer.Option("--format")] = Format.TEXT,
+) -> None:
+    """Run the cluster's own code under random faults. A seed replays its run exactly."""
+    sources = {"--month": month, "--scenario": scenario, "--plan": plan, "--without": without}
+    if len(given := [name for name, value in sources.items() if value]) > 1:
+        fail(f"give {given[0]} or {given[1]}, not both")
+    if runs > 1 and (out or trace):
+        fail("--out and --trace are for one run; replay its seed alone")
+    # Idle threads would spin on every core, and their number would change how sums round.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    draw, own_seed = _stored(plan) if plan else _source(month, scenario, without or [])
+    first = own_seed if seed is None else seed
+    if runs == 1:
+        passed = _run_one(draw(first), out, trace, output)
+    else:
+        passed = _run_many(draw, range(first, first + runs), jobs, output)
+    raise typer.Exit(Exit.OK if passed else Exit.FAILED)
+
+
+def _stored(path: Path) -> "tuple[Callable[[int], Plan], int]":
+    from wattlease_lab.backends.simulated.plan import load_plan, reseeded
+    from wattlease_lab.scenario.schema import ScenarioError
+
+    try:
+        plan = load_plan(path)
+    except ScenarioError as error:
+        fail(str(error))
+    return partial(reseeded, plan), plan.scenario.seed
+
+
+def _source(
+    month: bool, path: Path | None, without: list[str]
+) -> "tuple[Callable[[int], Plan], int]":
+    from wattlease_lab.backends.simulated.draw import draw_month, draw_plan
+    from wattlease_lab.backends.simulated.plan import Plan, reseeded
+    from wattlease_lab.backends.simulated.variations import VARIATIONS
+    from wattlease_lab.cli.drill import read_scenario
+
+    names = [vary.__name__ for vary in VARIATIONS]
+    if unknown := set(without) - set(names):
+        fail(f"no variation is named {min(unknown)!r}: choose from {', '.join(names)}")
+    if path is None:
+        return draw_month if month else partial(draw_plan, without=without), 1
+    scenario = read_scenario(path)
+    return partial(reseeded, Plan(scenario)), scenario.seed
+
+
+def _run_one(plan: "Plan", out: Path | None, trace: bool, output: Format) -> bool:
+    import msgspec
+
+    from wattlease_lab.backends.simulated.run import Run
+    from wattlease_lab.record import write_record
+
+    try:
+        if out:
+            out.mkdir(parents=True, exist_ok=True)
+            (out / "plan.json").write_bytes(msgspec.json.format(msgspec.json.encode(plan)))
+        run = Run(plan, trace=warn if trace else None)
+        outcome = run.play()
+        if out:
+            write_record(run.record, out)
+    except OSError as error:
+        fail(str(error), Exit.FAILED)
+    show(outcome, output, _render_outcome)
+    return not outcome.violations
+
+
+def _run_many(draw: "Callable[[int], Plan]", seeds: range, jobs: int, output: Format) -> bool:
+    from wattlease_lab.backends.simulated.sweep import Totals, sweep
+
+    totals = Totals()
+    for outcome in sweep(draw, seeds, jobs):
+        totals.add(outcome)
+        for finding in outcome.violations[:1]:
+            drawn = " ".join((outcome.standard, *outcome.kinds))
+            warn(f"seed {outcome.seed} ({drawn}): {finding.rule}: {finding.message}")
+    show(totals, output, _render_totals)
+    return not totals.failed_seeds
+
+
+def _render_outcome(outcome: "Outcome") -> "RenderableType":
+    standards = {"drill": "a drill", "budget": "inside the fault budget", "wild": "past the budget"}
+    events = outcome.figures.events if outcome.figures else []
+    findings = [
+        *(("violation", each) for each in outcome.violations[:SHOWN_FINDINGS]),
+        *(("missed", each) for each in outcome.misses[:SHOWN_FINDINGS]),
+    ]
+    return stack(
+        facts(
+            ("seed", outcome.seed),
+            ("run", f"{outcome.servers:,} servers, {standards[outcome.standard]}"),
+            ("variations", ", ".join(outcome.kinds) or None),
+            ("simulated", f"{outcome.simulated_s:,.0f} s"),
+            ("ramp", outcome.figures and f"{outcome.figures.ramp_mw_per_s:.3g} MW/s"),
+            ("fingerprint", outcome.fingerprint),
+        ),
+        "",
+        table(_EVENT_HEADINGS, map(_event_row, events)),
+        "",
+        *(plain(f"{kind}: {each.rule}: {each.message}", keep="\n") for kind, each in findings),
+        styled("FAILED", "bold red") if outcome.violations else styled("PASSED", "bold green"),
+    )
+
+
+def _event_row(event: "EventFigures") -> list[str | None]:
+    megawatts = event.baseline_mw, event.feasible_mw, event.target_mw, event.peak_mw
+    seconds = event.time_to_target_s, event.recovery_s
+    return [
+        event.id,
+        event.result,
+        *(None if value is None else f"{value:.5g} MW" for value in megawatts),
+        *(None if value is None else f"{value:.2f} s" for value in seconds),
+        *(None if value is None else f"{value:.2%}" for value in (event.delivery, event.work_lost)),
+    ]
+
+
+def _render_totals(totals: "Totals") -> "RenderableType":
+    return facts(
+        ("runs", f"{totals.runs:,}, {totals.within_budget:,} of them held to every target"),
+        ("simulated", f"{totals.simulated_s / 3600:,.1f} h"),
+        ("events", f"{totals.accepted:,} accepted, {totals.refused:,} refused"),
+        ("missed", f"{totals.missed:,}, past the fault budget"),
+        ("checkpoints", f"{totals.checkpoints:,}"),
+        ("moved or parked", f"{totals.moved_or_parked:,} jobs"),
+        ("violations", f"{len(totals.failed_seeds):,} runs"),
+    )

@@ -1,0 +1,118 @@
+"""Status reads, spread over all controllers. None waits for another."""
+
+import asyncio
+from collections.abc import Callable
+from itertools import cycle
+from typing import Self
+
+from msgspec.structs import replace
+
+from wattlease.client.asynchronous import ApiError, AsyncClient
+from wattlease.model.site import Site
+from wattlease.model.views import Status
+from wattlease.security.profile import Profile
+from wattlease.system import clock
+from wattlease_lab.driver.history import Witness
+from wattlease_lab.driver.pipe import ClusterError
+from wattlease_lab.record import StatusRead
+
+READS_PER_S = 12
+"""Enough for five to be answered with two of five controllers down."""
+READ_TIMEOUT_S = 3.0
+START_S = 180.0
+"""Allowed for a site to become steady, on top of three times its ramp up from the safe caps."""
+_HURRY_S = 0.1
+
+
+class Readers:
+    def __init__(self, site: Site, profile: Profile) -> None:
+        self._clients = {
+            controller.name: AsyncClient(
+                replace(profile, controllers=(controller.api,)),
+                timeout_s=READ_TIMEOUT_S,
+                retry=False,
+            )
+            for controller in site.controllers
+        }
+        self._steady_limit_s = START_S + 3 * _ramp_up_s(site)
+        self._reads: set[asyncio.Task[None]] = set()
+        self._answered = asyncio.Event()
+        self.witness: Witness | None = None
+        """Reads are written down once this is set."""
+        self.status: Status | None = None
+        self.status_at = float("-inf")
+        self.last_error = "no controller was asked"
+        self.terms: set[int] = set()
+
+    async def __aenter__(self) -> Self:
+        self._reads.add(asyncio.create_task(self._keep_reading()))
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        for read in self._reads:
+            read.cancel()
+        await asyncio.gather(*self._reads, return_exceptions=True)
+        await asyncio.gather(*(client.close() for client in self._clients.values()))
+
+    @property
+    def leader(self) -> str | None:
+        return self.status.leader if self.status else None
+
+    async def hurry(self) -> None:
+        """Ask every controller at once, and return at the first answer or in a moment."""
+        self._answered.clear()
+        for controller in self._clients:
+            self._start(controller)
+        answered = asyncio.create_task(self._answered.wait())
+        await asyncio.wait([answered], timeout=_HURRY_S)
+        answered.cancel()
+
+    async def until_steady(self, for_s: float, check: Callable[[], None]) -> None:
+        """Wait until every server has been leased, and no raise under way, for this long."""
+        began = unsteady_at = clock.now()
+        while True:
+            await asyncio.sleep(1 / READS_PER_S)
+            check()
+            status, now = self.status, clock.now()
+            if status is None or not _steady(status) or now - self.status_at > 1:
+                unsteady_at = now
+            elif now - unsteady_at >= for_s:
+                return
+            if now - began > self._steady_limit_s:
+                why = self.last_error if status is None else f"{status.servers}; {status.doing}"
+                raise ClusterError(f"the site was not steady after {now - began:.0f} s: {why}")
+
+    async def _keep_reading(self) -> None:
+        due = clock.now()
+        for controller in cycle(self._clients):
+            self._start(controller)
+            due = max(due + 1 / READS_PER_S, clock.now() - 1)
+            await asyncio.sleep(due - clock.now())
+
+    def _start(self, controller: str) -> None:
+        self._reads.add(read := asyncio.create_task(self._read(controller)))
+        read.add_done_callback(self._reads.discard)
+
+    async def _read(self, controller: str) -> None:
+        witness = self.witness
+        sent_s = witness.now_s() if witness else 0.0
+        try:
+            status = await self._clients[controller].status()
+        except ApiError as error:
+            self.last_error = f"{controller}: {error.message}"
+            return
+        if witness:
+            witness.write(StatusRead(witness.now_s(), sent_s, status.accepted_ids, controller))
+            self.terms.add(status.term)
+        if self.status is None or status.term >= self.status.term:
+            self.status, self.status_at = status, clock.now()
+            self._answered.set()
+
+
+def _ramp_up_s(site: Site) -> float:
+    kinds = (site.type_named[server.type] for server in site.servers)
+    return sum(kind.peak_w - kind.leaseless_cap_w for kind in kinds) / 1e6 / site.ramp_mw_per_s
+
+
+def _steady(status: Status) -> bool:
+    return status.steady and not status.servers.silent and not status.servers.off

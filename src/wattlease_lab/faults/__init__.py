@@ -1,0 +1,1 @@
+"""Injecting faults, and the evidence of what they did."""

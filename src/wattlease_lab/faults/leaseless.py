@@ -1,0 +1,75 @@
+"""Evidence for the lease promise, from what the fault injector did and what the plant saw."""
+
+from collections.abc import Collection
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wattlease.model.site import Site
+from wattlease_lab.record import Floats, LeaseAudit
+
+_ROUNDING_W = 0.5
+_NOISE_DEVIATIONS = 4
+_EXAMPLES = 3
+
+
+def out_of_reach(site: Site, down: Collection[str]) -> NDArray[np.bool_]:
+    """The servers that no leader can reach while these nodes are dead, frozen or cut off."""
+    up = sum(controller.name not in down for controller in site.controllers)
+    lost = np.full(len(site.servers), up <= len(site.controllers) // 2)
+    lost[[site.index_of[name] for name in down if name in site.index_of]] = True
+    for index, relay in enumerate(site.relays):
+        if relay.name in down and site.relays[(index + 1) % len(site.relays)].name in down:
+            group = site.group(index)
+            lost[group.start : group.stop] = True
+    return lost
+
+
+class LeaseWatch:
+    """Holds each server that cannot have a lease to `Timing.self_cap_s`.
+
+    That time covers one ignored cap command. Each further one that the plant ignored earns the
+    server one more check of its meter.
+    """
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        kinds = [site.type_named[server.type] for server in site.servers]
+        self._safe_w = np.array([kind.leaseless_cap_w for kind in kinds])
+        self._since_s = np.full(len(kinds), np.inf)
+        self._over_since_s = np.full(len(kinds), np.inf)
+        self._ignored_before = np.zeros(len(kinds))
+
+    def set_down(self, down: Collection[str], now_s: float) -> None:
+        """Name every node that is now dead, frozen or cut off."""
+        lost = out_of_reach(self._site, down)
+        self._since_s = np.where(lost, np.minimum(self._since_s, now_s), np.inf)
+
+    def audit(
+        self, now_s: float, draw_w: Floats, stuck: NDArray[np.bool_], ignored: NDArray[np.uint64]
+    ) -> LeaseAudit | None:
+        """Call a few times a second. `ignored` counts each server's ignored cap commands ever."""
+        ratings = self._site.ratings
+        self._ignored_before = np.where(np.isinf(self._since_s), ignored, self._ignored_before)
+        failures = ignored - self._ignored_before
+        # After an ignored command only the meter can tell, and it cannot show a small excess.
+        unseen = np.where(
+            failures > 0, ratings.meter_bias + _NOISE_DEVIATIONS * ratings.meter_noise, 0
+        )
+        above = draw_w > self._safe_w * (1 + unseen) + _ROUNDING_W
+        self._over_since_s = np.where(above, np.minimum(self._over_since_s, now_s), np.inf)
+
+        due_s = self._since_s + self._site.timing.self_cap_s(ratings)
+        leaseless = now_s >= due_s
+        if not leaseless.any():
+            return None
+        retried_s = np.maximum(
+            due_s + (failures - 1) * ratings.cap_check_s,
+            self._over_since_s + failures * ratings.cap_check_s + ratings.cap_settle_s,
+        )
+        retrying = (failures > 0) & (now_s < retried_s)
+        over = np.flatnonzero(leaseless & above & ~stuck & ~retrying)
+        examples = [self._site.servers[index].name for index in over[:_EXAMPLES]]
+        return LeaseAudit(
+            now_s, int(leaseless.sum()), int((leaseless & stuck).sum()), len(over), examples
+        )

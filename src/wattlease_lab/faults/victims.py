@@ -1,0 +1,54 @@
+"""Whom a fault hits."""
+
+from collections.abc import Collection, Sequence
+from itertools import groupby
+from random import Random
+
+from wattlease.model.site import Site
+from wattlease_lab.scenario.schema import Fault
+
+
+def choose(
+    fault: Fault,
+    site: Site,
+    rng: Random,
+    *,
+    faulty: Collection[str] = (),
+    leader: str | None = None,
+    draws_w: Sequence[float] = (),
+) -> list[str]:
+    """A random pick takes nodes that are already `faulty` only when no other is left."""
+    controllers = [node.name for node in site.controllers]
+    names = {
+        "leader": [name for name in controllers if name == leader],
+        "follower": [name for name in controllers if name != leader],
+        "controller": controllers,
+        "relay": [node.name for node in site.relays],
+        "store": [node.name for node in site.stores],
+        "agent": [server.name for server in site.servers],
+        "network": [],
+    }[fault.target]
+    count = fault.how_many(len(names))
+    if fault.pick == "hottest":
+        hottest = sorted(range(len(names)), key=draws_w.__getitem__, reverse=True)
+        return [names[server] for server in hottest[:count]]
+    if fault.pick == "racks":
+        return _whole_racks(site, count, rng)
+    if fault.pick == "hall":
+        names = [server.name for server in site.servers if server.hall == site.halls[0]]
+    rng.shuffle(names)
+    return sorted(names, key=lambda name: name in faulty)[:count]
+
+
+def _whole_racks(site: Site, count: int, rng: Random) -> list[str]:
+    """Part of one more rack makes up the count, if whole ones cannot."""
+    racks = [
+        [server.name for server in servers]
+        for _, servers in groupby(site.servers, lambda server: server.rack)
+    ]
+    rng.shuffle(racks)
+    chosen: list[str] = []
+    passed_over: list[str] = []
+    for rack in racks:
+        (chosen if len(chosen) + len(rack) <= count else passed_over).extend(rack)
+    return chosen + passed_over[: count - len(chosen)]

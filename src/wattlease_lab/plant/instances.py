@@ -1,0 +1,182 @@
+"""The simulated applications: which instances really exist, and how far each has come."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from wattlease.model.jobs import StopReason
+from wattlease_lab.plant.board import Launch
+from wattlease_lab.plant.hardware import FIRST_CHECKPOINT
+from wattlease_lab.plant.physics import Reals
+from wattlease_lab.plant.record import Line
+
+Holders = Callable[[int, int, int], Sequence[str]]
+"""Given a job, a checkpoint's number and its ranks: the stores with its least-copied shard."""
+
+_KEPT_POINTS = 16
+
+
+@dataclass(eq=False, slots=True)
+class Instance:
+    launch: Launch
+    """Of its first rank."""
+    row: int
+    columns: set[int] = field(default_factory=set)
+    servers: set[str] = field(default_factory=set)
+    """The name of every server that has run one of its ranks."""
+    ranks: set[int] = field(default_factory=set)
+    """Every rank that was launched, stopped ones too."""
+    points: dict[int, float] = field(default_factory=dict)
+    """The progress of each checkpoint that was asked for, until a later one is acknowledged."""
+    acknowledged: int = 0
+    why: StopReason | None = None
+    to_safe_point_s: float = 0.0
+    """How long it must still run to reach its next safe point; 0 or less while it is at one."""
+
+
+class Instances:
+    """Arrays have a row for each instance, and a last one for servers that have none."""
+
+    def __init__(self, names: Sequence[str], holders: Holders) -> None:
+        """`names` are the servers', by column."""
+        self._names, servers = names, len(names)
+        self._holders = holders
+        self._none = servers
+        self._free = list(range(servers - 1, -1, -1))
+        self._live: dict[tuple[int, int], list[Instance]] = {}
+        self._by_row: dict[int, Instance] = {}
+        self._values: dict[int, float] = {}
+        self._warm_up_s: dict[int, float] = {}
+        self._whole, self._value = np.zeros(servers + 1), np.zeros(servers + 1)
+        self._end_s = np.full(servers + 1, np.inf)
+        self._began_at: float | None = None
+        self.progress_s, self.speed = np.zeros(servers + 1), np.zeros(servers + 1)
+        self.rows = np.full(servers, self._none, np.intp)
+        """By column."""
+        self.work_full = 0.0
+        self.stepping: dict[int, Instance] = {}
+        """By row: those whose safe points are some time apart."""
+        self.newest: dict[int, tuple[int, int]] = {}
+        """By unfinished job: its newest acknowledged checkpoint, and how many ranks it has."""
+        self.lines: list[Line] = []
+
+    def on(self, column: int) -> Instance | None:
+        return self._by_row.get(int(self.rows[column]))
+
+    def join(self, column: int, launch: Launch, progress_s: float, at: float) -> None:
+        siblings = self._live.setdefault((launch.job, launch.token), [])
+        # A rank launched twice under one token is a second instance, and must show as one.
+        instance = next((other for other in siblings if launch.rank not in other.ranks), None)
+        if instance is None:
+            instance = self._create(launch, progress_s, at)
+            siblings.append(instance)
+        elif progress_s != self.progress_s[instance.row]:
+            raise RuntimeError(f"the ranks of {launch.job_id} restored different checkpoints")
+        instance.columns.add(column)
+        instance.servers.add(self._names[column])
+        instance.ranks.add(launch.rank)
+        self.rows[column] = instance.row
+        self._whole[instance.row] = len(instance.columns) == launch.servers
+
+    def _create(self, launch: Launch, progress_s: float, at: float) -> Instance:
+        instance = Instance(launch, row := self._free.pop())
+        self._by_row[row] = instance
+        if launch.step_s:
+            self.stepping[row], instance.to_safe_point_s = instance, launch.step_s
+        self.progress_s[row] = progress_s
+        self._value[row] = value = launch.weight * launch.servers
+        if launch.job not in self._values:
+            self._values[launch.job] = value
+            self.work_full += value
+        self._announce(instance, at)
+        return instance
+
+    def _announce(self, instance: Instance, at: float) -> None:
+        if self._began_at is None:
+            return
+        launch, row = instance.launch, instance.row
+        self._end_s[row] = launch.end_s + self._warm_up_s.get(launch.job, 0.0)
+        progress_s, value = float(self.progress_s[row]), float(self._value[row])
+        fields = {"progress_s": progress_s, "pausable": launch.pausable, "value": value}
+        self._write("instance_start", instance, at, fields)
+
+    def seed_checkpoint(self, job: int, ranks: int) -> None:
+        self.newest[job] = FIRST_CHECKPOINT, ranks
+
+    def begin(self, now: float) -> None:
+        """Time 0. A job's work left counts from here, so none can finish during the warm-up."""
+        self._began_at = now
+        for row, instance in self._by_row.items():
+            launch = instance.launch
+            self._warm_up_s[launch.job] = self.progress_s[row] - (launch.progress_s or 0.0)
+            self._announce(instance, now)
+
+    def leave(self, column: int, why: StopReason, at: float) -> None:
+        instance = self.on(column)
+        if instance is None:
+            return
+        row, launch = instance.row, instance.launch
+        instance.columns.remove(column)
+        if instance.why is None or why == "crashed":
+            instance.why = why
+        self.rows[column] = self._none
+        self._whole[row] = self.speed[row] = 0.0
+        if instance.columns:
+            return
+        fields = {"progress_s": float(self.progress_s[row]), "why": instance.why}
+        self._write("instance_stop", instance, at, fields | {"servers": sorted(instance.servers)})
+        self._live[launch.job, launch.token].remove(instance)
+        if not self._live[launch.job, launch.token]:
+            del self._live[launch.job, launch.token]
+        del self._by_row[row]
+        self.stepping.pop(row, None)
+        self._end_s[row] = np.inf
+        self._free.append(row)
+        if instance.why == "done":
+            self.work_full = max(0.0, self.work_full - self._values.pop(launch.job, 0.0))
+            self.newest.pop(launch.job, None)
+
+    def point(self, instance: Instance, number: int) -> float:
+        """The progress that every rank saves in this checkpoint. The first to ask fixes it."""
+        points = instance.points
+        if number not in points and len(points) >= _KEPT_POINTS:
+            del points[min(points)]
+        return points.setdefault(number, float(self.progress_s[instance.row]))
+
+    def acknowledge(self, column: int, number: int, at: float) -> None:
+        instance = self.on(column)
+        if instance is None or number not in instance.points or number <= instance.acknowledged:
+            return
+        launch, progress_s = instance.launch, instance.points[number]
+        instance.acknowledged = number
+        instance.points = {n: point for n, point in instance.points.items() if n >= number}
+        self.newest[launch.job] = max((number, launch.servers), self.newest.get(launch.job, (0, 0)))
+        stores = list(self._holders(launch.job, number, launch.servers))
+        fields = {"progress_s": progress_s, "stores": stores, "number": number}
+        self._write("checkpoint_ack", instance, at, fields)
+
+    def reject(self, column: int, at: float) -> None:
+        if instance := self.on(column):
+            self._write("checkpoint_rejected", instance, at, {})
+
+    def advance(self, elapsed_s: float) -> list[Instance]:
+        """Work on at the speeds last set. Gives the instances that have finished."""
+        self.progress_s += self.speed * elapsed_s
+        finished = (self.progress_s >= self._end_s).nonzero()[0].tolist()
+        for row in finished:
+            self.progress_s[row] = max(self._end_s[row], self._by_row[row].launch.progress_s or 0.0)
+        return [self._by_row[row] for row in finished]
+
+    def set_speeds(self, server_speed: Reals) -> float:
+        """Each instance goes at its slowest server's speed. Gives the value of them all."""
+        self.speed = self._whole.copy()
+        np.minimum.at(self.speed, self.rows, server_speed)
+        return float((self.speed * self._value).sum())
+
+    def _write(self, kind: str, instance: Instance, at: float, fields: Line) -> None:
+        if self._began_at is not None:
+            t_s, launch = max(0.0, at - self._began_at), instance.launch
+            self.lines.append(
+                {"t_s": t_s, "type": kind, "job": launch.job_id, "instance": launch.token} | fields
+            )

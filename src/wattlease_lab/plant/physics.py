@@ -1,0 +1,171 @@
+"""What each server wants, draws and meters. Every array has a column for each server."""
+
+from collections import deque
+from collections.abc import Sequence
+from random import Random
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wattlease.model.site import Workload
+from wattlease_lab.plant.board import METER_AHEAD_S
+from wattlease_lab.plant.hardware import Hardware
+
+Reals = NDArray[np.float64]
+Flags = NDArray[np.bool_]
+Columns = NDArray[np.intp]
+
+_LONG_AGO = -1e12
+_INSTANT_S = 1e-9
+
+
+def _done(since_s: Reals, settle_s: float) -> Reals:
+    """How much of a straight-line move is over."""
+    done: Reals = np.minimum(1.0, np.maximum(0.0, (since_s + _INSTANT_S) / (settle_s + _INSTANT_S)))
+    return done
+
+
+def _between(one: Reals, other: Reals, share: Reals | float) -> Reals:
+    mixed: Reals = one + (other - one) * share
+    return mixed
+
+
+class Physics:
+    def __init__(self, hardware: Hardware, servers: Sequence[int]) -> None:
+        site = hardware.site
+        self._ratings = ratings = site.ratings
+        kinds = [site.type_named[site.servers[server].type] for server in servers]
+        self._idle_w = np.array([kind.idle_w for kind in kinds], float)
+        self._min_cap_w = np.array([kind.min_cap_w for kind in kinds], float)
+        self._peak_w = np.array([kind.peak_w for kind in kinds], float)
+        self._off_w = np.array([kind.off_w for kind in kinds], float)
+        self._checkpoint_w = np.array([kind.checkpoint_w for kind in kinds], float)
+        self.boot_s = [kind.boot_s for kind in kinds]
+
+        # Drawn for the whole site, so that a server is the same whichever plant stands for it.
+        total, count = len(site.servers), len(servers)
+        rng = np.random.default_rng(Random(f"{hardware.seed} hardware").getrandbits(64))
+        own = np.array(servers, np.intp)
+        self.stuck: Flags = (rng.permutation(total) < round(ratings.cap_stuck_share * total))[own]
+        self.bias: Reals = 1 + rng.uniform(-ratings.meter_bias, ratings.meter_bias, total)[own]
+
+        self._high_w, self._low_w = self._idle_w.copy(), self._idle_w.copy()
+        self._frequency, self._phase = np.zeros(count), np.zeros(count)
+        self._slowdown = np.ones(count)
+        self._want_from_w, self._want_at = self._idle_w.copy(), np.full(count, _LONG_AGO)
+        self.cap_w, self._cap_from_w = self._peak_w.copy(), self._peak_w.copy()
+        self._cap_at = np.full(count, _LONG_AGO)
+        self._wants_settle_at = self._caps_settle_at = _LONG_AGO
+
+        self.running: Flags = np.zeros(count, bool)
+        """It has a rank that is not paused."""
+        self.moving: Flags = np.zeros(count, bool)
+        """It writes or reads a checkpoint."""
+        self.off: Flags = np.zeros(count, bool)
+
+    def load(self, column: int, workload: Workload, phase: float) -> None:
+        """Give a server that is not running the job that it will run."""
+        idle_w, peak_w = self._idle_w[column], self._peak_w[column]
+        high_w, low_w = (workload.busy_w * (1 + sign * workload.swing) for sign in (1, -1))
+        self._high_w[column] = min(peak_w, max(idle_w, high_w))
+        self._low_w[column] = min(peak_w, max(idle_w, low_w))
+        self._frequency[column] = 1 / workload.swing_period_s
+        self._phase[column] = phase
+        self._slowdown[column] = workload.slowdown
+
+    def unload(self, column: int, at: float) -> None:
+        self.set_running(np.array([column]), np.array([False]), np.array([at]))
+        self._high_w[column] = self._low_w[column] = self._idle_w[column]
+
+    def set_running(self, columns: Columns, running: Flags, at: Reals) -> None:
+        changed = self.running[columns] != running
+        columns, at = columns[changed], at[changed]
+        if len(columns):
+            self._want_from_w[columns] = self._moved(columns, self._target_w(columns, at), at)
+            self._want_at[columns] = at
+            self.running[columns] = running[changed]
+            settle_at = at.max() + self._ratings.pause_settle_s
+            self._wants_settle_at = max(self._wants_settle_at, settle_at)
+
+    def set_caps(self, columns: Columns, cap_w: Reals, at: Reals) -> None:
+        cap_w = np.clip(cap_w, self._min_cap_w[columns], self._peak_w[columns])
+        new = (cap_w != self.cap_w[columns]) & ~self.stuck[columns]
+        columns, cap_w, at = columns[new], cap_w[new], at[new]
+        if len(columns):
+            from_w = self._effective_cap_w(columns, at)
+            most_w = np.maximum(cap_w, self._high_w[columns] + self._checkpoint_w[columns])
+            self._cap_from_w[columns] = np.minimum(from_w, most_w)
+            self.cap_w[columns] = cap_w
+            self._cap_at[columns] = at
+            self._caps_settle_at = max(self._caps_settle_at, at.max() + self._ratings.cap_settle_s)
+
+    def reset(self, column: int) -> None:
+        """Forget a server's cap and whatever it was still winding down from."""
+        self.cap_w[column] = self._peak_w[column]
+        self._cap_at[column] = self._want_at[column] = _LONG_AGO
+        self.moving[column] = False
+
+    def _target_w(self, columns: Columns | slice, at: Reals | float) -> Reals:
+        turns = at * self._frequency[columns] + self._phase[columns]
+        high = turns - np.floor(turns) < 0.5
+        busy_w = np.where(high, self._high_w[columns], self._low_w[columns])
+        return np.where(self.running[columns], busy_w, self._idle_w[columns])
+
+    def _moved(self, columns: Columns | slice, target_w: Reals, at: Reals | float) -> Reals:
+        left = 1 - _done(at - self._want_at[columns], self._ratings.pause_settle_s)
+        return _between(target_w, self._want_from_w[columns], left)
+
+    def _effective_cap_w(self, columns: Columns | slice, at: Reals | float) -> Reals:
+        left = 1 - _done(at - self._cap_at[columns], self._ratings.cap_settle_s)
+        return _between(self.cap_w[columns], self._cap_from_w[columns], left)
+
+    def span_w(self, pauses: Flags) -> tuple[Reals, Reals]:
+        """The least that each server's peak can be made, by a pause or a cap, and the most."""
+        capped_w = np.where(self.stuck, self._high_w, np.minimum(self._high_w, self._min_cap_w))
+        return np.where(pauses, self._idle_w, capped_w), self._high_w.copy()
+
+    def evaluate(self, now: float) -> tuple[Reals, Reals]:
+        """Each server's draw and speed."""
+        every = slice(None)
+        want_w = self._target_w(every, now)
+        if now < self._wants_settle_at:
+            want_w = self._moved(every, want_w, now)
+        want_w = np.minimum(want_w + self._checkpoint_w * self.moving, self._peak_w)
+        cap_w = self._effective_cap_w(every, now) if now < self._caps_settle_at else self.cap_w
+        draw_w = np.minimum(want_w, cap_w)
+        speed = (self.running & ~self.moving).astype(float)
+        capped = (draw_w < want_w).nonzero()[0]
+        if len(capped):
+            idle_w = self._idle_w[capped]
+            share = (draw_w[capped] - idle_w) / (want_w[capped] - idle_w)
+            speed[capped] *= share ** self._slowdown[capped]
+        np.copyto(draw_w, self._off_w, where=self.off)
+        return draw_w, speed
+
+
+class Meters:
+    """Shows past draws, taken as straight between steps."""
+
+    def __init__(self, lag_s: float, bias: Reals) -> None:
+        self._lag_s = lag_s
+        self._bias = bias
+        self._past: deque[tuple[float, Reals]] = deque()
+
+    def show(self, now: float, draw_w: Reals) -> tuple[Reals, Reals]:
+        """What the meters show now, less their noise, and how fast that changes."""
+        past, then = self._past, now - self._lag_s
+        past.append((now, draw_w * self._bias))
+        while len(past) > 1 and past[1][0] <= then:
+            past.popleft()
+        shown_w = self._at(then)
+        return shown_w, (self._at(then + METER_AHEAD_S) - shown_w) / METER_AHEAD_S
+
+    def _at(self, then: float) -> Reals:
+        before_at, before_w = self._past[0]
+        for after_at, after_w in self._past:
+            if after_at > then:
+                if after_at == before_at:
+                    break
+                return _between(before_w, after_w, (then - before_at) / (after_at - before_at))
+            before_at, before_w = after_at, after_w
+        return before_w

@@ -1,0 +1,365 @@
+"""The simulated site. It has no clock: each step takes the servers' commands and gives a sample."""
+
+from collections.abc import Collection, Iterable
+from random import Random
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wattlease.model.jobs import StopReason
+from wattlease_lab.plant import board as at
+from wattlease_lab.plant.board import Board, Launch
+from wattlease_lab.plant.files import shard_bytes
+from wattlease_lab.plant.hardware import Hardware, Running
+from wattlease_lab.plant.instances import Holders, Instance, Instances
+from wattlease_lab.plant.physics import Columns, Flags, Meters, Physics, Reals
+from wattlease_lab.plant.record import Line, Sample, meter_header
+from wattlease_lab.plant.server import describe, launch_of
+
+Scalar = TypeVar("Scalar", bound=np.generic)
+
+_VALUE_MASK = np.uint64((1 << at.VALUE_BITS) - 1)
+
+
+class Plant:
+    """Stands for the servers of `halls`. Callers name a server by its index in the site."""
+
+    def __init__(
+        self,
+        board: Board,
+        hardware: Hardware,
+        running: Iterable[Running],
+        holders: Holders,
+        now: float,
+        halls: Collection[str] | None = None,
+    ) -> None:
+        site, count = hardware.site, board.count
+        self._board, self._hardware = board, hardware
+        self._servers = hardware.shape(halls).servers
+        if len(self._servers) != count:
+            raise ValueError("the board was made for other halls")
+        self._server_array = np.array(self._servers, np.intp)
+        hall_number = {hall: number for number, hall in enumerate(site.halls)}
+        self._hall = np.array([hall_number[site.servers[n].hall] for n in self._servers], np.intp)
+        self._words = np.asarray(board.all_words).reshape(at.WORDS, count)
+        self._reals = np.asarray(board.all_reals).reshape(at.REALS, count)
+        self.physics = Physics(hardware, self._servers)
+        self._meters = Meters(site.ratings.meter_lag_s, self.physics.bias)
+        self._instances = Instances([site.servers[n].name for n in self._servers], holders)
+        self._occupied, self._paused = np.zeros(count, bool), np.zeros(count, bool)
+        self._pausable, self._unheld = np.ones(count, bool), np.ones(count)
+        self._mid_step = np.zeros(count, bool)
+        """Its rank cannot pause until the next safe point."""
+        self._unregistered: dict[int, float] = {}
+        """By column: when its load ends."""
+        self._launches = [0] * count
+        self._unseen: list[int] = []
+        self._unpowered: set[int] = set()
+        self._boots: dict[int, float] = {}
+        self._changes: list[tuple[int, bool]] = []
+        self._before = self._now = self._began_at = now
+        self._begun = False
+        self._draw_w = np.zeros(count)
+        self.header = meter_header(len(site.halls))
+        for job in running:
+            if board.has(job.servers[0]):
+                self._adopt(job)
+        self.physics.running[:] = self._occupied
+        self._load_unregistered()
+        self._commands = self._words[: at.COMMANDS].copy()
+        self.step(now)
+
+    def _adopt(self, job: Running) -> None:
+        spec = job.spec
+        size = shard_bytes(spec, self._hardware.byte_scale)
+        self._instances.seed_checkpoint(job.number, spec.servers)
+        phase = self._phase(job.number)
+        for rank, server in enumerate(job.servers):
+            column = self._board.column(server)
+            named = job.number, job.id
+            launch = launch_of(spec, named, job.token, rank, job.progress_s, self._now)
+            describe(self._board, column, launch, size)
+            self._words[at.LAUNCHES, column] = self._launches[column] = 1
+            self._unseen.append(column)
+            self._occupy(column, launch, job.progress_s, phase)
+        if instance := self._instances.on(column):
+            instance.to_safe_point_s *= Random(f"{self._hardware.seed} step {job.number}").random()
+
+    def _load_unregistered(self) -> None:
+        for number, load in enumerate(self._hardware.unregistered, 1):
+            workload = self._hardware.site.workload_named[load.workload]
+            for column in map(self._board.column, filter(self._board.has, load.servers)):
+                self.physics.load(column, workload, self._phase(-number))
+                self.physics.running[column] = True
+                self._unregistered[column] = load.until_s
+
+    def begin(self, now: float) -> None:
+        """Make this time 0, and start the history with the jobs that run."""
+        self._began_at, self._begun = now, True
+        self._instances.begin(now)
+
+    def step(self, now: float) -> Sample:
+        self._before, self._now = self._now, max(now, self._now)
+        for instance in self._instances.advance(self._now - self._before):
+            for column in sorted(instance.columns):
+                self._vacate(column, "done", self._now)
+                self._words[at.EXIT, column] = 1
+        self._take_commands()
+        for instance in self._instances.stepping.values():
+            self._follow_steps(instance)
+        if self._unregistered and self._begun:
+            self._end_unregistered()
+        if self._boots:
+            self._finish_boots()
+        self._draw_w, speed = self.physics.evaluate(self._now)
+        work_rate = self._instances.set_speeds(speed * self._unheld)
+        self._publish()
+        halls_w = np.bincount(self._hall, self._draw_w, len(self._hardware.site.halls)).tolist()
+        paused = int(np.count_nonzero(self._paused))
+        return Sample(
+            t_s=self._now - self._began_at,
+            site_w=sum(halls_w),
+            work_rate=work_rate,
+            work_full=self._instances.work_full,
+            paused_servers=paused,
+            paused_unpausable=paused and int(np.count_nonzero(self._paused & ~self._pausable)),
+            off_servers=int(np.count_nonzero(self.physics.off)),
+            halls_w=halls_w,
+        )
+
+    def _publish(self) -> None:
+        board, instances = self._board, self._instances
+        turn = 1 - board.turn[0]
+        readings = self._reals[at.READINGS[turn] :]
+        readings[at.METER], readings[at.METER_SLOPE] = self._meters.show(self._now, self._draw_w)
+        readings[at.PROGRESS] = instances.progress_s[instances.rows]
+        readings[at.SPEED] = instances.speed[instances.rows]
+        board.stepped_at[turn] = self._now
+        board.turn[0] = turn
+        while self._unseen:
+            column = self._unseen.pop()
+            board.words[at.SEEN][column] = self._launches[column]
+
+    def _take_commands(self) -> None:
+        commands = self._words[: at.COMMANDS].copy()
+        changed = commands != self._commands
+        self._commands = commands
+        if not changed.any():
+            return
+        columns = [row.nonzero()[0] for row in changed]
+        for column in columns[at.REJECTIONS].tolist():
+            self._instances.reject(column, self._before)
+        for column in columns[at.ACKNOWLEDGED].tolist():
+            when = self._within_step(self._board.reals[at.ACKNOWLEDGED_AT][column])
+            self._instances.acknowledge(column, int(commands[at.ACKNOWLEDGED, column]), when)
+        relaunched = changed[at.LAUNCHES] | changed[at.STOPS]
+        self._follow_launches(relaunched.nonzero()[0].tolist())
+        self._follow_pauses((changed[at.PAUSE] | changed[at.MOVING] | relaunched).nonzero()[0])
+        saves = changed[at.SAVE] | relaunched | (changed[at.PAUSE] & (commands[at.SAVE] > 0))
+        for column in saves.nonzero()[0].tolist():
+            self._follow_save(column)
+        capped = columns[at.CAP][self._words[at.STATE, columns[at.CAP]] == at.UP]
+        cap_w = (commands[at.CAP, capped] & _VALUE_MASK) / at.CAP_STEPS_PER_W
+        self.physics.set_caps(capped, cap_w, self._times(at.CAP, capped))
+        for column in columns[at.SHUT_DOWN].tolist():
+            self._power_off(column, self._now)
+        for column in columns[at.TURN_ON].tolist():
+            self._boot(column, float(self._times(at.TURN_ON, np.array([column]))[0]))
+
+    def _within_step(self, when: float) -> float:
+        """A command that was not there at the last step cannot change what that step showed."""
+        return min(self._now, max(self._before, when))
+
+    def _times(self, row: int, columns: Columns) -> Reals:
+        ticks = self._commands[row, columns] >> np.uint64(at.VALUE_BITS)
+        times: Reals = self._board.epoch + ticks / at.TICKS_PER_S
+        return times.clip(self._before, self._now)
+
+    def _follow_launches(self, columns: list[int]) -> None:
+        """In the order in which they happened, so that a stop and the next start do not cross."""
+        steps: list[tuple[float, int, int, bool]] = []
+        for column in columns:
+            known = self._launches[column]
+            launches, stops = self._commands[[at.LAUNCHES, at.STOPS], column].tolist()
+            if launches - known >= at.KEPT_LAUNCHES:
+                raise RuntimeError("a server launched more ranks between steps than are kept")
+            for number in range(known, launches + 1):
+                if number > known:
+                    steps.append((self._board.launch(column, number).at, column, number, False))
+                ended = number <= stops or number < launches
+                if ended and (number > known or self._occupied[column]):
+                    steps.append((self._board.ending(column, number).at, column, number, True))
+        for when, column, number, is_stop in sorted(steps):
+            (self._stop if is_stop else self._launch)(column, number, self._within_step(when))
+
+    def _launch(self, column: int, number: int, when: float) -> None:
+        launch = self._board.launch(column, number)
+        self._launches[column] = number
+        self._unseen.append(column)
+        self._words[[at.EXIT, at.HELD, at.SAVED], column] = 0
+        if self._words[at.STATE, column] != at.UP or number <= self._words[at.LOST, column]:
+            self._words[at.LOST, column] = number
+        elif launch.progress_s is None:
+            self._words[at.EXIT, column] = 2
+        else:
+            self._occupy(column, launch, launch.progress_s, self._phase(launch.job))
+            self.physics.set_running(np.array([column]), np.array([True]), np.array([when]))
+
+    def _phase(self, job: int) -> float:
+        return Random(f"{self._hardware.seed} phase {job}").random()
+
+    def _occupy(self, column: int, launch: Launch, progress_s: float, phase: float) -> None:
+        self._occupied[column], self._pausable[column] = True, launch.pausable
+        self._mid_step[column] = launch.steps
+        self._unregistered.pop(column, None)
+        self.physics.load(column, self._hardware.site.workload_named[launch.workload], phase)
+        self._instances.join(column, launch, progress_s, self._within_step(launch.at))
+
+    def _stop(self, column: int, number: int, when: float) -> None:
+        ending = self._board.ending(column, number)
+        self._instances.acknowledge(column, ending.acknowledged, when)
+        self._vacate(column, ending.why, when)
+
+    def _vacate(self, column: int, why: StopReason, when: float) -> None:
+        self._instances.leave(column, why, when)
+        self.physics.unload(column, when)
+        self._unregistered.pop(column, None)
+        self._occupied[column] = self._paused[column] = False
+        self._unheld[column] = 1.0
+        self._words[[at.HELD, at.STOPPED], column] = 0
+
+    def _end_unregistered(self) -> None:
+        for column, until_s in list(self._unregistered.items()):
+            if self._now - self._began_at >= until_s:
+                self._vacate(column, "done", self._now)
+
+    def _follow_steps(self, instance: Instance) -> None:
+        """At a safe point one rank's pause or hold binds the gang, and a pause comes first."""
+        launch, columns = instance.launch, sorted(instance.columns)
+        if instance.to_safe_point_s > 0:
+            if not self._paused[columns].any():
+                instance.to_safe_point_s -= self._now - self._before
+            if instance.to_safe_point_s > 0:
+                return
+        if self._mid_step[columns].any():
+            self._mid_step[columns] = False
+            self._follow_pauses(np.array(columns), self._now + instance.to_safe_point_s)
+        if self._paused[columns].any():
+            return
+        for column in columns:
+            self._follow_save(column, at_safe_point=True)
+        if self._unheld[columns].all():
+            instance.to_safe_point_s += launch.step_s
+            self._mid_step[columns] = launch.steps
+
+    def _follow_pauses(self, columns: Columns, not_before: float = -np.inf) -> None:
+        if not len(columns):
+            return
+        occupied = self._occupied[columns]
+        asked = self._commands[at.PAUSE, columns] & np.uint64(1) == 1
+        paused = occupied & asked & ~self._mid_step[columns]
+        self._paused[columns] = self._words[at.STOPPED, columns] = paused
+        busy = occupied | np.array([column in self._unregistered for column in columns.tolist()])
+        when = np.maximum(self._times(at.PAUSE, columns), not_before)
+        self.physics.set_running(columns, busy & ~paused, when)
+        up = self._words[at.STATE, columns] == at.UP
+        self.physics.moving[columns] = (self._commands[at.MOVING, columns] == 1) & up & ~paused
+
+    def _follow_save(self, column: int, at_safe_point: bool = False) -> None:
+        number, hold = divmod(int(self._commands[at.SAVE, column]), 2)
+        words = self._board.words
+        if not number:
+            words[at.HELD][column] = 0
+            self._unheld[column] = 1.0
+        elif not self._paused[column] and (instance := self._instances.on(column)):
+            if instance.launch.step_s and not at_safe_point and number not in instance.points:
+                return
+            self._reals[at.SAVED_PROGRESS, column] = self._instances.point(instance, number)
+            words[at.SAVED][column] = number
+            words[at.HELD][column] = number * hold
+            self._unheld[column] = 1.0 - hold
+
+    def _power_off(self, column: int, when: float) -> None:
+        was_up = self._words[at.STATE, column] == at.UP
+        self._vacate(column, "crashed", when)
+        self.physics.reset(column)
+        self.physics.off[column] = True
+        self._boots.pop(column, None)
+        self._words[at.LOST, column] = self._words[at.LAUNCHES, column]
+        self._words[at.STATE, column] = at.OFF
+        if was_up:
+            self._changes.append((self._servers[column], False))
+
+    def _boot(self, column: int, when: float) -> None:
+        if self.physics.off[column] and column not in self._unpowered:
+            self.physics.off[column] = False
+            self._words[at.STATE, column] = at.BOOTING
+            self._boots[column] = when + self.physics.boot_s[column]
+
+    def _finish_boots(self) -> None:
+        for column in [column for column, up_at in self._boots.items() if up_at <= self._now]:
+            del self._boots[column]
+            self._reals[at.WATCHDOG, column] = self._words[at.MOVING, column] = 0
+            self._words[at.BOOTS, column] += 1
+            self._words[at.STATE, column] = at.UP
+            self._changes.append((self._servers[column], True))
+
+    def crash(self, server: int, now: float) -> None:
+        """The server loses power, and stays off until `restore_power`."""
+        column = self._board.column(server)
+        if (self._words[: at.COMMANDS, column] != self._commands[:, column]).any():
+            self.step(now)  # What it did while it had power did happen.
+        self._unpowered.add(column)
+        self._power_off(column, max(now, self._now))
+
+    def restore_power(self, server: int, now: float) -> None:
+        column = self._board.column(server)
+        self._unpowered.discard(column)
+        self._boot(column, now)
+
+    def set_cut(self, server: int, cut: bool) -> None:
+        self._words[at.CUT, self._board.column(server)] = cut
+
+    def agent_died(self, server: int) -> None:
+        """Its transfers died with it."""
+        self._words[at.MOVING, self._board.column(server)] = 0
+
+    def take_lines(self) -> list[Line]:
+        lines, self._instances.lines = self._instances.lines, []
+        return lines
+
+    def take_changes(self) -> list[tuple[int, bool]]:
+        """Servers that have gone off (False) or finished booting (True)."""
+        changes, self._changes = self._changes, []
+        return changes
+
+    def draws(self) -> Reals:
+        """True watts by index in the site; 0 for another plant's servers."""
+        return self._by_site_index(self._draw_w)
+
+    def span_w(self) -> tuple[Reals, Reals]:
+        """The least that each server's peak can be made within seconds, and the most."""
+        freezes = self._occupied & self._pausable & (self._words[at.STEPS] == 0)
+        least_w, most_w = self.physics.span_w(freezes)
+        return self._by_site_index(least_w), self._by_site_index(most_w)
+
+    def unregistered(self) -> set[int]:
+        """The servers that are busy with no job."""
+        return {self._servers[column] for column in self._unregistered}
+
+    def stuck(self) -> Flags:
+        return self._by_site_index(self.physics.stuck)
+
+    def ignored_caps(self) -> NDArray[np.uint64]:
+        """How many cap commands each server has ignored so far."""
+        return self._by_site_index(self._words[at.IGNORED])
+
+    def _by_site_index(self, own: NDArray[Scalar]) -> NDArray[Scalar]:
+        every = np.zeros(len(self._hardware.site.servers), own.dtype)
+        every[self._server_array] = own
+        return every
+
+    def unfinished(self) -> dict[int, tuple[int, int]]:
+        """By job number: its newest acknowledged checkpoint, and how many ranks it has."""
+        return dict(self._instances.newest)

@@ -1,0 +1,226 @@
+"""A simulated server, as its agent and its guard see it."""
+
+import math
+from collections.abc import Callable
+from random import Random
+
+from wattlease.model.jobs import JobSpec, StopReason
+from wattlease.model.ports import DeviceError, Rank, Snapshot
+from wattlease.model.tasks import Start
+from wattlease_lab.plant import board as at
+from wattlease_lab.plant.board import Board, Ending, Launch
+from wattlease_lab.plant.files import Files, progress_in, shard_bytes, shard_content
+from wattlease_lab.plant.hardware import STEP_VARIABLE, WORK_VARIABLE
+
+RESTORE_FOLDER = "restore"
+SAVE_FOLDER = "save"
+_MOST_CAP_STEPS = (1 << at.VALUE_BITS) - 1
+
+
+def _number(env: dict[str, str], name: str, default: float) -> float:
+    try:
+        return float(env.get(name, default))
+    except ValueError:
+        return default
+
+
+def launch_of(
+    spec: JobSpec, job: tuple[int, str], token: int, rank: int, progress_s: float | None, now: float
+) -> Launch:
+    """`job` is its number and its id."""
+    step_s = max(0.0, _number(spec.env, STEP_VARIABLE, 0.0))
+    return Launch(
+        now,
+        *job,
+        token,
+        rank,
+        servers=spec.servers,
+        workload=spec.workload,
+        weight=spec.weight,
+        pausable=spec.pause != "never",
+        progress_s=progress_s,
+        end_s=_number(spec.env, WORK_VARIABLE, math.inf),
+        step_s=step_s,
+        steps=spec.pause == "step" and step_s > 0,
+    )
+
+
+def describe(board: Board, column: int, launch: Launch, size: int) -> None:
+    """Write what `scan` will find, while it still finds nothing."""
+    words = board.words
+    words[at.TOKEN][column] = launch.token
+    words[at.JOB][column] = launch.job
+    words[at.RANK][column] = launch.rank
+    words[at.PAUSABLE][column] = launch.pausable
+    words[at.STEPS][column] = launch.steps
+    words[at.SHARD_BYTES][column] = size
+    words[at.PAUSE][column] = words[at.SAVE][column] = words[at.ACKNOWLEDGED][column] = 0
+    board.reals[at.LAUNCH_PROGRESS][column] = launch.progress_s or 0.0
+
+
+class PlantServer:
+    """Its `Power`, `Runner` and `Watchdog`. `clock` is the one that the plant is stepped by."""
+
+    __slots__ = ("_board", "_clock", "_column", "_files", "_rng", "_written")
+
+    def __init__(
+        self, board: Board, server: int, clock: Callable[[], float], rng: Random, files: Files
+    ) -> None:
+        self._board = board
+        self._column = board.column(server)
+        self._clock = clock
+        self._rng = rng
+        self._files = files
+        self._written: tuple[int, int, Snapshot] | None = None
+
+    @property
+    def boot(self) -> int:
+        """Differs after each time that the server has been off."""
+        return self._board.words[at.BOOTS][self._column] + 1
+
+    def _get(self, row: int) -> int:
+        return self._board.words[row][self._column]
+
+    def _set(self, row: int, word: int) -> None:
+        self._board.words[row][self._column] = word
+
+    def _command(self, row: int, value: int) -> None:
+        self._set(row, self._board.stamp(self._clock(), value))
+
+    def _occupant(self) -> int:
+        """Which of this server's launches is still here; 0 if none is."""
+        words, column = self._board.words, self._column
+        launches = words[at.LAUNCHES][column]
+        here = launches > words[at.STOPS][column] and launches > words[at.LOST][column]
+        return launches if here else 0
+
+    def _reading(self, row: int, reach_s: float) -> float:
+        # The clock comes first: a reader frozen in here must not run far along a newer line.
+        now, board = self._clock(), self._board
+        turn = board.turn[0]
+        row += at.READINGS[turn]
+        since_s = now - board.stepped_at[turn]
+        since_s = 0.0 if since_s < 0 else reach_s if since_s > reach_s else since_s
+        return board.reals[row][self._column] + board.reals[row + 1][self._column] * since_s
+
+    def set_cap(self, cap_w: float) -> None:
+        if not 0 < cap_w < math.inf:
+            raise DeviceError(f"{cap_w} W is not a cap")
+        if self._rng.random() >= self._board.cap_fail_rate:
+            self._command(at.CAP, min(math.ceil(cap_w * at.CAP_STEPS_PER_W), _MOST_CAP_STEPS))
+        else:
+            self._set(at.IGNORED, self._get(at.IGNORED) + 1)
+
+    def read_w(self) -> float:
+        noise = self._rng.gauss(1.0, self._board.meter_noise)
+        return self._reading(at.METER, at.METER_AHEAD_S) * noise
+
+    def shut_down(self) -> None:
+        self._command(at.SHUT_DOWN, 1)
+
+    def write(self, attended_until: float) -> None:
+        self._board.reals[at.WATCHDOG][self._column] = attended_until
+
+    def read(self) -> float:
+        return self._board.reals[at.WATCHDOG][self._column]
+
+    def scan(self) -> Rank | None:
+        occupant = self._occupant()
+        if not occupant:
+            return None
+        words, column = self._board.words, self._column
+        if words[at.SEEN][column] == occupant:
+            progress_s = self._reading(at.PROGRESS, math.inf)
+            ended = words[at.EXIT][column]
+            held = words[at.HELD][column]
+            if held and words[at.SAVE][column] == 0:
+                held = 0
+        else:
+            progress_s, ended, held = self._board.reals[at.LAUNCH_PROGRESS][column], 0, 0
+        paused = words[at.PAUSE][column] & 1 == 1
+        return Rank(
+            words[at.TOKEN][column],
+            words[at.JOB][column],
+            words[at.RANK][column],
+            words[at.PAUSABLE][column] == 1,
+            paused,
+            paused and words[at.STEPS][column] == 1 and not words[at.STOPPED][column],
+            held,
+            progress_s,
+            ended - 1 if ended else None,
+        )
+
+    def restore_folder(self, start: Start) -> str:
+        return self._files.empty(RESTORE_FOLDER)
+
+    def launch(self, start: Start) -> None:
+        if self._occupant():
+            raise RuntimeError(f"job {start.job_id} was launched on a server that has a rank")
+        spec = start.spec
+        progress_s: float | None = 0.0
+        if start.shard is not None:
+            progress_s = progress_in(self._files.read(RESTORE_FOLDER), start.job, start.rank)
+        job = start.job, start.job_id
+        launch = launch_of(spec, job, start.token, start.rank, progress_s, self._clock())
+        number = self._get(at.LAUNCHES) + 1
+        describe(self._board, self._column, launch, shard_bytes(spec, self._board.byte_scale))
+        self._board.put_launch(self._column, number, launch)
+        self._set(at.LAUNCHES, number)
+
+    @property
+    def paused(self) -> bool:
+        return self._get(at.PAUSE) & 1 == 1 and self._occupant() > 0
+
+    def pause(self) -> None:
+        if self._occupant() and not self.paused:
+            self._command(at.PAUSE, 1)
+
+    def resume(self) -> None:
+        if self.paused:
+            self._command(at.PAUSE, 0)
+
+    def save(self, number: int, hold: bool) -> None:
+        if self._occupant():
+            self._set(at.SAVE, number << 1 | hold)
+
+    def snapshot(self, number: int) -> Snapshot | None:
+        occupant = self._occupant()
+        asked = occupant and self._get(at.SAVE) >> 1 == number
+        if not asked or self._get(at.SEEN) != occupant or self._get(at.SAVED) != number:
+            return None
+        if self._written is None or self._written[:2] != (occupant, number):
+            if self.paused:
+                return None
+            progress_s = self._board.reals[at.SAVED_PROGRESS][self._column]
+            job, rank, size = self._get(at.JOB), self._get(at.RANK), self._get(at.SHARD_BYTES)
+            folder = self._files.write(SAVE_FOLDER, shard_content(job, rank, progress_s, size))
+            self._written = occupant, number, Snapshot(folder, progress_s)
+        return self._written[2]
+
+    def release(self) -> None:
+        self._set(at.SAVE, 0)
+
+    def acknowledge(self, number: int) -> None:
+        if self._occupant() and number > self._get(at.ACKNOWLEDGED):
+            self._board.reals[at.ACKNOWLEDGED_AT][self._column] = self._clock()
+            self._set(at.ACKNOWLEDGED, number)
+
+    def stop(self, why: StopReason) -> None:
+        if occupant := self._occupant():
+            ending = Ending(self._clock(), why, self._get(at.ACKNOWLEDGED))
+            self._board.put_ending(self._column, occupant, ending)
+            self._set(at.STOPS, occupant)
+
+    def log(self, job: int) -> str:
+        rank = self.scan()
+        if rank is None or rank.job != job:
+            return ""
+        return f"simulated rank {rank.rank}: {rank.progress_s:.1f} s of work done\n"
+
+    def set_moving(self, moving: bool) -> None:
+        """Say whether a checkpoint is being written or read here."""
+        self._set(at.MOVING, moving)
+
+    def note_rejection(self) -> None:
+        """Say that a store refused this rank's token."""
+        self._set(at.REJECTIONS, self._get(at.REJECTIONS) + 1)

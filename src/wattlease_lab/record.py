@@ -1,0 +1,269 @@
+"""What a drill leaves behind: the plant's meter, and the history that its witnesses wrote."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, Self, TypeVar, get_args
+
+import msgspec
+import numpy as np
+from msgspec import UNSET, Struct, UnsetType
+from numpy.typing import NDArray
+
+from wattlease.model.jobs import StopReason
+
+METER_FILE = "meter.csv"
+HISTORY_FILE = "history.jsonl"
+METER_COLUMNS = (
+    "t_s",
+    "site_w",
+    "work_rate",
+    "work_full",
+    "paused_servers",
+    "paused_unpausable",
+    "off_servers",
+)
+
+STANDBY_S = 10.0
+RECOVERED_SHARE = 0.99
+
+Floats = NDArray[np.float64]
+
+
+class RecordError(Exception):
+    """A record cannot be read."""
+
+
+class _Line(Struct, tag_field="type", omit_defaults=True):
+    t_s: float
+
+
+class EventSent(_Line, tag="event_sent"):
+    id: str
+    start_s: float
+    deadline_s: float
+    hold_s: float
+    hall: int | None
+    drop_mw: float | None = None
+    limit_mw: float | None = None
+
+
+class EventAnswer(_Line, tag="event_answer"):
+    id: str
+    result: Literal["accepted", "refused"]
+    baseline_mw: float
+    target_mw: float | None = None
+    feasible_mw: float | None = None
+    reason: str | None = None
+
+
+class EventCancelled(_Line, tag="event_cancelled"):
+    id: str
+
+
+class StatusRead(_Line, tag="status_read"):
+    sent_s: float
+    event_ids: list[str]
+    controller: str | UnsetType = UNSET
+    """Who was asked."""
+
+
+class Fault(_Line, tag="fault"):
+    kind: str
+    target: str
+    names: list[str]
+    phase: Literal["begin", "end"]
+
+
+class InstanceStart(_Line, tag="instance_start"):
+    job: str | int
+    instance: int
+    progress_s: float
+    pausable: bool
+    value: float | UnsetType = UNSET
+    """The job's value a second at full speed."""
+
+
+class InstanceStop(_Line, tag="instance_stop"):
+    job: str | int
+    instance: int
+    progress_s: float
+    why: StopReason
+    servers: list[str] = []
+    """Those that ran its ranks."""
+
+
+class CheckpointAck(_Line, tag="checkpoint_ack"):
+    job: str | int
+    instance: int
+    progress_s: float
+    stores: list[str]
+    number: int | UnsetType = UNSET
+
+
+class CheckpointRejected(_Line, tag="checkpoint_rejected"):
+    job: str | int
+    instance: int
+
+
+class CopiesAudit(_Line, tag="copies_audit"):
+    lost: int
+    single: int
+
+
+class LeaseAudit(_Line, tag="lease_audit"):
+    """The servers that faults have kept from any lease for longer than the stated time."""
+
+    leaseless: int
+    stuck: int
+    over: int
+    """How many draw above their safe cap with no failure of the hardware to explain it."""
+    examples: list[str] = []
+
+
+class ProcessExit(_Line, tag="process_exit"):
+    """A process of the cluster ended, and no fault was the cause."""
+
+    name: str
+    exit_code: int
+
+
+class RequestFailed(_Line, tag="request_failed"):
+    """The API gave an error for an event, a cancel or a job."""
+
+    id: str
+    code: str
+    message: str
+
+
+Line = (
+    EventSent
+    | EventAnswer
+    | EventCancelled
+    | StatusRead
+    | Fault
+    | InstanceStart
+    | InstanceStop
+    | CheckpointAck
+    | CheckpointRejected
+    | CopiesAudit
+    | LeaseAudit
+    | ProcessExit
+    | RequestFailed
+)
+SomeLine = TypeVar("SomeLine", bound=_Line)
+_KNOWN_TYPES = {kind.__struct_config__.tag for kind in get_args(Line)}
+
+
+def parse_line(fields: dict[str, Any]) -> Line:
+    line: Line = msgspec.convert(fields, Line)
+    return line
+
+
+def merge(*witnesses: Iterable[Line]) -> list[Line]:
+    """One history in time order. Lines with equal times keep their witness's order."""
+    return sorted((line for lines in witnesses for line in lines), key=lambda line: line.t_s)
+
+
+@dataclass(frozen=True)
+class Meter:
+    """One row a sample: `METER_COLUMNS`, and then each hall's watts."""
+
+    rows: Floats
+
+    @classmethod
+    def from_rows(cls, rows: Sequence[Sequence[float]]) -> Self:
+        return cls(np.array(rows, dtype=np.float64))
+
+    @property
+    def t_s(self) -> Floats:
+        return self.column("t_s")
+
+    @property
+    def halls(self) -> int:
+        return int(self.rows.shape[1]) - len(METER_COLUMNS)
+
+    @property
+    def work_share(self) -> Floats:
+        full = self.column("work_full")
+        share: Floats = np.divide(
+            self.column("work_rate"), full, out=np.ones_like(full), where=full > 0
+        )
+        return share
+
+    @property
+    def standby_loss(self) -> float | None:
+        shares = self.between(0, STANDBY_S).work_share
+        return 1 - float(np.median(shares)) if len(shares) else None
+
+    def recovery_s(self, end_s: float) -> float | None:
+        """How long after a window's end the work was back. None if it never was."""
+        after = self.between(end_s, np.inf)
+        back_s = after.t_s[after.work_share >= RECOVERED_SHARE]
+        return float(back_s[0]) - end_s if len(back_s) else None
+
+    def column(self, name: str) -> Floats:
+        return self.rows[:, METER_COLUMNS.index(name)]
+
+    def power_w(self, hall: int | None = None) -> Floats:
+        return self.column("site_w") if hall is None else self.rows[:, len(METER_COLUMNS) + hall]
+
+    def between(self, from_s: float, to_s: float) -> "Meter":
+        """The samples from one time to another, both included."""
+        return Meter(self.rows[bisect_left(self.t_s, from_s) : bisect_right(self.t_s, to_s)])
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+
+@dataclass(frozen=True)
+class Record:
+    meter: Meter
+    history: list[Line]
+
+    def lines(self, kind: type[SomeLine]) -> list[SomeLine]:
+        return [line for line in self.history if isinstance(line, kind)]
+
+
+def meter_header(halls: int) -> list[str]:
+    return [*METER_COLUMNS, *(f"hall{hall}_w" for hall in range(halls))]
+
+
+def write_record(record: Record, folder: Path) -> None:
+    header = ",".join(meter_header(record.meter.halls))
+    np.savetxt(folder / METER_FILE, record.meter.rows, "%.10g", ",", header=header, comments="")
+    write_history(record.history, folder)
+
+
+def write_history(history: list[Line], folder: Path) -> None:
+    (folder / HISTORY_FILE).write_bytes(msgspec.json.Encoder().encode_lines(history))
+
+
+def read_record(folder: Path) -> Record:
+    """Columns and line types that this version does not know are left out."""
+    return Record(read_meter(folder / METER_FILE), read_history(folder / HISTORY_FILE))
+
+
+def read_meter(path: Path) -> Meter:
+    try:
+        header, *samples = path.read_text(encoding="utf-8").splitlines()
+        names = header.split(",")
+        halls = sum(f"hall{hall}_w" in names for hall in range(len(names)))
+        wanted = meter_header(halls)
+        if missing := [name for name in wanted if name not in names]:
+            raise ValueError(f"no column {missing[0]}")
+        if not samples:
+            raise ValueError("no samples")
+        columns = [names.index(name) for name in wanted]
+        return Meter(np.loadtxt(samples, delimiter=",", usecols=columns, ndmin=2))
+    except (OSError, ValueError) as error:
+        raise RecordError(f"{path}: {error}") from error
+
+
+def read_history(path: Path) -> list[Line]:
+    try:
+        objects = msgspec.json.Decoder(dict[str, Any]).decode_lines(path.read_bytes())
+        return [parse_line(fields) for fields in objects if fields.get("type") in _KNOWN_TYPES]
+    except (OSError, msgspec.DecodeError) as error:
+        raise RecordError(f"{path}: {error}") from error

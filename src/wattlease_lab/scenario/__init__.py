@@ -1,0 +1,1 @@
+"""A simulated site, its jobs, and the events and faults that it meets."""

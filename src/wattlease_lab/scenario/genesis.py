@@ -1,0 +1,189 @@
+"""A scenario's site at its beginning: the servers, the running jobs and their checkpoints."""
+
+from collections.abc import Callable, Iterator
+from datetime import datetime, timedelta
+from itertools import groupby
+from math import inf
+from random import Random
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from wattlease.ledger.records import Job, State
+from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
+from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
+from wattlease.model.timing import Ratings
+from wattlease_lab.plant.files import first_content, shard_bytes
+from wattlease_lab.plant.hardware import (
+    FIRST_CHECKPOINT,
+    STEP_VARIABLE,
+    WORK_VARIABLE,
+    Hardware,
+    Running,
+    Unregistered,
+)
+from wattlease_lab.scenario.placement import place, spread
+from wattlease_lab.scenario.schema import JobGroup, Scenario
+
+Put = Callable[[ShardKey, int, bytes, tuple[str, ...]], Shard]
+"""Writes a shard's one file, given with its token, to the disks of these stores."""
+
+
+class Arrival(Struct, frozen=True):
+    id: str
+    at_s: float
+    spec: JobSpec
+
+
+def site_of(scenario: Scenario) -> Site:
+    """What the control plane is told. Addresses are left empty, for whoever runs it."""
+    layout = scenario.site
+    return Site(
+        name=scenario.name,
+        server_types=tuple(
+            ServerType(t.name, t.idle_w, t.min_cap_w, t.peak_w, t.off_w, t.boot_s, t.checkpoint_w)
+            for t in scenario.server_types
+        ),
+        workloads=tuple(
+            Workload(w.name, w.server_type, w.busy_w, w.slowdown, w.swing, w.swing_period_s)
+            for w in scenario.workloads
+        ),
+        servers=tuple(_servers(scenario)),
+        controllers=tuple(Controller(f"controller-{n}", "", "") for n in range(layout.controllers)),
+        relays=tuple(Relay(f"relay-{n}", "") for n in range(scenario.relays)),
+        stores=tuple(Store(f"store-{n}", "", str(n % layout.halls)) for n in range(layout.stores)),
+        ramp_mw_per_s=layout.ramp_mw_per_s,
+        storage_gb_per_s=layout.storage_gb_per_s,
+        ratings=Ratings(*(getattr(scenario.physics, key) for key in Ratings.__struct_fields__)),
+    )
+
+
+def _servers(scenario: Scenario) -> Iterator[Server]:
+    layout = scenario.site
+    counts = {kind.name: spread(kind.count, layout.halls) for kind in scenario.server_types}
+    for hall in range(layout.halls):
+        for kind, by_hall in counts.items():
+            first = sum(by_hall[:hall])
+            for position in range(by_hall[hall]):
+                rack = f"{hall}-{kind}-{position // layout.rack_size}"
+                yield Server(f"{kind}-{first + position:05}", kind, str(hall), rack, "127.0.0.1")
+
+
+def _spec(group: JobGroup, progress_s: float) -> JobSpec:
+    env = {STEP_VARIABLE: repr(group.pause_s)} if group.pause_s else {}
+    if group.work_s is not None:
+        env[WORK_VARIABLE] = repr(progress_s + group.work_s)
+    return JobSpec(
+        workload=group.workload,
+        servers=group.nodes,
+        weight=group.weight,
+        pause=group.pause or ("freeze" if group.pausable else "never"),
+        pause_s=group.pause_s,
+        checkpoint="api",
+        checkpoint_gb=group.checkpoint_gb,
+        checkpoint_every_s=group.checkpoint_every_s,
+        env=env,
+    )
+
+
+def _true(true: float | None, told: float) -> float:
+    return told if true is None else true
+
+
+class Genesis:
+    """A function of the scenario alone, so that every machine of a drill can build its own."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        self.site = site_of(scenario)
+        self.running: list[Running] = []
+        self.unregistered: list[Unregistered] = []
+        rng = Random(f"{scenario.seed} placement")
+        for group, servers in self._place(rng):
+            self._add(group, servers, rng)
+        later = [
+            (group.arrive_s, group)
+            for group in scenario.jobs
+            if group.arrive_s is not None
+            for _ in range(group.count)
+        ]
+        later.sort(key=lambda pair: pair[0])
+        self.arrivals = [
+            Arrival(f"job-{number}", at_s, _spec(group, 0.0))
+            for number, (at_s, group) in enumerate(later, len(self.running) + 1)
+        ]
+
+    def _add(self, group: JobGroup, servers: tuple[int, ...], rng: Random) -> None:
+        if not group.registered:
+            self.unregistered.append(Unregistered(group.workload, servers, group.work_s or inf))
+            return
+        number = len(self.running) + 1
+        # Its one checkpoint is at progress 0, so its progress is also its phase.
+        progress_s = rng.uniform(0, group.checkpoint_every_s)
+        spec = _spec(group, progress_s)
+        self.running.append(Running(f"job-{number}", number, number, spec, servers, progress_s))
+
+    def _place(self, rng: Random) -> Iterator[tuple[JobGroup, tuple[int, ...]]]:
+        servers = self.site.servers
+        runs = groupby(range(len(servers)), lambda n: (servers[n].type, int(servers[n].hall)))
+        first_of = {key: next(run) for key, run in runs}
+        for kind in self.scenario.server_types:
+            groups = [job for job in self.scenario.jobs_on(kind.name) if job.arrive_s is None]
+            jobs = [job for job in groups for _ in range(job.count)]
+            rng.shuffle(jobs)
+            jobs.sort(key=lambda job: -job.nodes)
+            places = place(
+                (job.nodes for job in jobs), spread(kind.count, self.scenario.site.halls)
+            )
+            for job, (hall, offset) in zip(jobs, places, strict=True):
+                first = first_of[kind.name, hall] + offset
+                yield job, tuple(range(first, first + job.nodes))
+
+    def hardware(self) -> Hardware:
+        """The site as it truly is."""
+        physics = self.scenario.physics
+        workloads = tuple(
+            replace(
+                told,
+                busy_w=_true(profile.true_busy_w, told.busy_w),
+                slowdown=_true(profile.true_slowdown, told.slowdown),
+            )
+            for told, profile in zip(self.site.workloads, self.scenario.workloads, strict=True)
+        )
+        ratings = replace(
+            self.site.ratings,
+            cap_fail_rate=_true(physics.true_cap_fail_rate, physics.cap_fail_rate),
+            cap_stuck_share=_true(physics.true_cap_stuck_share, physics.cap_stuck_share),
+        )
+        site = replace(self.site, workloads=workloads, ratings=ratings)
+        scenario = self.scenario
+        return Hardware(site, scenario.seed, scenario.site.byte_scale, tuple(self.unregistered))
+
+    def seed(self, put: Put, calendar: datetime) -> State:
+        """Store each running job's checkpoint, and give the ledger that knows of them."""
+        jobs = {
+            job.number: Job(
+                id=job.id,
+                number=job.number,
+                spec=job.spec,
+                state="running",
+                token=job.token,
+                servers=tuple(self.site.servers[server].name for server in job.servers),
+                checkpoint=self._checkpoint(job, put),
+                checkpoint_at=calendar - timedelta(seconds=job.progress_s),
+            )
+            for job in self.running
+        }
+        return State(jobs=jobs, last_job=len(jobs), last_token=len(jobs))
+
+    def _checkpoint(self, job: Running, put: Put) -> Manifest:
+        content = first_content(shard_bytes(job.spec, self.scenario.site.byte_scale))
+        names = [store.name for store in self.site.stores]
+        shards = []
+        for rank, server in enumerate(job.servers):
+            # Neighbours in this list are in different halls.
+            stores = names[server % len(names)], names[(server + 1) % len(names)]
+            shards.append(
+                put(ShardKey(job.number, FIRST_CHECKPOINT, rank), job.token, content, stores)
+            )
+        return Manifest(FIRST_CHECKPOINT, job.token, 0.0, tuple(shards))

@@ -1,0 +1,295 @@
+"""The scenario file: a simulated site, its jobs, and the events and faults that it meets."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from fractions import Fraction
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from wattlease.model.api import MAX_LIVE_JOBS, MAX_NOTICE_S, Megawatts
+from wattlease.model.jobs import MAX_GANG
+from wattlease.model.site import SERVERS_PER_RELAY
+from wattlease_lab.scenario.placement import place, spread
+
+MAX_SERVERS = 1_000_000
+
+# Names end up in file names, host names and the ids of offers, so they are short and plain.
+Label = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,49}\Z")]
+Text = Annotated[str, Meta(min_length=1, max_length=150, pattern=r"^[^\x00-\x1f\x7f]+\Z")]
+Seconds = Annotated[float, Meta(ge=0, le=1e9)]
+Positive = Annotated[float, Meta(gt=0, le=1e9)]
+Watts = Annotated[float, Meta(ge=0, le=1e6)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+Exponent = Annotated[float, Meta(ge=0, le=10)]
+Settle = Annotated[float, Meta(ge=0, le=60)]
+Count = Annotated[int, Meta(ge=1, le=MAX_SERVERS)]
+
+FaultKind = Literal["kill", "pause", "cut", "wipe", "rollback", "crash", "loss"]
+Target = Literal["leader", "follower", "controller", "relay", "store", "agent", "network"]
+
+
+class ScenarioError(ValueError):
+    """The scenario is invalid."""
+
+
+class _Table(Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class Layout(_Table, frozen=True):
+    halls: Annotated[int, Meta(ge=1, le=1000)] = 3
+    rack_size: Count = 20
+    controllers: Annotated[int, Meta(ge=1, le=9)] = 5
+    stores: Annotated[int, Meta(ge=2, le=1000)] = 6
+    ramp_mw_per_s: Positive = 1.0
+    storage_gb_per_s: Positive = 200.0
+    byte_scale: Annotated[float, Meta(gt=0, le=1)] = 1e-6
+
+
+class Physics(_Table, frozen=True):
+    cap_settle_s: Settle = 2.0
+    pause_settle_s: Settle = 0.2
+    cap_fail_rate: Share = 0.03
+    cap_stuck_share: Share = 0.005
+    meter_lag_s: Settle = 0.5
+    meter_noise: Annotated[float, Meta(ge=0, lt=1)] = 0.01
+    meter_bias: Annotated[float, Meta(ge=0, lt=1)] = 0.01
+    true_cap_fail_rate: Share | None = None
+    true_cap_stuck_share: Share | None = None
+
+
+class ServerGroup(_Table, frozen=True):
+    name: Label
+    count: Count
+    idle_w: Watts
+    min_cap_w: Watts
+    peak_w: Watts
+    off_w: Watts = 15.0
+    boot_s: Seconds = 60.0
+    checkpoint_w: Watts = 0.0
+
+    def __post_init__(self) -> None:
+        if not self.off_w <= self.idle_w <= self.min_cap_w <= self.peak_w:
+            raise ValueError("off_w, idle_w, min_cap_w and peak_w must rise in that order")
+
+
+class Profile(_Table, frozen=True):
+    name: Text
+    server_type: str
+    busy_w: Watts
+    slowdown: Exponent
+    swing: Annotated[float, Meta(ge=0, lt=1)] = 0.0
+    swing_period_s: Positive = 10.0
+    true_busy_w: Watts | None = None
+    true_slowdown: Exponent | None = None
+
+
+class JobGroup(_Table, frozen=True):
+    workload: str
+    count: Annotated[int, Meta(ge=0, le=MAX_LIVE_JOBS)]
+    nodes: Annotated[int, Meta(ge=1, le=MAX_GANG)] = 1
+    weight: Positive = 1.0
+    pausable: bool = True
+    checkpoint_gb: Annotated[float, Meta(ge=0, le=1e6)] = 40.0
+    checkpoint_every_s: Annotated[float, Meta(ge=1, le=1e9)] = 1800.0
+    work_s: Positive | None = None
+    arrive_s: Seconds | None = None
+    pause: Literal["freeze", "step", "never"] | None = None
+    pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0
+    """The time between its safe points. It checkpoints only there, and a `step` job pauses so."""
+    registered: bool = True
+    """If not, its servers are busy from the beginning and the controller is never told why."""
+
+    def __post_init__(self) -> None:
+        if self.pause is not None and self.pausable == (self.pause == "never"):
+            raise ValueError("pause and pausable disagree")
+        if self.pause == "step" and not self.pause_s:
+            raise ValueError('pause = "step" needs pause_s')
+        if not self.registered and self.arrive_s is not None:
+            raise ValueError("a job that is not registered cannot have an arrive_s")
+
+
+class Event(_Table, frozen=True):
+    id: Text
+    at_s: Seconds
+    deadline_s: Annotated[float, Meta(gt=0, le=86_400)]
+    hold_s: Annotated[float, Meta(gt=0, le=7 * 86_400)]
+    drop_mw: Megawatts | None = None
+    limit_mw: Megawatts | None = None
+    notice_s: Annotated[float, Meta(ge=0, le=MAX_NOTICE_S)] = 0.0
+    hall: Annotated[int, Meta(ge=0)] | None = None
+    cancel_s: Seconds | None = None
+    expect: Literal["accept", "refuse", "either"] = "either"
+    take_offer: bool = False
+
+    def __post_init__(self) -> None:
+        if (self.drop_mw is None) == (self.limit_mw is None):
+            raise ValueError("give exactly one of drop_mw and limit_mw")
+        if self.cancel_s is not None and self.cancel_s < self.at_s:
+            raise ValueError("cancel_s is before at_s")
+
+
+class Fault(_Table, frozen=True):
+    kind: FaultKind
+    target: Target
+    at_s: Seconds | None = None
+    on_accept: str | None = None
+    count: Count | None = None
+    share: Share | None = None
+    pick: Literal["random", "hottest", "racks", "hall"] = "random"
+    for_s: Seconds | None = None
+
+    def __post_init__(self) -> None:
+        if (self.at_s is None) == (self.on_accept is None):
+            raise ValueError("give exactly one of at_s and on_accept")
+        if self.count is not None and self.share is not None:
+            raise ValueError("give count or share, not both")
+        if (self.kind == "loss") != (self.target == "network"):
+            raise ValueError("kind loss and target network go only with each other")
+        if self.kind == "loss" and self.share is None:
+            raise ValueError("kind loss needs a share")
+        if self.kind == "crash" and self.target != "agent":
+            raise ValueError("kind crash is for agents only")
+        if self.pick != "random" and self.target != "agent":
+            raise ValueError(f"pick {self.pick} is for agents only")
+
+    def how_many(self, total: int) -> int:
+        if self.share is None:
+            return self.count or 1
+        # As written, since 0.29 * 100 in floating point rounds down to 28.
+        return math.floor(Fraction(str(self.share)) * total)
+
+
+class Scenario(_Table, frozen=True):
+    name: Text
+    seed: int
+    duration_s: Positive
+    server_types: Annotated[tuple[ServerGroup, ...], Meta(min_length=1)]
+    site: Layout = Layout()
+    physics: Physics = Physics()
+    workloads: tuple[Profile, ...] = ()
+    jobs: tuple[JobGroup, ...] = ()
+    events: tuple[Event, ...] = ()
+    faults: tuple[Fault, ...] = ()
+
+    @property
+    def servers(self) -> int:
+        return sum(group.count for group in self.server_types)
+
+    @property
+    def relays(self) -> int:
+        return max(2, math.ceil(self.servers / SERVERS_PER_RELAY))
+
+    def jobs_on(self, server_type: str) -> list[JobGroup]:
+        names = {profile.name for profile in self.workloads if profile.server_type == server_type}
+        return [group for group in self.jobs if group.workload in names]
+
+
+def load(path: Path) -> Scenario:
+    try:
+        return parse(path.read_text(encoding="utf-8"))
+    except OSError as error:
+        raise ScenarioError(f"{path}: {error.strerror}") from error
+    except (ScenarioError, UnicodeDecodeError) as error:
+        raise ScenarioError(f"{path}: {error}") from error
+
+
+def parse(text: str) -> Scenario:
+    try:
+        scenario = msgspec.toml.decode(text, type=Scenario)
+    except msgspec.DecodeError as error:
+        raise ScenarioError(str(error)) from error
+    check(scenario)
+    return scenario
+
+
+def check(scenario: Scenario) -> None:
+    """Raise `ScenarioError` if the tables do not agree with each other."""
+    _check_site(scenario)
+    _check_workloads(scenario)
+    _check_jobs(scenario)
+    _check_events(scenario)
+    _check_faults(scenario)
+
+
+def _require(holds: bool, where: str, problem: str) -> None:
+    if not holds:
+        raise ScenarioError(f"{problem} - at `$.{where}`")
+
+
+def _require_distinct(table: str, names: Iterable[str]) -> None:
+    for name, uses in Counter(names).items():
+        _require(uses == 1, table, f"{name!r} is used {uses} times")
+
+
+def _require_in_run(scenario: Scenario, where: str, at_s: float | None) -> None:
+    _require(at_s is None or at_s <= scenario.duration_s, where, "this is after duration_s")
+
+
+def _check_site(scenario: Scenario) -> None:
+    _require_distinct("server_types", (group.name for group in scenario.server_types))
+    _require(scenario.servers <= MAX_SERVERS, "server_types", f"over {MAX_SERVERS} servers")
+    most = max(group.count for group in scenario.server_types)
+    _require(scenario.site.halls <= most, "site.halls", "a hall would have no servers")
+
+
+def _check_workloads(scenario: Scenario) -> None:
+    _require_distinct("workloads", (profile.name for profile in scenario.workloads))
+    idle_w = {group.name: group.idle_w for group in scenario.server_types}
+    for index, profile in enumerate(scenario.workloads):
+        where, kind = f"workloads[{index}]", profile.server_type
+        _require(kind in idle_w, where, f"no server type is named {kind!r}")
+        for key, busy_w in (("busy_w", profile.busy_w), ("true_busy_w", profile.true_busy_w)):
+            above = busy_w is None or busy_w > idle_w[kind]
+            _require(above, where, f"{key} must be above the idle_w of {kind!r}")
+
+
+def _check_jobs(scenario: Scenario) -> None:
+    names = {profile.name for profile in scenario.workloads}
+    for index, group in enumerate(scenario.jobs):
+        where = f"jobs[{index}]"
+        _require(group.workload in names, where, f"no workload is named {group.workload!r}")
+        _require_in_run(scenario, f"{where}.arrive_s", group.arrive_s)
+    total = sum(group.count for group in scenario.jobs)
+    _require(total <= MAX_LIVE_JOBS, "jobs", f"over {MAX_LIVE_JOBS} jobs")
+    for kind in scenario.server_types:
+        groups, room = scenario.jobs_on(kind.name), spread(kind.count, scenario.site.halls)
+        sizes = [job.nodes for job in groups if job.arrive_s is None for _ in range(job.count)]
+        try:
+            list(place(sorted(sizes, reverse=True), room))
+            list(place([max((job.nodes for job in groups if job.count), default=0)], room))
+        except ValueError as error:
+            raise ScenarioError(f"the jobs do not fit on {kind.name!r} servers: {error}") from error
+
+
+def _check_events(scenario: Scenario) -> None:
+    offers = [f"{event.id}-offer" for event in scenario.events if event.take_offer]
+    _require_distinct("events", [*(event.id for event in scenario.events), *offers])
+    halls = scenario.site.halls
+    for index, event in enumerate(scenario.events):
+        _require_in_run(scenario, f"events[{index}].at_s", event.at_s)
+        known = event.hall is None or event.hall < halls
+        _require(known, f"events[{index}].hall", f"the halls are 0 to {halls - 1}")
+
+
+def _check_faults(scenario: Scenario) -> None:
+    ids = {None, *(event.id for event in scenario.events)}
+    totals = {
+        "leader": 1,
+        "follower": scenario.site.controllers - 1,
+        "controller": scenario.site.controllers,
+        "relay": scenario.relays,
+        "store": scenario.site.stores,
+        "agent": scenario.servers,
+        "network": 1,
+    }
+    for index, fault in enumerate(scenario.faults):
+        where, total = f"faults[{index}]", totals[fault.target]
+        _require(fault.on_accept in ids, where, f"no event has the id {fault.on_accept!r}")
+        _require_in_run(scenario, f"{where}.at_s", fault.at_s)
+        enough = fault.how_many(total) <= total
+        _require(enough, f"{where}.count", f"the site has {total} of target {fault.target}")

@@ -1,0 +1,78 @@
+"""A slurmctld and one slurmd for each node name, on loopback."""
+
+import os
+import re
+import socket
+import subprocess
+from pathlib import Path
+
+from tests.runner.harness import eventually
+
+CONFIGURATION = """
+ClusterName=test
+SlurmctldHost=localhost(127.0.0.1)
+SlurmUser=root
+AuthInfo=socket={folder}/munge.socket
+StateSaveLocation={folder}/state
+SlurmctldPidFile={folder}/slurmctld.pid
+SlurmctldLogFile={folder}/slurmctld.log
+SlurmdSpoolDir={folder}/%n
+SlurmdPidFile={folder}/%n.pid
+SlurmdLogFile={folder}/%n.log
+TmpFS={folder}/%n
+MailProg=/bin/true
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU
+SlurmdParameters=config_overrides
+SchedulerParameters=batch_sched_delay=0,sched_interval=1
+MinJobAge=3600
+"""
+
+
+class RealSlurm:
+    def __init__(self, folder: Path, nodes: list[str], *settings: str) -> None:
+        if {name for _, name in socket.if_nameindex()} & {"near", "far"} != {"near", "far"}:
+            raise RuntimeError("start Slurm only in the namespaces that test_real_slurm.py makes")
+        self.folder = folder
+        lines = [CONFIGURATION.format(folder=folder)]
+        for index, node in enumerate(nodes):
+            (folder / node).mkdir()
+            address = f"NodeHostname=localhost NodeAddr=127.0.0.1 Port={17_000 + index}"
+            lines.append(f"NodeName={node} {address} CPUs=2")
+        lines.append("PartitionName=batch Nodes=ALL Default=YES State=UP")
+        lines += [*settings, ""]
+        (folder / "state").mkdir()
+        (folder / "slurm.conf").write_text("\n".join(lines))
+        (folder / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
+        os.environ["SLURM_CONF"] = str(folder / "slurm.conf")
+
+        self.run("mungekey", "--create", f"--keyfile={folder}/munge.key")
+        files = ("key-file", "key"), ("socket", "socket"), ("pid-file", "pid"), ("log-file", "log")
+        paths = [f"--{option}={folder}/munge.{suffix}" for option, suffix in files]
+        self.run("munged", "--force", f"--seed-file={folder}/munge.seed", *paths)
+        self.run("slurmctld")
+        for node in nodes:
+            self.run("slurmd", "-N", node)
+        eventually(
+            lambda: self.run("sinfo", "-hN", "-pbatch", "-o%t").split() == ["idle"] * len(nodes)
+        )
+
+    def run(self, *command: str) -> str:
+        return subprocess.check_output(command, cwd=self.folder, text=True)
+
+    def submit(self, script: str, *options: str) -> str:
+        return self.run("sbatch", "--parsable", "--exclusive", *options, f"--wrap={script}").strip()
+
+    def show(self, job: str, field: str) -> str:
+        found = re.search(rf"\b{field}=(\S*)", self.run("scontrol", "show", "job", job))
+        return found[1] if found else ""
+
+    def wait_for(self, state: str, *jobs: str, timeout_s: float = 30) -> None:
+        for job in jobs:
+            eventually(lambda job=job: self.show(job, "JobState") == state, timeout_s)
+
+    def output(self, job: str) -> str:
+        path = self.folder / f"slurm-{job}.out"
+        return path.read_text() if path.exists() else ""

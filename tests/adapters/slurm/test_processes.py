@@ -1,0 +1,108 @@
+"""Every way in which a process belongs to a job, under a stand-in for Slurm's step daemon."""
+
+import os
+import secrets
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from tests.runner.harness import eventually, pause, scan
+from wattlease.model.jobs import JobSpec
+from wattlease.runner.groups import Cgroup
+from wattlease.runner.slurm import EXTERN_STEP
+
+STEP_DAEMON = """
+import socket, subprocess, sys
+open("/proc/self/comm", "w").write("slurmstepd")
+listener = socket.socket(socket.AF_UNIX)
+listener.bind(sys.argv[1])
+task = subprocess.Popen(["/bin/sh", "-c", sys.argv[2]], env={})
+task.wait()
+"""
+WORK = "echo $$; exec sleep 1000"
+
+
+class Node:
+    def __init__(self, yard) -> None:
+        self.job = str(secrets.randbelow(1 << 26))
+        self.runner = yard.runner("n_1")
+        self.runner.launch(yard.start(JobSpec("w", pause="freeze", external=f"slurm:{self.job}")))
+        self.started: list[psutil.Process] = []
+        self._folder = yard.folder
+
+    def start(self, *command: str, **env: str) -> psutil.Process:
+        """Gives the process whose id the command prints."""
+        child = psutil.Popen(command, stdout=subprocess.PIPE, env=env, start_new_session=True)
+        with child.stdout:
+            self.started += [child, psutil.Process(int(child.stdout.readline()))]
+        return self.started[-1]
+
+    def step(self, script: str, node: str = "n_1", step: int = 0) -> psutil.Process:
+        socket = f"{self._folder}/{node}_{self.job}.{step}"
+        return self.start(sys.executable, "-c", STEP_DAEMON, socket, script)
+
+    def stopped(self) -> list[psutil.Process]:
+        return [each for each in self.started if each.status() == psutil.STATUS_STOPPED]
+
+    def end(self) -> None:
+        for child in [each for each in self.started if isinstance(each, psutil.Popen)]:
+            os.killpg(child.pid, signal.SIGKILL)
+            child.wait()
+        self.started = []
+
+
+@pytest.fixture
+def node(yard):
+    node = Node(yard)
+    yield node
+    node.end()
+
+
+def test_tasks_and_their_orphans_are_frozen_whatever_their_environment(node):
+    task = node.step(WORK)
+    orphan = node.step(f"(sh -c '{WORK}' &); exec sleep 1000", step=1)
+    node.step(WORK, node="n_2")
+    node.start("/bin/sh", "-c", WORK)
+    pause(node.runner)
+    assert node.stopped() == [task, orphan]
+    node.runner.resume()
+    assert eventually(lambda: not node.stopped())
+
+
+def test_a_rank_started_by_ssh_is_known_by_the_jobs_variable(node):
+    rank = node.start("/bin/sh", "-c", WORK, SLURM_JOB_ID=node.job, SLURMD_NODENAME="head")
+    node.start("/bin/sh", "-c", WORK, SLURM_JOB_ID=f"{node.job}0")
+    pause(node.runner)
+    assert {each.pid for each in node.stopped()} == {rank.pid}
+
+
+def test_an_adopted_session_is_known_by_the_jobs_cgroup(node):
+    group = Cgroup.create(f"job_{node.job}")
+    if group is None:
+        pytest.skip("no cgroup v2 is writable")
+    placeholder = node.step(WORK, step=EXTERN_STEP)
+    rank = node.start("/bin/sh", "-c", WORK)
+    sshd = node.start("/bin/sh", "-c", "printf sshd >/proc/$$/comm; echo $$; sleep 1000; :")
+    try:
+        for each in (placeholder, rank, sshd):
+            (group.job / "cgroup.procs").write_text(str(each.pid), "ascii")
+        pause(node.runner)
+        assert rank in node.stopped() and sshd not in node.stopped()
+    finally:
+        node.end()
+        eventually(group.end)
+
+
+@pytest.mark.parametrize("extern", [False, True])
+def test_finding_no_process_is_an_error_and_no_pause(node, extern):
+    if extern:
+        placeholder = node.step(WORK, step=EXTERN_STEP)
+        eventually(lambda: placeholder.name() == "sleep")
+    node.runner.pause()
+    assert scan(node.runner).pausing
+    assert node.runner.log(1).count("found no process") == 1
+    task = node.step(WORK)
+    assert eventually(lambda: not scan(node.runner).pausing) and node.stopped() == [task]

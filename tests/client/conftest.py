@@ -1,0 +1,1 @@
+from tests.api.conftest import _served, cluster, http  # noqa: F401

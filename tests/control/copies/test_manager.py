@@ -1,0 +1,225 @@
+from collections import Counter
+
+import pytest
+
+from tests.control.copies.world import World, digest_of, site_with
+from wattlease.model.copies import Synced
+from wattlease.model.jobs import Shard, ShardKey
+from wattlease.store.memory import MemoryDisk
+
+
+def busy_world(**options):
+    world = World(**options)
+    for ranks in (1, 1, 2, 4, 8) * 8:
+        world.start(ranks)
+    world.run(1)
+    return world
+
+
+def halls_of(world, names):
+    return {store.hall for store in world.site.stores if store.name in names}
+
+
+def test_choices_span_halls_and_spread_evenly():
+    world = World()
+    choices = [world.keeper.choose(world.now) for _ in range(600)]
+    assert all(len(set(names)) == 4 and len(halls_of(world, names[:2])) == 2 for names in choices)
+    load = Counter(name for names in choices for name in names[:2])
+    assert max(load.values()) - min(load.values()) <= 2
+
+
+def test_one_hall_still_gives_two_stores():
+    world = World(halls="aaa")
+    assert len(set(world.keeper.choose(world.now))) == 3
+
+
+def test_silent_and_full_stores_are_not_chosen():
+    world = World(halls="abc")
+    world.down.add("s0")
+    world.disks["s1"].full = True
+    world.run(3)
+    assert world.keeper.choose(world.now) == ("s2",)
+    assert world.keeper.up(world.now) == {"s0": False, "s1": True, "s2": True}
+
+
+def test_a_receipt_counts_only_while_its_store_is_heard_in_the_same_boot():
+    world = World()
+    shard, boots = Shard(1, b"", ("s0", "s2")), (world.stores["s0"].boot, world.stores["s2"].boot)
+    assert world.keeper.vouches(shard, boots, world.now)
+    assert not world.keeper.vouches(shard, boots, world.now + 2)
+    assert not world.keeper.vouches(Shard(1, b"", ("s0",)), boots[:1], world.now)
+    assert not world.keeper.vouches(Shard(1, b"", ("s0", "s0")), boots[:1] * 2, world.now)
+    assert not world.keeper.vouches(Shard(1, b"", ("s0", "other")), boots, world.now)
+    world.restart("s2", MemoryDisk())
+    world.run(0.5)
+    world.keeper.receive("s2", Synced(1, 1, boots[1], (), True), world.now)
+    assert not world.keeper.vouches(shard, boots, world.now)
+
+
+def test_a_new_token_is_fenced_on_every_store_without_waiting_for_a_tick():
+    world = busy_world()
+    job = world.state.jobs[1]
+    old = job.token
+    world.next_token(job)
+    assert not world.keeper.fenced(job, world.now)
+    assert all(message.fences[0].token == job.token for _, message in world.to_stores[-6:])
+    world.run(0.1)
+    assert world.keeper.fenced(job, world.now)
+    assert all(store.is_stale(1, old) for store in world.stores.values())
+
+
+def test_a_dead_store_delays_a_start_briefly_and_is_fenced_on_its_return():
+    world = busy_world()
+    job = world.state.jobs[1]
+    world.down.add("s0")
+    world.next_token(job)
+    world.elect()
+    world.run(1)
+    assert not world.keeper.fenced(job, world.now)
+    world.run(1.5)
+    assert world.keeper.fenced(job, world.now)
+    world.restart("s0", MemoryDisk())
+    world.run(1)
+    assert world.stores["s0"].is_stale(1, job.token - 1)
+
+
+def test_shards_go_only_once_a_newer_manifest_is_committed():
+    world = World()
+    job = world.start()
+    world.write(ShardKey(1, 2, 0), job.token, ("s0",))
+    world.elect()
+    world.run(5)
+    assert world.held_keys() == {ShardKey(1, 1, 0), ShardKey(1, 2, 0)}
+    world.checkpoint(job)
+    world.checkpoint(job)
+    world.run(1)
+    assert world.held_keys() == {ShardKey(1, 3, 0)}
+
+
+def test_a_job_that_was_dropped_while_a_store_was_away_is_cleaned_up():
+    world = busy_world()
+    world.down.add("s0")
+    for number in range(1, 40):
+        world.finish(world.state.jobs[number])
+        del world.state.jobs[number]
+    world.run(1)
+    world.elect()
+    world.restart("s0")
+    world.run(2)
+    assert {key.job for key in world.held_keys()} == {40}
+    assert list(world.disks["s0"].saved) == [40]
+
+
+def test_replaying_every_old_message_deletes_nothing_newer():
+    world = busy_world()
+    world.elect()
+    world.run(2)
+    old = list(world.to_stores)
+    for job in list(world.state.jobs.values()):
+        world.checkpoint(job)
+    world.start(4)
+    for name in world.disks:
+        world.restart(name)
+    for name, message in reversed(old):
+        world.stores[name].receive("deposed", message)
+    assert world.least_copies() == 2
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_store_back_on_a_bad_disk_is_made_good_by_all(disk, new_leader):
+    world = busy_world()
+    replacement = MemoryDisk() if disk == "empty" else world.disks["s0"].clone()
+    for job in world.state.jobs.values():
+        world.checkpoint(job)
+    world.restart("s0", replacement)
+    if new_leader:
+        world.elect()
+    assert world.least_copies() == 1
+    world.run(4)
+    assert (world.least_copies(), world.keeper.counts()) == (2, (0, 0))
+    assert len(set(world.fetches)) == 6
+    assert all(len(halls_of(world, shard.stores)) == 2 for _, shard in world.shards())
+    assert world.held_keys() == {key for key, _ in world.shards()}
+
+
+def test_a_corrupt_copy_is_replaced_once_repairs_stop_yielding():
+    world = busy_world()
+    job = world.state.jobs[1]
+    world.yielding = True
+    world.corrupt(job.checkpoint.shards[0].stores[0], ShardKey(1, 1, 0))
+    world.run(3)
+    assert (world.keeper.counts(), world.keeper.copies(job), world.fetches) == ((1, 0), 1, [])
+    world.yielding = False
+    world.run(2)
+    assert (world.keeper.counts(), world.keeper.copies(job)) == ((0, 0), 2)
+    assert (world.least_copies(), len(world.fetches)) == (2, 1)
+
+
+def test_a_restart_copies_nothing_and_a_long_silence_rehomes():
+    world = busy_world()
+    world.down.add("s0")
+    world.run(15)
+    world.restart("s0")
+    world.run(10)
+    assert world.fetches == []
+    world.down.add("s0")
+    world.run(25)
+    assert (world.least_copies(), world.keeper.counts()) == (2, (0, 0))
+
+
+def test_a_store_taken_out_of_the_site_is_rehomed():
+    world = busy_world()
+    world.down.add("s0")
+    world.site = site_with(world.site.stores[1:])
+    world.elect()
+    world.run(5)
+    assert world.least_copies() == 2
+
+
+def test_a_shard_is_lost_while_both_its_stores_are_and_not_after():
+    world = World()
+    job = world.start()
+    first, second = job.checkpoint.shards[0].stores
+    world.down |= {first, second}
+    world.run(25)
+    assert (world.keeper.counts(), world.keeper.copies(job)) == ((0, 1), 0)
+    world.restart(second)
+    world.run(5)
+    assert (world.least_copies(), world.keeper.counts()) == (2, (0, 0))
+
+
+def test_a_copy_that_the_log_no_longer_names_can_save_a_shard():
+    world = World()
+    stores = world.start().checkpoint.shards[0].stores
+    key = ShardKey(1, 1, 0)
+    stray = next(name for name in world.disks if name not in stores)
+    world.disks[stray].blobs[key, digest_of(key)] = True
+    for name in stores:
+        world.restart(name, MemoryDisk())
+    world.run(8)
+    assert world.least_copies() == 2
+
+
+@pytest.mark.parametrize("seed", range(25))
+def test_random_faults_one_disk_at_a_time_lose_nothing(seed):
+    world = busy_world(seed=seed)
+    rng, old_disks = world.rng, {name: disk.clone() for name, disk in world.disks.items()}
+    world.loss, world.repeat, world.delay_s = 0.15, 0.1, rng.choice([0.05, 0.4])
+    for _ in range(3):
+        name = rng.choice(list(world.disks))
+        world.down.add(name)
+        back_at = rng.choice([1, 5, 30])
+        for second in range(back_at + 10):
+            if second == back_at:
+                world.restart(name, rng.choice([None, MemoryDisk(), old_disks[name].clone()]))
+            job = rng.choice([job for job in world.state.jobs.values() if not job.finished])
+            rng.choice([world.checkpoint, world.next_token, lambda _: world.start(2)])(job)
+            if rng.random() < 0.1:
+                world.finish(job)
+            if rng.random() < 0.05:
+                world.elect()
+            world.run(1)
+            assert world.least_copies() >= 1
+        world.run(40)
+        assert (world.least_copies(), world.keeper.counts()) == (2, (0, 0))

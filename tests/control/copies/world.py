@@ -1,0 +1,162 @@
+"""A keeper and its stores on a seeded clock and network."""
+
+from random import Random
+
+from msgspec import structs
+
+from wattlease.control.copies.manager import Keeper
+from wattlease.ledger.records import Job, State
+from wattlease.model import site
+from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
+from wattlease.store.core import Store
+from wattlease.store.memory import MemoryDisk
+
+STEP_S = 0.05
+
+
+def site_with(stores):
+    return site.Site("test", (), (), (), (), (), tuple(stores))
+
+
+def digest_of(key):
+    return repr(key).encode()
+
+
+class World:
+    def __init__(self, halls="aabbcc", seed=0):
+        self.rng = Random(seed)
+        self.site = site_with(site.Store(f"s{i}", "", hall) for i, hall in enumerate(halls))
+        self.state = State()
+        self.now = 0.0
+        self.loss = self.repeat = self.delay_s = 0.0
+        self.yielding = False
+        self.down = set()
+        self.fetches = []
+        self.to_stores = []
+        self.disks = {store.name: MemoryDisk() for store in self.site.stores}
+        self.stores = {}
+        self._pending = []
+        self._steps = self._term = 0
+        for name in self.disks:
+            self.restart(name)
+        self.elect()
+        self.run(0.5)
+
+    def elect(self):
+        self._term += 1
+        self.keeper = Keeper(
+            self.site, self.state, self._term, self._to_store, self._propose, self.rng, self.now
+        )
+
+    def restart(self, name, disk=None):
+        self.disks[name] = disk or self.disks[name]
+        self.down.discard(name)
+        store = self.stores[name] = Store(
+            self.disks[name],
+            self.rng.getrandbits(60),
+            lambda _, message: self._later(lambda: self.keeper.receive(name, message, self.now)),
+            lambda order: self._pending.append(
+                (self.now + 0.1, lambda: self._fetch(name, store, order))
+            ),
+        )
+
+    def run(self, seconds):
+        for _ in range(round(seconds / STEP_S)):
+            if self._steps % 5 == 0:
+                self.keeper.tick(self.now, self.yielding)
+            self._steps += 1
+            self.now += STEP_S
+            pending, self._pending = self._pending, []
+            for at, action in pending:
+                if at <= self.now:
+                    action()
+                else:
+                    self._pending.append((at, action))
+
+    def start(self, ranks=1):
+        number = self.state.last_job = self.state.last_job + 1
+        job = self.state.jobs[number] = Job(str(number), number, JobSpec("w", servers=ranks))
+        job.state = "running"
+        self.next_token(job)
+        self.checkpoint(job)
+        return job
+
+    def next_token(self, job):
+        job.token = self.state.last_token = self.state.last_token + 1
+        self.keeper.changed(job, self.now)
+
+    def write(self, key, token, stores):
+        for name in stores:
+            self.disks[name].blobs[key, digest_of(key)] = True
+            assert self.stores[name].commit(key, token, digest_of(key)) is None
+        return Shard(1, digest_of(key), stores)
+
+    def checkpoint(self, job):
+        number = job.checkpoint.number + 1 if job.checkpoint else 1
+        shards = []
+        for rank in range(job.spec.servers):
+            stores = tuple(name for name in self.keeper.choose(self.now) if name not in self.down)
+            if len(stores) < 2:
+                return
+            shards.append(self.write(ShardKey(job.number, number, rank), job.token, stores[:2]))
+        job.checkpoint = Manifest(number, job.token, 0.0, tuple(shards))
+        self.keeper.changed(job, self.now)
+
+    def finish(self, job):
+        job.state = "done"
+        self.keeper.changed(job, self.now)
+
+    def corrupt(self, name, key):
+        self.disks[name].blobs[key, digest_of(key)] = False
+        self.stores[name].checked(key, digest_of(key), intact=False)
+
+    def shards(self):
+        for job in self.state.jobs.values():
+            if job.checkpoint and not job.finished:
+                for rank, shard in enumerate(job.checkpoint.shards):
+                    yield ShardKey(job.number, job.checkpoint.number, rank), shard
+
+    def least_copies(self):
+        """By looking at the disks of the running stores that the log names."""
+        return min(
+            sum(
+                name not in self.down and self.disks[name].blobs.get((key, shard.digest), False)
+                for name in set(shard.stores)
+            )
+            for key, shard in self.shards()
+        )
+
+    def held_keys(self):
+        return {key for disk in self.disks.values() for key, _ in disk.blobs}
+
+    def _later(self, action):
+        for _ in range(1 + (self.rng.random() < self.repeat)):
+            if self.rng.random() >= self.loss:
+                self._pending.append((self.now + self.rng.random() * self.delay_s, action))
+
+    def _to_store(self, name, message):
+        self.to_stores.append((name, message))
+        self._later(lambda: name in self.down or self.stores[name].receive("leader", message))
+
+    def _fetch(self, name, store, order):
+        if store is not self.stores[name] or name in self.down:
+            return
+        copy = order.key, order.digest
+        sources = [source for source in order.sources if source not in self.down]
+        found = any(self.disks[source].blobs.get(copy) for source in sources)
+        durable = found and not self.disks[name].full
+        if durable:
+            self.disks[name].blobs[copy] = True
+            self.fetches.append(name)
+        store.fetched(order, durable)
+
+    def _propose(self, relocations):
+        self._later(lambda: [self._relocate(each.key, each.stores) for each in relocations])
+
+    def _relocate(self, key, stores):
+        job = self.state.jobs.get(key.job)
+        if job and job.checkpoint.number == key.number:
+            shards = list(job.checkpoint.shards)
+            shards[key.rank] = structs.replace(shards[key.rank], stores=stores)
+            job.checkpoint = structs.replace(job.checkpoint, shards=tuple(shards))
+            self.keeper.changed(job, self.now)

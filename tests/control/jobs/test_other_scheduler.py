@@ -1,0 +1,78 @@
+"""A site whose jobs another scheduler starts."""
+
+import pytest
+
+from tests.control.live import DAY_S, LiveSite
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
+
+SLURM = {"slurm": {}}
+
+
+def report(live, busy=0, left_s=None):
+    names = [server.name for server in live.cluster.site.servers]
+    occupied = (api.Occupied(tuple(names[len(names) - busy :]), left_s),) if busy else ()
+    return live.ask(api.ReportOccupancy(occupied))
+
+
+@pytest.fixture
+def live():
+    return LiveSite(sections=SLURM, jobs=(JobGroup("work", 10),))
+
+
+def test_with_the_adapter_silent_only_what_caps_give_on_every_server_is_offered(live):
+    assert live.status().scheduler_silent
+    refusal = live.event("blind", 10, notice_s=15, drop_mw=0.02)
+    assert (refusal.result, refusal.feasible_mw) == ("refused", 0)
+    assert "adapter is silent" in refusal.reason
+    report(live)
+    assert not live.status().scheduler_silent
+    assert live.event("told", 10, notice_s=15, drop_mw=0.02).result == "accepted"
+
+
+def test_a_far_booking_holds_only_the_jobs_that_could_be_running_then(live):
+    report(live)
+    event = live.take_offer("far", 10, notice_s=20 * DAY_S)
+    [hold] = report(live).holds
+    assert 0 < (event.start - hold.since).total_seconds() < 300
+    assert hold.until > event.end
+    assert live.ask(api.ReserveStart("work", 4, time_limit_s=120)).granted
+    assert not live.ask(api.ReserveStart("work", 4, time_limit_s=21 * DAY_S)).granted
+    assert not live.ask(api.ReserveStart("work", 1)).granted
+    assert live.ask(api.ReserveStart("work", 1, pause="freeze")).granted
+
+
+def test_a_start_that_may_share_a_server_is_charged_for_the_gang_that_it_would_tie():
+    live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 1, nodes=10),))
+    report(live)
+    offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
+    assert live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw - 0.01).result == "accepted"
+    assert not live.ask(api.ReserveStart("work", 1, shares=True)).granted
+    assert live.ask(api.ReserveStart("work", 1)).granted
+
+
+def test_grants_add_up_before_their_jobs_are_seen(live):
+    report(live)
+    offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
+    live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw - 0.01)
+    assert [live.ask(api.ReserveStart("work", 1)).granted for _ in range(4)] == [1, 1, 0, 0]
+
+
+@pytest.mark.parametrize(("left_s", "at_risk"), [(120, False), (2 * DAY_S, True), (None, True)])
+def test_reported_load_endangers_a_booking_only_if_it_can_last_until_then(live, left_s, at_risk):
+    report(live)
+    live.take_offer("e", 10, notice_s=DAY_S)
+    report(live, busy=6, left_s=left_s)
+    live.wait(1.5)
+    status = live.status()
+    assert (status.unregistered_servers, status.at_risk) == (6, at_risk)
+
+
+def test_unregistered_load_runs_free_until_an_event_and_then_shows_as_slowed():
+    live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 20, registered=False),))
+    status = live.status()
+    assert (status.unregistered_servers, status.scheduler_silent) == (20, True)
+    assert status.power_mw == pytest.approx(0.122, rel=0.01)
+    live.take_offer("e", 10)
+    live.wait(12)
+    assert live.status().work_share < 0.9

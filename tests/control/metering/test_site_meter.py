@@ -1,0 +1,181 @@
+"""Load that only the site meter sees must not be forgotten in a failover."""
+
+from datetime import timedelta
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.control.metering.test_reports import ask, report
+from tests.control.test_small_sites import SITE
+from tests.lab.backends.simulated.sites import site
+from wattlease.control.metering.site_meter import UNREAD
+from wattlease.model import api, views
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.run import Run
+
+COOLING_W = 100e3
+
+
+def metered_site():
+    run = Run(Plan(replace(SITE, site=replace(SITE.site, ramp_mw_per_s=1.0))))
+    world, cluster = run.world, run.cluster
+    cluster.site = replace(cluster.site, sections={"devices": {"site_meter": {}}})
+
+    def read(each):
+        each.core.site_meter(cluster.samples[-1].values()[1] + COOLING_W, each.clock.read())
+
+    def poll():
+        for each in cluster.controllers:
+            if each.alive:
+                each.call(each.life, read, each)
+        world.after(1, poll)
+
+    world.after(2, poll)
+    world.run_for(30)
+    return world, cluster, Clients(cluster, lambda _: None)
+
+
+def test_a_new_leader_refuses_what_the_rest_of_the_site_rules_out():
+    world, cluster, clients = metered_site()
+    answers = []
+    for name in ("before", "after"):
+        request = api.EventRequest(name, deadline_s=20, hold_s=20, limit_mw=0.13)
+        clients.ask(api.SubmitEvent(request), answers.append)
+        world.run_for(3)
+        if name == "before":
+            cluster.leader().kill()
+    results = [msgspec.json.decode(each, type=views.EventView).result for each in answers]
+    assert results == ["refused", "refused"]
+
+
+def test_a_failover_leaves_the_baseline_alone():
+    world, cluster, _ = metered_site()
+    before_w = cluster.leader().core.leader.office.history.baseline_w(-1)
+    cluster.leader().kill()
+    world.run_for(5)
+    after_w = cluster.leader().core.leader.office.history.baseline_w(-1)
+    assert abs(after_w / before_w - 1) < 0.005
+
+
+def test_nothing_is_promised_for_a_site_whose_meter_has_never_been_read():
+    run = Run(Plan(SITE))
+    run.cluster.site = replace(run.cluster.site, sections={"devices": {"site_meter": {}}})
+    run.world.run_for(20)
+    answers, request = [], api.EventRequest("e", deadline_s=20, hold_s=20, limit_mw=0.35)
+    Clients(run.cluster, lambda _: None).ask(api.SubmitEvent(request), answers.append)
+    run.world.run_for(1)
+    view = msgspec.json.decode(answers[0], type=views.EventView)
+    assert (view.result, view.feasible_mw) == ("refused", 0)
+    assert "site meter" in view.reason
+
+
+@pytest.mark.parametrize(("limit_mw", "held"), [(0.37, False), (0.12, True)])
+def test_a_far_booking_holds_other_schedulers_starts_only_if_they_could_break_it(limit_mw, held):
+    run = Run(Plan(replace(SITE, jobs=(replace(SITE.jobs[0], count=30),))))
+    run.world.run_for(20)
+    clients, answers = Clients(run.cluster, lambda _: None), []
+    start = run.world.calendar() + timedelta(days=7)
+    for request in (
+        api.SubmitEvent(api.EventRequest("e", 20, 20, limit_mw=limit_mw, start=start)),
+        api.GetStatus(),
+    ):
+        clients.ask(request, answers.append)
+        run.world.run_for(2)
+    status = msgspec.json.decode(answers[1], type=views.Status)
+    assert (status.accepted_ids, status.holding_starts) == (["e"], held)
+
+
+class Metered:
+    """A site whose meter shows `shown(true_w)`, or nothing while that is None."""
+
+    def __init__(self, shown=lambda true_w: true_w):
+        self.run, self.shown = Run(Plan(site(40))), shown
+        self.world, self.cluster = self.run.world, self.run.cluster
+        self.cluster.site = replace(self.cluster.site, sections={"devices": {"site_meter": {}}})
+        self.world.after(2, self._poll)
+        self.world.run_for(25)
+
+    def _poll(self):
+        self.world.after(1, self._poll)
+        if (power_w := self.shown(self.cluster.samples[-1].site_w)) is not None:
+            for each in self.cluster.controllers:
+                each.call(each.life, each.site_meter, power_w)
+
+    def fault(self):
+        return ask(self.run, api.GetStatus(), views.Status).site_meter_fault
+
+    def submit(self, name="e", **terms):
+        request = api.EventRequest(name, deadline_s=5, hold_s=15, drop_mw=0.04, **terms)
+        return ask(self.run, api.SubmitEvent(request), views.EventView)
+
+
+@pytest.mark.parametrize("factor", [1 / 3, 0.1, 0.9, 3, 10])
+def test_a_meter_that_contradicts_the_servers_is_not_believed(factor):
+    metered = Metered(lambda true_w: factor * true_w)
+    refusal = metered.submit()
+    assert (refusal.result, refusal.feasible_mw) == ("refused", 0)
+    assert "servers' own meters show" in refusal.reason
+    assert refusal.baseline_mw == pytest.approx(0.244, rel=0.02)
+    assert metered.submit("hall", hall="0").result == "accepted"
+
+
+def test_a_successor_knows_that_the_meter_was_wrong_until_it_is_mended():
+    metered = Metered(lambda true_w: true_w / 3)
+    metered.shown = lambda _: None
+    metered.cluster.leader().kill()
+    metered.world.run_for(3)
+    assert "servers' own meters show" in metered.fault()
+    metered.shown = lambda true_w: true_w
+    metered.world.run_for(15)
+    assert metered.fault() is None
+
+
+@pytest.mark.parametrize(("read", "fault"), [(True, None), (False, UNREAD)])
+def test_a_successor_knows_whether_the_meter_was_read(read, fault):
+    metered = Metered(lambda true_w: true_w if read else None)
+    metered.shown = lambda _: None
+    metered.cluster.leader().kill()
+    metered.world.run_for(3)
+    assert metered.fault() == fault
+
+
+def test_nothing_is_promised_on_a_meter_that_has_gone_silent():
+    metered = Metered()
+    metered.shown = lambda _: None
+    metered.world.run_for(12)
+    assert "no usable reading" in metered.submit().reason
+
+
+@pytest.mark.parametrize("fails", ["freezes", "loses two phases"])
+def test_a_promise_is_held_but_not_called_kept_if_the_meter_fails(fails):
+    metered = Metered(lambda true_w: true_w + 30e3)
+    last_w = metered.cluster.samples[-1].site_w + 30e3
+    target_w = metered.submit().target_mw * 1e6
+    metered.shown = lambda true_w: last_w if fails == "freezes" else (true_w + 30e3) / 3
+    metered.world.run_for(15)
+    assert metered.cluster.samples[-1].site_w + 30e3 == pytest.approx(target_w, rel=0.03)
+    assert metered.fault()
+    metered.world.run_for(10)
+    assert report(metered.run).trace.event.verdict == "unknown"
+
+
+def test_a_miss_that_only_the_site_meter_sees_is_called_one():
+    metered = Metered(lambda true_w: true_w + 10e3)
+    metered.submit()
+    metered.world.run_for(10)
+    metered.shown = lambda true_w: true_w + 60e3
+    metered.world.run_for(15)
+    trace = report(metered.run).trace
+    assert (trace.event.verdict, trace.site_meter) == ("missed", True)
+
+
+def test_a_window_is_kept_by_the_site_meter_through_a_failover():
+    metered = Metered(lambda true_w: true_w + 30e3)
+    metered.submit()
+    metered.world.run_for(8)
+    metered.cluster.leader().kill()
+    metered.world.run_for(20)
+    own = report(metered.run)
+    assert (own.trace.event.verdict, own.source) == ("kept", "the site meter")

@@ -1,0 +1,117 @@
+"""The floor by hand, against brute force, and against what shedding then reaches."""
+
+from dataclasses import replace
+from itertools import combinations
+from random import Random
+
+import numpy as np
+import pytest
+
+from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.power.limits import Limit, levels
+from wattlease.control.power.planner import Market
+from wattlease.control.power.shedding import Shed
+from wattlease_lab.scenario.schema import JobGroup, Physics
+
+EXACT = Physics(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)
+
+
+def floor(live, *timing, **options):
+    return live.schedule().outlook.floor(WHOLE_SITE, True, *timing, **options)
+
+
+@pytest.fixture(scope="module")
+def mixed():
+    jobs = JobGroup("work", 12), JobGroup("work", 4, pausable=False)
+    return LiveSite(physics=EXACT, jobs=jobs)
+
+
+def test_in_one_second_only_pauses_count_and_a_silent_server_stays_at_full_draw(mixed):
+    paused, empty, cut_off = 12 * GPU.idle_w, 4 * GPU.idle_w, WORK.busy_w - GPU.idle_w
+    settled = 0.55 / EXACT.cap_settle_s
+    capping = 4 * (WORK.busy_w - settled * (WORK.busy_w - GPU.min_cap_w))
+    assert floor(mixed, 1.0).power_w == pytest.approx(paused + empty + capping + cut_off, abs=1)
+
+
+def test_in_ten_seconds_caps_have_settled_and_a_silent_server_has_lapsed(mixed):
+    expected = 15 * GPU.idle_w + 5 * GPU.min_cap_w
+    assert floor(mixed, 10.0).power_w == pytest.approx(expected, abs=1)
+
+
+def test_a_gentle_floor_pauses_no_job_that_could_be_parked(mixed):
+    expected = 4 * GPU.idle_w + 16 * GPU.min_cap_w
+    assert floor(mixed, gentle=True).power_w == pytest.approx(expected, abs=1)
+
+
+def test_parking_every_job_leaves_only_those_that_cannot_be_paused_and_one_cut_off(mixed):
+    expected = 15 * GPU.off_w + 5 * GPU.min_cap_w
+    assert floor(mixed).parking.power_w[-1] == pytest.approx(expected, abs=1)
+
+
+def test_a_real_program_is_counted_on_to_park_only_if_it_says_how_soon_it_can():
+    live = LiveSite(physics=EXACT, jobs=(JobGroup("work", 0),))
+    common = {"command": ("train",), "pause": "freeze", "checkpoint": "api"}
+    live.submit("silent", **common)
+    live.submit("stated", pause_s=20, **common)
+    live.wait(5)
+    parking, roster = floor(live).parking, live.leader.office.roster
+    assert [roster.job_on(head).id for head in parking.heads] == ["stated"]
+    assert parking.work_s[1] > 2 * 20, "a failover makes it wait for a second safe point"
+
+
+def test_a_job_that_must_not_be_slowed_counts_at_its_full_draw():
+    live = LiveSite(physics=EXACT, jobs=(JobGroup("work", 19),))
+    live.submit("urgent", full_speed=True, pause="freeze")
+    live.wait(15)
+    expected = 18 * GPU.idle_w + GPU.min_cap_w + WORK.busy_w
+    assert floor(live).power_w == pytest.approx(expected, abs=1)
+
+
+def random_site(seed):
+    rng = Random(seed)
+    sizes = [rng.choice((1, 1, 1, 2, 4, 7)) for _ in range(12)]
+    jobs = tuple(
+        JobGroup("work", 1, size, pausable=rng.random() < 0.8, checkpoint_gb=rng.uniform(1, 90))
+        for size in sizes
+    )
+    return LiveSite(max(40, sum(sizes)), seed=seed, physics=EXACT, jobs=jobs)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_choice_of_silent_servers_beats_the_floor_for_any_number_of_parked_jobs(seed):
+    live = random_site(seed)
+    picture, parking = live.picture(), floor(live).parking
+    head, pausable, budget = picture.gangs.head, picture.roster.pausable, 2
+    assert picture.inventory.silent_budget == budget
+
+    def power_w(parked, silent):
+        blocked = np.isin(head, head[silent])
+        off = (np.isin(head, parked) & ~blocked) | (head < 0)
+        level_w = np.where(off, GPU.off_w, np.where(pausable, GPU.idle_w, GPU.min_cap_w))
+        level_w[silent] = np.where(head[silent] < 0, GPU.idle_w, GPU.min_cap_w)
+        return level_w.sum()
+
+    for count, promised_w in enumerate(parking.power_w):
+        choices = map(list, combinations(range(len(head)), budget))
+        worst_w = min(
+            max(power_w(parking.heads[:fewer], silent) for silent in pairs)
+            for pairs in [list(choices)]
+            for fewer in {count, parking.needed(promised_w)}
+        )
+        assert worst_w <= promised_w + 1
+        assert promised_w < worst_w + 7 * GPU.idle_w, "and it gives away no more than one gang"
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("left_s", [0.7, 1, 2, 5, 11])
+def test_shedding_reaches_every_floor_and_nothing_much_under_it(seed, left_s):
+    live = random_site(seed)
+    picture, lowest_w = live.picture(), floor(live, left_s).power_w
+    now = picture.now
+    limit = Limit("e", 0, WHOLE_SITE, lowest_w + 1, lowest_w + 1000, now, now + left_s, now + 60)
+    for target_w, reached in ((limit.target_w, True), (0.97 * limit.target_w, False)):
+        wanted, shed = levels(replace(limit, target_w=target_w), picture), Shed(picture)
+        shed.bridge(Market(picture, wanted.at), wanted)
+        assert (shed.excess_w(wanted) <= 0) == reached

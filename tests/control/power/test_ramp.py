@@ -1,0 +1,50 @@
+from random import Random
+
+import numpy as np
+import pytest
+
+from wattlease.control.power.ramp import Ramp
+from wattlease.model.site import Site
+
+SITE = Site("site", (), (), (), (), (), (), ramp_mw_per_s=1.0)
+STEP_S = 0.01
+
+
+def quiet_ramp():
+    ramp = Ramp(SITE, 0.0)
+    ramp.leave_room(np.zeros(0), np.zeros(0))
+    return ramp
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_mix_of_quick_slow_and_late_rises_passes_the_limit_in_any_second(seed):
+    rng, ramp, now = Random(seed), quiet_ramp(), 0.0
+    times = np.arange(0, 40, STEP_S)
+    power_w = np.zeros(len(times))
+    while now < 30:
+        quick, each_w = rng.random() < 0.5, np.full(rng.choice((20, 2000)), 2000.0)
+        count = ramp.take(each_w * quick, each_w * (not quick), now)
+        lands = now + rng.choice((0, SITE.timing.raise_s))
+        power_w += count * 2000 * np.clip((times - lands) / (0.2 if quick else 2.0), 0, 1)
+        now += rng.uniform(0.05, 0.5)
+    second = round(1 / STEP_S)
+    assert (power_w[second:] - power_w[:-second]).max() <= 1e6
+    assert power_w[-1] > 0.55 * 28e6
+
+
+def test_a_new_leader_assumes_that_the_old_one_spent_the_budget():
+    ramp, each_w = quiet_ramp(), np.full(100, 1000.0)
+    assert ramp.take(each_w, 0 * each_w, 1.0) == 0
+    assert ramp.take(each_w, 0 * each_w, 3.0) == 100
+
+
+def test_the_jobs_own_swings_come_out_of_the_budget():
+    ramp = quiet_ramp()
+    ramp.leave_room(np.full(24, 12_600.0), np.full(24, 4.0))
+    assert ramp.budget_w == pytest.approx(0.6e6, rel=0.01)
+
+
+def test_a_slow_swing_has_room_for_its_whole_step():
+    ramp = Ramp(SITE, 0.0)
+    ramp.leave_room(np.array([0.2e6]), np.array([600.0]))
+    assert ramp.budget_w <= SITE.ramp_mw_per_s * 1e6 - 0.4e6

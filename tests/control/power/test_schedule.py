@@ -1,0 +1,176 @@
+"""Admission: several commitments in one schedule, and job starts against it."""
+
+from itertools import pairwise
+
+import pytest
+
+from tests.control.live import DAY_S, LiveSite
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
+
+TIGHT_STORAGE = {"halls": 3, "stores": 6, "storage_gb_per_s": 10}
+
+
+def test_halls_with_one_deadline_get_the_storage_one_after_another():
+    live = LiveSite(60, layout=TIGHT_STORAGE)
+    alone_mw = live.event("alone", 200, drop_mw=99, hall="2").feasible_mw
+    pausing_mw = live.event("pausing", 20, drop_mw=99, hall="2").feasible_mw
+    some_mw = pausing_mw + 0.25 * (alone_mw - pausing_mw)
+    assert [live.event(x, 200, drop_mw=some_mw, hall=x).result for x in "01"] == ["accepted"] * 2
+    last = live.event("2", 200, drop_mw=alone_mw, hall="2")
+    assert last.result == "refused"
+    assert pausing_mw < last.feasible_mw < alone_mw
+    slots = live.schedule().slots
+    assert len(slots) >= 2
+    assert all(slot.holds for slot in slots)
+    assert all(one.until <= other.since for one, other in pairwise(slots))
+
+
+def test_an_event_that_would_pause_jobs_that_must_be_parked_is_offered_what_caps_give():
+    live = LiveSite(layout={"storage_gb_per_s": 10})
+    pausing_mw = live.event("before", 10, drop_mw=99).feasible_mw
+    live.take_offer("park", 200)
+    refusal = live.event("deep", 10, hold_s=600, drop_mw=pausing_mw)
+    assert refusal.result == "refused"
+    assert "'park'" in refusal.reason
+    assert 0.2 * refusal.baseline_mw < refusal.feasible_mw < 0.25 * refusal.baseline_mw
+
+
+def test_parking_moves_ahead_of_an_event_that_would_pause_its_jobs():
+    live = LiveSite()
+    live.take_offer("park", 10, notice_s=2000)
+    live.take_offer("pause", 10, notice_s=1700, hold_s=600)
+    schedule = live.schedule()
+    pause = next(limit for limit in schedule.limits if limit.id == "pause")
+    assert all(slot.holds and slot.until < pause.due for slot in schedule.slots)
+    assert live.status().risks == []
+
+
+def test_a_year_of_bookings_is_accepted():
+    live = LiveSite()
+    for n in range(480):
+        assert (
+            live.event(f"e{n}", 10, 1800, (n + 1) * 0.75 * DAY_S, drop_mw=0.02).result == "accepted"
+        )
+    assert live.event("now", 1, drop_mw=0.02).result == "accepted"
+    assert len(live.status().events) == 200
+
+
+@pytest.fixture
+def booked():
+    """Half the servers are free, and the whole offer is booked for twenty days from now."""
+    live = LiveSite(jobs=(JobGroup("work", 10, checkpoint_gb=1),))
+    live.take_offer("far", 10, notice_s=20 * DAY_S, hold_s=1800)
+    return live
+
+
+def test_only_jobs_that_will_be_gone_or_can_be_parked_start_before_a_tight_booking(booked):
+    booked.submit("endless")
+    booked.submit("long", time_limit_s=21 * DAY_S)
+    booked.submit("short", time_limit_s=120)
+    booked.submit("movable", pause="freeze", checkpoint="api")
+    booked.wait(10)
+    states = {name: booked.state(name) for name in ("endless", "long", "short", "movable")}
+    assert states == {
+        "endless": "queued",
+        "long": "queued",
+        "short": "running",
+        "movable": "running",
+    }
+    assert booked.status().risks == []
+    booked.ask(api.CancelEvent("far"))
+    booked.wait(5)
+    assert booked.state("endless") == "running"
+
+
+def test_a_job_is_stopped_at_its_time_limit_but_gets_back_what_an_event_took():
+    live = LiveSite(4, jobs=(JobGroup("work", 0),))
+    live.submit("job", servers=4, pause="freeze", time_limit_s=60)
+    live.wait(15)
+    assert live.event("pause", 2, hold_s=40, limit_mw=0.005).result == "accepted"
+    live.wait(75)
+    assert live.state("job") == "running"
+    live.wait(25)
+    job = live.ask(api.GetJob("job"))
+    assert (job.state, job.why) == ("failed", "it ran past its time limit")
+
+
+def test_a_placement_counts_before_it_is_committed():
+    live = LiveSite(jobs=(JobGroup("work", 10),))
+    before_w = live.schedule().outlook.floor(-1, True).power_w
+    live.submit("gang", servers=8)
+    while not live.leader.office.arrivals.placing:
+        live.wait(0.0002)
+    assert live.leader.office.ledger.job_named["gang"].state == "queued"
+    assert live.schedule().outlook.floor(-1, True).power_w > before_w + 8 * 3400
+
+
+def test_a_start_waits_for_an_offer_to_be_taken_and_polling_does_not_hold_it_for_ever():
+    live = LiveSite(jobs=(JobGroup("work", 10),))
+    offered_mw = live.ask(api.GetOffer()).firm[2].firm_mw
+    live.submit("gang", servers=8)
+    live.wait(0.6)
+    assert live.event("e", 10, drop_mw=offered_mw).result == "accepted"
+    live.ask(api.CancelEvent("e"))
+    for _ in range(10):
+        live.ask(api.GetOffer())
+        live.wait(0.5)
+    assert live.state("gang") == "running"
+
+
+def test_small_jobs_do_not_pass_a_gang_for_ever():
+    live = LiveSite(8, jobs=(JobGroup("work", 0),))
+    for n in range(8):
+        live.submit(f"first-{n}", work_s=3 + 3 * n)
+    live.submit("gang", servers=6, work_s=5)
+    for n in range(100):
+        live.submit(f"small-{n}", work_s=12 + n % 5)
+    live.wait(70)
+    assert live.state("gang") == "done"
+    assert live.state("small-0") == "done", "they pass it while it could not start anyway"
+    assert live.state("small-99") == "queued"
+
+
+def test_a_gang_that_waits_for_endless_jobs_does_not_idle_the_rest_for_ever():
+    live = LiveSite(4, jobs=(JobGroup("work", 0),))
+    live.submit("first", servers=2, work_s=10)
+    live.submit("gang", servers=4)
+    live.submit("endless")
+    live.wait(20)
+    live.submit("next")
+    live.wait(20)
+    assert (live.state("endless"), live.state("next")) == ("running", "queued")
+    live.wait(110)
+    assert live.state("next") == "running"
+
+
+def test_a_commitment_that_can_no_longer_be_kept_is_named_with_its_hall():
+    live = LiveSite(40, layout={"halls": 2})
+    live.take_offer("west", 10, notice_s=2 * DAY_S, hall="1")
+    for server in live.cluster.servers[-8:]:
+        server.agent.freeze()
+    live.wait(8)
+    assert [(risk.id, risk.hall) for risk in live.status().risks] == [("west", "1")]
+
+
+def test_a_leader_whose_round_has_stalled_renews_no_lease_while_an_event_is_due():
+    def lapses_after_stall(live):
+        live.leader.govern = lambda picture: None
+        live.wait(8)
+        return live.status().lapses
+
+    assert lapses_after_stall(LiveSite()) == 0
+    live = LiveSite()
+    live.event("e", 10, notice_s=2, drop_mw=0.02)
+    assert lapses_after_stall(live) >= 20
+
+
+def test_a_move_may_not_take_the_storage_that_parking_was_promised():
+    jobs = JobGroup("work", 12, checkpoint_gb=40), JobGroup("work", 1, checkpoint_gb=3000)
+    live = LiveSite(layout={"storage_gb_per_s": 10}, jobs=jobs)
+    huge = next(job.id for job in live.cluster.genesis.running if job.spec.checkpoint_gb > 40)
+    live.take_offer("park", 10, notice_s=400)
+    live.wait(3)
+    assert live.ask(api.MoveJob(huge)).code == "conflict"
+    live.ask(api.CancelEvent("park"))
+    assert live.ask(api.MoveJob(huge)).state == "leaving"

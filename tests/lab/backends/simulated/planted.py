@@ -1,0 +1,88 @@
+"""Broken cores, each with one rule taken out."""
+
+from wattlease.agent.core import Agent
+from wattlease.control.leader import Leader
+from wattlease.control.power.ramp import Ramp
+from wattlease.control.replica import Replica
+from wattlease.ledger.entries import JobStopped, JobStopping
+from wattlease.raft import Node
+from wattlease.store.core import Store
+from wattlease_lab.backends.simulated.parts import Parts
+from wattlease_lab.backends.simulated.shipper import SimShipper
+
+FIRST_TERM = 2
+
+
+class TrustingStore(Store):
+    def is_stale(self, job, token):
+        return False
+
+
+class OneCopyShipper(SimShipper):
+    copies = 1
+
+
+class OneCopyLeader(Leader):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.office.keeper.vouches = lambda *_: True
+
+
+class ReceiptTimedAgent(Agent):
+    def _counts_from(self, lease, now):
+        return now
+
+
+class BlindlyRisingAgent(Agent):
+    def _is_current(self, version, now):
+        return True
+
+
+class HastyNode(Node):
+    def must_recover(self):
+        return False
+
+
+class LoneReadingNode(Node):
+    def read_confirmed(self, needed_serial, quorum_serial):
+        return True
+
+
+class RestartingLeader(Leader):
+    """Does not finish the moves that it finds under way: it gives each job a new place at once."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        for job in list(self.office.roster.departing.values()):
+            if job.why == "moved":
+                stopping = JobStopping(job.number, job.token, "moved", "queued")
+                for change in (stopping, JobStopped(job.number, job.token)):
+                    self.office.append(change, "", lambda: None)
+
+
+class BoundlessRamp(Ramp):
+    def take(self, quick_w, slow_w, now):
+        return len(quick_w)
+
+
+class BoundlessSuccessor(Leader):
+    def make_ramp(self, roster, now):
+        return (Ramp if self.term == FIRST_TERM else BoundlessRamp)(roster.inventory.site, now)
+
+
+def replica(**parts):
+    return type("BrokenReplica", (Replica,), parts)
+
+
+BUGS = {
+    "no token check": Parts(store=TrustingStore),
+    "acknowledging one copy": Parts(
+        shipper=OneCopyShipper, replica=replica(leader_type=OneCopyLeader)
+    ),
+    "a lease timed from receipt": Parts(agent=ReceiptTimedAgent),
+    "a raise without compare-and-set": Parts(agent=BlindlyRisingAgent),
+    "voting before catching up": Parts(replica=replica(node_type=HastyNode)),
+    "a read without a quorum": Parts(replica=replica(node_type=LoneReadingNode)),
+    "a move started again after failover": Parts(replica=replica(leader_type=RestartingLeader)),
+    "no ramp budget after failover": Parts(replica=replica(leader_type=BoundlessSuccessor)),
+}

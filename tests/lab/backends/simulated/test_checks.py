@@ -1,0 +1,119 @@
+"""The simulator's own checks catch what they are for, and excuse no more than they must."""
+
+from datetime import datetime
+
+import pytest
+from msgspec.structs import replace
+
+from tests.lab.backends.simulated.sites import site
+from wattlease.model.api import EventRequest
+from wattlease.model.jobs import ShardKey
+from wattlease.model.timing import Ratings
+from wattlease.model.views import EventView
+from wattlease_lab.backends.simulated import healing, offers, windows
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.commitments import Commitment
+from wattlease_lab.backends.simulated.offers import Quote, RefusedOffer
+from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.record import EventAnswer, EventSent, Meter
+from wattlease_lab.scenario.genesis import site_of
+
+BASELINE_MW, DROP_MW = 10.0, 4.0
+SENT = EventSent(10.0, "e", 10.0, deadline_s=1.0, hold_s=20.0, hall=None, drop_mw=DROP_MW)
+SOME_DAY = datetime.fromisoformat("2030-01-01T00:00Z")
+ACCEPTED = EventView(
+    "e",
+    EventRequest("e", SENT.deadline_s, SENT.hold_s, DROP_MW),
+    "accepted",
+    "ended",
+    BASELINE_MW,
+    BASELINE_MW - DROP_MW,
+    None,
+    None,
+    *[SOME_DAY] * 3,
+    "grid",
+    None,
+    "kept",
+)
+
+
+def meter(*steps):
+    """The baseline, and then each (time, MW) in turn."""
+    levels = [(0, BASELINE_MW), *steps]
+    times_s = (step / 20 for step in range(800))
+    power = ((t_s, 1e6 * [mw for at_s, mw in levels if at_s <= t_s][-1]) for t_s in times_s)
+    return Meter.from_rows([(t_s, w, 1, 1, 0, 0, 0, w) for t_s, w in power])
+
+
+@pytest.mark.parametrize(
+    ("refused_s", "acceptances_s", "elected_s", "shed", "caught"),
+    [
+        pytest.param(10.01, [], [], False, True, id="nothing changed"),
+        pytest.param(10.01, [(9.0, 9.9)], [], False, True, id="accepted before the quote"),
+        pytest.param(10.01, [(10.02, 10.1)], [], False, True, id="sent after the refusal"),
+        pytest.param(10.01, [(9.9, 10.0)], [], False, False, id="accepted in between"),
+        pytest.param(11.0, [], [], False, True, id="the leader ran out of time"),
+        pytest.param(11.0, [], [9.95], False, True, id="a failover before the request"),
+        pytest.param(10.4, [], [10.3], False, True, id="a successor with time to pause"),
+        pytest.param(10.6, [], [10.5], False, False, id="a successor with none"),
+        pytest.param(10.6, [], [10.5], True, True, id="a successor with nothing left to pause"),
+        pytest.param(10.9, [], [10.8], True, False, id="a successor with no time to confirm it"),
+    ],
+)
+def test_a_refused_offer(refused_s, acceptances_s, elected_s, shed, caught):
+    answer = EventAnswer(refused_s, "e", "refused", BASELINE_MW, feasible_mw=0.0, reason="no")
+    refused = [RefusedOffer(Quote("standing", 9.99, DROP_MW), SENT, answer)]
+    power = meter((10.2, 5.9)) if shed else meter()
+    findings = offers.check(refused, acceptances_s, elected_s, power, site_of(site()))
+    assert [each.rule for each in findings] == ["offer"] * caught
+
+
+def rules(commitment, power):
+    return [each.rule for each in windows.check(power, [commitment], Ratings())]
+
+
+@pytest.mark.parametrize(
+    ("verdict", "steps", "fallen_mw", "wrong"),
+    [
+        ("kept", [(10.5, 5.9)], 0, False),
+        ("missed", [(10.5, 5.9)], 0, True),
+        ("kept", [(10.5, 5.9), (20, 7), (23, 5.9)], 0, True),
+        ("missed", [(10.5, 5.9), (20, 7), (23, 5.9)], 0, False),
+        ("unknown", [(10.5, 5.9), (20, 7), (23, 5.9)], 0, False),
+        ("kept", [(10.5, 5.9)], 2, True),
+        ("kept", [(10.5, 5.9)], 7, True),
+    ],
+)
+def test_a_verdict_is_held_to_the_true_power(verdict, steps, fallen_mw, wrong):
+    commitment = Commitment.of(SENT, ACCEPTED)
+    commitment.last_view, commitment.fallen_mw = replace(ACCEPTED, verdict=verdict), fallen_mw
+    assert rules(commitment, meter(*steps)) == ["reads"] * wrong
+
+
+@pytest.mark.parametrize(
+    ("target_mw", "steps", "broken"),
+    [
+        (4, [(10.5, 5.9), (21.9, 3.9)], []),
+        (4, [(10.5, 5.9), (22.3, 3.9)], ["deadline"]),
+        (4, [(10.5, 6), (21.9, 4.1)], ["delivery"]),
+        (8, [(10.5, 5.9), (20.05, 7.9)], []),
+        (8, [(10.5, 5.9), (19.9, 7.9)], ["deadline"]),
+    ],
+)
+def test_an_amended_target_applies_on_time_and_no_sooner(target_mw, steps, broken):
+    commitment = Commitment.of(SENT, ACCEPTED)
+    commitment.revision = 1
+    commitment.retarget(target_mw, sent_s=20, answered_s=20.1, within_s=2)
+    assert rules(commitment, meter(*steps)) == broken
+
+
+def test_an_unacknowledged_checkpoint_does_not_stand_in_for_a_lost_one():
+    run = Run(Plan(site(2)))
+    run.world.run_for(5)
+    storage, clients = run.cluster.storage, Clients(run.cluster, lambda _: None)
+    for store in storage.stores.values():
+        for copy in [copy for copy in store.disk.blobs if copy[0].job == 1]:
+            del store.disk.blobs[copy]
+    storage.seed(ShardKey(1, 99, 0), 1, b"uploaded, never logged", ("store-0", "store-1"))
+    assert healing.copies(run.cluster, clients) == [0, 2]

@@ -1,0 +1,50 @@
+import numpy as np
+
+from wattlease.model.site import Controller, Relay, Server, ServerType, Site
+from wattlease_lab.faults.leaseless import LeaseWatch, out_of_reach
+
+SITE = Site(
+    "test",
+    (ServerType("gpu", idle_w=100, min_cap_w=500, peak_w=1000),),
+    (),
+    tuple(Server(f"gpu-{index}", "gpu", "0", "0", "") for index in range(6)),
+    tuple(Controller(f"controller-{index}", "", "") for index in range(3)),
+    tuple(Relay(f"relay-{index}", "") for index in range(3)),
+    (),
+)
+STATED_S = SITE.timing.self_cap_s(SITE.ratings)
+
+
+def over_at(at_s: float, *, draw_w=900.0, stuck=False, ignored=0) -> int | None:
+    """How many are over, of one server that is cut off at time 0."""
+    watch = LeaseWatch(SITE)
+    watch.set_down({"gpu-1"}, 0)
+    for now_s in (0, at_s):
+        audit = watch.audit(now_s, np.full(6, draw_w), np.full(6, stuck), np.full(6, ignored))
+    return audit and audit.over
+
+
+def test_who_is_out_of_reach():
+    def lost(*down):
+        return np.flatnonzero(out_of_reach(SITE, down)).tolist()
+
+    assert lost("controller-0", "relay-1") == []
+    assert lost("gpu-4") == [4]
+    assert lost("relay-2", "relay-0") == [4, 5]
+    assert lost("controller-0", "controller-2") == list(range(6))
+
+
+def test_a_server_above_its_safe_cap_is_caught_at_the_stated_time():
+    assert over_at(STATED_S - 0.01) is None
+    assert over_at(STATED_S) == 1
+    assert over_at(STATED_S, draw_w=500) == 0
+
+
+def test_a_stuck_server_is_left_aside():
+    assert over_at(STATED_S, stuck=True) == 0
+
+
+def test_only_ignored_commands_after_the_first_earn_more_time():
+    assert over_at(STATED_S, ignored=1) == 1
+    assert over_at(STATED_S + 2.4, ignored=2) == 0
+    assert over_at(STATED_S + 2.6, ignored=2) == 1

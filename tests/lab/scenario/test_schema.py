@@ -1,0 +1,135 @@
+"""The scenario format, and the site that it gives."""
+
+from collections import Counter
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from wattlease.model.jobs import Shard
+from wattlease_lab.plant.board import Board
+from wattlease_lab.plant.files import progress_in
+from wattlease_lab.plant.plant import Plant
+from wattlease_lab.scenario.genesis import Genesis
+from wattlease_lab.scenario.schema import Fault, ScenarioError, load, parse
+
+SCENARIOS = Path(__file__).parents[3] / "scenarios"
+BASE = """
+name = "t"
+seed = 1
+duration_s = 60
+[[server_types]]
+name = "box"
+count = 16
+idle_w = 100
+min_cap_w = 300
+peak_w = 1000
+[[workloads]]
+name = "flat"
+server_type = "box"
+busy_w = 900
+true_busy_w = 700
+slowdown = 0.5
+"""
+EVENT = '[[events]]\nid = "e"\nat_s = 5\ndeadline_s = 1\nhold_s = 1\n'
+JOBS = '[[jobs]]\nworkload = "flat"\n'
+
+
+def fault(kind, target, more="at_s = 1"):
+    return f'[[faults]]\nkind = "{kind}"\ntarget = "{target}"\n{more}\n'
+
+
+@pytest.mark.parametrize("path", sorted(SCENARIOS.glob("*.toml")), ids=lambda path: path.stem)
+def test_every_shipped_scenario_loads(path):
+    assert load(path).servers > 0
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("colour = 1", "unknown field `colour`"),
+        ("= 1", "line"),
+        ("[site]\nhalls = 0", "site.halls"),
+        ("[site]\nhalls = 17", "a hall would have no servers"),
+        ("[physics]\ncap_fail_rate = 1.5", "cap_fail_rate"),
+        ("[physics]\ncap_settle_s = nan", "cap_settle_s"),
+        ("[physics]\ncap_settle_s = inf", "cap_settle_s"),
+        ('[[jobs]]\nworkload = "round"\ncount = 1', "no workload is named 'round'"),
+        (JOBS + "count = 17", "do not fit"),
+        (JOBS + "count = 4\nnodes = 4", "do not fit"),
+        (JOBS + "count = 1\nnodes = 7\narrive_s = 1", "do not fit"),
+        (JOBS + 'count = 1\npause = "step"', "needs pause_s"),
+        (JOBS + 'count = 1\npause = "freeze"\npausable = false', "pause and pausable disagree"),
+        (JOBS + "count = 1\nregistered = false\narrive_s = 1", "cannot have an arrive_s"),
+        (EVENT, "exactly one of drop_mw and limit_mw"),
+        (EVENT + "drop_mw = -1", "drop_mw"),
+        (EVENT + "drop_mw = 1\nhall = 3", "the halls are 0 to 2"),
+        (EVENT + "drop_mw = 1\ncancel_s = 4", "cancel_s is before at_s"),
+        ((EVENT + "drop_mw = 1\n") * 2, "'e' is used 2 times"),
+        (fault("kill", "leader", 'on_accept = "x"'), "no event has the id 'x'"),
+        (fault("kill", "leader", ""), "exactly one of at_s and on_accept"),
+        (fault("kill", "leader", "at_s = 61"), "after duration_s"),
+        (fault("kill", "relay", "at_s = 1\ncount = 3"), "the site has 2"),
+        (fault("crash", "store"), "agents only"),
+        (fault("loss", "agent"), "only with each other"),
+        (fault("loss", "network"), "needs a share"),
+        (fault("melt", "agent"), "melt"),
+    ],
+)
+def test_an_invalid_scenario_names_the_cause(text, cause):
+    with pytest.raises(ScenarioError, match=cause):
+        parse(BASE + text)
+
+
+def test_a_missing_file_is_a_scenario_error(tmp_path):
+    with pytest.raises(ScenarioError, match="No such file"):
+        load(tmp_path / "none.toml")
+
+
+def test_a_share_is_rounded_down_as_written():
+    assert Fault("cut", "agent", at_s=1, share=0.29).how_many(100) == 29
+    assert Fault("cut", "agent", at_s=1, share=0.05).how_many(96) == 4
+
+
+def test_only_the_plant_knows_the_true_figures():
+    genesis = Genesis(parse(BASE + "[physics]\ntrue_cap_fail_rate = 0.5"))
+    told, true = genesis.site, genesis.hardware().site
+    assert (told.workloads[0].busy_w, told.ratings.cap_fail_rate) == (900, 0.03)
+    assert (true.workloads[0].busy_w, true.ratings.cap_fail_rate) == (700, 0.5)
+
+
+def test_jobs_are_placed_largest_first_in_the_emptiest_hall():
+    text = BASE + JOBS + "count = 2\n" + JOBS + "count = 2\nnodes = 3\n" + JOBS
+    genesis = Genesis(parse(text + "count = 1\narrive_s = 9"))
+    assert Counter(server.hall for server in genesis.site.servers) == {"0": 6, "1": 5, "2": 5}
+    assert [job.servers for job in genesis.running] == [(0, 1, 2), (6, 7, 8), (11,), (12,)]
+    assert [(job.id, job.at_s) for job in genesis.arrivals] == [("job-5", 9)]
+
+
+def test_the_seed_decides_the_order_of_ties():
+    scenario = load(SCENARIOS / "small.toml")
+    assert Genesis(scenario).running == Genesis(scenario).running
+    assert Genesis(scenario).running != Genesis(replace(scenario, seed=2)).running
+
+
+def test_each_running_job_has_a_checkpoint_in_two_halls():
+    genesis, contents = Genesis(load(SCENARIOS / "small.toml")), {}
+
+    def put(key, token, content, stores):
+        contents[key] = content
+        return Shard(len(content), b"", stores)
+
+    state = genesis.seed(put, datetime(2030, 1, 1, tzinfo=UTC))
+    hall_of = {store.name: store.hall for store in genesis.site.stores}
+    shards = [shard for job in state.jobs.values() for shard in job.checkpoint.shards]
+    assert len(shards) == len(contents) == 87
+    assert all(len({hall_of[name] for name in shard.stores}) == 2 for shard in shards)
+    assert all(progress_in(content, key.job, key.rank) == 0 for key, content in contents.items())
+
+
+def test_the_reference_fleet_draws_38_mw():
+    genesis = Genesis(load(SCENARIOS / "halvard.toml"))
+    hardware = genesis.hardware()
+    plant = Plant(Board.create(hardware.shape(), 0), hardware, genesis.running, lambda *_: (), 0)
+    assert plant.step(1).site_w == pytest.approx(38e6, rel=0.01)

@@ -1,0 +1,150 @@
+"""Runners on folders that a job's user can reach."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+import sysconfig
+import time
+from collections.abc import Callable
+from functools import cache
+from pathlib import Path
+from typing import TypeVar
+
+import wattlease.job
+from wattlease.model.jobs import JobSpec, Shard
+from wattlease.model.ports import Rank, Snapshot
+from wattlease.model.tasks import Start
+from wattlease.runner.runner import ProcessRunner
+from wattlease.runner.settings import JobSettings, job_account
+
+Found = TypeVar("Found")
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+def eventually(look: Callable[[], Found | None], timeout_s: float = 30) -> Found:
+    deadline = time.monotonic() + timeout_s
+    while not (found := look()):
+        assert time.monotonic() < deadline, f"still {found!r} after {timeout_s} s"
+        time.sleep(0.02)
+    return found
+
+
+@cache
+def job_python() -> str:
+    """Under root, our own interpreter may be in a home that the job's user cannot enter."""
+    if os.geteuid() != 0:
+        return sys.executable
+    account = job_account(JobSettings())
+    for python in (sys.executable, "/usr/bin/python3"):
+        try:
+            subprocess.run([python, "-c", "import json"], user=account.uid, check=True)
+        except (OSError, subprocess.CalledProcessError):
+            continue
+        return python
+    raise RuntimeError(f"no Python here can be run by {account.name}")
+
+
+class Yard:
+    """A public folder with the programs, a place for results, and any number of servers."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.results = folder / "results"
+        self.runners: list[ProcessRunner] = []
+        shutil.copytree(Path(__file__).parent / "programs", folder, dirs_exist_ok=True)
+        shutil.copytree(REPOSITORY / "examples", folder / "examples")
+        shutil.copytree(Path(wattlease.job.__file__).parent, folder / "lib/wattlease/job")
+        (folder / "lib/wattlease/__init__.py").touch()
+        for path in [folder, *folder.rglob("*")]:
+            path.chmod(0o755)
+        self.results.mkdir()
+        self.results.chmod(0o777)
+        self.env = {"PYTHONPATH": f"{folder / 'lib'}:{sysconfig.get_path('purelib')}"}
+
+    def runner(self, name: str = "a", cgroups: bool = True) -> ProcessRunner:
+        self.runners.append(ProcessRunner(self.folder / name, name, JobSettings(cgroups=cgroups)))
+        return self.runners[-1]
+
+    def work(self, name: str = "a") -> Path:
+        return eventually(lambda: next((self.folder / name).glob("ranks/*/work"), None))
+
+    def start(self, spec: JobSpec, rank: int = 0, token: int = 1) -> Start:
+        # The id decides a gang's ports, so tests that run side by side each have their own.
+        return Start(0, token, 1, self.folder.name, spec, rank, ("127.0.0.1",) * spec.servers)
+
+    def stepper(self, steps: int = 10**9, **options) -> JobSpec:
+        command = (job_python(), str(self.folder / "stepper.py"), str(steps))
+        return JobSpec("w", command, checkpoint="api", env=self.env, **options)
+
+    def launch_gang(self, spec: JobSpec, cgroups: bool = True) -> list[ProcessRunner]:
+        gang = [self.runner("abcd"[rank], cgroups) for rank in range(spec.servers)]
+        for rank, runner in enumerate(gang):
+            runner.launch(self.start(spec, rank))
+        return gang
+
+    def move(self, gang: list[ProcessRunner], spec: JobSpec, number: int) -> list[ProcessRunner]:
+        """What a leader, agents and stores do between them."""
+        for runner in gang:
+            runner.save(number, hold=True)
+        moved = []
+        for rank, runner in enumerate(gang):
+            saved = snapshot(runner, number)
+            eventually(lambda runner=runner: scan(runner).held == number)
+            first = self.start(spec, rank, token=2)
+            start = Start(0, 2, 1, first.job_id, spec, rank, first.hosts, number, Shard(0, b"", ()))
+            target = self.runner(f"moved{rank}")
+            shutil.copytree(saved.folder, target.restore_folder(start), dirs_exist_ok=True)
+            moved.append((target, start))
+        for runner in gang:
+            stop(runner, "moved")
+        for target, start in moved:
+            target.launch(start)
+        return [target for target, _ in moved]
+
+
+def shell(script: str, **options) -> JobSpec:
+    return JobSpec("w", ("sh", "-c", script), **options)
+
+
+def scan(runner: ProcessRunner) -> Rank:
+    rank = runner.scan()
+    assert rank is not None
+    return rank
+
+
+def snapshot(runner: ProcessRunner, number: int) -> Snapshot:
+    return eventually(lambda: runner.snapshot(number))
+
+
+def exit_code(runner: ProcessRunner, timeout_s: float = 60) -> int | None:
+    eventually(lambda: scan(runner).exit_code is not None, timeout_s)
+    return scan(runner).exit_code
+
+
+def stop(runner: ProcessRunner, why="fenced") -> None:
+    runner.stop(why)
+    eventually(lambda: runner.scan() is None)
+
+
+def pause(runner: ProcessRunner) -> None:
+    runner.pause()
+    eventually(lambda: not scan(runner).pausing)
+
+
+def steps(runner: ProcessRunner) -> int:
+    return int(["0", *re.findall(r"^step (\d+)\b", runner.log(1), re.MULTILINE)][-1])
+
+
+def advances(runner: ProcessRunner) -> bool:
+    before = steps(runner)
+    return eventually(lambda: steps(runner) > before + 2)
+
+
+def stands_still(runner: ProcessRunner) -> bool:
+    time.sleep(0.1)  # For output that is still in the pipe.
+    before = runner.log(1)
+    time.sleep(0.3)
+    return runner.log(1) == before

@@ -1,0 +1,191 @@
+"""Programs that use `wattlease.job`, with orders that reach their ranks unevenly."""
+
+import json
+import os
+import shlex
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.ports import free_port
+from tests.runner.harness import (
+    advances,
+    eventually,
+    exit_code,
+    pause,
+    scan,
+    snapshot,
+    stands_still,
+    steps,
+)
+from wattlease.job import Job
+from wattlease.job.meeting import Chair, Guest
+
+
+def saved_step(runner, number: int) -> int:
+    saved = snapshot(runner, number)
+    step = json.loads(Path(saved.folder, "deep/state.json").read_text())["step"]
+    assert saved.progress_s == step
+    return step
+
+
+@pytest.fixture
+def gang(yard):
+    gang = yard.launch_gang(yard.stepper(servers=3, pause="step"))
+    assert advances(gang[0])
+    return gang
+
+
+def test_outside_wattlease_the_calls_do_nothing():
+    calls = []
+    job = Job(maximum=calls.append, environment={})
+    job.wait_for_gang()
+    job.safe_point(calls.append)
+    job.progress(1.0)
+    job.close()
+    assert (job.managed, job.rank, job.size, job.restore_folder) == (False, 0, 1, None)
+    assert (calls, job.acknowledged) == ([], 0)
+    with pytest.raises(ValueError, match="progress must be"):
+        job.progress(float("nan"))
+
+
+def test_a_program_of_another_release_is_told_so():
+    with pytest.raises(RuntimeError, match="job format 99"):
+        Job(environment={"WATTLEASE_FOLDER": "/none", "WATTLEASE_FORMAT": "99"})
+
+
+def test_one_ranks_pause_stops_all_at_one_step_until_the_last_is_resumed(gang):
+    pause(gang[2])
+    assert stands_still(gang[0]) and len({steps(runner) for runner in gang}) == 1
+    pause(gang[1])
+    gang[2].resume()
+    assert stands_still(gang[2])
+    gang[1].resume()
+    assert advances(gang[2]) and scan(gang[2]).progress_s > 0
+
+
+def test_a_rank_that_hears_late_gives_the_checkpoint_of_the_same_step(gang):
+    gang[1].save(4, hold=False)
+    first = saved_step(gang[1], 4)
+    assert advances(gang[0])
+    for runner in gang:
+        runner.save(4, hold=False)
+    assert [saved_step(runner, 4) for runner in gang] == [first] * 3
+    gang[0].acknowledge(4)
+    assert eventually(lambda: "acknowledged 4" in gang[0].log(1))
+
+
+def test_a_held_gang_gives_the_same_step_again_and_goes_on_when_released(gang):
+    for number in (1, 2):
+        for runner in gang:
+            runner.save(number, hold=True)
+        eventually(lambda number=number: all(scan(runner).held == number for runner in gang))
+        assert stands_still(gang[0])
+        assert {saved_step(runner, number) for runner in gang} == {steps(gang[0])}
+    for runner in gang:
+        runner.release()
+    assert advances(gang[0]) and scan(gang[0]).held == 0
+
+
+def test_a_late_order_for_an_abandoned_hold_does_not_stop_the_gang(gang):
+    gang[0].save(1, hold=True)
+    eventually(lambda: scan(gang[0]).held)
+    gang[0].release()
+    assert advances(gang[1])
+    gang[1].save(1, hold=True)
+    assert advances(gang[1]) and scan(gang[1]).held == 0
+
+
+def test_a_paused_gang_writes_nothing_until_it_is_resumed(gang):
+    pause(gang[0])
+    gang[1].save(1, hold=False)
+    assert stands_still(gang[1]) and gang[1].snapshot(1) is None
+    gang[0].resume()
+    assert saved_step(gang[1], 1) == saved_step(gang[2], 1)
+
+
+def test_a_full_disk_fails_the_checkpoint_and_not_the_job(yard, gang):
+    (yard.work("b") / "disk-full").touch()
+    gang[1].save(1, hold=True)
+    eventually(lambda: "checkpoint-1 failed" in gang[1].log(1))
+    assert advances(gang[1]) and gang[1].snapshot(1) is None
+    (yard.work("b") / "disk-full").unlink()
+    gang[1].save(2, hold=False)
+    assert saved_step(gang[1], 2) == saved_step(gang[0], 2)
+
+
+def test_a_moved_gang_ends_with_the_result_of_an_undisturbed_run(yard):
+    spec = yard.stepper(150, servers=2, pause="step")
+    gang = yard.launch_gang(spec)
+    assert advances(gang[0])
+    moved = yard.move(gang, spec, 1)
+    alone = subprocess.check_output(spec.command, env=yard.env | {"STEP_S": "0"}, text=True)
+    assert [exit_code(runner) for runner in moved] == [0, 0]
+    assert moved[0].log(1).splitlines()[-1] == alone.splitlines()[-1]
+    assert "resumed at" in moved[1].log(1)
+
+
+def test_several_processes_on_a_server_stop_at_one_step(yard):
+    spec = yard.stepper(servers=2, pause="step")
+    script = f"export LOCAL_WORLD_SIZE=2; LOCAL_RANK=1 {shlex.join(spec.command)} > second &"
+    script += f" LOCAL_RANK=0 {shlex.join(spec.command)}"
+    gang = yard.launch_gang(replace(spec, command=("sh", "-c", script)))
+    assert advances(gang[0])
+    gang[1].save(1, hold=True)
+    step = saved_step(gang[1], 1)
+    assert stands_still(gang[0]) and steps(gang[0]) == step
+    assert (yard.work("b") / "second").read_text().splitlines()[-1].startswith(f"step {step} ")
+    gang[1].release()
+    assert advances(gang[0])
+
+
+def test_a_checkpoint_with_a_link_in_it_is_refused(yard):
+    [runner] = yard.launch_gang(yard.stepper())
+    private = yard.folder / "private"
+    private.mkdir(0o750)
+    (yard.work() / "link-to").write_text(str(private))
+    runner.save(1, hold=True)
+    eventually(lambda: scan(runner).held)
+    assert runner.snapshot(1) is None
+    assert "'link' is not a plain file" in runner.log(1) and advances(runner)
+    assert private.stat().st_mode & 0o777 == 0o750
+
+
+@pytest.mark.parametrize("planted", ["link", "pipe", "folder", "huge", "deep"])
+def test_a_status_that_is_not_a_plain_valid_file_says_nothing(yard, planted):
+    [runner] = yard.launch_gang(yard.stepper(pause="freeze"))
+    assert advances(runner)
+    pause(runner)
+    status = yard.work().parent / "outbox/status.json"
+    status.rename(yard.folder / "elsewhere")
+    {
+        "link": lambda: status.symlink_to(yard.folder / "elsewhere"),
+        "pipe": lambda: os.mkfifo(status),
+        "folder": status.mkdir,
+        "huge": lambda: status.write_text('{"progress_s": 1e300}'),
+        "deep": lambda: status.write_text('{"other": ' + "[" * 4000),
+    }[planted]()
+    assert scan(runner).progress_s < 0
+
+
+def test_a_meeting_survives_strangers_and_broken_connections():
+    port = free_port()
+    guest = Guest("127.0.0.1", port, token=7, rank=1)
+    with ThreadPoolExecutor() as pool:
+        early = pool.submit(guest.maximum, [1, 0, 5, 0])
+        chair = Chair("127.0.0.1", port, token=7, size=2)
+        with socket.create_connection(("127.0.0.1", port)) as stranger:
+            stranger.sendall(b"GET / HTTP/1.1\r\n" * 10)
+            assert chair.maximum([0, 2, 3, 0]) == early.result() == [1, 2, 5, 0]
+        # A guest that missed the answer asks again while the chair is a round ahead.
+        second = pool.submit(chair.maximum, [0, 0, 0, 0])
+        guest.close()
+        again = Guest("127.0.0.1", port, token=7, rank=1)
+        assert again.maximum([1, 0, 5, 0]) == [1, 2, 5, 0]
+        assert again.maximum([0, 0, 0, 9]) == second.result() == [0, 0, 0, 9]
+    again.close()
+    chair.close()
