@@ -11,11 +11,11 @@ from random import Random
 
 from msgspec import structs
 
-from wattlease.control.copies.manager import Keeper
-from wattlease.ledger.records import Job, State
+from wattlease.control.copies.manager import CopyManager
+from wattlease.ledger.records import JobRecord, State
 from wattlease.model import site
 from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
-from wattlease.store.core import Store
+from wattlease.store.core import StoreCore
 from wattlease.store.memory import MemoryDisk
 
 GANGS = [64] * 800 + [16] * 600 + [8] * 2900 + [4] * 100 + [1] * 35_600
@@ -33,7 +33,7 @@ class Bench:
             self.add_job(number, ranks)
         self.stores = {name: self.boot(name) for name in NAMES}
         stores = tuple(site.Store(name, "", str(index % 3)) for index, name in enumerate(NAMES))
-        self.keeper = Keeper(
+        self.copy_manager = CopyManager(
             site.Site("bench", (), (), (), (), (), stores),
             self.state,
             1,
@@ -50,11 +50,13 @@ class Bench:
             for name in shard.stores:
                 self.disks[name].blobs[ShardKey(number, 1, rank), shard.digest] = True
         manifest = Manifest(1, number, 0.0, tuple(shards))
-        job = Job("", number, JobSpec("w"), state="running", token=number, checkpoint=manifest)
+        job = JobRecord(
+            "", number, JobSpec("w"), state="running", token=number, checkpoint=manifest
+        )
         self.state.jobs[number], self.state.last_job = job, number
 
     def boot(self, name):
-        return Store(
+        return StoreCore(
             self.disks[name],
             next(self.boots),
             lambda _, answer: self.answers.append((name, answer)),
@@ -76,27 +78,27 @@ class Bench:
             name, order = self.orders.pop()
             self.stores[name].fetched(order, durable=True)
         while self.answers:
-            self.timed(self.keeper.receive, *self.answers.popleft(), self.now)
+            self.timed(self.copy_manager.receive, *self.answers.popleft(), self.now)
         while self.relocations:
             move = self.relocations.pop()
             job = self.state.jobs[move.key.job]
             shards = list(job.checkpoint.shards)
             shards[move.key.rank] = structs.replace(shards[move.key.rank], stores=move.stores)
             job.checkpoint = structs.replace(job.checkpoint, shards=tuple(shards))
-            self.timed(self.keeper.changed, job, self.now)
+            self.timed(self.copy_manager.changed, job, self.now)
 
     def phase(self, title, seconds):
         self.steps_s, most_single = [], 0
         for _ in range(round(seconds / TICK_S)):
-            self.timed(self.keeper.tick, self.now, False)
+            self.timed(self.copy_manager.tick, self.now, False)
             for _ in range(10):
                 self.settle()
             self.now += TICK_S
-            most_single = max(most_single, self.keeper.counts()[0])
+            most_single = max(most_single, self.copy_manager.counts()[0])
         print(
             f"{title:28} worst step {max(self.steps_s) * 1e3:5.1f} ms, "
             f"{sum(self.steps_s) / seconds:5.1%} of a core over {seconds} s; "
-            f"single copies at most {most_single}, then {self.keeper.counts()[0]}"
+            f"single copies at most {most_single}, then {self.copy_manager.counts()[0]}"
         )
 
 

@@ -5,7 +5,7 @@ from random import Random
 import shared
 from msgspec.structs import replace
 
-from wattlease_lab.scenario.schema import JobGroup, Profile, check
+from wattlease_lab.scenario.schema import JobGroup, JobProfile, check
 
 KINDS = "mixed", "precious", "misdeclared"
 SERVERS = 1200
@@ -21,7 +21,7 @@ def _workload(rng, name, kind, misdeclared):
     swing, period_s = rng.uniform(0, 0.04), rng.uniform(3, 20)
     # A wrong declaration is drawn afresh, so that it says nothing about the truth.
     told = (draw_w(), rng.uniform(0.1, 0.9)) if misdeclared else (busy_w, slowdown)
-    return Profile(name, kind.name, *told, swing, period_s, busy_w, slowdown)
+    return JobProfile(name, kind.name, *told, swing, period_s, busy_w, slowdown)
 
 
 def _jobs(rng, workload, servers, kind, precious):

@@ -4,7 +4,7 @@ python bench/lease_length.py [--timings 4.5/0.3 3.3/0.3] [--fleet calm] [--runs 
 
 A timing is a lease and an election timeout, in seconds. Those that a site file would refuse run
 too. Each meets the same troubles on the simulator, on a small site with no event, so every lapse
-is needless. The firm offer is worked out for the whole fleet, from one picture of it.
+is needless. The firm offer is worked out for the whole fleet, from one snapshot of it.
 """
 
 import dataclasses
@@ -19,10 +19,10 @@ from wattlease.control.power.admission import Admission
 from wattlease.control.power.limits import Limit
 from wattlease.model.timing import Ratings, Timing
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.cluster import Cluster
-from wattlease_lab.backends.simulated.disks import Disks
-from wattlease_lab.backends.simulated.faults import LOSS_DELAY_S, Faults
-from wattlease_lab.backends.simulated.network import Weather
+from wattlease_lab.backends.simulated.cluster import SimCluster
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import LOSS_DELAY_S, ScenarioFaults
+from wattlease_lab.backends.simulated.network import NetworkConditions
 from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.world import World
 from wattlease_lab.scenario.genesis import Genesis
@@ -66,10 +66,10 @@ class Site:
         genesis = Genesis(scenario)
         genesis.site = replace(genesis.site, timing=chosen, ramp_mw_per_s=ramp_mw_per_s)
         self.world = World(scenario.seed)
-        self.cluster = Cluster(self.world, genesis, PRODUCTION, forgiving=False)
+        self.cluster = SimCluster(self.world, genesis, PRODUCTION, forgiving=False)
         self.clients = Clients(self.cluster, lambda _: None)
         self.clients.read_status(0.45)
-        self.faults = Faults(self.cluster, Disks(self.cluster, careful=False))
+        self.faults = ScenarioFaults(self.cluster, DiskFaults(self.cluster, careful=False))
         self.rng = self.world.rng("troubles")
         self.failovers_s = []
         self.recover()
@@ -118,15 +118,15 @@ class Site:
         self.world.run_for(for_s + 2)
 
     def stall_network(self, for_s):
-        self._brew(Weather(held_until=self.world.now + for_s), for_s)
+        self._brew(NetworkConditions(held_until=self.world.now + for_s), for_s)
 
     def lose_packets(self, share):
-        self._brew(Weather(loss=share, delay_s=LOSS_DELAY_S), LOSS_S)
+        self._brew(NetworkConditions(loss=share, delay_s=LOSS_DELAY_S), LOSS_S)
 
-    def _brew(self, weather, for_s):
-        self.cluster.network.weather.append(weather)
+    def _brew(self, conditions, for_s):
+        self.cluster.network.conditions.append(conditions)
         self.world.run_for(for_s)
-        self.cluster.network.weather.remove(weather)
+        self.cluster.network.conditions.remove(conditions)
         self.world.run_for(2)
 
 
@@ -176,16 +176,16 @@ def offers(scenario, timings):
     site, rows = Site(scenario, Timing(), ramp_factor=100), []
     site.world.run_for(10)
     process = site.leader()
-    office, picture = process.core.leader.office, process.core.leader.look(process.clock.read())
-    schedule, baseline_w = office.schedule(picture), office.baseline_w(picture, WHOLE_SITE)
+    office, snapshot = process.core.leader.office, process.core.leader.look(process.clock.read())
+    schedule, baseline_w = office.schedule(snapshot), office.baseline_w(snapshot, WHOLE_SITE)
     for chosen in timings:
         inventory = Inventory(replace(site.cluster.site, timing=chosen), has_switches=True)
-        retimed = dataclasses.replace(picture, inventory=inventory)
-        outlook = dataclasses.replace(schedule.outlook, picture=retimed)
+        retimed = dataclasses.replace(snapshot, inventory=inventory)
+        floor_cache = dataclasses.replace(schedule.floor_cache, snapshot=retimed)
         for deadline_s in DEADLINES_S:
-            due = picture.now + deadline_s
-            asked = Limit("", 0, WHOLE_SITE, 0.0, baseline_w, picture.now, due, due + 60)
-            firm_w, _ = Admission(schedule.under(outlook), asked).offer()
+            due = snapshot.now + deadline_s
+            asked = Limit("", 0, WHOLE_SITE, 0.0, baseline_w, snapshot.now, due, due + 60)
+            firm_w, _ = Admission(schedule.under(floor_cache), asked).offer()
             rows.append((f"{label(chosen)}: firm in {deadline_s} s", firm_w / 1e6, "MW", min))
     return rows
 

@@ -24,7 +24,7 @@ from wattlease.api import AsyncClient
 from wattlease.api.limits import LIMITS
 from wattlease.api.routes import ROUTE_OF
 from wattlease.client.link import Message, encode
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.model import api
 from wattlease.model.jobs import MAX_GANG, MAX_SPEC_BYTES, JobSpec
 from wattlease.model.site import TARGET_SLACK
@@ -54,7 +54,7 @@ class Queued(Genesis):
         spec = too_large(self.site, api.MAX_LIVE_SPEC_BYTES // api.MAX_LIVE_JOBS - 60)
         while len(state.jobs) < self._jobs:
             state.last_job += 1
-            state.jobs[state.last_job] = Job(f"queued-{state.last_job}", state.last_job, spec)
+            state.jobs[state.last_job] = JobRecord(f"queued-{state.last_job}", state.last_job, spec)
         return state
 
 

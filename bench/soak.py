@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from wattlease_lab.checks import targets
 from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.record import read_record
-from wattlease_lab.scenario.schema import Fault
+from wattlease_lab.scenario.schema import ScenarioFault
 
 TOLERANCE = 1.03
 DEAD_S = 15
@@ -32,7 +32,7 @@ def soak_scenario(given, seed):
     end_s = event.at_s + event.deadline_s + event.hold_s
     faults = [replace(f, for_s=end_s - f.at_s) for f in base.faults if f.target == "agent"]
     if given.kill_every_s:
-        kill = partial(Fault, "kill", "leader", for_s=DEAD_S)
+        kill = partial(ScenarioFault, "kill", "leader", for_s=DEAD_S)
         times_s = np.arange(event.at_s, end_s, given.kill_every_s).tolist()[1:]
         faults += [kill(on_accept=event.id), *(kill(at_s=at_s) for at_s in times_s)]
     return replace(base, duration_s=end_s + RECOVERY_S, events=(event,), faults=tuple(faults))
@@ -44,8 +44,8 @@ class Memory:
     def __init__(self):
         self.rows, self._due_s = [], 0.0
 
-    def __call__(self, cluster, readers, witness):
-        if witness is None or witness.now_s() < self._due_s:
+    def __call__(self, cluster, readers, recorder):
+        if recorder is None or recorder.now_s() < self._due_s:
             return
         self._due_s += SAMPLE_S
         for unit, pid in cluster.nodes.pids.items():
@@ -53,7 +53,7 @@ class Memory:
                 name = cluster.blueprint.name_of(unit)
                 with suppress(psutil.NoSuchProcess):
                     megabytes = psutil.Process(pid).memory_info().rss / 1e6
-                    row = round(witness.now_s()), name, pid, name == readers.leader, megabytes
+                    row = round(recorder.now_s()), name, pid, name == readers.leader, megabytes
                     self.rows.append(row)
 
     def write(self, path):

@@ -12,7 +12,7 @@ import fleets
 import policies
 import shared
 
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 
 KINDS = "calm", *fleets.KINDS
@@ -24,7 +24,7 @@ def measure(scenario, out):
         result = shared.drill(scenario, out)
         figures, findings = result.figures, result.findings
     else:
-        outcome = Run(Plan(scenario)).play()
+        outcome = Run(SimPlan(scenario)).play()
         figures, findings = outcome.figures, outcome.violations
     ours = figures.events[0] if figures and figures.events else None
     lost = {name: policies.work_lost(scenario, each) for name, each in policies.POLICIES.items()}

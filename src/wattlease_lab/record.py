@@ -1,4 +1,4 @@
-"""What a drill leaves behind: the plant's meter, and the history that its witnesses wrote."""
+"""What a drill leaves behind: the plant's meter, and the history that its recorders wrote."""
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
@@ -58,7 +58,7 @@ class EventAnswer(_Line, tag="event_answer"):
     reason: str | None = None
 
 
-class EventCancelled(_Line, tag="event_cancelled"):
+class EventCancelSent(_Line, tag="event_cancelled"):
     id: str
 
 
@@ -69,7 +69,7 @@ class StatusRead(_Line, tag="status_read"):
     """Who was asked."""
 
 
-class Fault(_Line, tag="fault"):
+class FaultLine(_Line, tag="fault"):
     kind: str
     target: str
     names: list[str]
@@ -140,9 +140,9 @@ class RequestFailed(_Line, tag="request_failed"):
 Line = (
     EventSent
     | EventAnswer
-    | EventCancelled
+    | EventCancelSent
     | StatusRead
-    | Fault
+    | FaultLine
     | InstanceStart
     | InstanceStop
     | CheckpointAck
@@ -162,12 +162,12 @@ def parse_line(fields: dict[str, Any]) -> Line:
 
 
 def merge(*witnesses: Iterable[Line]) -> list[Line]:
-    """One history in time order. Lines with equal times keep their witness's order."""
+    """One history in time order. Lines with equal times keep their recorder's order."""
     return sorted((line for lines in witnesses for line in lines), key=lambda line: line.t_s)
 
 
 @dataclass(frozen=True)
-class Meter:
+class MeterTrace:
     """One row a sample: `METER_COLUMNS`, and then each hall's watts."""
 
     rows: Floats
@@ -209,17 +209,17 @@ class Meter:
     def power_w(self, hall: int | None = None) -> Floats:
         return self.column("site_w") if hall is None else self.rows[:, len(METER_COLUMNS) + hall]
 
-    def between(self, from_s: float, to_s: float) -> "Meter":
+    def between(self, from_s: float, to_s: float) -> "MeterTrace":
         """The samples from one time to another, both included."""
-        return Meter(self.rows[bisect_left(self.t_s, from_s) : bisect_right(self.t_s, to_s)])
+        return MeterTrace(self.rows[bisect_left(self.t_s, from_s) : bisect_right(self.t_s, to_s)])
 
     def __len__(self) -> int:
         return len(self.rows)
 
 
 @dataclass(frozen=True)
-class Record:
-    meter: Meter
+class DrillRecord:
+    meter: MeterTrace
     history: list[Line]
 
     def lines(self, kind: type[SomeLine]) -> list[SomeLine]:
@@ -230,7 +230,7 @@ def meter_header(halls: int) -> list[str]:
     return [*METER_COLUMNS, *(f"hall{hall}_w" for hall in range(halls))]
 
 
-def write_record(record: Record, folder: Path) -> None:
+def write_record(record: DrillRecord, folder: Path) -> None:
     header = ",".join(meter_header(record.meter.halls))
     np.savetxt(folder / METER_FILE, record.meter.rows, "%.10g", ",", header=header, comments="")
     write_history(record.history, folder)
@@ -240,12 +240,12 @@ def write_history(history: list[Line], folder: Path) -> None:
     (folder / HISTORY_FILE).write_bytes(msgspec.json.Encoder().encode_lines(history))
 
 
-def read_record(folder: Path) -> Record:
+def read_record(folder: Path) -> DrillRecord:
     """Columns and line types that this version does not know are left out."""
-    return Record(read_meter(folder / METER_FILE), read_history(folder / HISTORY_FILE))
+    return DrillRecord(read_meter(folder / METER_FILE), read_history(folder / HISTORY_FILE))
 
 
-def read_meter(path: Path) -> Meter:
+def read_meter(path: Path) -> MeterTrace:
     try:
         header, *samples = path.read_text(encoding="utf-8").splitlines()
         names = header.split(",")
@@ -256,7 +256,7 @@ def read_meter(path: Path) -> Meter:
         if not samples:
             raise ValueError("no samples")
         columns = [names.index(name) for name in wanted]
-        return Meter(np.loadtxt(samples, delimiter=",", usecols=columns, ndmin=2))
+        return MeterTrace(np.loadtxt(samples, delimiter=",", usecols=columns, ndmin=2))
     except (OSError, ValueError) as error:
         raise RecordError(f"{path}: {error}") from error
 

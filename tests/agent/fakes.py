@@ -6,7 +6,7 @@ from wattlease.agent.core import Agent, Ports
 from wattlease.agent.guard import Guard
 from wattlease.model.jobs import JobSpec, Shard
 from wattlease.model.leases import Lease
-from wattlease.model.ports import Rank, Snapshot
+from wattlease.model.ports import LocalCheckpoint, Rank
 from wattlease.model.site import ServerType
 from wattlease.model.tasks import Start
 from wattlease.model.timing import Ratings, Timing
@@ -60,7 +60,7 @@ class Machine:
         self.rank.held = number if hold else 0
 
     def snapshot(self, number):
-        return Snapshot("snapshot", 12.0)
+        return LocalCheckpoint("snapshot", 12.0)
 
     def release(self):
         self.rank.held = 0

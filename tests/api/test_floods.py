@@ -11,14 +11,14 @@ from wattlease.control.requests.router import MAX_WAITING
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease.model.lanes import HANDLING
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.scenario.schema import Event
+from wattlease_lab.scenario.schema import ScenarioEvent
 
 COST_S = 0.02
 CLIENTS_EACH = 30
 FLOOD_S = 6
-URGENT = Event("urgent", at_s=4, deadline_s=1, hold_s=2, drop_mw=0.005, expect="accept")
+URGENT = ScenarioEvent("urgent", at_s=4, deadline_s=1, hold_s=2, drop_mw=0.005, expect="accept")
 WAITING_JOB = JobSpec("work", servers=4)
 
 
@@ -43,7 +43,7 @@ def make_slow(controller):
 
 @pytest.mark.parametrize("seed", [1, 2])
 def test_there_is_no_election_and_a_one_second_event_is_kept(seed):
-    run = Run(Plan(replace(SCENARIO, seed=seed, duration_s=10, events=(URGENT,)), "budget"))
+    run = Run(SimPlan(replace(SCENARIO, seed=seed, duration_s=10, events=(URGENT,)), "budget"))
     world, cluster = run.world, run.cluster
     names, served, terms = map(str, count()), Counter(), set()
 

@@ -19,9 +19,9 @@ from wattlease.api.limits import (
     PER_TURN,
     SURE_CONNECTIONS,
     Allowance,
-    Limit,
     Line,
-    Turnstile,
+    RateLimit,
+    TurnLimiter,
     occupancy_bytes,
 )
 from wattlease.api.parsing import parse
@@ -46,7 +46,7 @@ def granted(allowance, tries):
 
 def test_an_allowance_refills_up_to_its_burst():
     now = 0.0
-    allowance = Allowance("read", Limit(per_s=10, burst=20, under_way=5), lambda: now)
+    allowance = Allowance("read", RateLimit(per_s=10, burst=20, under_way=5), lambda: now)
     assert granted(allowance, 100) == 20
     now = 0.5
     assert granted(allowance, 100) == 5
@@ -55,7 +55,7 @@ def test_an_allowance_refills_up_to_its_burst():
 
 
 def test_requests_under_way_are_bounded():
-    allowance = Allowance("read", Limit(per_s=10, burst=20, under_way=2), lambda: 0.0)
+    allowance = Allowance("read", RateLimit(per_s=10, burst=20, under_way=2), lambda: 0.0)
     with allowance.spend(), allowance.spend():
         assert granted(allowance, 1) == 0
     assert granted(allowance, 1) == 1
@@ -68,8 +68,8 @@ def test_a_whole_campus_of_jobs_fits_in_one_burst():
 
 def test_a_crowd_passes_a_few_in_each_turn_of_the_loop():
     async def turns():
-        turnstile, passed = Turnstile(), [0]
-        tasks = [asyncio.create_task(turnstile.enter()) for _ in range(500)]
+        limiter, passed = TurnLimiter(), [0]
+        tasks = [asyncio.create_task(limiter.enter()) for _ in range(500)]
         while passed[-1] < len(tasks):
             await asyncio.sleep(0)
             passed.append(sum(task.done() for task in tasks))
@@ -80,7 +80,7 @@ def test_a_crowd_passes_a_few_in_each_turn_of_the_loop():
 
 
 def test_a_flood_of_reads_locks_out_neither_events_nor_other_tokens(tmp_path):
-    limits = {**LIMITS, "read": Limit(per_s=1e-9, burst=3, under_way=10)}
+    limits = {**LIMITS, "read": RateLimit(per_s=1e-9, burst=3, under_way=10)}
     with (
         closing(FakeCluster(tmp_path, 1, limits)) as cluster,
         Client(cluster.profile("grid"), retry=False) as grid,

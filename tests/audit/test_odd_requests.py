@@ -12,9 +12,9 @@ from wattlease.api import ApiError, Client
 from wattlease.api.routes import ROUTE_OF
 from wattlease.control.requests.handler import REQUEST_CRASHED
 from wattlease_lab.backends.local.sandbox import Sandbox
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.scenario.schema import JobGroup, Layout, Profile, Scenario, ServerGroup
+from wattlease_lab.scenario.schema import JobGroup, JobProfile, Scenario, ServerGroup, SiteLayout
 
 SCENARIO = Scenario(
     name="odd",
@@ -24,8 +24,11 @@ SCENARIO = Scenario(
         ServerGroup("gpu", 10, idle_w=1150, min_cap_w=4650, peak_w=7400, boot_s=3),
         ServerGroup("cpu", 1, idle_w=300, min_cap_w=930, peak_w=1500, boot_s=3),
     ),
-    site=Layout(halls=2, controllers=3, stores=3, ramp_mw_per_s=0.1, byte_scale=1e-12),
-    workloads=(Profile("work", "gpu", 5900, slowdown=0.3), Profile("lone", "cpu", 900, slowdown=0)),
+    site=SiteLayout(halls=2, controllers=3, stores=3, ramp_mw_per_s=0.1, byte_scale=1e-12),
+    workloads=(
+        JobProfile("work", "gpu", 5900, slowdown=0.3),
+        JobProfile("lone", "cpu", 900, slowdown=0),
+    ),
     jobs=(JobGroup("work", 1, nodes=2), JobGroup("work", 3, checkpoint_every_s=5)),
 )
 REQUESTS = 300
@@ -43,7 +46,7 @@ def check_answers(answers):
 )
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 def test_odd_requests_are_answered_and_crash_nothing(seed):
-    run, rng = Run(Plan(msgspec.structs.replace(SCENARIO, seed=seed))), Random(seed)
+    run, rng = Run(SimPlan(msgspec.structs.replace(SCENARIO, seed=seed))), Random(seed)
     requests = Oddities(run.cluster.site, run.world.calendar, "simulated:1", rng).requests(REQUESTS)
     outcomes, sent = [], set()
 

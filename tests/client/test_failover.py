@@ -7,7 +7,7 @@ import pytest
 
 from wattlease.api.errors import ApiError
 from wattlease.client.failover import BACK_OFF_S, HEDGE_S, RETRY_S, SHUN_S, Failover
-from wattlease.client.link import Answer, Message
+from wattlease.client.link import HttpAnswer, Message
 
 MESSAGE = Message("POST", "/v1/events")
 NO_LEADER = ApiError("unavailable", "no leader")
@@ -43,7 +43,7 @@ def play(script, calls):
         sent.append((round(now(), 3), address, message))
         delay_s, outcome = script(address, message)
         await asyncio.sleep(delay_s)
-        return Answer(outcome, "a")
+        return HttpAnswer(outcome, "a")
 
     with asyncio.Runner(loop_factory=JumpingLoop) as runner:
         runner.run(calls(Failover("abc", send)))

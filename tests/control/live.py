@@ -8,7 +8,7 @@ from wattlease.api.routes import ROUTE_OF
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.genesis import WORK_VARIABLE
 
@@ -17,7 +17,7 @@ DAY_S = 86_400
 
 class LiveSite:
     def __init__(self, servers=20, sections=None, **tables):
-        run = Run(Plan(site(servers, **tables)))
+        run = Run(SimPlan(site(servers, **tables)))
         self.world, self.cluster = run.world, run.cluster
         if sections:
             self.cluster.site = replace(self.cluster.site, sections=sections)
@@ -32,11 +32,11 @@ class LiveSite:
     def leader(self):
         return self.cluster.leader().core.leader
 
-    def picture(self):
+    def snapshot(self):
         return self.leader.look(self.cluster.leader().clock.read())
 
     def schedule(self):
-        return self.leader.office.schedule(self.picture())
+        return self.leader.office.schedule(self.snapshot())
 
     def wait(self, seconds):
         self.world.run_for(seconds)

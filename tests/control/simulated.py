@@ -4,17 +4,17 @@ import msgspec
 from msgspec.structs import replace
 
 from wattlease.model.api import ListAudit, Problem
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.scenario.schema import JobGroup, Layout, Profile, Scenario, ServerGroup
+from wattlease_lab.scenario.schema import JobGroup, JobProfile, Scenario, ServerGroup, SiteLayout
 
 SCENARIO = Scenario(
     name="requests",
     seed=1,
     duration_s=20,
     server_types=(ServerGroup("gpu", 8, idle_w=1150, min_cap_w=4650, peak_w=7400),),
-    site=Layout(halls=2, controllers=3, stores=3, ramp_mw_per_s=0.1, byte_scale=1e-12),
-    workloads=tuple(Profile(name, "gpu", 6500, slowdown=0.3) for name in ("work", "rare")),
+    site=SiteLayout(halls=2, controllers=3, stores=3, ramp_mw_per_s=0.1, byte_scale=1e-12),
+    workloads=tuple(JobProfile(name, "gpu", 6500, slowdown=0.3) for name in ("work", "rare")),
     jobs=(JobGroup("work", 4), JobGroup("rare", 1)),
 )
 WARM_UP_S = 12
@@ -22,7 +22,7 @@ WARM_UP_S = 12
 
 class Simulated:
     def __init__(self, **changes):
-        run = Run(Plan(replace(SCENARIO, **changes)))
+        run = Run(SimPlan(replace(SCENARIO, **changes)))
         self.world, self.cluster = run.world, run.cluster
         self.world.run_for(WARM_UP_S)
 

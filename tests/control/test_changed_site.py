@@ -5,19 +5,19 @@ from msgspec.structs import replace
 from tests.control.test_small_sites import SITE
 from wattlease.model import api
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.scenario.schema import JobGroup, Profile
+from wattlease_lab.scenario.schema import JobGroup, JobProfile
 
 
 def started():
     scenario = replace(
         SITE,
         server_types=(replace(SITE.server_types[0], count=4),),
-        workloads=(*SITE.workloads, Profile("old", "gpu", busy_w=6000, slowdown=0.3)),
+        workloads=(*SITE.workloads, JobProfile("old", "gpu", busy_w=6000, slowdown=0.3)),
         jobs=(JobGroup("work", 2), JobGroup("old", 1)),
     )
-    run = Run(Plan(scenario))
+    run = Run(SimPlan(scenario))
     run.world.run_for(10)
     (old,) = (job for job in run.cluster.genesis.running if job.spec.workload == "old")
     return run.world, run.cluster, Clients(run.cluster, lambda _: None), old

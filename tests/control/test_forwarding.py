@@ -7,7 +7,7 @@ from wattlease.control import wire
 from wattlease.control.forwarding import PIECE_BYTES, Answers
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
-from wattlease_lab.backends.simulated.network import Weather
+from wattlease_lab.backends.simulated.network import NetworkConditions
 
 CHECKPOINT = api.CheckpointJob("job-1")
 
@@ -39,8 +39,8 @@ def test_a_lost_answer_is_sent_again_and_the_change_is_not_run_again(site):
 
 def test_late_copies_do_not_undo_a_later_change(site):
     server, follower = site.cluster.site.servers[-1].name, site.follower
-    site.cluster.network.weather.append(
-        Weather(repeat=1, straggle=0.5, straggle_s=5, node=follower.name)
+    site.cluster.network.conditions.append(
+        NetworkConditions(repeat=1, straggle=0.5, straggle_s=5, node=follower.name)
     )
     outcomes = [site.ask(api.DrainNode(server, turn % 2 == 0), follower) for turn in range(20)]
     site.world.run_for(10)
@@ -70,7 +70,7 @@ def test_a_large_answer_arrives_whole_through_a_follower(site):
     spec = JobSpec("work", ("x" * 15_000,), servers=4)
     for number in range(40):
         site.ask(api.SubmitJob(f"large-{number}", spec))
-    site.cluster.network.weather.append(Weather(loss=0.1, delay_s=0.01, repeat=0.2))
+    site.cluster.network.conditions.append(NetworkConditions(loss=0.1, delay_s=0.01, repeat=0.2))
     page = site.ask(api.ListJobs(offset=5), site.follower)
     assert [job["spec"]["command"] for job in page["items"]] == [list(spec.command)] * 40
 
@@ -79,7 +79,7 @@ def test_large_answers_go_a_piece_at_a_time_and_small_ones_at_once():
     sent = []
     answers = Answers(boot=1, send=lambda _, message: sent.append(message))
     for number, size in enumerate((3 * PIECE_BYTES, PIECE_BYTES + 1, 10)):
-        answers.give("c1", wire.Ask(number, "reader", api.ListJobs()), bytes(size))
+        answers.give("c1", wire.ForwardedRequest(number, "reader", api.ListJobs()), bytes(size))
     assert [message.number for message in sent] == [2]
     for count in range(2, 7):
         answers.tick(max(answers.wake_at, 0))

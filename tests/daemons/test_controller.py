@@ -6,8 +6,8 @@ import msgspec
 from msgspec.structs import replace
 
 from tests.daemons.rig import keyrings, on_loop, small_site, until
-from wattlease.control.wire import Ask
-from wattlease.daemons.controller import Controller
+from wattlease.control.wire import ForwardedRequest
+from wattlease.daemons.controller import ControllerDaemon
 from wattlease.model import api
 from wattlease.model.leases import Digest, Grant
 from wattlease.persistence import genesis
@@ -25,7 +25,7 @@ class Cluster:
     async def start(self, site, index):
         node = site.controllers[index]
         disk = self.stack.enter_context(closing(LogDisk(self.folder / node.name)))
-        controller = Controller(site, self.keys[node.name], disk, Tokens())
+        controller = ControllerDaemon(site, self.keys[node.name], disk, Tokens())
         self.running[node.name] = self.stack.enter_context(closing(controller))
         await controller.links.listen(node.address)
 
@@ -73,7 +73,7 @@ async def test_a_member_that_the_others_site_files_lack_can_be_added(tmp_path):
 
 @on_loop
 async def test_each_role_may_send_only_its_own_messages(tmp_path):
-    ask = Ask(1, "operator", api.DeclareDead("n0"))
+    ask = ForwardedRequest(1, "operator", api.DeclareDead("n0"))
     digest = Digest(b"", 1, 1, 0.0, 0.0, 0, b"", [])
     async with founded(tmp_path, 2) as cluster:
         target = cluster.running["c0"]

@@ -8,11 +8,11 @@ import pytest
 
 from tests.daemons.rig import on_loop, until
 from wattlease.daemons import metering
-from wattlease.daemons.switching import MAX_AT_ONCE, Switchboard
+from wattlease.daemons.switching import MAX_AT_ONCE, SwitchPool
 from wattlease.model.ports import DeviceError
 from wattlease.persistence.logdisk import LogDiskError
 from wattlease.persistence.logwriter import LogWriter
-from wattlease.raft import Standing, Write
+from wattlease.raft import HardState, Write
 from wattlease.system.logs import Log
 from wattlease.system.service import Ticker, run_service, start_task
 
@@ -20,7 +20,7 @@ LOG = Log("c0")
 
 
 def write(number):
-    return Write(number, Standing(), 0, None, 1, [])
+    return Write(number, HardState(), 0, None, 1, [])
 
 
 class SlowDisk:
@@ -126,7 +126,7 @@ class Bmcs:
 @on_loop
 async def test_switches_are_read_a_few_at_a_time_and_one_out_of_reach_is_not_off():
     bmcs, answers = Bmcs(), {}
-    with closing(Switchboard(bmcs, answers.__setitem__, LOG)) as board:
+    with closing(SwitchPool(bmcs, answers.__setitem__, LOG)) as board:
         for at in range(100):
             board.read(f"n{at}")
         board.turn_on("n1")
@@ -138,7 +138,7 @@ async def test_switches_are_read_a_few_at_a_time_and_one_out_of_reach_is_not_off
 @on_loop
 async def test_without_switches_every_server_is_out_of_reach():
     answers = {}
-    with closing(Switchboard(None, answers.__setitem__, LOG)) as board:
+    with closing(SwitchPool(None, answers.__setitem__, LOG)) as board:
         board.read("n0")
         await until(lambda: answers)
     assert answers == {"n0": None}

@@ -1,4 +1,4 @@
-"""Store processes, with a keeper behind real links as their leader."""
+"""Store processes, with a copy manager behind real links as their leader."""
 
 import asyncio
 import multiprocessing
@@ -10,9 +10,9 @@ import pytest
 from msgspec import structs
 
 from tests.ports import free_addresses
-from wattlease.control.copies.manager import Keeper
+from wattlease.control.copies.manager import CopyManager
 from wattlease.daemons.store import run_store
-from wattlease.ledger.records import Job, State
+from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import FromStore
 from wattlease.model.jobs import JobSpec, Manifest, ShardKey
 from wattlease.model.site import Controller, Relay, Server, Site, Store
@@ -38,7 +38,7 @@ class Cluster:
         )
         self.key = ClusterKey.new("test")
         self.folders = {name: root / name for name in "abc"}
-        self.job = Job("job", 1, JobSpec("w"), state="running", token=1)
+        self.job = JobRecord("job", 1, JobSpec("w"), state="running", token=1)
         self.processes = {}
 
     def start(self, name):
@@ -55,18 +55,18 @@ class Cluster:
         self.links = Links(
             self.key.issue(self.site, "controller", "leader"),
             {"store": FromStore},
-            lambda store, message: self.keeper.receive(store, message, clock.now()),
+            lambda store, message: self.copy_manager.receive(store, message, clock.now()),
             Log("leader"),
         )
         state = State(jobs={1: self.job}, last_job=1)
-        self.keeper = Keeper(
+        self.copy_manager = CopyManager(
             self.site, state, 1, self.links.send, self.relocate, Random(1), clock.now()
         )
         await self.links.listen(self.site.controllers[0].address)
 
     def commit(self, shard):
         self.job.checkpoint = Manifest(1, 1, 0.0, (shard,))
-        self.keeper.changed(self.job, clock.now())
+        self.copy_manager.changed(self.job, clock.now())
 
     def relocate(self, moves):
         self.commit(structs.replace(self.job.checkpoint.shards[0], stores=moves[0].stores))
@@ -74,7 +74,7 @@ class Cluster:
     async def until(self, condition):
         async with asyncio.timeout(60):
             while not condition():
-                self.keeper.tick(clock.now(), yielding=False)
+                self.copy_manager.tick(clock.now(), yielding=False)
                 await asyncio.sleep(0.1)
 
 
@@ -100,18 +100,20 @@ def test_a_wiped_store_is_made_good_and_a_fence_outlives_a_kill(cluster, tmp_pat
 
     async def story():
         await cluster.lead()
-        keeper, job = cluster.keeper, cluster.job
-        await cluster.until(lambda: all(keeper.up(clock.now()).values()))
+        copy_manager, job = cluster.copy_manager, cluster.job
+        await cluster.until(lambda: all(copy_manager.up(clock.now()).values()))
         first = await upload(1)
-        await cluster.until(lambda: keeper.vouches(first.shard, first.boots, clock.now()))
+        await cluster.until(lambda: copy_manager.vouches(first.shard, first.boots, clock.now()))
         cluster.commit(first.shard)
         cluster.kill("b")
         shutil.rmtree(cluster.folders["b"])
         cluster.start("b")
         await cluster.until(lambda: len(shard_survey.holders(cluster.folders, 1, 1, 1)) == 2)
         job.token = 2
-        keeper.changed(job, clock.now())
-        await cluster.until(lambda: keeper.fenced(job, clock.now()) and keeper.up(clock.now())["a"])
+        copy_manager.changed(job, clock.now())
+        await cluster.until(
+            lambda: copy_manager.fenced(job, clock.now()) and copy_manager.up(clock.now())["a"]
+        )
         cluster.links.close()
         cluster.kill("a")
         cluster.start("a")

@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pynvml
 
-from wattlease.devices.factory import Machine
+from wattlease.devices.factory import Drivers
 
 WRAP_UJ = 262_143_328_850
 
@@ -220,7 +220,7 @@ class FakeServer:
         self.clock = clock or FakeClock()
         self.powercap = FakePowercap(self.clock, cpu_w, amd=amd)
         self.nvml = FakeNvml(4, gpu_w)
-        self.machine = Machine(self.powercap, lambda: self.nvml, self.clock)
+        self.machine = Drivers(self.powercap, lambda: self.nvml, self.clock)
 
     @property
     def cpu_limits_w(self):

@@ -7,7 +7,7 @@ from tests.devices.sites import CHIPS
 from wattlease.devices import rapl
 from wattlease.devices import settings as device_settings
 from wattlease.devices.factory import open_control
-from wattlease.devices.split import Claim, split
+from wattlease.devices.split import ChipDemand, split
 from wattlease.model.ports import DeviceError
 
 REST_W = 500
@@ -26,7 +26,7 @@ def most_w(server):
 
 
 watts = st.floats(0, 1000)
-claims = st.builds(lambda low, want, span: Claim(low, want, low + span), watts, watts, watts)
+claims = st.builds(lambda low, want, span: ChipDemand(low, want, low + span), watts, watts, watts)
 
 
 @settings(derandomize=True)

@@ -16,7 +16,7 @@ from tests.daemons.rig import keyrings, on_loop, small_site, until
 from tests.formats.plain import differences, plain
 from wattlease import raft
 from wattlease.cli.setup import load_site
-from wattlease.daemons.controller import Controller
+from wattlease.daemons.controller import ControllerDaemon as Controller
 from wattlease.ledger.records import FORMAT
 from wattlease.ledger.state import decode, encode
 from wattlease.model import api

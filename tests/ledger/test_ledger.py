@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from wattlease.ledger import entries as e
-from wattlease.ledger.records import FORMAT, Event, Point, State
+from wattlease.ledger.records import FORMAT, EventRecord, Point, State
 from wattlease.ledger.state import KEPT_TRACES, Ledger, decode, encode
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec, Manifest, Shard
@@ -32,7 +32,7 @@ def running():
 
 def accepted(name="e", target_w=100.0, start=NOON):
     request = EventRequest(name, deadline_s=10, hold_s=20, drop_mw=1)
-    return e.EventAnswered(Event(request, start, 200.0, "grid", target_w))
+    return e.EventAnswered(EventRecord(request, start, 200.0, "grid", target_w))
 
 
 def test_a_move_stops_only_at_a_held_checkpoint_and_restarts_under_a_new_token():
@@ -157,7 +157,9 @@ def test_another_format_is_refused_by_name():
 
 def test_a_long_trace_is_thinned_evenly_and_keeps_its_shed_and_its_worst_point():
     request = EventRequest("e", deadline_s=10, hold_s=86_400, drop_mw=1)
-    ledger = apply(Ledger(State()), e.EventAnswered(Event(request, NOON, 200.0, "grid", 100.0)))
+    ledger = apply(
+        Ledger(State()), e.EventAnswered(EventRecord(request, NOON, 200.0, "grid", 100.0))
+    )
     for hour in range(24):
         seconds = range(3600 * hour, 3600 * (hour + 1))
         points = [Point(second, 102.0 if second == 777 else 99.0, 0.0, 1.0) for second in seconds]

@@ -2,7 +2,7 @@
 
 from tests.ledger.test_ledger import NOON, accepted, apply
 from wattlease.ledger import entries as e
-from wattlease.ledger.records import FORMAT, Event, State
+from wattlease.ledger.records import FORMAT, EventRecord, State
 from wattlease.ledger.state import (
     KEPT_FINISHED_JOBS,
     KEPT_FINISHED_SPEC_BYTES,
@@ -17,7 +17,7 @@ from wattlease.model.jobs import JobSpec
 
 def refused(name, by="grid"):
     request = EventRequest(name, deadline_s=10, hold_s=20, drop_mw=99)
-    return e.EventAnswered(Event(request, NOON, 200.0, by, feasible_w=5.0))
+    return e.EventAnswered(EventRecord(request, NOON, 200.0, by, feasible_w=5.0))
 
 
 def closed(name):

@@ -11,7 +11,7 @@ from tests.ledger.test_ledger import NOON, apply
 from wattlease.ledger import entries
 from wattlease.ledger.figures import figures_of
 from wattlease.ledger.overlaps import Claimant, shared
-from wattlease.ledger.records import Event, Point, StartLoad, State, Step
+from wattlease.ledger.records import EventRecord, Point, StartLoad, State, Step
 from wattlease.ledger.state import KEPT_TRACES, Ledger, decode, encode
 from wattlease.model.api import EventRequest
 from wattlease.model.views import Period
@@ -23,7 +23,7 @@ def at(t_s):
 
 def accepted(name="e", hold_s=20, start=NOON, **amount):
     request = EventRequest(name, deadline_s=10, hold_s=hold_s, **amount or {"drop_mw": 1e-4})
-    return entries.EventAnswered(Event(request, start, 200.0, "grid", 100.0))
+    return entries.EventAnswered(EventRecord(request, start, 200.0, "grid", 100.0))
 
 
 def read(seconds, power_w):

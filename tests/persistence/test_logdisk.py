@@ -16,7 +16,7 @@ from wattlease.persistence.logdisk import (
     create,
     read,
 )
-from wattlease.raft import Entry, Snapshot, Standing, Stored, Write, genesis
+from wattlease.raft import Entry, HardState, Snapshot, Stored, Write, genesis
 
 MEMBERS = (member("a"),)
 FIRST = genesis(MEMBERS, b"first")
@@ -26,7 +26,7 @@ def appended(start: int, count: int, size: int = 10) -> Write:
     entries = [
         Entry(index, 2, bytes([index % 256]) * size) for index in range(start, start + count)
     ]
-    return Write(start, Standing(0, 2, "a", {"a": 2**40}), 1, None, start, entries)
+    return Write(start, HardState(0, 2, "a", {"a": 2**40}), 1, None, start, entries)
 
 
 def filled(folder: Path) -> Stored:
@@ -60,7 +60,7 @@ def test_the_disk_agrees_with_the_one_in_memory(tmp_path: Path, seed: int) -> No
                 snapshot = Snapshot(index, 2, MEMBERS, rng.randbytes(9))
                 start = 0 if index > last else last + 1
                 later = appended(max(index, last) + 1, 2).entries
-                write = Write(0, write.standing, index, snapshot, start, later)
+                write = Write(0, write.hard_state, index, snapshot, start, later)
             model.apply(write)
             writes.append(write)
         with closing(LogDisk(tmp_path)) as disk:
@@ -95,7 +95,7 @@ def test_a_damaged_log_is_kept_aside_and_the_disk_works_again(tmp_path: Path, da
     with closing(LogDisk(tmp_path)) as disk:
         assert disk.load() == Stored()
         assert disk.set_aside == tmp_path / "damaged-1.sqlite"
-        disk.write([Write(1, FIRST.standing, 1, FIRST.snapshot, 0, [])])
+        disk.write([Write(1, FIRST.hard_state, 1, FIRST.snapshot, 0, [])])
     assert reload(tmp_path) == FIRST
 
 
@@ -147,7 +147,7 @@ def test_a_write_outlives_its_process(tmp_path: Path) -> None:
     program = (
         "import os, sys; from wattlease.raft import *; from wattlease.persistence.logdisk import *;"
         "disk = LogDisk(sys.argv[1]);"
-        "disk.write([Write(1, Standing(), 1, None, 2, [Entry(2, 1, b'x')])]); os._exit(0)"
+        "disk.write([Write(1, HardState(), 1, None, 2, [Entry(2, 1, b'x')])]); os._exit(0)"
     )
     subprocess.run([sys.executable, "-c", program, tmp_path], check=True)
     assert reload(tmp_path).entries == [Entry(2, 1, b"x")]
@@ -160,7 +160,7 @@ def test_compaction_gives_space_back(tmp_path: Path) -> None:
             write = appended(start, 2000, size=1000)
             snapshot = Snapshot(start + 1999, 2, MEMBERS, bytes(1000))
             disk.write([write])
-            disk.write([Write(0, write.standing, snapshot.index, snapshot, start + 2000, [])])
+            disk.write([Write(0, write.hard_state, snapshot.index, snapshot, start + 2000, [])])
             assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 12 << 20
     assert (tmp_path / FILE_NAME).stat().st_size < 64 << 10
 
@@ -168,6 +168,6 @@ def test_compaction_gives_space_back(tmp_path: Path) -> None:
 def test_a_log_that_an_override_replaces_is_kept(tmp_path: Path) -> None:
     before = filled(tmp_path)
     with closing(LogDisk(tmp_path)) as disk:
-        disk.write([Write(1, Standing(epoch=7), 0, Snapshot(), 0, [])])
+        disk.write([Write(1, HardState(epoch=7), 0, Snapshot(), 0, [])])
     assert reload(tmp_path).empty
     assert read(tmp_path / "replaced-1.sqlite") == before

@@ -6,7 +6,7 @@ from hashlib import blake2s
 from itertools import count
 from random import Random
 
-from wattlease.raft import Effects, Entry, Limits, Member, Message, Node, Stored, Write, genesis
+from wattlease.raft import Effects, Entry, Member, Message, Node, RaftLimits, Stored, Write, genesis
 
 HEARTBEAT_S = 0.05
 ELECTION_S = 0.3
@@ -51,10 +51,10 @@ class Cluster:
         seed: int = 0,
         spares: str = "",
         kind: type[Node] = Node,
-        limits: Limits | None = None,
+        limits: RaftLimits | None = None,
     ) -> None:
         self.rng, self.now = Random(seed), 0.0
-        self.kind, self.limits = kind, limits or Limits()
+        self.kind, self.limits = kind, limits or RaftLimits()
         first = genesis([member(name) for name in names], GENESIS_STATE)
         self.machines = {name: Machine(name, first.copy()) for name in names}
         self.machines |= {name: Machine(name, Stored()) for name in spares}

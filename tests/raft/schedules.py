@@ -7,10 +7,10 @@ from contextlib import suppress
 from multiprocessing import Pool
 
 from tests.raft.cluster import Cluster, Machine, Violation, member
-from wattlease.raft import BusyError, DivergedError, Limits, Message, Node, Stored
+from wattlease.raft import BusyError, DivergedError, Message, Node, RaftLimits, Stored
 
 # Small enough that every schedule splits its entries and snapshots over several messages.
-TINY = Limits(
+TINY = RaftLimits(
     message_bytes=16, window_bytes=150, uncommitted_bytes=900, trailing_bytes=40, join_s=4.0
 )
 

@@ -10,7 +10,7 @@ from wattlease.cli.main import app
 from wattlease.ledger import entries, state
 from wattlease.persistence import backups
 from wattlease.persistence.logdisk import FILE_NAME, LogDisk, read
-from wattlease.raft import Entry, Standing, Write
+from wattlease.raft import Entry, HardState, Write
 
 SITE = """
 name = "tiny"
@@ -49,7 +49,7 @@ class Controller:
         record = entries.Record(1, datetime.now(UTC), "operator", change)
         with closing(LogDisk(self.folder)) as disk:
             disk.write(
-                [Write(1, Standing(term=5), 1, None, 2, [Entry(2, 5, state.encode(record))])]
+                [Write(1, HardState(term=5), 1, None, 2, [Entry(2, 5, state.encode(record))])]
             )
 
 
@@ -90,7 +90,7 @@ def test_a_live_backup_restores_on_a_new_machine(controller: Controller, tmp_pat
     ledger = state.decode(restored.snapshot.data)
     assert ledger.service == {"gpu1": "drained"}
     assert min(ledger.last_token, ledger.last_job) >= 1_000_000
-    assert 1005 <= restored.standing.term < 2**32
+    assert 1005 <= restored.hard_state.term < 2**32
 
 
 def test_bad_backups_are_refused(controller: Controller, tmp_path: Path) -> None:
@@ -113,8 +113,8 @@ def test_restoring_one_backup_twice_reuses_no_term_or_token(controller: Controll
     first, second = (
         backups.refound(backup, member("a"), taken_at + timedelta(hours=hours)) for hours in (1, 2)
     )
-    assert second.standing.epoch > first.standing.epoch
-    assert second.standing.term - first.standing.term == 3600
+    assert second.hard_state.epoch > first.hard_state.epoch
+    assert second.hard_state.term - first.hard_state.term == 3600
     tokens = [state.decode(stored.snapshot.data).last_token for stored in (first, second)]
     assert tokens[1] - tokens[0] == 3600
     for wrong in (datetime(1970, 1, 2, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)):

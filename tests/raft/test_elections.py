@@ -25,9 +25,9 @@ def test_a_failover_message_by_message() -> None:
     cluster.delays = record
     new = cluster.elect().name
     assert [f"{'new' if who == new else 'other'}: {what}, {term}" for who, what, term in seen] == [
-        "new: Poll, term 2",
-        "other: Support, term 2",
-        "new: Canvass, term 3",
+        "new: PreVote, term 2",
+        "other: PreVoteGranted, term 2",
+        "new: RequestVote, term 3",
         "other: Vote, term 3",
         "new: Append, term 3",  # a probe
         "other: Accepted, term 3",

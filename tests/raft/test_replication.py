@@ -3,7 +3,7 @@ from msgspec import ValidationError, msgpack
 
 from tests.raft.cluster import Cluster, member
 from tests.raft.schedules import TINY, Schedule
-from wattlease.raft import BusyError, Limits, Message, Stored
+from wattlease.raft import BusyError, Message, RaftLimits, Stored
 from wattlease.raft.messages import Append, Head, Notice
 
 
@@ -11,7 +11,7 @@ def others(cluster: Cluster, name: str) -> list[str]:
     return [voter.name for voter in cluster[name].members if voter.name != name]
 
 
-def settled(names: str, spares: str = "", limits: Limits | None = None) -> tuple[Cluster, str]:
+def settled(names: str, spares: str = "", limits: RaftLimits | None = None) -> tuple[Cluster, str]:
     cluster = Cluster(names, spares=spares, limits=limits)
     cluster.run(2)
     return cluster, cluster.elect().name
@@ -49,7 +49,7 @@ def test_the_backlog_and_an_entry_are_bounded() -> None:
 
 
 def test_a_leader_with_a_hung_disk_gives_way_before_memory_runs_out() -> None:
-    cluster, name = settled("abc", limits=Limits(unwritten_bytes=1000))
+    cluster, name = settled("abc", limits=RaftLimits(unwritten_bytes=1000))
     cluster.machines[name].disk_s = 1000
     cluster.propose(name, bytes(600))
     cluster.run(1)

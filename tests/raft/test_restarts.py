@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.raft.cluster import Cluster, Violation, member
 from tests.raft.schedules import FewestAnswers, NoCrashVectors, PlainRaft, WaitForAll
-from wattlease.raft import DivergedError, Entry, Node, Standing, Stored, refound
+from wattlease.raft import DivergedError, Entry, HardState, Node, Stored, refound
 
 
 def cast(cluster: Cluster) -> list[str]:
@@ -150,14 +150,14 @@ def test_a_log_on_a_branch_that_lost_is_not_copied(compacted: bool) -> None:
     first = cluster.machines["c"].disk
     # Term 4 committed the entries of term 2, and "a" had been sent those but not yet its own.
     won = [Entry(2, 2, b"kept"), Entry(3, 2, b"kept")]
-    cluster.start("a", replace(first, standing=Standing(term=4), commit_index=3, entries=won))
-    cluster.start("b", replace(first, standing=Standing(term=4), entries=[Entry(2, 3, b"lost")]))
+    cluster.start("a", replace(first, hard_state=HardState(term=4), commit_index=3, entries=won))
+    cluster.start("b", replace(first, hard_state=HardState(term=4), entries=[Entry(2, 3, b"lost")]))
     if compacted:
         cluster.compact("a")
         cluster.run(0.01)
         cluster.start("a")
     cluster.run(1)
-    cluster.start("c", replace(first, standing=Standing(term=4), entries=[*won, Entry(4, 4)]))
+    cluster.start("c", replace(first, hard_state=HardState(term=4), entries=[*won, Entry(4, 4)]))
     cluster.isolate("c")
     cluster.run(1)
     assert cluster["a"].waiting_for == ["c"]
@@ -171,9 +171,9 @@ def test_a_member_that_stood_and_lost_answers_the_new_leader() -> None:
     cluster = Cluster("abcde")
     old, loser, *rest = cast(cluster)
     cluster.crash(old)
-    # Only the loser's polls get through, and then nothing of its own.
+    # Only the loser's pre-votes get through, and then nothing of its own.
     cluster.delays = lambda sender, _, message: (
-        [0.001] * (type(message).__name__ == ("Poll" if sender == loser else "Support"))
+        [0.001] * (type(message).__name__ == ("PreVote" if sender == loser else "PreVoteGranted"))
     )
     assert cluster.run(2, until=lambda: cluster[loser].term > cluster[rest[0]].term)
     cluster.delays = lambda *_: [0.001]

@@ -6,7 +6,7 @@ import pytest
 from wattlease.model.leases import Grant, Report
 from wattlease.model.site import Relay as RelayAddress
 from wattlease.model.site import Server, ServerType, Site
-from wattlease.relay.core import ORDER, READING, Relay
+from wattlease.relay.core import ORDER, READING, RelayCore
 
 
 def site_of(servers, relays):
@@ -25,7 +25,7 @@ def site_of(servers, relays):
 class Bench:
     def __init__(self):
         self.now, self.leases, self.digests, self.counter = 50.0, [], [], 0
-        self.relay = Relay(
+        self.relay = RelayCore(
             site_of(4, 2),
             0,
             lambda _, lease: self.leases.append(lease),

@@ -14,7 +14,7 @@ from typing import TypeVar
 
 import wattlease.job
 from wattlease.model.jobs import JobSpec, Shard
-from wattlease.model.ports import Rank, Snapshot
+from wattlease.model.ports import LocalCheckpoint, Rank
 from wattlease.model.tasks import Start
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings, job_account
@@ -115,7 +115,7 @@ def scan(runner: ProcessRunner) -> Rank:
     return rank
 
 
-def snapshot(runner: ProcessRunner, number: int) -> Snapshot:
+def snapshot(runner: ProcessRunner, number: int) -> LocalCheckpoint:
     return eventually(lambda: runner.snapshot(number))
 
 

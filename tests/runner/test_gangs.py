@@ -23,7 +23,7 @@ from tests.runner.harness import (
     steps,
 )
 from wattlease.job import Job
-from wattlease.job.meeting import Chair, Guest
+from wattlease.job.meeting import Coordinator, Participant
 
 
 def saved_step(runner, number: int) -> int:
@@ -174,17 +174,17 @@ def test_a_status_that_is_not_a_plain_valid_file_says_nothing(yard, planted):
 
 def test_a_meeting_survives_strangers_and_broken_connections():
     port = free_port()
-    guest = Guest("127.0.0.1", port, token=7, rank=1)
+    guest = Participant("127.0.0.1", port, token=7, rank=1)
     with ThreadPoolExecutor() as pool:
         early = pool.submit(guest.maximum, [1, 0, 5, 0])
-        chair = Chair("127.0.0.1", port, token=7, size=2)
+        chair = Coordinator("127.0.0.1", port, token=7, size=2)
         with socket.create_connection(("127.0.0.1", port)) as stranger:
             stranger.sendall(b"GET / HTTP/1.1\r\n" * 10)
             assert chair.maximum([0, 2, 3, 0]) == early.result() == [1, 2, 5, 0]
         # A guest that missed the answer asks again while the chair is a round ahead.
         second = pool.submit(chair.maximum, [0, 0, 0, 0])
         guest.close()
-        again = Guest("127.0.0.1", port, token=7, rank=1)
+        again = Participant("127.0.0.1", port, token=7, rank=1)
         assert again.maximum([1, 0, 5, 0]) == [1, 2, 5, 0]
         assert again.maximum([0, 0, 0, 9]) == second.result() == [0, 0, 0, 9]
     again.close()

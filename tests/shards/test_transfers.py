@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from blake3 import blake3
 
-from wattlease.model.copies import Fence, Fetch, Sync
+from wattlease.model.copies import Fence, FetchShard, Sync
 from wattlease.model.jobs import ShardKey
 from wattlease.model.site import Relay, Server, Site, Store
 from wattlease.security.keys import ClusterKey
@@ -228,8 +228,8 @@ def test_the_scrub_finds_rot_and_a_fetch_heals_it(cluster):
     stop.set()
     thread.join()
     assert found
-    assert not cluster.ask("c", Fetch(KEY, shard.size, shard.digest, ("a",))).held
-    assert cluster.ask("a", Fetch(KEY, shard.size, shard.digest, ("c", "b"))).held
+    assert not cluster.ask("c", FetchShard(KEY, shard.size, shard.digest, ("a",))).held
+    assert cluster.ask("a", FetchShard(KEY, shard.size, shard.digest, ("c", "b"))).held
     assert cluster.holders() == ("a", "b")
     assert cluster.ask("a", Sync(1, 1)).missing == ()
 
@@ -279,7 +279,7 @@ def test_a_store_that_cannot_tell_its_free_space_still_answers_the_leader(cluste
 
 def test_a_copy_is_found_on_a_store_that_the_shard_does_not_name(cluster):
     shard = cluster.upload().shard
-    assert cluster.ask("c", Fetch(KEY, shard.size, shard.digest, ("a",))).held
+    assert cluster.ask("c", FetchShard(KEY, shard.size, shard.digest, ("a",))).held
     cluster.kill("a")
     cluster.kill("b")
     assert cluster.download(shard).shard == shard
@@ -336,8 +336,8 @@ def test_bytes_changed_on_the_way_are_not_kept(cluster):
     channel.greet("a", wire.Put(KEY, 1, 3))
     channel.expect(wire.Ready)
     channel.write(b"bad")
-    channel.send(wire.Digest(blake3(b"own").digest()))
-    with pytest.raises(wire.RefusedError, match="digest"):
+    channel.send(wire.ShardDigest(blake3(b"own").digest()))
+    with pytest.raises(wire.StoreRefusedError, match="digest"):
         channel.expect(wire.Receipt)
     channel.close()
     assert cluster.servers["a"].copies() == []
@@ -397,7 +397,7 @@ def test_the_throttle_is_charged_half_a_copy_a_whole_restore_and_half_a_repair(u
     shares = []
     shard = unstarted.start(Tally).upload().shard
     unstarted.download(shard)
-    unstarted.ask("c", Fetch(KEY, shard.size, shard.digest, ("a",)))
+    unstarted.ask("c", FetchShard(KEY, shard.size, shard.digest, ("a",)))
     assert shares == [0.5, 0.5, 1.0, 0.5]
 
 

@@ -1,6 +1,6 @@
-from wattlease.model.copies import Fence, Fetch, Fetched, Sync
+from wattlease.model.copies import Fence, Fetched, FetchShard, Sync
 from wattlease.model.jobs import ShardKey
-from wattlease.store.core import MAX_FETCHES, SPOILED_PER_ANSWER, Store
+from wattlease.store.core import MAX_FETCHES, SPOILED_PER_ANSWER, StoreCore
 from wattlease.store.memory import MemoryDisk
 
 KEY = ShardKey(1, 5, 0)
@@ -10,7 +10,9 @@ class Rig:
     def __init__(self, disk=None):
         self.disk = disk or MemoryDisk()
         self.answers, self.orders = [], []
-        self.store = Store(self.disk, 7, lambda _, m: self.answers.append(m), self.orders.append)
+        self.store = StoreCore(
+            self.disk, 7, lambda _, m: self.answers.append(m), self.orders.append
+        )
 
     def tell(self, *fences, **rest):
         self.store.receive("leader", Sync(1, 1, fences, **rest))
@@ -94,7 +96,7 @@ def test_every_corrupt_copy_is_reported_in_turn():
 
 
 def test_a_repeated_order_is_carried_out_once():
-    rig, order = Rig(), Fetch(KEY, 1, b"d", ("peer",))
+    rig, order = Rig(), FetchShard(KEY, 1, b"d", ("peer",))
     rig.store.receive("leader", order)
     rig.store.receive("leader", order)
     rig.store.fetched(order, durable=True)
@@ -105,5 +107,5 @@ def test_a_repeated_order_is_carried_out_once():
 def test_orders_past_the_limit_are_declined():
     rig = Rig()
     for rank in range(MAX_FETCHES + 1):
-        rig.store.receive("leader", Fetch(ShardKey(1, 1, rank), 1, b"d", ()))
+        rig.store.receive("leader", FetchShard(ShardKey(1, 1, rank), 1, b"d", ()))
     assert (len(rig.orders), [answer.held for answer in rig.answers]) == (MAX_FETCHES, [False])

@@ -14,7 +14,7 @@ from tests.web.traces import MARKUP, NAMES, trace
 from wattlease.cli.main import app
 from wattlease.model.api import EventRequest, Problem
 from wattlease.model.views import Departures, Period, Target
-from wattlease.reports.event_report import PARTS, PLOTTED_SPANS, Report, file_name
+from wattlease.reports.event_report import PARTS, PLOTTED_SPANS, EventReport, file_name
 
 MEAN_MW = 31.7 + 0.8 / 101
 
@@ -24,7 +24,7 @@ def rows(text):
 
 
 def test_the_figures_of_a_known_trace():
-    figures = Report(trace()).figures
+    figures = EventReport(trace()).figures
     assert figures.time_to_target_s == 3
     assert figures.delivery == pytest.approx((38 - MEAN_MW) / 6)
     assert figures.delivered_mwh == pytest.approx((38 - MEAN_MW) * 100 / 3600)
@@ -37,30 +37,30 @@ def test_the_figures_of_a_known_trace():
 
 
 def test_the_ramp_is_found_in_samples_more_than_a_second_apart():
-    figures = Report(trace([1.02 * step for step in range(130)])).figures
+    figures = EventReport(trace([1.02 * step for step in range(130)])).figures
     assert figures.ramp_mw_per_s == pytest.approx(0.8)
 
 
 def test_no_energy_is_claimed_for_time_that_was_not_sampled():
-    figures = Report(trace([*range(-10, 31), *range(60, 91)])).figures
+    figures = EventReport(trace([*range(-10, 31), *range(60, 91)])).figures
     assert figures.unsampled_s == 30 + 20
     assert figures.delivered_mwh == pytest.approx(6.3 * 50 / 3600)
 
 
 def test_a_thinned_part_is_no_gap_and_keeps_its_weight():
     thinned = trace([*range(-10, 60, 4), *range(60, 130)])
-    figures = Report(thinned).figures
+    figures = EventReport(thinned).figures
     assert figures.unsampled_s == 0
     assert figures.estimated_share == pytest.approx(1.6 * 50 / 101 / MEAN_MW, rel=0.05)
 
 
 def test_an_open_window_counts_only_so_far():
-    figures = Report(trace(range(-10, 41), state="holding", verdict="pending")).figures
+    figures = EventReport(trace(range(-10, 41), state="holding", verdict="pending")).figures
     assert (figures.window_s, figures.unsampled_s, figures.recovery_s) == (30, 0, None)
 
 
 def test_a_target_that_is_never_reached_has_no_time():
-    report = Report(trace(target_mw=30.0, verdict="missed"))
+    report = EventReport(trace(target_mw=30.0, verdict="missed"))
     assert report.figures.time_to_target_s is None
     assert "Promise missed" in report.page()
 
@@ -78,13 +78,13 @@ def test_a_target_that_is_never_reached_has_no_time():
     ids=["empty", "early", "single", "refused", "no drop", "cancelled before due"],
 )
 def test_every_part_is_made_for_an_unusual_event(odd):
-    report = Report(odd)
+    report = EventReport(odd)
     assert all(render(report) for render in PARTS.values())
     assert "nan" not in report.figures_csv()
 
 
 def test_samples_are_split_into_measured_and_estimated():
-    (sample,) = (row for row in rows(Report(trace()).samples_csv()) if row["t_s"] == "20")
+    (sample,) = (row for row in rows(EventReport(trace()).samples_csv()) if row["t_s"] == "20")
     assert sample == {
         "at": "2030-07-01T12:00:20.000+00:00",
         "t_s": "20",
@@ -99,10 +99,10 @@ def test_samples_are_split_into_measured_and_estimated():
 
 
 def test_names_stay_text_in_the_tables_and_the_page():
-    report = Report(trace(id=MARKUP))
+    report = EventReport(trace(id=MARKUP))
     written = [row["job"] for row in rows(report.jobs_csv())][::-1]
     assert written == [MARKUP, *(f"'{name}" for name in NAMES[1:6]), 'a,"b"', "x;'=1+1", "größe"]
-    assert rows(Report(trace(id="=1+1")).figures_csv())[0]["id"] == "'=1+1"
+    assert rows(EventReport(trace(id="=1+1")).figures_csv())[0]["id"] == "'=1+1"
     assert "<script>alert" not in report.page()
 
 
@@ -111,14 +111,14 @@ def at(t_s):
 
 
 def test_a_failover_costs_no_energy():
-    figures = Report(trace([*range(-10, 70), *range(73, 130)])).figures
+    figures = EventReport(trace([*range(-10, 70), *range(73, 130)])).figures
     assert figures.unsampled_s == 0
     assert figures.delivered_mwh == pytest.approx(6.3 * 100 / 3600, rel=0.002)
 
 
 def test_each_part_of_an_amended_window_is_held_to_its_own_target():
     targets = [Target(at(10), at(60), 33.0), Target(at(60), at(110), 32.0)]
-    report = Report(trace(revision=1, targets=targets))
+    report = EventReport(trace(revision=1, targets=targets))
     assert report.figures.owed_mw == pytest.approx(32.5)
     assert report.figures.worst_excess_mw == pytest.approx(-0.3)
     assert report.figures.delivery == pytest.approx((38 - MEAN_MW) / 5.5, rel=1e-3)
@@ -128,31 +128,31 @@ def test_each_part_of_an_amended_window_is_held_to_its_own_target():
 
 
 def test_a_booked_drop_counts_from_the_load_at_its_start():
-    report = Report(trace(baseline_mw=40.0, target_mw=34.0, fallen_mw=2.0))
+    report = EventReport(trace(baseline_mw=40.0, target_mw=34.0, fallen_mw=2.0))
     assert report.figures.delivery == pytest.approx((38 - MEAN_MW) / 6)
     assert report.figures.delivered_mwh == pytest.approx((38 - MEAN_MW) * 100 / 3600)
     assert "Load at the start" in report.page()
 
 
 def test_a_baseline_that_the_grid_gave_is_called_its_own():
-    report = Report(trace(request=EventRequest("e", 10, 100, drop_mw=6, baseline_mw=38)))
+    report = EventReport(trace(request=EventRequest("e", 10, 100, drop_mw=6, baseline_mw=38)))
     assert rows(report.figures_csv())[0]["baseline_by"] == "grid"
     assert "The grid&#39;s own" in report.page()
 
 
 def test_the_released_columns_keep_their_places():
-    header = next(iter(rows(Report(trace()).figures_csv())))
+    header = next(iter(rows(EventReport(trace()).figures_csv())))
     assert list(header)[22:26] == ["window_s", "unsampled_s", "source", "complete"]
 
 
 def test_every_part_is_made_without_the_jobs_costs():
-    report = Report(replace(trace(), costs=[]))
+    report = EventReport(replace(trace(), costs=[]))
     assert not any(NAMES[-1] in render(report) for render in PARTS.values())
-    assert report.figures == Report(trace()).figures
+    assert report.figures == EventReport(trace()).figures
 
 
 def test_a_long_plot_is_thinned_without_losing_its_excess():
-    page = Report(trace(range(-10, 50_000))).page()
+    page = EventReport(trace(range(-10, 50_000))).page()
     plot = json.loads(page.split('id="plot">')[1].split("</script>")[0])
     assert len(plot["power"]) <= 2 * PLOTTED_SPANS
     assert 32.5 in plot["power"]
@@ -191,7 +191,7 @@ def test_a_report_needs_a_token_and_the_page_does_not(cluster):
 
 @pytest.mark.full
 def test_the_page_draws_its_plot_with_no_other_file(page, tmp_path):
-    path, *_ = Report(replace(trace(id=MARKUP), complete=False)).write(tmp_path)
+    path, *_ = EventReport(replace(trace(id=MARKUP), complete=False)).write(tmp_path)
     asked = []
     page.on("request", lambda request: asked.append(request.url))
     page.goto(path.as_uri())
@@ -203,7 +203,7 @@ def test_the_page_draws_its_plot_with_no_other_file(page, tmp_path):
 
 
 def show(page, shown, folder):
-    page.goto(Report(shown).write(folder)[0].as_uri())
+    page.goto(EventReport(shown).write(folder)[0].as_uri())
     page.wait_for_selector("#chart canvas")
 
 

@@ -8,13 +8,13 @@ from random import Random
 from msgspec import Struct
 
 from wattlease.agent.capping import Capper
-from wattlease.agent.job_profiler import Gauge
-from wattlease.agent.rank_lifecycle import Tenant
+from wattlease.agent.job_profiler import JobProfiler
+from wattlease.agent.rank_lifecycle import RankLifecycle
 from wattlease.model import leases
 from wattlease.model.leases import Lease, Phase, Report
 from wattlease.model.ports import DeviceError, Power, Runner, Shipper, Watchdog
 from wattlease.model.site import ServerType
-from wattlease.model.tasks import Log, ReadLog, Release, Save, ShutDown, Start, Stop, Task
+from wattlease.model.tasks import LogText, ReadLog, Release, Save, ShutDown, Start, Stop, Task
 from wattlease.model.timing import LeaseTime, Ratings, Timing
 
 POLL_S = 0.05
@@ -62,9 +62,9 @@ class Agent:
         self._retry_at = NEVER
         self._round_trip_s = 0.0
         self._steady_at = now
-        self._gauge = Gauge()
-        self._tenant = Tenant(ports.runner, ports.shipper)
-        self._seen = self._tenant.token, self._tenant.running
+        self._profiler = JobProfiler()
+        self._lifecycle = RankLifecycle(ports.runner, ports.shipper)
+        self._seen = self._lifecycle.token, self._lifecycle.running
         self._capper = Capper(ratings, ports.power)
         # Its last cap may have been below the safe one, and a restart must raise nothing.
         self._capper.set(kind.min_cap_w, now)
@@ -73,12 +73,12 @@ class Agent:
 
     def tick(self, now: LeaseTime) -> None:
         self._lapse_if_due(now)
-        self._tenant.poll()
+        self._lifecycle.poll()
         self._capper.check(now)
         if self._lease_end is None:
             self._attend(now)
             if self._capper.stuck:
-                self._tenant.pause()
+                self._lifecycle.pause()
         self._note_job_change(now)
         if now >= self._renew_at:
             self._measure(now)
@@ -89,7 +89,7 @@ class Agent:
             self._ask(now)
             if self._lease_end is None:
                 self._retry_at = NEVER
-        elif self._tenant.replies or self._news() != self._told:
+        elif self._lifecycle.replies or self._news() != self._told:
             self._report(self._answered_by, leases.UNASKED, now)
         self._schedule(now)
 
@@ -107,7 +107,7 @@ class Agent:
         elif lease.term >= self._term:
             self._answered_by = relay
             self._obey(lease, now)
-            if lease.answer or self._tenant.replies or self._news() != self._told:
+            if lease.answer or self._lifecycle.replies or self._news() != self._told:
                 self._report(relay, leases.UNASKED, now)
         self._schedule(now)
 
@@ -126,9 +126,9 @@ class Agent:
             self._apply(lease.cap_w, lease.run, may_rise, now)
         if lease.tasks and now < end:
             for task in lease.tasks:
-                self._tenant.poll()
+                self._lifecycle.poll()
                 self._do(task)
-            self._tenant.poll()
+            self._lifecycle.poll()
         self._note_job_change(now)
 
     def _counts_from(self, lease: Lease, now: LeaseTime) -> LeaseTime:
@@ -140,7 +140,7 @@ class Agent:
         return self._sent_at[counter % REMEMBERED_REQUESTS] if remembered else -NEVER
 
     def _is_current(self, version: int, now: LeaseTime) -> bool:
-        self._tenant.poll()  # The guard may have paused the job.
+        self._lifecycle.poll()  # The guard may have paused the job.
         self._note_job_change(now)
         return version == self._version
 
@@ -157,29 +157,31 @@ class Agent:
     def _apply(self, cap_w: float, run: bool, may_rise: bool, now: LeaseTime) -> None:
         cap_w = min(max(cap_w, self._kind.min_cap_w), self._kind.peak_w)
         if not run:
-            self._tenant.pause()
+            self._lifecycle.pause()
         step_w = cap_w - self._capper.cap_w
         if step_w < -0.5 or (may_rise and step_w > 0.5):
             self._capper.set(cap_w, now)
             self._version += 1
         if may_rise:
             self._version += 1
-            if run and not self._tenant.running:
-                self._tenant.run()
+            if run and not self._lifecycle.running:
+                self._lifecycle.run()
 
     def _do(self, task: Task) -> None:
         match task:
             case Start() if task.session == self._session:
-                self._tenant.start(task)
+                self._lifecycle.start(task)
             case Save():
-                self._tenant.save(task)
+                self._lifecycle.save(task)
             case Release():
-                self._tenant.release(task)
+                self._lifecycle.release(task)
             case Stop():
-                self._tenant.stop(task)
+                self._lifecycle.stop(task)
             case ReadLog():
-                self._tenant.replies.append(Log(task.challenge, self._ports.runner.log(task.job)))
-            case ShutDown() if task.version == self._version and not self._tenant.token:
+                self._lifecycle.replies.append(
+                    LogText(task.challenge, self._ports.runner.log(task.job))
+                )
+            case ShutDown() if task.version == self._version and not self._lifecycle.token:
                 with suppress(DeviceError):  # The leader sees that it is still on.
                     self._ports.power.shut_down()
 
@@ -198,22 +200,22 @@ class Agent:
         self._ports.watchdog.write(min(until, check_at) if now < check_at else until)
 
     def _note_job_change(self, now: LeaseTime) -> None:
-        seen = self._tenant.token, self._tenant.running
+        seen = self._lifecycle.token, self._lifecycle.running
         if seen != self._seen:
             self._seen = seen
             self._version += 1
             self._steady_at = now + self._ratings.pause_settle_s + self._ratings.meter_lag_s
-            self._gauge.disturb(seen[0])
+            self._profiler.disturb(seen[0])
 
     def _measure(self, now: LeaseTime) -> None:
-        rank, capper = self._tenant.rank, self._capper
-        if self._tenant.phase != Phase.RUNNING:
+        rank, capper = self._lifecycle.rank, self._capper
+        if self._lifecycle.phase != Phase.RUNNING:
             self._steady_at = now + self._timing.renew_s + self._ratings.meter_lag_s
         if rank is None or rank.paused or now < max(self._steady_at, capper.settled_at):
-            self._gauge.disturb(self._tenant.token)
+            self._profiler.disturb(self._lifecycle.token)
             return
         free = capper.cap_w >= self._kind.peak_w - 0.5 and not capper.unmetered
-        self._gauge.observe(capper.draw_w if free else None, rank.progress_s, now)
+        self._profiler.observe(capper.draw_w if free else None, rank.progress_s, now)
 
     def _ask(self, now: LeaseTime) -> None:
         self._turn ^= 1
@@ -222,9 +224,9 @@ class Agent:
         self._report(self._relays[self._turn], 0, now)
 
     def _flags(self) -> int:
-        capper, rank = self._capper, self._tenant.rank
+        capper, rank = self._capper, self._lifecycle.rank
         return (
-            leases.RUN * self._tenant.running
+            leases.RUN * self._lifecycle.running
             | leases.LEASED * (self._lease_end is not None)
             | leases.OVER_CAP * capper.over
             | leases.STUCK * capper.stuck
@@ -234,14 +236,14 @@ class Agent:
 
     def _news(self) -> tuple[int, int, int, int, int]:
         """What the leader should hear of without waiting for the next renewal."""
-        return self._term, self._sequence, self._version, self._tenant.phase, self._flags()
+        return self._term, self._sequence, self._version, self._lifecycle.phase, self._flags()
 
     def _report(self, relay: str, extra_flags: int, now: LeaseTime) -> None:
         self._counter += 1
         self._sent_at[self._counter % REMEMBERED_REQUESTS] = now
         self._told = term, sequence, version, phase, flags = self._news()
-        replies = tuple(self._tenant.replies)
-        self._tenant.replies.clear()
+        replies = tuple(self._lifecycle.replies)
+        self._lifecycle.replies.clear()
         report = Report(
             self._session,
             self._counter,
@@ -251,15 +253,15 @@ class Agent:
             version,
             self._capper.cap_w,
             self._capper.draw_w,
-            self._gauge.want_w,
-            self._gauge.speed,
-            self._tenant.token,
+            self._profiler.want_w,
+            self._profiler.speed,
+            self._lifecycle.token,
             int(phase),
             flags | extra_flags,
             self._lapses & 0xFFFF,
             replies,
-            self._gauge.peak_w,
-            self._gauge.watched_s,
+            self._profiler.peak_w,
+            self._profiler.watched_s,
         )
         self._send(relay, report)
 
@@ -267,4 +269,4 @@ class Agent:
         wake_at = min(self._renew_at, self._retry_at, self._lease_end or NEVER)
         if now < self._capper.settled_at < wake_at:
             wake_at = self._capper.settled_at
-        self.wake_at = min(wake_at, now + POLL_S) if self._tenant.busy else wake_at
+        self.wake_at = min(wake_at, now + POLL_S) if self._lifecycle.busy else wake_at

@@ -9,7 +9,7 @@ MIN_SPAN_S = 1.5
 MAX_SPAN_S = 30.0
 
 
-class Gauge:
+class JobProfiler:
     __slots__ = (
         "_free_since",
         "_mark_at",

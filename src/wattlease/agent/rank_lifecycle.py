@@ -6,7 +6,7 @@ from wattlease.model.ports import Rank, Runner, Shipper, Transfer
 from wattlease.model.tasks import Release, Reply, Save, Saved, Start, Stop, Stopped
 
 
-class Tenant:
+class RankLifecycle:
     __slots__ = (
         "_fetch",
         "_newest_save",

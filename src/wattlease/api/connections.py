@@ -8,7 +8,13 @@ from contextlib import ExitStack, suppress
 
 from aiohttp import web
 
-from wattlease.api.limits import MAX_CONNECTIONS, PER_TURN, STRANGER_S, SURE_CONNECTIONS, Turnstile
+from wattlease.api.limits import (
+    MAX_CONNECTIONS,
+    PER_TURN,
+    STRANGER_S,
+    SURE_CONNECTIONS,
+    TurnLimiter,
+)
 from wattlease.model import addresses
 
 BACKLOG = 1024
@@ -23,7 +29,7 @@ class Connections:
         self._tokens: dict[web.RequestHandler, str] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._sockets = ExitStack()
-        self._handshakes = Turnstile()
+        self._handshakes = TurnLimiter()
 
     async def listen(self, server: web.Server, address: str, tls: ssl.SSLContext) -> None:
         self._server, loop = server, asyncio.get_running_loop()

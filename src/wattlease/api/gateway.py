@@ -9,7 +9,7 @@ from aiohttp import web
 
 from wattlease.api.connections import Connections
 from wattlease.api.errors import ApiError
-from wattlease.api.limits import MAX_CONNECTIONS, Limit, Line
+from wattlease.api.limits import MAX_CONNECTIONS, Line, RateLimit
 from wattlease.api.routes import ROUTE_OF, Route
 from wattlease.model.api import GetStatus, Outcome, Problem, Request, Role
 from wattlease.model.lanes import Lane
@@ -20,7 +20,7 @@ LEAST_ROLE: Role = "grid"
 """For an answer that several callers share."""
 
 
-class Health(Protocol):
+class HealthPort(Protocol):
     """What one controller knows of itself, without a quorum."""
 
     @property
@@ -37,7 +37,7 @@ class Health(Protocol):
     def fault(self) -> str | None: ...
 
 
-class Controller(Protocol):
+class ControllerPort(Protocol):
     """What the API needs of the daemon that serves it."""
 
     @property
@@ -47,14 +47,17 @@ class Controller(Protocol):
     @property
     def tokens(self) -> Tokens: ...
     async def request(self, request: Request, actor: str, role: Role) -> Outcome: ...
-    def health(self) -> Health: ...
+    def health(self) -> HealthPort: ...
     def counts(self) -> Mapping[str, int]:
         """How often the transport has dropped something, by cause."""
 
 
 class Gateway:
     def __init__(
-        self, controller: Controller, limits: Mapping[Lane, Limit], clock: Callable[[], float]
+        self,
+        controller: ControllerPort,
+        limits: Mapping[Lane, RateLimit],
+        clock: Callable[[], float],
     ) -> None:
         self._controller = controller
         self._limits = limits

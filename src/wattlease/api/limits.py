@@ -26,7 +26,7 @@ LINE_S = 2.0
 
 
 @dataclass(frozen=True)
-class Limit:
+class RateLimit:
     """For one token, in one lane, on one controller."""
 
     per_s: float
@@ -36,14 +36,14 @@ class Limit:
     """Of those under way, how many are past the gateway. The others wait, and cost nothing."""
 
 
-LIMITS: Mapping[Lane, Limit] = {
+LIMITS: Mapping[Lane, RateLimit] = {
     # No event waits here, since the leader takes the most urgent first.
-    "event": Limit(per_s=20, burst=2_000, under_way=500, in_flight=500),
-    "occupancy": Limit(per_s=20, burst=20, under_way=4, in_flight=1),
-    "status": Limit(per_s=2_000, burst=20_000, under_way=250),
-    "change": Limit(per_s=500, burst=100_000, under_way=200),
-    "preview": Limit(per_s=20, burst=50, under_way=20, in_flight=4),
-    "read": Limit(per_s=2_000, burst=20_000, under_way=500, in_flight=16),
+    "event": RateLimit(per_s=20, burst=2_000, under_way=500, in_flight=500),
+    "occupancy": RateLimit(per_s=20, burst=20, under_way=4, in_flight=1),
+    "status": RateLimit(per_s=2_000, burst=20_000, under_way=250),
+    "change": RateLimit(per_s=500, burst=100_000, under_way=200),
+    "preview": RateLimit(per_s=20, burst=50, under_way=20, in_flight=4),
+    "read": RateLimit(per_s=2_000, burst=20_000, under_way=500, in_flight=16),
 }
 
 
@@ -55,7 +55,7 @@ def occupancy_bytes(site: Site) -> int:
 class Allowance:
     """A token bucket, and a count of the requests under way."""
 
-    def __init__(self, lane: Lane, limit: Limit, clock: Callable[[], float]) -> None:
+    def __init__(self, lane: Lane, limit: RateLimit, clock: Callable[[], float]) -> None:
         self._lane = lane
         self._limit = limit
         self._clock = clock
@@ -83,7 +83,7 @@ class Allowance:
         return ApiError("rate_limited", f"too many {self._lane} requests: a token may make {rule}")
 
 
-class Turnstile:
+class TurnLimiter:
     """Lets a few requests through in each turn of the event loop.
 
     Without it one turn serves every busy connection, and under a flood it lasts long enough to
@@ -101,11 +101,11 @@ class Turnstile:
 class Line:
     """All that one token's requests in one lane pass through."""
 
-    def __init__(self, lane: Lane, limit: Limit, clock: Callable[[], float]) -> None:
+    def __init__(self, lane: Lane, limit: RateLimit, clock: Callable[[], float]) -> None:
         self._lane = lane
         self._allowance = Allowance(lane, limit, clock)
         self._places = asyncio.Semaphore(limit.in_flight)
-        self._entrance, self._exit = Turnstile(), Turnstile()
+        self._entrance, self._exit = TurnLimiter(), TurnLimiter()
 
     @asynccontextmanager
     async def place(self) -> AsyncIterator[None]:

@@ -11,7 +11,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import Metric
 
 from wattlease.api.errors import ApiError
-from wattlease.api.gateway import GATEWAY, Controller
+from wattlease.api.gateway import GATEWAY, ControllerPort
 from wattlease.model.api import GetOffer, GetStatus
 from wattlease.model.views import EventState, JobState, Offer, Status
 
@@ -56,7 +56,7 @@ def _labelled(
 
 
 class Metrics:
-    def __init__(self, controller: Controller) -> None:
+    def __init__(self, controller: ControllerPort) -> None:
         self._controller = controller
         self._answers: Counter[int] = Counter()
 

@@ -10,11 +10,11 @@ import msgspec
 from aiohttp import web
 
 from wattlease.api.errors import ApiError
-from wattlease.api.gateway import GATEWAY, Controller
+from wattlease.api.gateway import GATEWAY, ControllerPort
 from wattlease.model import api
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.views import Trace
-from wattlease.reports.event_report import PARTS, Report, file_name
+from wattlease.reports.event_report import PARTS, EventReport, file_name
 
 MAX_REPORTS_AT_ONCE = 2
 
@@ -43,7 +43,7 @@ _BOUNDS = {
 """The API's own, so that the forms can state them in their own words and units."""
 
 
-def add_routes(app: web.Application, controller: Controller) -> None:
+def add_routes(app: web.Application, controller: ControllerPort) -> None:
     for folder in ("", "vendor/"):
         for file in (files("wattlease") / "web" / folder).iterdir():
             if PurePath(file.name).suffix in _MEDIA_TYPES:
@@ -58,7 +58,7 @@ async def _static(name: str, body: bytes, _: web.Request) -> web.Response:
     return _response(name, body, _HEADERS)
 
 
-async def _context(controller: Controller, http: web.Request) -> web.Response:
+async def _context(controller: ControllerPort, http: web.Request) -> web.Response:
     """Needs no quorum, so the page can name the other controllers when it matters most."""
     caller = http.app[GATEWAY].caller(http)
     return web.json_response(
@@ -90,7 +90,7 @@ async def _report(places: asyncio.Semaphore, http: web.Request) -> web.Response:
 
 
 def _render(trace: bytes, part: str) -> bytes:
-    return PARTS[part](Report(msgspec.json.decode(trace, type=Trace))).encode()
+    return PARTS[part](EventReport(msgspec.json.decode(trace, type=Trace))).encode()
 
 
 def _response(name: str, body: bytes, headers: dict[str, str]) -> web.Response:

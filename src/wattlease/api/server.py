@@ -16,13 +16,13 @@ from aiohttp.typedefs import Handler
 
 from wattlease.api import openapi, page
 from wattlease.api.errors import HTTP_STATUS, ApiError, Error
-from wattlease.api.gateway import CALLER, GATEWAY, Controller, Gateway, Health
+from wattlease.api.gateway import CALLER, GATEWAY, ControllerPort, Gateway, HealthPort
 from wattlease.api.limits import (
     BODY_TIMEOUT_S,
     LIMITS,
     MAX_BODY_BYTES,
-    Limit,
-    Turnstile,
+    RateLimit,
+    TurnLimiter,
     occupancy_bytes,
 )
 from wattlease.api.metrics import Metrics
@@ -43,7 +43,10 @@ _log.addFilter(_is_our_fault)
 
 
 async def serve(
-    controller: Controller, address: str, tls: ssl.SSLContext, limits: Mapping[Lane, Limit] = LIMITS
+    controller: ControllerPort,
+    address: str,
+    tls: ssl.SSLContext,
+    limits: Mapping[Lane, RateLimit] = LIMITS,
 ) -> web.AppRunner:
     """Listen on HOST:PORT until the runner's `cleanup` is called."""
     app = build_app(controller, limits)
@@ -61,7 +64,7 @@ async def serve(
     return runner
 
 
-def build_app(controller: Controller, limits: Mapping[Lane, Limit]) -> web.Application:
+def build_app(controller: ControllerPort, limits: Mapping[Lane, RateLimit]) -> web.Application:
     metrics = Metrics(controller)
     front = _Front(controller, metrics)
     app = web.Application(middlewares=[front.around], client_max_size=MAX_BODY_BYTES)
@@ -84,13 +87,13 @@ def build_app(controller: Controller, limits: Mapping[Lane, Limit]) -> web.Appli
 class _Front:
     """Renders every error in one form, and adds what each answer carries."""
 
-    def __init__(self, controller: Controller, metrics: Metrics) -> None:
+    def __init__(self, controller: ControllerPort, metrics: Metrics) -> None:
         self._api_of: dict[str | None, str] = {
             node.name: node.api for node in controller.site.controllers
         }
         self._health = controller.health
         self._metrics = metrics
-        self._cheap_answers = Turnstile()
+        self._cheap_answers = TurnLimiter()
 
     @web.middleware
     async def around(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -107,7 +110,7 @@ class _Front:
             if leader := self._api_of.get(self._health().leader):
                 response.headers[LEADER_HEADER] = leader
         if CALLER not in request or response.status in (403, 429):
-            # These passed no lane's turnstile, and a flood of them would fill the loop as well.
+            # These passed no lane's limiter, and a flood of them would fill the loop as well.
             await self._cheap_answers.enter()
         return response
 
@@ -164,7 +167,7 @@ async def _liveness(_: web.Request) -> web.Response:
     return _json({"alive": True})
 
 
-async def _readiness(health: Callable[[], Health], _: web.Request) -> web.Response:
+async def _readiness(health: Callable[[], HealthPort], _: web.Request) -> web.Response:
     now = health()
     if not now.ready:
         why = now.fault or f"this controller is {now.role}"

@@ -12,7 +12,7 @@ from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, style
 if TYPE_CHECKING:
     from rich.table import Table
 
-    from wattlease.devices.doctor import Finding
+    from wattlease.devices.doctor import Diagnosis
     from wattlease.model.site import Site
 
 ServerOption = Annotated[
@@ -90,6 +90,6 @@ def unwind_on_signals() -> None:
         signal.signal(number, unwind)
 
 
-def _render(findings: "list[Finding]") -> "Table":
+def _render(findings: "list[Diagnosis]") -> "Table":
     rows = ((styled(it.state, _STYLES[it.state]), it.subject, it.detail) for it in findings)
     return table(("", "", ""), rows)

@@ -9,7 +9,7 @@ import typer
 
 from wattlease.cli import paging, report
 from wattlease.cli.connection import ConfigOption, connect
-from wattlease.cli.event_terms import Terms
+from wattlease.cli.event_terms import TypedTerms
 from wattlease.cli.event_text import (
     HEADINGS,
     OVER,
@@ -68,7 +68,7 @@ def submit(
     """Ask for a drop or a limit. Exits 3 if it is refused, and says how much is feasible."""
     from msgspec.structs import replace
 
-    terms = Terms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
+    terms = TypedTerms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
     request = terms.request(fresh_id("event") if id is None else name("--id", id), hall)
     with connect(config, undecided=_may_have_been("accepted", request.id)) as client:
         if id is None and at is None:
@@ -111,7 +111,7 @@ def preview(
     config: ConfigOption = None,
 ) -> None:
     """Show whether an event would be accepted (else exit 3), and its cost. Changes nothing."""
-    terms = Terms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
+    terms = TypedTerms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
     request = terms.request(fresh_id("preview"), hall)
     with connect(config) as client:
         answer = client.preview_event(request)
@@ -144,8 +144,8 @@ def amend(
     config: ConfigOption = None,
 ) -> None:
     """Extend, shorten, move or deepen an event. If refused (exit 3), it stands as it was."""
-    terms = Terms(within=within, hold=hold, until=until, drop=drop, limit=limit, at=at)
-    if terms == Terms():
+    terms = TypedTerms(within=within, hold=hold, until=until, drop=drop, limit=limit, at=at)
+    if terms == TypedTerms():
         fail("say what to change: --hold, --until, --drop, --limit, --within or --at")
     with connect(config, undecided=_may_have_been("amended", id)) as client:
         event = client.event(name("ID", id))

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 
 @dataclass(frozen=True, kw_only=True)
-class Terms:
+class TypedTerms:
     within: str | None = None
     hold: str | None = None
     until: str | None = None

@@ -22,7 +22,7 @@ class TokenRole(StrEnum):
     OPERATOR = "operator"
 
 
-class Step(StrEnum):
+class RotationStep(StrEnum):
     ADD = "add"
     SWITCH = "switch"
     DROP = "drop"
@@ -49,7 +49,7 @@ def issue(
 @app.command()
 def rotate(
     site_file: SiteArgument,
-    step: Annotated[Step, typer.Argument(help="The three steps go in this order.")],
+    step: Annotated[RotationStep, typer.Argument(help="The three steps go in this order.")],
     secrets: SecretsOption = SECRETS,
 ) -> None:
     """Replace every node's keys, in three steps. Roll each one out before taking the next."""
@@ -66,7 +66,7 @@ def rotate(
         credentials.issue(site, roles(site))
     accepted = " and ".join(map(str, rotated.roots))
     print(f"The new key folders send with generation {rotated.current} and accept {accepted}.")
-    then = "" if step is Step.DROP else f" Then take the step {rotated.next_step}."
+    then = "" if step is RotationStep.DROP else f" Then take the step {rotated.next_step}."
     print(f"Copy them to every node, and send each daemon SIGHUP.{then}")
 
 

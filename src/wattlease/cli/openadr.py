@@ -51,7 +51,7 @@ def command(
 
     async def main(stop: asyncio.Event) -> None:
         async with client:
-            task = start_task(adapter.Adapter(site, table, client, log).run())
+            task = start_task(adapter.OpenAdrAdapter(site, table, client, log).run())
             await stop.wait()
             task.cancel()
             await asyncio.wait([task])

@@ -71,5 +71,5 @@ def start_again(
             genesis.claim(folder, keys.cluster_id)
             disk.replace(stored)
     kept = f" The previous log is {disk.set_aside}." if disk.set_aside else ""
-    print(plain(f"Done, at term {stored.standing.term}.{kept}"))
+    print(plain(f"Done, at term {stored.hard_state.term}.{kept}"))
     print(plain(f"Start {keys.name}. Then start each of the others and `wattlease member add` it."))

@@ -12,7 +12,7 @@ from wattlease.cli.terminal import Exit, Format, FormatOption, facts, fail, show
 if TYPE_CHECKING:
     from rich.table import Table
 
-    from wattlease.reports.event_report import Report
+    from wattlease.reports.event_report import EventReport
 
 
 def command(
@@ -22,10 +22,10 @@ def command(
     config: ConfigOption = None,
 ) -> None:
     """Write an event's report as an HTML page and CSV tables, and print its figures."""
-    from wattlease.reports.event_report import Report
+    from wattlease.reports.event_report import EventReport
 
     with connect(config) as client:
-        report = Report(client.trace(id))
+        report = EventReport(client.trace(id))
     try:
         paths = report.write(out)
     except OSError as error:
@@ -34,7 +34,7 @@ def command(
     warn("\n".join(f"wrote {path}" for path in paths))
 
 
-def _render(report: "Report") -> "Table":
+def _render(report: "EventReport") -> "Table":
     trace, event, figures = report.trace, report.trace.event, report.figures
     fallen = figures.counted_from_mw not in (None, figures.baseline_mw)
     whose = "{}" if event.request.baseline_mw is None else "{}, the grid's own"

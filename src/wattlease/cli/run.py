@@ -9,7 +9,7 @@ from wattlease.cli import places
 from wattlease.cli.setup import SiteOption, explaining_errors, load_site
 
 if TYPE_CHECKING:
-    from wattlease.daemons.controller import Controller
+    from wattlease.daemons.controller import ControllerDaemon
     from wattlease.model.site import Site
     from wattlease.security.keys import Keyring, Role
 
@@ -97,7 +97,7 @@ def _identify(site_file: Path, keys_folder: Path, role: "Role") -> "tuple[Site, 
     return site, keys
 
 
-async def _site_meter(daemon: "Controller") -> None:
+async def _site_meter(daemon: "ControllerDaemon") -> None:
     from contextlib import closing
 
     from wattlease.daemons import metering

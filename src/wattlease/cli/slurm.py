@@ -15,7 +15,7 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
     import threading
     import time
 
-    from wattlease.adapters.slurm.adapter import Adapter
+    from wattlease.adapters.slurm.adapter import SlurmAdapter
     from wattlease.adapters.slurm.commands import SlurmCommands
     from wattlease.adapters.slurm.ports import SlurmError
     from wattlease.adapters.slurm.rules import slurm_settings
@@ -37,7 +37,7 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
         signal.signal(number, lambda *_: stop.set())
     log("started", nodes=len(nodes), nodes_outside_the_site=len(nodes - site.index_of.keys()))
     with connect(config) as client:
-        adapter = Adapter(site, settings, slurm, client, log)
+        adapter = SlurmAdapter(site, settings, slurm, client, log)
         while not stop.is_set():
             next_at = time.monotonic() + settings.poll_s
             adapter.step(time.time())

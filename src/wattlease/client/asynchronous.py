@@ -9,7 +9,7 @@ import msgspec
 from wattlease.api.errors import ApiError
 from wattlease.api.routes import ROUTE_OF, Route
 from wattlease.client.failover import Failover, loop_time
-from wattlease.client.link import Link, Message, encode
+from wattlease.client.link import HttpLink, Message, encode
 from wattlease.model import api, views
 from wattlease.model.jobs import JobSpec
 from wattlease.model.views import Page
@@ -34,7 +34,7 @@ class AsyncClient:
     """
 
     def __init__(self, profile: Profile, *, timeout_s: float = 10.0, retry: bool = True) -> None:
-        self._link = Link(profile)
+        self._link = HttpLink(profile)
         self._failover = Failover(profile.controllers, self._link.send)
         self._timeout_s = timeout_s
         self._retry = retry

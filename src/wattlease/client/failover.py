@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from wattlease.api.errors import ApiError
-from wattlease.client.link import Answer, Message, NotConnectedError
+from wattlease.client.link import HttpAnswer, Message, NotConnectedError
 
 RETRY_S = 0.02
 """How soon a controller that failed is asked again."""
@@ -22,7 +22,7 @@ TRY_S = 5.0
 TRIES_EACH = 2
 """Under way at one controller: its first may be waiting on a leader that has since died."""
 
-Send = Callable[[str, Message], Awaitable[Answer]]
+Send = Callable[[str, Message], Awaitable[HttpAnswer]]
 
 
 def loop_time() -> float:

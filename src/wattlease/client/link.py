@@ -23,7 +23,7 @@ class Message(NamedTuple):
     body: bytes | None = None
 
 
-class Answer(NamedTuple):
+class HttpAnswer(NamedTuple):
     outcome: bytes | ApiError
     leader: str | None
 
@@ -58,7 +58,7 @@ def _text(value: object) -> str:
     return str(value).lower() if isinstance(value, bool) else str(value)
 
 
-class Link:
+class HttpLink:
     def __init__(self, profile: Profile) -> None:
         self._server_name = profile.server_name
         self._headers = {
@@ -73,7 +73,7 @@ class Link:
             await self._session.close()
             self._session = None
 
-    async def send(self, address: str, message: Message) -> Answer:
+    async def send(self, address: str, message: Message) -> HttpAnswer:
         try:
             async with self._open().request(
                 message.method,
@@ -85,14 +85,14 @@ class Link:
                 body = await response.read()
         except aiohttp.ClientConnectorCertificateError as error:
             reason = f"its certificate is not trusted: {error.certificate_error}"
-            return Answer(NotConnectedError("unavailable", reason), None)
+            return HttpAnswer(NotConnectedError("unavailable", reason), None)
         except aiohttp.ClientConnectorError as error:
             reason = f"cannot connect ({type(error.os_error).__name__})"
-            return Answer(NotConnectedError("unavailable", reason), None)
+            return HttpAnswer(NotConnectedError("unavailable", reason), None)
         except (aiohttp.ClientError, OSError) as error:
-            return Answer(ApiError("unavailable", f"the connection broke: {error}"), None)
+            return HttpAnswer(ApiError("unavailable", f"the connection broke: {error}"), None)
         outcome = body if response.status == 200 else _error(response.status, body)
-        return Answer(outcome, response.headers.get(LEADER_HEADER))
+        return HttpAnswer(outcome, response.headers.get(LEADER_HEADER))
 
     def _open(self) -> aiohttp.ClientSession:
         # A session binds to the running loop, so the constructor cannot make it.

@@ -6,11 +6,11 @@ from datetime import UTC, datetime
 
 from wattlease.model.timing import LeaseTime
 
-CHIME_S = 0.5
+CLOCK_SAMPLE_S = 0.5
 TOLERANCE_S = 0.1
 
 
-class Clock:
+class CalendarClock:
     def __init__(self, calendar: datetime, now: LeaseTime) -> None:
         self._offset_s = calendar.timestamp() - now
         self._peers: dict[str, deque[float]] = {}
@@ -21,7 +21,7 @@ class Clock:
     def adjust(self, calendar: datetime, members: Collection[str], now: LeaseTime) -> None:
         """Follow this machine's calendar while it agrees with the members' median."""
         own_s = calendar.timestamp() - now
-        # A chime can only be late, so the largest recent offset is the best.
+        # A clock sample can only be late, so the largest recent offset is the best.
         votes = sorted([own_s, *(max(s) for name, s in self._peers.items() if name in members)])
         middle = votes[(len(votes) - 1) // 2], votes[len(votes) // 2]
         median_s = min(middle, key=lambda offset_s: abs(offset_s - self._offset_s))

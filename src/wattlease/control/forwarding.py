@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from wattlease.control.arrays import LONG_AGO, NEVER
-from wattlease.control.wire import Answer, Ask, Piece
+from wattlease.control.wire import AnswerChunk, ForwardedAnswer, ForwardedRequest
 from wattlease.model.api import Outcome, Problem
 from wattlease.model.timing import LeaseTime
 
@@ -29,18 +29,20 @@ class _Session:
 
 
 class Answers:
-    def __init__(self, boot: int, send: Callable[[str, Answer | Piece], None]) -> None:
+    def __init__(
+        self, boot: int, send: Callable[[str, ForwardedAnswer | AnswerChunk], None]
+    ) -> None:
         self._boot = boot
         self._send = send
         self._sessions: defaultdict[tuple[str, int], _Session] = defaultdict(_Session)
-        self._outgoing: dict[tuple[str, int], Iterator[Piece]] = {}
+        self._outgoing: dict[tuple[str, int], Iterator[AnswerChunk]] = {}
         self._send_at = LONG_AGO
 
     @property
     def wake_at(self) -> LeaseTime:
         return self._send_at if self._outgoing else NEVER
 
-    def is_new(self, peer: str, ask: Ask) -> bool:
+    def is_new(self, peer: str, ask: ForwardedRequest) -> bool:
         """If it is a repeat, any answer that it has had is sent again."""
         session = self._sessions[peer, ask.boot]
         session.forget_before(ask.oldest)
@@ -53,12 +55,12 @@ class Answers:
             self.give(peer, ask, outcome)
         return False
 
-    def give(self, peer: str, ask: Ask, outcome: Outcome) -> None:
+    def give(self, peer: str, ask: ForwardedRequest, outcome: Outcome) -> None:
         self._sessions[peer, ask.boot].outcomes[ask.number] = outcome
         if isinstance(outcome, Problem):
-            self._send(peer, Answer(ask.number, b"", outcome))
+            self._send(peer, ForwardedAnswer(ask.number, b"", outcome))
         elif len(outcome) <= PIECE_BYTES:
-            self._send(peer, Answer(ask.number, outcome, None))
+            self._send(peer, ForwardedAnswer(ask.number, outcome, None))
         else:
             self._outgoing.setdefault((peer, ask.number), self._pieces(ask.number, outcome))
 
@@ -71,7 +73,9 @@ class Answers:
                 self._outgoing[key], self._send_at = pieces, now + PIECE_S
                 self._send(key[0], piece)
 
-    def _pieces(self, number: int, body: bytes) -> Iterator[Piece]:
+    def _pieces(self, number: int, body: bytes) -> Iterator[AnswerChunk]:
         starts = range(0, len(body), PIECE_BYTES)
         for index, start in enumerate(starts):
-            yield Piece(number, self._boot, index, len(starts), body[start : start + PIECE_BYTES])
+            yield AnswerChunk(
+                number, self._boot, index, len(starts), body[start : start + PIECE_BYTES]
+            )

@@ -5,25 +5,25 @@ from functools import partial
 from random import Random
 
 from wattlease.control.arrays import LONG_AGO, Floats
-from wattlease.control.clock import Clock
-from wattlease.control.copies.manager import Keeper
-from wattlease.control.fleet.allocations import Roster
-from wattlease.control.fleet.estimator import Observer
+from wattlease.control.clock import CalendarClock
+from wattlease.control.copies.manager import CopyManager
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.estimator import Estimator
 from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
-from wattlease.control.jobs.checkpoints import Saves
+from wattlease.control.jobs.checkpoints import Checkpoints
 from wattlease.control.jobs.evacuation import Evacuation
-from wattlease.control.jobs.handler import JobDesk
-from wattlease.control.jobs.instances import Instances
+from wattlease.control.jobs.handler import JobRequestHandler
+from wattlease.control.jobs.instances import InstanceReconciler
 from wattlease.control.jobs.other_scheduler import OtherScheduler
 from wattlease.control.jobs.placement import Placement
-from wattlease.control.jobs.sleep import Sleep
+from wattlease.control.jobs.sleep import SleepManager
 from wattlease.control.metering.history import History
-from wattlease.control.metering.outage import Outage
-from wattlease.control.metering.power_recorder import Watch
-from wattlease.control.metering.site_meter import SiteMeter
+from wattlease.control.metering.outage import OutageBackfill
+from wattlease.control.metering.power_recorder import PowerRecorder
+from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.office import Append, Office, Reply
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.commitments import Commitments
@@ -31,12 +31,12 @@ from wattlease.control.power.events import Events
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.ramp import Ramp
 from wattlease.ledger import entries
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.model import api, views
 from wattlease.model.copies import Relocation
 from wattlease.model.leases import Digest
 from wattlease.model.site import SILENT_SHARE
-from wattlease.model.tasks import Log, Saved, Stopped
+from wattlease.model.tasks import LogText, Saved, Stopped
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import Node
 
@@ -59,31 +59,31 @@ class Leader:
     def __init__(
         self,
         node: Node,
-        roster: Roster,
+        allocations: Allocations,
         history: History,
-        clock: Clock,
+        clock: CalendarClock,
         host: Host,
         rng: Random,
         append: Append,
         tell_followers: Callable[[], None],
         now: LeaseTime,
     ) -> None:
-        roster.check()
+        allocations.check()
         self._node = node
         self._tell_followers = tell_followers
-        inventory, ledger = roster.inventory, roster.ledger
+        inventory, ledger = allocations.inventory, allocations.ledger
         self._timing = inventory.site.timing
         self.term = node.term
         fleet = Fleet(inventory, node.term, now)
         grants = Grants(inventory, fleet, host.send, self._vouched_at, now)
-        governor = Governor(inventory, fleet, self.make_ramp(roster, now), now)
-        keeper = Keeper(
+        governor = Governor(inventory, fleet, self.make_ramp(allocations, now), now)
+        copy_manager = CopyManager(
             inventory.site, ledger.state, node.term, host.send, self._relocate, rng, now
         )
         self.office = office = Office(
             inventory,
             ledger,
-            roster,
+            allocations,
             history,
             clock,
             host,
@@ -92,28 +92,28 @@ class Leader:
             fleet,
             grants,
             governor,
-            keeper,
-            SiteMeter(inventory, history),
+            copy_manager,
+            SiteMeterValidator(inventory, history),
             Commitments(inventory, ledger, clock, now),
-            Arrivals(roster, now),
+            Arrivals(allocations, now),
         )
-        self._observer = Observer(inventory, roster, fleet, grants, clock)
+        self._estimator = Estimator(inventory, allocations, fleet, grants, clock)
         self.events = Events(office)
-        self.watch = Watch(office, now)
-        self._outage = Outage(office)
-        self._instances = Instances(office)
-        self._saves = Saves(office)
+        self.power_recorder = PowerRecorder(office, now)
+        self._outage = OutageBackfill(office)
+        self._instances = InstanceReconciler(office)
+        self._checkpoints = Checkpoints(office)
         self._placement = Placement(office, now)
         self.scheduler = OtherScheduler(office)
         self.evacuation = Evacuation(office)
-        self.sleep = Sleep(office, self._instances.switched_off)
-        self.jobs = JobDesk(office, self._instances, self._saves, self.seen)
+        self.sleep = SleepManager(office, self._instances.switched_off)
+        self.jobs = JobRequestHandler(office, self._instances, self._checkpoints, self.seen)
         self._round_s = max(ROUND_S, S_PER_SERVER * inventory.count)
         self._round_at = self._chase_at = self._look_at = now
         self._evacuated_at = self._governed_at = LONG_AGO
         self._answered = 0, now
-        self._picture: Picture | None = None
-        self._speeds: tuple[Picture, Floats] | None = None
+        self._snapshot: FleetSnapshot | None = None
+        self._speeds: tuple[FleetSnapshot, Floats] | None = None
         self.news = 0
         """Counts the answers and cancellations that have been applied."""
         self.ready = False
@@ -121,8 +121,8 @@ class Leader:
         self.settled = False
         """Those that have not answered by now are silent."""
 
-    def make_ramp(self, roster: Roster, now: LeaseTime) -> Ramp:
-        return Ramp(roster.inventory.site, now)
+    def make_ramp(self, allocations: Allocations, now: LeaseTime) -> Ramp:
+        return Ramp(allocations.inventory.site, now)
 
     @property
     def wake_at(self) -> LeaseTime:
@@ -156,7 +156,9 @@ class Leader:
         if now >= self._round_at:
             self._round_at = now + self._round_s
             office.commitments.advance(now)
-            office.keeper.tick(now, yielding=self.evacuation.parking or self._saves.urgent(now))
+            office.copy_manager.tick(
+                now, yielding=self.evacuation.parking or self._checkpoints.urgent(now)
+            )
             if self.settled:
                 self._round(now)
             elif self.ready and office.fleet.since + ROLL_CALL_S <= now:
@@ -174,38 +176,38 @@ class Leader:
             office.grants.flush(now)
             office.grants.chase(now)
 
-    def look(self, now: LeaseTime) -> Picture:
+    def look(self, now: LeaseTime) -> FleetSnapshot:
         meter = self.office.site_meter
-        self._picture = self._observer.look(now, meter.overhead_w, meter.fault(now))
-        return self._picture
+        self._snapshot = self._estimator.look(now, meter.overhead_w, meter.fault(now))
+        return self._snapshot
 
-    def recent(self, now: LeaseTime) -> Picture:
-        """A picture that is good enough to show."""
-        picture = self._picture
-        if picture is None or picture.gangs is not self.office.roster.gangs:
+    def recent(self, now: LeaseTime) -> FleetSnapshot:
+        """A snapshot that is good enough to show."""
+        snapshot = self._snapshot
+        if snapshot is None or snapshot.gangs is not self.office.allocations.gangs:
             return self.look(now)
-        return picture if now - picture.now < 2 * self._round_s else self.look(now)
+        return snapshot if now - snapshot.now < 2 * self._round_s else self.look(now)
 
-    def seen(self) -> tuple[Picture, Floats]:
-        """The latest picture, and each job's speed in it."""
-        if self._picture is None:
+    def seen(self) -> tuple[FleetSnapshot, Floats]:
+        """The latest snapshot, and each job's speed in it."""
+        if self._snapshot is None:
             raise RuntimeError("the leader has not yet looked at the fleet")
-        if self._speeds is None or self._speeds[0] is not self._picture:
-            self._speeds = self._picture, self._observer.speeds(self._picture)
+        if self._speeds is None or self._speeds[0] is not self._snapshot:
+            self._speeds = self._snapshot, self._estimator.speeds(self._snapshot)
         return self._speeds
 
-    def govern(self, picture: Picture) -> None:
-        office, now = self.office, picture.now
+    def govern(self, snapshot: FleetSnapshot) -> None:
+        office, now = self.office, snapshot.now
         commitments = office.commitments
-        self.events.time_shedding(picture)
+        self.events.time_shedding(snapshot)
         begun = commitments.begun(now)
         doing = office.governor.doing
-        errand = self.evacuation.errand(self._saves.starved)
-        office.governor.cycle(picture, begun, errand, self.may_raise(now))
+        parking_needs = self.evacuation.parking_needs(self._checkpoints.starved)
+        office.governor.cycle(snapshot, begun, parking_needs, self.may_raise(now))
         self._governed_at = now
         office.grants.flush(now)
         acting = [limit for name in commitments.acting for limit in commitments.of(name)]
-        if self.watch.hold(begun + acting, picture):
+        if self.power_recorder.hold(begun + acting, snapshot):
             self._tell_followers()
         if office.governor.doing.split()[0] != doing.split()[0]:
             office.host.log("governing", doing=office.governor.doing)
@@ -217,19 +219,19 @@ class Leader:
     def amend(self, request: api.AmendEvent, actor: str, reply: Reply, now: LeaseTime) -> None:
         self._answer(partial(self.events.amend, request, actor, reply), now)
 
-    def _answer(self, judge: Callable[[Picture], None], now: LeaseTime) -> None:
-        picture = self.look(now)
+    def _answer(self, judge: Callable[[FleetSnapshot], None], now: LeaseTime) -> None:
+        snapshot = self.look(now)
         if self.settled:
-            self.sample(picture)
-        judge(picture)
-        self.evacuation.spare(self.office.schedule(picture))
-        self.govern(picture)
+            self.sample(snapshot)
+        judge(snapshot)
+        self.evacuation.spare(self.office.schedule(snapshot))
+        self.govern(snapshot)
 
     def reserve(self, request: api.ReserveStart, now: LeaseTime) -> views.Reservation:
         return self.scheduler.reserve(request, self.recent(now), self.may_raise(now))
 
     def report_occupancy(self, request: api.ReportOccupancy, now: LeaseTime) -> views.Holds:
-        self._observer.occupancy.hear(request, now)
+        self._estimator.occupancy.hear(request, now)
         return self.scheduler.holds(self.look(now))
 
     def on_digest(self, relay: str, digest: Digest, now: LeaseTime) -> None:
@@ -244,15 +246,15 @@ class Leader:
         for server, reply in digest.replies:
             match reply:
                 case Saved():
-                    self._saves.saved(server, reply, now)
+                    self._checkpoints.saved(server, reply, now)
                 case Stopped():
                     self._instances.stopped(server, reply, now)
-                case Log():
+                case LogText():
                     self.jobs.log_read(reply)
 
-    def applied(self, change: entries.Change, jobs: list[Job], now: LeaseTime) -> None:
+    def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
         for job in jobs:
-            self.office.keeper.changed(job, now)
+            self.office.copy_manager.changed(job, now)
             if job.state == "stopping":
                 self._instances.stop(job, now)
             else:
@@ -270,12 +272,12 @@ class Leader:
         self.office.commitments.changed(name, now)
 
     def site_meter(self, power_w: float, now: LeaseTime) -> None:
-        if self._picture is not None and self.settled:
-            self.office.site_meter.read(power_w, self._picture, now)
+        if self._snapshot is not None and self.settled:
+            self.office.site_meter.read(power_w, self._snapshot, now)
 
     def _call_roll(self, now: LeaseTime) -> None:
         fleet = self.office.fleet
-        awake = ~self.office.roster.asleep
+        awake = ~self.office.allocations.asleep
         answered = int((fleet.readings["term"] == self.term).sum())
         if answered > self._answered[0]:
             self._answered = answered, now
@@ -287,26 +289,26 @@ class Leader:
             self._round_at = now
 
     def _round(self, now: LeaseTime) -> None:
-        picture = self.look(now)
-        self.events.follow_load(picture)
-        self.events.settle(picture)
-        self.govern(picture)
-        self._instances.tick(picture)
+        snapshot = self.look(now)
+        self.events.follow_load(snapshot)
+        self.events.settle(snapshot)
+        self.govern(snapshot)
+        self._instances.tick(snapshot)
         limited = bool(self.office.commitments.begun(now))
-        self._saves.tick(picture, limited, self.evacuation.parking)
-        self._placement.tick(picture, storage_taken=self.evacuation.parking)
+        self._checkpoints.tick(snapshot, limited, self.evacuation.parking)
+        self._placement.tick(snapshot, storage_taken=self.evacuation.parking)
         if now - self._evacuated_at >= EVACUATE_S:
             self._evacuated_at = now
-            self.evacuation.tick(picture, self._saves.resting(now))
-        self.sleep.tick(picture, self.evacuation.sleepy, self.may_raise(now))
-        self.sample(picture)
+            self.evacuation.tick(snapshot, self._checkpoints.resting(now))
+        self.sleep.tick(snapshot, self.evacuation.sleepy, self.may_raise(now))
+        self.sample(snapshot)
         self.office.grants.flush(now)
 
-    def sample(self, picture: Picture) -> None:
-        self.office.history.correct(self._observer.take_overcount_j())
-        if self.watch.sample(picture):
-            self._observer.learn(picture)
-            self.watch.trace(picture)
+    def sample(self, snapshot: FleetSnapshot) -> None:
+        self.office.history.correct(self._estimator.take_overcount_j())
+        if self.power_recorder.sample(snapshot):
+            self._estimator.learn(snapshot)
+            self.power_recorder.trace(snapshot)
             self._tell_followers()
 
     def _relocate(self, relocations: list[Relocation]) -> None:

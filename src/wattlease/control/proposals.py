@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from wattlease import raft
-from wattlease.control.clock import Clock
+from wattlease.control.clock import CalendarClock
 from wattlease.control.host import Host
 from wattlease.control.requests.handler import REQUEST_CRASHED
 from wattlease.ledger import entries, state
@@ -16,7 +16,7 @@ from wattlease.model.timing import LeaseTime
 
 CLIENT_BYTES = 256 << 10
 """Clients' changes wait while this much of them is uncommitted."""
-ENTRY_BYTES = raft.Limits().entry_bytes
+ENTRY_BYTES = raft.RaftLimits().entry_bytes
 
 
 class _Proposal(NamedTuple):
@@ -26,7 +26,7 @@ class _Proposal(NamedTuple):
 
 
 class Proposals:
-    def __init__(self, node: raft.Node, clock: Clock, host: Host) -> None:
+    def __init__(self, node: raft.Node, clock: CalendarClock, host: Host) -> None:
         self._node, self._clock, self._host = node, clock, host
         self._by_index: dict[int, _Proposal] = {}
         self._client_bytes = 0

@@ -6,16 +6,16 @@ from random import Random
 from wattlease import raft
 from wattlease.control import wire
 from wattlease.control.arrays import LONG_AGO
-from wattlease.control.clock import CHIME_S, Clock
-from wattlease.control.fleet.allocations import Roster
+from wattlease.control.clock import CLOCK_SAMPLE_S, CalendarClock
+from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.host import Health, Host
 from wattlease.control.leader import Leader
-from wattlease.control.metering.history import History, Pulse
+from wattlease.control.metering.history import BaselineSync, History
 from wattlease.control.office import Reply
 from wattlease.control.proposals import Proposals
-from wattlease.control.requests.handler import Desk
-from wattlease.control.requests.router import Requests, Route
+from wattlease.control.requests.handler import RequestHandler
+from wattlease.control.requests.router import LeaderTerm, RequestRouter
 from wattlease.ledger import entries, state
 from wattlease.ledger.records import State
 from wattlease.model.api import Caller, Request, Role
@@ -50,14 +50,14 @@ class Replica:
             name, stored, peers, timing.heartbeat_s, timing.election_s, rng, now
         )
         self._inventory = Inventory(site, host.has_switches)
-        self._roster = Roster(self._inventory, self.ledger_type(State()))
+        self._allocations = Allocations(self._inventory, self.ledger_type(State()))
         self._history = History(self._inventory.halls)
-        self._clock = Clock(host.calendar(), now)
-        self._chime_at = now
+        self._clock = CalendarClock(host.calendar(), now)
+        self._clock_sample_at = now
         self.leader: Leader | None = None
-        self._desk: Desk | None = None
+        self._handler: RequestHandler | None = None
         self._proposals = Proposals(self.node, self._clock, host)
-        self._requests = Requests(self.node, self._clock, host.send, rng.getrandbits(62))
+        self._requests = RequestRouter(self.node, self._clock, host.send, rng.getrandbits(62))
         self._served: Lane | None = None
         self._served_at = LONG_AGO
         self._fault: str | None = None
@@ -69,7 +69,7 @@ class Replica:
 
     @property
     def ledger(self) -> state.Ledger:
-        return self._roster.ledger
+        return self._allocations.ledger
 
     @property
     def members(self) -> tuple[raft.Member, ...]:
@@ -77,7 +77,7 @@ class Replica:
 
     @property
     def wake_at(self) -> LeaseTime:
-        wake_at = min(self._node_wake_at, self._chime_at, self._requests.wake_at)
+        wake_at = min(self._node_wake_at, self._clock_sample_at, self._requests.wake_at)
         if self.leader is None:
             return wake_at
         return min(wake_at, self.leader.wake_at, self._requests.backlog.wake_at)
@@ -100,8 +100,8 @@ class Replica:
         if self._fault is None or now >= self._node_wake_at:
             self.node.tick(now)
         self._advance(now)
-        if now >= self._chime_at:
-            self._chime(now)
+        if now >= self._clock_sample_at:
+            self._clock_sample(now)
         self._requests.tick(now)
         self._work(now)
         self._advance(now)
@@ -120,12 +120,12 @@ class Replica:
                     self.leader.on_digest(sender, message, now)
             case Synced() | Fetched():
                 if self.leader:
-                    self.leader.office.keeper.receive(sender, message, now)
-            case wire.Ask() | wire.Answer() | wire.Piece():
+                    self.leader.office.copy_manager.receive(sender, message, now)
+            case wire.ForwardedRequest() | wire.ForwardedAnswer() | wire.AnswerChunk():
                 self._requests.receive(sender, message, now)
-            case wire.Chime():
+            case wire.ClockSample():
                 self._clock.hear(sender, message.calendar_s, now)
-            case Pulse():
+            case BaselineSync():
                 if not self.leader:
                     self._history.follow(message)
             case _:
@@ -156,11 +156,11 @@ class Replica:
         if self.leader:
             self.leader.site_meter(power_w, now)
 
-    def _chime(self, now: LeaseTime) -> None:
-        self._chime_at = now + CHIME_S
+    def _clock_sample(self, now: LeaseTime) -> None:
+        self._clock_sample_at = now + CLOCK_SAMPLE_S
         calendar = self._host.calendar()
         self._clock.adjust(calendar, {member.name for member in self.node.members}, now)
-        self._tell_peers(wire.Chime(calendar.timestamp()))
+        self._tell_peers(wire.ClockSample(calendar.timestamp()))
         if self.leader is None:
             self._check_site()
         elif self.leader.cut_off(now):
@@ -171,7 +171,7 @@ class Replica:
     def _check_site(self) -> None:
         known, self._fault = self._fault, None
         try:
-            self._roster.check()
+            self._allocations.check()
         except ValueError as error:
             self._fault = str(error)
             if self._fault != known:
@@ -179,7 +179,7 @@ class Replica:
 
     def _work(self, now: LeaseTime) -> None:
         """One piece of work, so that the log and the links get a turn before the next."""
-        if self.leader is None or self._desk is None:
+        if self.leader is None or self._handler is None:
             return
         backlog, due_at = self._requests.backlog, self.leader.wake_at
         if now < due_at:
@@ -191,9 +191,9 @@ class Replica:
             return
         if lane is not None:
             self._served, self._served_at = lane, now
-            self._requests.serve(lane, self._desk.handle, now)
+            self._requests.serve(lane, self._handler.handle, now)
 
-    def _tell_peers(self, message: wire.Chime | Pulse) -> None:
+    def _tell_peers(self, message: wire.ClockSample | BaselineSync) -> None:
         for member in self.node.members:
             if member.name != self._name:
                 self._host.send(member.name, message)
@@ -210,7 +210,7 @@ class Replica:
             for to, message in effects.sends:
                 self._host.send(to, message)
             if self.leader and (self.node.role != "leader" or self.node.term != self.leader.term):
-                self.leader = self._desk = None
+                self.leader = self._handler = None
                 self._proposals.clear()
             if effects.restore is not None:
                 self._restore(effects.restore)
@@ -227,7 +227,7 @@ class Replica:
                 return
 
     def _restore(self, snapshot: bytes) -> None:
-        self._roster = Roster(self._inventory, self.ledger_type(state.decode(snapshot)))
+        self._allocations = Allocations(self._inventory, self.ledger_type(state.decode(snapshot)))
         self._snapshot_bytes, self._logged_bytes = len(snapshot), 0
 
     def _compact(self, index: int) -> None:
@@ -241,11 +241,11 @@ class Replica:
             return
         change, jobs = self.ledger.apply(entry.data)
         for job in jobs:
-            self._roster.job_changed(job)
+            self._allocations.job_changed(job)
         if isinstance(change, entries.SleepChanged):
-            self._roster.servers_changed(change.servers)
+            self._allocations.servers_changed(change.servers)
         elif isinstance(change, entries.ServiceChanged):
-            self._roster.servers_changed([change.server])
+            self._allocations.servers_changed([change.server])
         if self.leader:
             self.leader.applied(change, jobs, now)
         self._proposals.applied(entry.index)
@@ -263,7 +263,7 @@ class Replica:
                 return True
             self._take_office(now)
         serving = node.leader != self._name or (self.leader is not None and self.leader.ready)
-        route = Route(node.leader, node.term) if node.leader and serving else None
+        route = LeaderTerm(node.leader, node.term) if node.leader and serving else None
         if route == self._requests.route:
             return False
         self._requests.follow(route, now)
@@ -273,13 +273,13 @@ class Replica:
         node = self.node
         self.leader = self.leader_type(
             node,
-            self._roster,
+            self._allocations,
             self._history,
             self._clock,
             self._host,
             self._rng,
             self._append,
-            lambda: self._tell_peers(self._history.pulse(node.term)),
+            lambda: self._tell_peers(self._history.baseline_sync(node.term)),
             now,
         )
-        self._desk = Desk(self.leader, node, self._name)
+        self._handler = RequestHandler(self.leader, node, self._name)

@@ -3,13 +3,13 @@
 from msgspec import Struct
 
 from wattlease import raft
-from wattlease.control.metering.history import Pulse
+from wattlease.control.metering.history import BaselineSync
 from wattlease.model.api import Problem, Request, Role
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
 
 
-class Ask(Struct, frozen=True, array_like=True, tag="c.ask"):
+class ForwardedRequest(Struct, frozen=True, array_like=True, tag="c.ask"):
     """A client's request, passed to the leader."""
 
     number: int
@@ -22,13 +22,13 @@ class Ask(Struct, frozen=True, array_like=True, tag="c.ask"):
     """The sender waits for no request with a lower number."""
 
 
-class Answer(Struct, frozen=True, array_like=True, tag="c.answer"):
+class ForwardedAnswer(Struct, frozen=True, array_like=True, tag="c.answer"):
     number: int
     body: bytes
     problem: Problem | None
 
 
-class Piece(Struct, frozen=True, array_like=True, tag="c.piece"):
+class AnswerChunk(Struct, frozen=True, array_like=True, tag="c.piece"):
     """Part of a large answer's body."""
 
     number: int
@@ -38,11 +38,11 @@ class Piece(Struct, frozen=True, array_like=True, tag="c.piece"):
     data: bytes
 
 
-class Chime(Struct, frozen=True, array_like=True, tag="c.chime"):
+class ClockSample(Struct, frozen=True, array_like=True, tag="c.chime"):
     """The sender's calendar, in seconds since 1970."""
 
     calendar_s: float
 
 
-Forwarding = Ask | Answer | Piece
-ToController = raft.Message | Forwarding | Chime | Pulse | Digest | FromStore
+Forwarding = ForwardedRequest | ForwardedAnswer | AnswerChunk
+ToController = raft.Message | Forwarding | ClockSample | BaselineSync | Digest | FromStore

@@ -19,7 +19,7 @@ from wattlease.api.server import serve
 from wattlease.control.host import Health
 from wattlease.control.replica import Replica
 from wattlease.control.wire import ToController
-from wattlease.daemons.switching import Switchboard
+from wattlease.daemons.switching import SwitchPool
 from wattlease.model.api import Outcome, Problem, Request
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
@@ -30,7 +30,7 @@ from wattlease.persistence.logdisk import LogDisk
 from wattlease.persistence.logwriter import LogWriter
 from wattlease.raft import Member, Write
 from wattlease.security.credentials import TLS_FILE, TOKENS_FILE
-from wattlease.security.digest_validator import Remit
+from wattlease.security.digest_validator import DigestValidator
 from wattlease.security.keys import Keyring, Role
 from wattlease.security.tokens import TokenRole, Tokens
 from wattlease.system import clock
@@ -50,7 +50,7 @@ _ACCEPTS: dict[Role, object] = {"controller": _FromController, "relay": Digest, 
 _STOPPING = Problem("unavailable", "this controller is stopping")
 
 
-class Controller:
+class ControllerDaemon:
     """The replica's host, and what the API and other services ask."""
 
     def __init__(
@@ -66,12 +66,12 @@ class Controller:
         stored = disk.load()
         self.links = Links(keys, _ACCEPTS, self._deliver, self.log, gate, self._link_closed)
         self._writer = LogWriter(disk, self._written)
-        self._switchboard = Switchboard(switches, self._switch_read, self.log)
+        self._switch_pool = SwitchPool(switches, self._switch_read, self.log)
         self.has_switches = switches is not None
         self._asking: set[asyncio.Future[Outcome]] = set()
         self._members: tuple[Member, ...] | None = None
         self._open = True
-        self._remit = Remit(site)
+        self._validator = DigestValidator(site)
         self._replica = Replica(site, self.name, stored, self, Random(), clock.now())
         self._ticker = Ticker(self, self._fail)
         self._follow_members()
@@ -117,10 +117,10 @@ class Controller:
         self._writer.write(write)
 
     def read_switch(self, server: str) -> None:
-        self._switchboard.read(server)
+        self._switch_pool.read(server)
 
     def turn_on(self, server: str) -> None:
-        self._switchboard.turn_on(server)
+        self._switch_pool.turn_on(server)
 
     def calendar(self) -> datetime:
         return datetime.now(UTC)
@@ -129,7 +129,7 @@ class Controller:
         self._open = False
         self._ticker.close()
         self.links.close()
-        self._switchboard.close()
+        self._switch_pool.close()
         self._writer.close()
         for answer in self._asking:
             _settle(answer, _STOPPING)
@@ -151,7 +151,7 @@ class Controller:
         stop_daemon(error)
 
     def _deliver(self, sender: str, message: ToController) -> None:
-        if isinstance(message, Digest) and not self._remit.covers(sender, message):
+        if isinstance(message, Digest) and not self._validator.covers(sender, message):
             self.links.drops["wrong_message"] += 1
             self.log.rarely("message_refused", peer=sender, why="malformed, or not its servers")
         else:
@@ -180,7 +180,7 @@ class Controller:
             self.links.dial(peers)
 
 
-Service = Callable[[Controller], Coroutine[None, None, None]]
+Service = Callable[[ControllerDaemon], Coroutine[None, None, None]]
 """Runs beside the controller until cancelled. If it raises, the controller stops."""
 
 
@@ -208,7 +208,7 @@ def run_controller(
         _load_certificate(tls, node_folder / TLS_FILE)
 
     async def main(stop: asyncio.Event) -> None:
-        with closing(Controller(site, keys, disk, tokens, switches, gate)) as controller:
+        with closing(ControllerDaemon(site, keys, disk, tokens, switches, gate)) as controller:
             await controller.links.listen(own.address)
             api = await serve(controller, own.api, tls)
             tasks = [start_task(service(controller)) for service in services]

@@ -8,14 +8,14 @@ from wattlease.model.ports import DeviceError
 from wattlease.system.logs import Log
 
 
-class Meter(Protocol):
+class SiteMeterPort(Protocol):
     @property
     def poll_s(self) -> float: ...
 
     async def read_w(self) -> float: ...
 
 
-async def poll(meter: Meter, report: Callable[[float], None], log: Log) -> None:
+async def poll(meter: SiteMeterPort, report: Callable[[float], None], log: Log) -> None:
     """A failed reading is left out, so the leader sees the last one grow old."""
     while True:
         try:

@@ -8,7 +8,7 @@ from random import SystemRandom
 
 from wattlease.model.leases import Digest, Grant, Lease, Report
 from wattlease.model.site import Site
-from wattlease.relay.core import Relay
+from wattlease.relay.core import RelayCore
 from wattlease.security.keys import Keyring
 from wattlease.system import addresses, clock
 from wattlease.system.addresses import SocketAddress
@@ -36,7 +36,7 @@ class RelayDaemon:
         self.links = Links(keys, {"controller": Grant}, self._on_grant, log, gate)
         later = asyncio.get_running_loop().call_later
         self.endpoint = Endpoint(keys.name, self._bind(), codec, self.links.drops, gate, later)
-        self._core = Relay(
+        self._core = RelayCore(
             site, index, self._to_agent, self._to_controller, SystemRandom(), clock.now()
         )
         self._read_at, self._hurried_s = -math.inf, site.news_s / 2

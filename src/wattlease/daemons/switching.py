@@ -11,7 +11,7 @@ MAX_AT_ONCE = 32
 TIMEOUT_S = 10.0
 
 
-class Switchboard:
+class SwitchPool:
     """Every read is answered, later, through `answer`: with None if the switch is out of reach."""
 
     def __init__(

@@ -5,9 +5,9 @@ from functools import partial
 from math import inf
 from typing import TypeVar
 
-from wattlease.devices.control import PROBE_SHARE, Clock, Limits, restoring
-from wattlease.devices.redfish import Bmc, Keys, RefusedError
-from wattlease.devices.redfish_limit import Limit, bounds_w, nearest_w
+from wattlease.devices.control import PROBE_SHARE, Limits, TimeSource, restoring
+from wattlease.devices.redfish import Bmc, BmcRefusedError, Keys
+from wattlease.devices.redfish_limit import RedfishLimit, bounds_w, nearest_w
 from wattlease.devices.redfish_power import PowerResources, find_power
 from wattlease.model.ports import DeviceError
 
@@ -26,7 +26,7 @@ Answer = TypeVar("Answer")
 class BmcControl:
     sample_s = SAMPLE_S
 
-    def __init__(self, bmc: Bmc, clock: Clock) -> None:
+    def __init__(self, bmc: Bmc, clock: TimeSource) -> None:
         self._bmc = bmc
         self._clock = clock
         self._found: PowerResources | None = None
@@ -35,7 +35,9 @@ class BmcControl:
         return self._first_served(self._resources().readings, self._reading_w)
 
     def range_w(self) -> tuple[float, float] | None:
-        lowest_w, highest_w = bounds_w(self._first_served(self._resources().limits, Limit.read))
+        lowest_w, highest_w = bounds_w(
+            self._first_served(self._resources().limits, RedfishLimit.read)
+        )
         return (lowest_w, highest_w) if lowest_w > 0 and highest_w < inf else None
 
     def set_cap(self, cap_w: float) -> None:
@@ -65,7 +67,7 @@ class BmcControl:
         for index, place in enumerate(places):
             try:
                 answer = use(place)
-            except RefusedError as error:
+            except BmcRefusedError as error:
                 refusals.append(str(error))
             else:
                 places.insert(0, places.pop(index))
@@ -77,12 +79,14 @@ class BmcControl:
         path, keys = place
         draw_w = self._bmc.get(path).number(*keys)
         if draw_w is None:
-            raise RefusedError(f"{self._bmc.url}{path} has no power reading")
+            raise BmcRefusedError(f"{self._bmc.url}{path} has no power reading")
         if draw_w <= 0:
-            raise RefusedError(f"{self._bmc.url}{path} reads far outside a running server's range")
+            raise BmcRefusedError(
+                f"{self._bmc.url}{path} reads far outside a running server's range"
+            )
         return draw_w
 
-    def _set(self, cap_w: float, limit: Limit) -> None:
+    def _set(self, cap_w: float, limit: RedfishLimit) -> None:
         found = limit.read_to_write()
         limit_w = nearest_w(found, cap_w)
         # The cap is sent again every half minute, and a BMC may write each change to flash.
@@ -95,7 +99,7 @@ class BmcControl:
                 "run `wattlease calibrate` and correct min_cap_w"
             )
 
-    def _probe(self, min_cap_w: float, limit: Limit) -> None:
+    def _probe(self, min_cap_w: float, limit: RedfishLimit) -> None:
         """Only where no range is stated does it take the lowest cap to know that it is allowed."""
         found = limit.read_to_write()
         (lowest_w, highest_w), now_w = bounds_w(found), limit.in_force_w(found)
@@ -104,13 +108,13 @@ class BmcControl:
         limit.write(found, limit_w)
         self._require_kept(limit, limit_w)
 
-    def _require_kept(self, limit: Limit, limit_w: int) -> None:
+    def _require_kept(self, limit: RedfishLimit, limit_w: int) -> None:
         """Redfish lets a service answer 200 to a change of which it made only a part."""
         for wait_s in READ_BACK_WAITS_S:
             self._clock.sleep(wait_s)
             if limit.in_force_w(limit.read()) <= ROUNDING_FACTOR * limit_w:
                 return
-        raise RefusedError(f"{self._bmc.url}{limit.path} did not keep a limit of {limit_w} W")
+        raise BmcRefusedError(f"{self._bmc.url}{limit.path} did not keep a limit of {limit_w} W")
 
     def _require_held(self) -> None:
         """Some BMCs store a limit while a switch of their own leaves it without effect."""

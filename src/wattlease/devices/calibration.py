@@ -6,7 +6,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from wattlease.devices.control import Clock, Control, Limits, restoring
+from wattlease.devices.control import Control, Limits, TimeSource, restoring
 from wattlease.model.ports import DeviceError
 
 READS_PER_SAMPLE = 5
@@ -22,7 +22,7 @@ Readings = list[tuple[float, float]]
 """Seconds since a step, and watts."""
 
 
-class Load(Protocol):
+class CalibrationLoad(Protocol):
     """A steady job that draws all it can."""
 
     def freeze(self) -> None: ...
@@ -41,7 +41,7 @@ class Calibration(Struct, frozen=True):
     meter_noise: float
 
 
-class Step(Struct, frozen=True):
+class CalibrationStep(Struct, frozen=True):
     before_w: float
     after_w: float
     noise_w: float
@@ -51,8 +51,8 @@ class Step(Struct, frozen=True):
 
 def calibrate(
     control: Control,
-    load: Load,
-    clock: Clock,
+    load: CalibrationLoad,
+    clock: TimeSource,
     fallback_range_w: tuple[float, float],
     *,
     watch_s: float,
@@ -89,14 +89,14 @@ def calibrate(
 
 
 class _Bench:
-    def __init__(self, control: Control, clock: Clock, watch_s: float) -> None:
+    def __init__(self, control: Control, clock: TimeSource, watch_s: float) -> None:
         self._control = control
         self._clock = clock
         self._watch_s = watch_s
         self.period_s = control.sample_s / READS_PER_SAMPLE
         self._level_w = 0.0
 
-    def step(self, act: Callable[[], None]) -> Step:
+    def step(self, act: Callable[[], None]) -> CalibrationStep:
         began = self._clock.monotonic()
         act()
         limits = self._control.limits()
@@ -110,7 +110,7 @@ class _Bench:
         self._level_w = step.after_w
         return step
 
-    def fall(self, cause: str, act: Callable[[], None]) -> Step:
+    def fall(self, cause: str, act: Callable[[], None]) -> CalibrationStep:
         step = self.step(act)
         change = f"{cause} took the server from {step.before_w:.0f} to {step.after_w:.0f} W"
         if step.before_w - step.after_w < LEAST_STEP_SHARE * step.before_w:
@@ -124,7 +124,7 @@ class _Bench:
             raise DeviceError("something else changed the limits: stop the agent and the guard")
 
 
-def _analyse(before_w: float, readings: Readings) -> Step:
+def _analyse(before_w: float, readings: Readings) -> CalibrationStep:
     tail_w = [draw_w for _, draw_w in readings[int(len(readings) * (1 - TAIL_SHARE)) :]]
     after_w, noise_w = fmean(tail_w), pstdev(tail_w)
     size_w = abs(before_w - after_w)
@@ -138,4 +138,4 @@ def _analyse(before_w: float, readings: Readings) -> Step:
     ]
     unsettled = [at_s for at_s, draw_w in readings if abs(draw_w - after_w) > band_w]
     settled_s = next((at_s for at_s, _ in readings if at_s > max(unsettled, default=-1)), last_s)
-    return Step(before_w, after_w, noise_w, max(still, default=0.0), settled_s)
+    return CalibrationStep(before_w, after_w, noise_w, max(still, default=0.0), settled_s)

@@ -6,7 +6,7 @@ from functools import partial
 from typing import Protocol
 
 from wattlease.devices.control import PROBE_SHARE, Limited, Limits, restoring
-from wattlease.devices.split import Claim, split
+from wattlease.devices.split import ChipDemand, split
 from wattlease.model.ports import DeviceError
 
 SAMPLE_S = 0.25
@@ -18,14 +18,14 @@ HELD_SHARE = 0.95
 FLOOR_SLACK = 1.02
 
 
-class Meter(Protocol):
+class ChipMeter(Protocol):
     @property
     def name(self) -> str: ...
 
     def draw_w(self) -> float: ...
 
 
-class Chip(Meter, Limited, Protocol):
+class Chip(ChipMeter, Limited, Protocol):
     def range_w(self) -> tuple[float, float]: ...
 
     def limit_w(self) -> float: ...
@@ -33,7 +33,7 @@ class Chip(Meter, Limited, Protocol):
     def set_limit(self, limit_w: float) -> None: ...
 
 
-Found = tuple[Sequence[Chip], Sequence[Meter]]
+Found = tuple[Sequence[Chip], Sequence[ChipMeter]]
 """Alike chips that are capped, and parts that are only metered."""
 
 
@@ -71,7 +71,7 @@ class Bank:
         self._other_draws_w.append(others_w)
         return sum(chips_w) + others_w
 
-    def claims(self) -> list[tuple[Chip, Claim]]:
+    def claims(self) -> list[tuple[Chip, ChipDemand]]:
         """All claim the busiest one's draw, since a job runs at its slowest chip's speed."""
         drawn_w = max(self._chip_draws_w, default=0.0)
         claims = []
@@ -79,7 +79,7 @@ class Bank:
             lowest_w, highest_w = chip.range_w()
             held = drawn_w >= HELD_SHARE * chip.limit_w()
             wanted_w = highest_w if held else HEADROOM * drawn_w
-            claims.append((chip, Claim(lowest_w, wanted_w, highest_w)))
+            claims.append((chip, ChipDemand(lowest_w, wanted_w, highest_w)))
         return claims
 
 
@@ -103,7 +103,7 @@ class ChipControl:
         )
 
     def set_cap(self, cap_w: float) -> None:
-        claims: list[tuple[Chip, Claim]] = []
+        claims: list[tuple[Chip, ChipDemand]] = []
         failures: list[DeviceError] = []
         for bank in self._banks:
             try:

@@ -37,7 +37,7 @@ class Control(Limited, Protocol):
         """Lower the limits for a moment, since only a write shows that they can be set."""
 
 
-class Clock(Protocol):
+class TimeSource(Protocol):
     """The `time` module, or a stand-in for it."""
 
     def monotonic(self) -> float: ...

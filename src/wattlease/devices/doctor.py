@@ -10,10 +10,10 @@ from msgspec import Struct
 
 from wattlease.devices import nvml, rapl
 from wattlease.devices.chips import Chip
-from wattlease.devices.factory import HERE, Machine, open_control, open_site_meter
+from wattlease.devices.factory import HERE, Drivers, open_control, open_site_meter
 from wattlease.devices.power import plausible_w
 from wattlease.devices.redfish import Bmc
-from wattlease.devices.settings import RedfishSettings, Settings
+from wattlease.devices.settings import DeviceSettings, RedfishSettings
 from wattlease.devices.switches import is_on
 from wattlease.model.ports import DeviceError
 from wattlease.model.site import ServerType, Site
@@ -22,13 +22,13 @@ State = Literal["ok", "warning", "absent", "failed"]
 """`absent` is hardware that the site file does not count on, and `failed` one that it does."""
 
 
-class Finding(Struct, frozen=True):
+class Diagnosis(Struct, frozen=True):
     subject: str
     state: State
     detail: str
 
 
-def survey(machine: Machine = HERE) -> list[Finding]:
+def survey(machine: Drivers = HERE) -> list[Diagnosis]:
     """The chips of this machine, whatever the site file says."""
     return [
         *_attempt("CPUs", "absent", lambda: _cpus(machine)),
@@ -37,69 +37,75 @@ def survey(machine: Machine = HERE) -> list[Finding]:
 
 
 def examine(
-    devices: Settings, kind: ServerType, server: str, machine: Machine = HERE
-) -> list[Finding]:
+    devices: DeviceSettings, kind: ServerType, server: str, machine: Drivers = HERE
+) -> list[Diagnosis]:
     """Whether this server can do what the site file says of it."""
     findings = _attempt("server", "failed", lambda: _whole(devices, kind, server, machine))
     if (redfish := devices.redfish) is not None:
         findings += _attempt("power switch", "failed", lambda: _switch(redfish, server))
     if shutil.which(devices.shutdown[0]) is None:
-        findings.append(Finding("shutdown", "failed", f"{devices.shutdown[0]} is not on PATH"))
+        findings.append(Diagnosis("shutdown", "failed", f"{devices.shutdown[0]} is not on PATH"))
     return findings
 
 
-async def examine_meter(site: Site) -> Finding:
+async def examine_meter(site: Site) -> Diagnosis:
     """Poll the site meter until it is trusted, or has had twice the polls that takes."""
     try:
         meter = open_site_meter(site)
     except ValueError as error:
-        return Finding("site meter", "failed", str(error))
+        return Diagnosis("site meter", "failed", str(error))
     if meter is None:
-        return Finding("site meter", "absent", "the site file has no [devices.site_meter]")
+        return Diagnosis("site meter", "absent", "the site file has no [devices.site_meter]")
     with closing(meter):
         for _ in range(2 * meter.trust_readings):
             try:
-                return Finding("site meter", "ok", f"the servers draw {await meter.read_w():.0f} W")
+                return Diagnosis(
+                    "site meter", "ok", f"the servers draw {await meter.read_w():.0f} W"
+                )
             except DeviceError as error:
                 cause = str(error)
             await asyncio.sleep(meter.poll_s)
-    return Finding("site meter", "failed", cause)
+    return Diagnosis("site meter", "failed", cause)
 
 
-def _attempt(subject: str, state: State, look: Callable[[], Iterator[Finding]]) -> list[Finding]:
-    findings: list[Finding] = []
+def _attempt(
+    subject: str, state: State, look: Callable[[], Iterator[Diagnosis]]
+) -> list[Diagnosis]:
+    findings: list[Diagnosis] = []
     try:
         for finding in look():
             findings.append(finding)
     except DeviceError as error:
-        findings.append(Finding(subject, state, str(error)))
+        findings.append(Diagnosis(subject, state, str(error)))
     return findings
 
 
-def _cpus(machine: Machine) -> Iterator[Finding]:
+def _cpus(machine: Drivers) -> Iterator[Diagnosis]:
     _, meters = rapl.find_cpus(machine.powercap, machine.clock, cap=False)
-    yield Finding("CPU meters", "ok", f"{sum(part.draw_w() for part in meters):.0f} W, with memory")
+    yield Diagnosis(
+        "CPU meters", "ok", f"{sum(part.draw_w() for part in meters):.0f} W, with memory"
+    )
     chips, _ = rapl.find_cpus(machine.powercap, machine.clock, cap=True)
     for chip in chips:
         if chip.limit_w() == float("inf"):
-            yield Finding(
+            yield Diagnosis(
                 chip.name,
                 "warning",
                 "its limit is switched off, or locked by the BIOS: give a site file to try it",
             )
         else:
-            yield Finding(chip.name, "ok", _describe(chip))
+            yield Diagnosis(chip.name, "ok", _describe(chip))
 
 
-def _gpus(machine: Machine) -> Iterator[Finding]:
+def _gpus(machine: Drivers) -> Iterator[Diagnosis]:
     gpus = nvml.open_gpus(machine.load_nvml())
     if not gpus:
         raise DeviceError("the driver shows none")
     for gpu in gpus:
-        yield Finding(gpu.name, "ok", f"{gpu.model}, {_describe(gpu)}")
+        yield Diagnosis(gpu.name, "ok", f"{gpu.model}, {_describe(gpu)}")
         if not gpu.persistent():
             detail = "persistence mode is off, so a limit goes when the last program closes it"
-            yield Finding(gpu.name, "warning", detail)
+            yield Diagnosis(gpu.name, "warning", detail)
 
 
 def _describe(chip: Chip) -> str:
@@ -110,13 +116,15 @@ def _describe(chip: Chip) -> str:
     )
 
 
-def _whole(devices: Settings, kind: ServerType, server: str, machine: Machine) -> Iterator[Finding]:
+def _whole(
+    devices: DeviceSettings, kind: ServerType, server: str, machine: Drivers
+) -> Iterator[Diagnosis]:
     control = open_control(devices, kind.name, server, machine)
-    yield Finding("server meter", "ok", f"{plausible_w(control.draw_w(), kind):.0f} W")
+    yield Diagnosis("server meter", "ok", f"{plausible_w(control.draw_w(), kind):.0f} W")
     control.probe(kind.min_cap_w)
     range_w = control.range_w()
     if range_w is None:
-        yield Finding(
+        yield Diagnosis(
             "server cap",
             "warning",
             "it takes min_cap_w, but states no range: run `wattlease calibrate`",
@@ -126,11 +134,11 @@ def _whole(devices: Settings, kind: ServerType, server: str, machine: Machine) -
             f"its lowest cap is {range_w[0]:.0f} W, above min_cap_w ({kind.min_cap_w:.0f} W)"
         )
     else:
-        yield Finding("server cap", "ok", f"range {range_w[0]:.0f} to {range_w[1]:.0f} W")
+        yield Diagnosis("server cap", "ok", f"range {range_w[0]:.0f} to {range_w[1]:.0f} W")
 
 
-def _switch(redfish: RedfishSettings, server: str) -> Iterator[Finding]:
+def _switch(redfish: RedfishSettings, server: str) -> Iterator[Diagnosis]:
     with closing(Bmc(redfish, server)) as bmc:
         if not is_on(bmc):
             raise DeviceError(f"{bmc.url} reads off while this runs: it is another server's")
-        yield Finding("power switch", "ok", f"{bmc.url} reads on")
+        yield Diagnosis("power switch", "ok", f"{bmc.url} reads on")

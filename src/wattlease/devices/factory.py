@@ -11,14 +11,14 @@ from msgspec import Struct
 
 from wattlease.devices import nvml, rapl, settings
 from wattlease.devices.chips import Bank, ChipControl, Found
-from wattlease.devices.control import Clock, Control
+from wattlease.devices.control import Control, TimeSource
 from wattlease.devices.power import ServerPower
-from wattlease.devices.settings import Settings
+from wattlease.devices.settings import DeviceSettings
 from wattlease.model.ports import DeviceError
 from wattlease.model.site import ServerType, Site
 
 if TYPE_CHECKING:
-    from wattlease.devices.site_meter import SiteMeter
+    from wattlease.devices.site_meter import ModbusMeter
     from wattlease.devices.switches import RedfishSwitches
 
 METER_LOW_SHARE = 0.05
@@ -33,15 +33,15 @@ def _load_pynvml() -> ModuleType:
         raise DeviceError('GPUs need the nvidia extra: pip install ".[nvidia]"') from error
 
 
-class Machine(Struct, frozen=True):
+class Drivers(Struct, frozen=True):
     """The drivers of the machine that this runs on."""
 
-    powercap: rapl.Files = rapl.Sysfs()
+    powercap: rapl.PowercapFiles = rapl.Sysfs()
     load_nvml: Callable[[], nvml.Library] = _load_pynvml
-    clock: Clock = time
+    clock: TimeSource = time
 
 
-HERE = Machine()
+HERE = Drivers()
 
 
 def check(site: Site) -> None:
@@ -57,14 +57,16 @@ def check(site: Site) -> None:
 
 
 def open_power(
-    sections: Mapping[str, Any], kind: ServerType, server: str, machine: Machine = HERE
+    sections: Mapping[str, Any], kind: ServerType, server: str, machine: Drivers = HERE
 ) -> ServerPower:
     """Starts a thread, so call it after any fork. Missing hardware fails each call, not this."""
     devices = settings.read(sections)
     return ServerPower(open_control(devices, kind.name, server, machine), kind, devices.shutdown)
 
 
-def open_control(devices: Settings, kind: str, server: str, machine: Machine = HERE) -> Control:
+def open_control(
+    devices: DeviceSettings, kind: str, server: str, machine: Drivers = HERE
+) -> Control:
     own = devices.types.get(kind)
     if own is None:
         return ChipControl([Bank(partial(_unconfigured, kind))], 0.0)
@@ -92,19 +94,19 @@ def open_switches(site: Site) -> "RedfishSwitches | None":
     return RedfishSwitches(redfish)
 
 
-def open_site_meter(site: Site) -> "SiteMeter | None":
+def open_site_meter(site: Site) -> "ModbusMeter | None":
     """Call it inside the running loop."""
     meter = settings.read(site.sections).site_meter
     if meter is None:
         return None
     try:
-        from wattlease.devices.site_meter import SiteMeter
+        from wattlease.devices.site_meter import ModbusMeter
     except ImportError as error:
         raise ValueError('a site meter needs the modbus extra: pip install ".[modbus]"') from error
 
     kinds = [site.type_named[server.type] for server in site.servers]
     lowest_w = METER_LOW_SHARE * sum(kind.idle_w for kind in kinds)
-    return SiteMeter(meter, (lowest_w, METER_HIGH_SHARE * sum(kind.peak_w for kind in kinds)))
+    return ModbusMeter(meter, (lowest_w, METER_HIGH_SHARE * sum(kind.peak_w for kind in kinds)))
 
 
 def _unconfigured(kind: str) -> Found:

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from typing import Protocol
 
 from wattlease.devices.chips import Found
-from wattlease.devices.control import Clock, Limits
+from wattlease.devices.control import Limits, TimeSource
 from wattlease.model.ports import DeviceError
 
 POWERCAP = "/sys/class/powercap"
@@ -27,7 +27,7 @@ FLOOR_SHARE = 0.5
 _ZONE = re.compile(r"intel-rapl(:[0-9a-f]+)+")
 
 
-class Files(Protocol):
+class PowercapFiles(Protocol):
     """The powercap folder. Each call may raise `OSError`."""
 
     def names(self, folder: str) -> list[str]: ...
@@ -56,7 +56,7 @@ class Sysfs:
 class Zone:
     """An energy counter, read as mean power since the last reading."""
 
-    def __init__(self, files: Files, folder: str, clock: Clock) -> None:
+    def __init__(self, files: PowercapFiles, folder: str, clock: TimeSource) -> None:
         self._files = files
         self._folder = folder
         self._clock = clock
@@ -112,7 +112,9 @@ class Package(Zone):
 class CappedPackage(Package):
     """Both limits are set, or the CPU would run at the short-term one for the long-term window."""
 
-    def __init__(self, files: Files, folder: str, clock: Clock, lowest_w: float | None) -> None:
+    def __init__(
+        self, files: PowercapFiles, folder: str, clock: TimeSource, lowest_w: float | None
+    ) -> None:
         super().__init__(files, folder, clock)
         self._lowest_w = lowest_w
         with _explained(folder):
@@ -170,7 +172,9 @@ class CappedPackage(Package):
             self._files.write(path, str(value))
 
 
-def find_cpus(files: Files, clock: Clock, *, cap: bool, lowest_w: float | None = None) -> Found:
+def find_cpus(
+    files: PowercapFiles, clock: TimeSource, *, cap: bool, lowest_w: float | None = None
+) -> Found:
     """Packages and their memory. `core`, `uncore` and `psys` overlap them and are left out."""
     with _explained(POWERCAP):
         folders = filter(_ZONE.fullmatch, files.names(""))
@@ -185,7 +189,9 @@ def find_cpus(files: Files, clock: Clock, *, cap: bool, lowest_w: float | None =
     return [], [*(Package(files, folder, clock) for folder in packages), *memory]
 
 
-def _without_repeats(files: Files, clock: Clock, kinds: dict[str, str]) -> dict[str, str]:
+def _without_repeats(
+    files: PowercapFiles, clock: TimeSource, kinds: dict[str, str]
+) -> dict[str, str]:
     """Each of Intel's dies has a counter. On older kernels each of AMD's shows its socket's."""
     kept = {}
     seen: defaultdict[tuple[str, str], list[Zone]] = defaultdict(list)

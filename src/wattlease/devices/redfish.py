@@ -28,7 +28,7 @@ Precondition = Literal["any", "none", "tag", "strong tag"]
 """What goes in `If-Match`. No one of them suits every BMC."""
 
 
-class RefusedError(DeviceError):
+class BmcRefusedError(DeviceError):
     """The BMC answered, but this resource did not serve. Another one may."""
 
     def __init__(self, message: str, status: int | None = None) -> None:
@@ -112,7 +112,7 @@ class Bmc:
         try:
             return Resource(path, json.loads(body), response.getheader("ETag"))
         except (ValueError, RecursionError) as error:
-            raise RefusedError(f"{self.url}{path} did not answer in JSON") from error
+            raise BmcRefusedError(f"{self.url}{path} did not answer in JSON") from error
 
     def members(self, path: str) -> list[str]:
         """Of every page of a collection."""
@@ -124,7 +124,7 @@ class Bmc:
             if following is None:
                 return list(dict.fromkeys(found))
             path = urljoin(page.path, following)
-        raise RefusedError(f"{self.url}{path}: the collection has over {MAX_PAGES} pages")
+        raise BmcRefusedError(f"{self.url}{path}: the collection has over {MAX_PAGES} pages")
 
     def systems(self) -> list[str]:
         return self.members("/redfish/v1/Systems")
@@ -136,7 +136,7 @@ class Bmc:
         """
         try:
             self._patch(resource, change, self._precondition)
-        except RefusedError as error:
+        except BmcRefusedError as error:
             if error.status not in _UNMET:
                 raise
             self._precondition = self._patch_anyhow(resource, change)
@@ -156,7 +156,7 @@ class Bmc:
             try:
                 self._patch(self.get(resource.path) if "tag" in way else resource, change, way)
                 return way
-            except RefusedError as error:
+            except BmcRefusedError as error:
                 refusals.append(error)
         raise min(refusals, key=lambda error: error.status in _UNMET)
 
@@ -206,7 +206,9 @@ class Bmc:
             raise
         if len(received) > MAX_BODY_BYTES:
             self.close()
-            raise RefusedError(f"{self.url}{path} answered with more than {MAX_BODY_BYTES} bytes")
+            raise BmcRefusedError(
+                f"{self.url}{path} answered with more than {MAX_BODY_BYTES} bytes"
+            )
         return response, received
 
     def _own_path(self, link: str) -> str:
@@ -240,7 +242,7 @@ class Bmc:
             raise DeviceError(f"{self.url} refused the user name or password")
         if response.status // 100 != 2:
             cause = f"{method} {self.url}{path}: {response.status} {_message(body)}"
-            raise RefusedError(cause, response.status)
+            raise BmcRefusedError(cause, response.status)
 
 
 @cache

@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 
-from wattlease.devices.redfish import Bmc, RefusedError, Resource, same_path
+from wattlease.devices.redfish import Bmc, BmcRefusedError, Resource, same_path
 from wattlease.model.ports import DeviceError
 
 _PART_TYPES = ("Card", "Component", "Module", "StorageEnclosure")
@@ -28,7 +28,7 @@ def _servers_among(bmc: Bmc, paths: list[str]) -> list[Resource]:
     """A GPU or a blade's enclosure can have a limit too, which is not the server's."""
     found = []
     for path in paths:
-        with suppress(RefusedError):
+        with suppress(BmcRefusedError):
             found.append(bmc.get(path))
     whole = [chassis for chassis in found if chassis.at("ChassisType") not in _PART_TYPES]
     return [chassis for chassis in whole if chassis.at("ChassisType") not in _HOUSING_TYPES] or [

@@ -6,7 +6,7 @@ from math import ceil, inf
 from typing import Any
 
 from wattlease.devices.control import Limits
-from wattlease.devices.redfish import Bmc, Keys, RefusedError, Resource
+from wattlease.devices.redfish import Bmc, BmcRefusedError, Keys, Resource
 from wattlease.model.ports import DeviceError
 
 HARMLESS_EXCEPTIONS = (None, "NoAction", "LogEventOnly")
@@ -14,7 +14,7 @@ MODE = "ControlMode"
 _BAD_VALUE = (HTTPStatus.BAD_REQUEST, HTTPStatus.CONFLICT)
 
 
-class Limit:
+class RedfishLimit:
     """`keys` lead to the object that has the limit, in watts, as its member `name`."""
 
     def __init__(self, bmc: Bmc, path: str, keys: Keys, name: str) -> None:
@@ -68,7 +68,7 @@ class Limit:
             try:
                 self._patch(found, change)
                 return index
-            except RefusedError as error:
+            except BmcRefusedError as error:
                 if error.status not in _BAD_VALUE:
                     raise
                 refusals.append(error)

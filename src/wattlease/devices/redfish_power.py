@@ -5,9 +5,9 @@ Redfish has three places for them. A BMC may show all three and serve only one.
 
 from collections.abc import Iterable
 
-from wattlease.devices.redfish import Bmc, Keys, RefusedError, Resource
+from wattlease.devices.redfish import Bmc, BmcRefusedError, Keys, Resource
 from wattlease.devices.redfish_chassis import own_chassis
-from wattlease.devices.redfish_limit import Limit
+from wattlease.devices.redfish_limit import RedfishLimit
 from wattlease.model.ports import DeviceError
 
 _SERVER_CONTEXTS = ("Chassis", "SystemBoard")
@@ -21,8 +21,8 @@ class PowerResources:
     def __init__(self, bmc: Bmc, chassis: Resource) -> None:
         self._bmc = bmc
         self.readings: list[tuple[str, Keys]] = []
-        self.limits: list[Limit] = []
-        self.refusals: list[RefusedError] = []
+        self.limits: list[RedfishLimit] = []
+        self.refusals: list[BmcRefusedError] = []
         self._add_power(chassis)
         self._add_controls(chassis, self._add_metrics(chassis))
 
@@ -53,7 +53,7 @@ class PowerResources:
     def _server_controls(self, chassis: Resource) -> list[Resource]:
         try:
             paths = self._bmc.members(path) if (path := chassis.link("Controls")) else []
-        except RefusedError as error:
+        except BmcRefusedError as error:
             self.refusals.append(error)
             return []
         controls = self._power_controls(paths)
@@ -72,12 +72,12 @@ class PowerResources:
 
     def _add_limit(self, resource: Resource, keys: Keys, name: str) -> None:
         if isinstance(resource.at(*keys), dict):
-            self.limits.append(Limit(self._bmc, resource.path, keys, name))
+            self.limits.append(RedfishLimit(self._bmc, resource.path, keys, name))
 
     def _get(self, path: str | None) -> Resource | None:
         try:
             return self._bmc.get(path) if path else None
-        except RefusedError as error:
+        except BmcRefusedError as error:
             self.refusals.append(error)
             return None
 

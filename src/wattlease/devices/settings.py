@@ -99,7 +99,7 @@ class SiteMeterSettings(Struct, frozen=True, forbid_unknown_fields=True):
         return addresses.split(self.address)
 
 
-class Settings(Struct, frozen=True, forbid_unknown_fields=True):
+class DeviceSettings(Struct, frozen=True, forbid_unknown_fields=True):
     types: dict[str, TypeSettings] = {}
     redfish: RedfishSettings | None = None
     site_meter: SiteMeterSettings | None = None
@@ -111,14 +111,14 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
                 raise ValueError(f"types.{name} has redfish = true, so give [devices.redfish]")
 
 
-def read(sections: Mapping[str, Any]) -> Settings:
+def read(sections: Mapping[str, Any]) -> DeviceSettings:
     """Raises `ValueError`, naming the table and key."""
     table = sections.get("devices", {})
     if isinstance(table, dict) and isinstance(table.get("types"), dict):
         # One by one, since an error inside a dict would not say which type it is about.
         for name, kind in table["types"].items():
             _convert(kind, TypeSettings, f"devices.types.{name}")
-    settings: Settings = _convert(table, Settings, "devices")
+    settings: DeviceSettings = _convert(table, DeviceSettings, "devices")
     return settings
 
 

@@ -14,7 +14,7 @@ TRUST_READINGS = 5
 """Swapped words give a number that is close to random, and now and then a plausible one."""
 
 
-class SiteMeter:
+class ModbusMeter:
     """Make it inside the running loop. `range_w` is what the site's servers could draw."""
 
     trust_readings = TRUST_READINGS

@@ -5,13 +5,13 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 
-class Claim(Struct, frozen=True):
+class ChipDemand(Struct, frozen=True):
     lowest_w: float
     wanted_w: float
     highest_w: float
 
 
-def split(budget_w: float, claims: Sequence[Claim]) -> list[float]:
+def split(budget_w: float, claims: Sequence[ChipDemand]) -> list[float]:
     """Limits that add up to no more than the budget, unless the lowest ones already exceed it.
 
     Watts go first to what each chip wants, so that a GPU is not held back for the sake of an

@@ -10,12 +10,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from wattlease.job import meeting
-from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT, Mailbox, Status
+from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT, Mailbox, RankStatus
 
 POLL_S = 0.05
 
 
-class Wish(NamedTuple):
+class Proposal(NamedTuple):
     """What one rank has been asked for. The gang follows the greatest of each field."""
 
     pause: int
@@ -25,7 +25,7 @@ class Wish(NamedTuple):
     """Carried along for the caller."""
 
 
-class Attendance:
+class GangMember:
     """Agents hear of an order at different times, or never, so one rank's order binds them all."""
 
     def __init__(self, environment: Mapping[str, str]) -> None:
@@ -35,7 +35,7 @@ class Attendance:
                 f"wattlease.job speaks {FORMAT}: install the agent's release"
             )
         self.mailbox = Mailbox(Path(environment[FOLDER_VARIABLE]))
-        self.status = Status()
+        self.status = RankStatus()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
         local_rank = int(environment.get("LOCAL_RANK", 0))
         local_size = int(environment.get("LOCAL_WORLD_SIZE", 1))
@@ -52,20 +52,20 @@ class Attendance:
             int(environment["WATTLEASE_SIZE"]) * local_size,
         )
 
-    def wish(self) -> Wish:
+    def proposal(self) -> Proposal:
         orders = self.mailbox.read_orders()
         fresh = orders.save > self._attempted
         # An order that comes after the gang has left its checkpoint behind must not stop it.
         current = fresh or (orders.save == self._attempted and self._unmoved)
-        return Wish(
+        return Proposal(
             pause=int(self._steps and self.mailbox.paused.exists()),
             save=orders.save if fresh else 0,
             hold=int(orders.hold and current),
         )
 
-    def agree(self, extra: int = 0) -> Wish:
+    def agree(self, extra: int = 0) -> Proposal:
         """The gang's wish. It waits for every rank, for any length of time."""
-        return Wish(*self._meeting.maximum(self.wish()._replace(extra=extra)))
+        return Proposal(*self._meeting.maximum(self.proposal()._replace(extra=extra)))
 
     def on_any_rank(self, true_here: bool) -> bool:
         return bool(self.agree(extra=true_here).extra)
@@ -76,16 +76,18 @@ class Attendance:
             time.sleep(POLL_S)
         self.report(waiting=False)
 
-    def attend(self, wish: Wish, save: Callable[[Path], object] | None, progress_s: float) -> None:
+    def attend(
+        self, proposal: Proposal, save: Callable[[Path], object] | None, progress_s: float
+    ) -> None:
         """Stay at this point of the work until no rank has a reason to."""
-        while wish.pause or wish.save or wish.hold:
-            if wish.save and not wish.pause:
+        while proposal.pause or proposal.save or proposal.hold:
+            if proposal.save and not proposal.pause:
                 self.report(waiting=False)
-                self._attempt(wish.save, save, progress_s)
+                self._attempt(proposal.save, save, progress_s)
             else:
                 self.report(waiting=True)
                 time.sleep(POLL_S)
-            wish = self.agree()
+            proposal = self.agree()
         self._unmoved = False
         self.report(waiting=False)
 

@@ -22,7 +22,7 @@ class Orders:
 
 
 @dataclass(frozen=True)
-class Status:
+class RankStatus:
     """What a rank says of itself."""
 
     waiting: bool = False
@@ -62,7 +62,7 @@ class Mailbox:
             # On a full disk, no orders at all are better than a hold that cannot be lifted.
             self.orders.unlink(missing_ok=True)
 
-    def write_status(self, status: Status) -> None:
+    def write_status(self, status: RankStatus) -> None:
         replace_file(self.status, json.dumps(asdict(status)).encode())
 
     def checkpoint(self, number: int) -> Path:

@@ -23,7 +23,7 @@ MAX_STRANGERS = 64
 _MESSAGE = struct.Struct(f"!IQQI{WIDTH}q")
 
 
-class Chair:
+class Coordinator:
     """Rank 0's side."""
 
     def __init__(self, host: str, port: int, token: int, size: int) -> None:
@@ -98,7 +98,7 @@ class Chair:
         connection.close()
 
 
-class Guest:
+class Participant:
     """Any other rank's side."""
 
     def __init__(self, host: str, port: int, token: int, rank: int) -> None:
@@ -153,14 +153,16 @@ class Alone:
         pass
 
 
-Meeting = Chair | Guest | Alone
+Meeting = Coordinator | Participant | Alone
 
 
 def join(host: str, port: int, token: int, rank: int, size: int) -> Meeting:
     """Take a rank's place at the meeting on rank 0's host."""
     if size == 1:
         return Alone()
-    return Chair(host, port, token, size) if rank == 0 else Guest(host, port, token, rank)
+    return (
+        Coordinator(host, port, token, size) if rank == 0 else Participant(host, port, token, rank)
+    )
 
 
 def _receive(connection: socket.socket, size: int) -> bytes:

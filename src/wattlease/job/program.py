@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from wattlease.job.attendance import Attendance, Wish
+from wattlease.job.attendance import GangMember, Proposal
 from wattlease.job.mailbox import FOLDER_VARIABLE, MAX_PROGRESS_S
 
 REPORT_EVERY_S = 0.05
@@ -37,14 +37,14 @@ class Job:
         self.restore_folder = Path(restore) if restore else None
         """What this rank saved in the checkpoint to resume from; None on a first start."""
         self._maximum = maximum
-        self._attendance = Attendance(environment) if self.managed else None
+        self._member = GangMember(environment) if self.managed else None
         self._progress_s = float(environment.get("WATTLEASE_PROGRESS_S", 0))
         self._reported_at = -math.inf
 
     def wait_for_gang(self) -> None:
         """Return once every rank is here. Call it before a rendezvous that can time out."""
-        if self._attendance is not None:
-            self._attendance.gather()
+        if self._member is not None:
+            self._member.gather()
 
     def safe_point(self, save: Callable[[Path], object] | None = None) -> None:
         """Pause or checkpoint here if any rank was asked to. Every rank calls it at each step.
@@ -52,33 +52,33 @@ class Job:
         `save` writes this rank's state, as plain files, into the new folder that it is given.
         It is called on all ranks or on none. An `OSError` from it fails only that checkpoint.
         """
-        if self._attendance is None:
+        if self._member is None:
             return
         if self._maximum is None:
-            wish = self._attendance.agree()
+            proposal = self._member.agree()
         else:
-            wish = Wish(*map(int, self._maximum(list(self._attendance.wish()))))
-        if any(wish):
-            self._attendance.attend(wish, save, self._progress_s)
+            proposal = Proposal(*map(int, self._maximum(list(self._member.proposal()))))
+        if any(proposal):
+            self._member.attend(proposal, save, self._progress_s)
 
     def progress(self, work_s: float) -> None:
         """Say how much work is done since the job first began, in seconds at full speed."""
         if not 0 <= work_s <= MAX_PROGRESS_S:
             raise ValueError(f"progress must be 0 to {MAX_PROGRESS_S:g} seconds, not {work_s}")
         self._progress_s = float(work_s)
-        if self._attendance is None:
+        if self._member is None:
             return
-        self._attendance.status = replace(self._attendance.status, progress_s=self._progress_s)
+        self._member.status = replace(self._member.status, progress_s=self._progress_s)
         if time.monotonic() - self._reported_at >= REPORT_EVERY_S:
             self._reported_at = time.monotonic()
-            self._attendance.report(waiting=False)
+            self._member.report(waiting=False)
 
     @property
     def acknowledged(self) -> int:
         """The number of the newest checkpoint known to be safe on two stores; 0 if none is."""
-        return self._attendance.mailbox.read_orders().acknowledged if self._attendance else 0
+        return self._member.mailbox.read_orders().acknowledged if self._member else 0
 
     def close(self) -> None:
         """Close the gang's sockets. Ending the process does the same."""
-        if self._attendance is not None:
-            self._attendance.close()
+        if self._member is not None:
+            self._member.close()

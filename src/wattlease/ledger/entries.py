@@ -4,7 +4,7 @@ from datetime import datetime
 
 from msgspec import Struct
 
-from wattlease.ledger.records import Event, Point, Service, Sleep, StartLoad, Step
+from wattlease.ledger.records import EventRecord, Point, Service, Sleep, StartLoad, Step
 from wattlease.model.api import EventRequest
 from wattlease.model.copies import Relocation
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
@@ -16,7 +16,7 @@ class _Entry(Struct, frozen=True, tag=True):
 
 
 class EventAnswered(_Entry, frozen=True):
-    event: Event
+    event: EventRecord
 
 
 class EventAmended(_Entry, frozen=True):

@@ -11,7 +11,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from wattlease.ledger import arithmetic
 from wattlease.ledger.arithmetic import Floats
-from wattlease.ledger.records import Event, Point
+from wattlease.ledger.records import EventRecord, Point
 from wattlease.ledger.verdicts import UNWATCHED_S
 from wattlease.model.views import Figures, Period
 
@@ -50,7 +50,7 @@ class Series(Struct, frozen=True):
         return spans_s
 
 
-class Part(NamedTuple):
+class WindowPart(NamedTuple):
     """A stretch of a window with one target. Times count from the event's start."""
 
     since_s: float
@@ -58,15 +58,15 @@ class Part(NamedTuple):
     owed_mw: float
 
     @classmethod
-    def of(cls, start: datetime, since: datetime, until: datetime, owed_mw: float) -> "Part":
+    def of(cls, start: datetime, since: datetime, until: datetime, owed_mw: float) -> "WindowPart":
         return cls((since - start).total_seconds(), (until - start).total_seconds(), owed_mw)
 
 
-class Terms(NamedTuple):
+class WindowTerms(NamedTuple):
     baseline_mw: float
     target_mw: float | None
     counted_from_mw: float
-    parts: list[Part]
+    parts: list[WindowPart]
     still_open: bool
 
 
@@ -75,7 +75,7 @@ def mean_mw(periods: list[Period]) -> float:
     return float(np.average([period.power_mw for period in periods], weights=seconds))
 
 
-def counted_from_w(event: Event) -> float:
+def counted_from_w(event: EventRecord) -> float:
     """Load that had gone before an event began is no part of what it delivered."""
     if event.request.baseline_mw is not None:
         return event.baseline_w
@@ -87,7 +87,7 @@ def counted_from_w(event: Event) -> float:
     return load_w if load_w < event.baseline_w * (1 - BASELINE_ERROR) else event.baseline_w
 
 
-def figures_of(event: Event, points: list[Point], still_open: bool) -> Figures:
+def figures_of(event: EventRecord, points: list[Point], still_open: bool) -> Figures:
     if event.target_w is None:
         return Figures(event.baseline_w / 1e6, None)
     start_s = event.offset_s(event.start)
@@ -95,15 +95,15 @@ def figures_of(event: Event, points: list[Point], still_open: bool) -> Figures:
         (x.offset_s - start_s, x.power_w / 1e6, x.estimated_w / 1e6, x.work_share, x.shared_w / 1e6)
         for x in points
     )
-    parts = [Part.of(event.start, since, until, w / 1e6) for since, until, w in event.spans()]
+    parts = [WindowPart.of(event.start, since, until, w / 1e6) for since, until, w in event.spans()]
     levels_mw = event.baseline_w / 1e6, event.target_w / 1e6, counted_from_w(event) / 1e6
-    figures = measure(Terms(*levels_mw, parts, still_open), series)
+    figures = measure(WindowTerms(*levels_mw, parts, still_open), series)
     if event.recovery_s is not None:
         figures.recovery_s = event.recovery_s
     return figures
 
 
-def measure(terms: Terms, series: Series) -> Figures:
+def measure(terms: WindowTerms, series: Series) -> Figures:
     figures = Figures(terms.baseline_mw, terms.target_mw)
     if terms.target_mw is None:
         return figures
@@ -126,14 +126,14 @@ def measure(terms: Terms, series: Series) -> Figures:
     return figures
 
 
-def _owed_mw(series: Series, parts: list[Part]) -> Floats:
+def _owed_mw(series: Series, parts: list[WindowPart]) -> Floats:
     """At each sample. Those outside the window get its first or its last target."""
     _, until_s, owed_mw = np.array(parts, dtype=np.float64).T
     chosen: Floats = owed_mw[np.searchsorted(until_s[:-1], series.t_s)]
     return chosen
 
 
-def _weights_s(series: Series, parts: list[Part], until_s: float) -> Floats:
+def _weights_s(series: Series, parts: list[WindowPart], until_s: float) -> Floats:
     """How many of the window's seconds each sample stands for. None stands for a long gap."""
     weights_s, spans_s = np.zeros_like(series.t_s), series.spans_s()
     first = int(np.searchsorted(series.t_s, parts[0].since_s))

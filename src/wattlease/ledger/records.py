@@ -55,7 +55,7 @@ class Step(Struct, frozen=True, array_like=True):
     owed_w: float
 
 
-class Event(Struct, gc=False):
+class EventRecord(Struct, gc=False):
     """An answered request. It is a commitment if `target_w` is set."""
 
     request: EventRequest
@@ -133,7 +133,7 @@ class Event(Struct, gc=False):
         return end if self.cancelled_at is None else min(end, self.cancelled_at)
 
 
-class Job(Struct, gc=False):
+class JobRecord(Struct, gc=False):
     id: str
     number: int
     spec: JobSpec
@@ -173,8 +173,8 @@ class Job(Struct, gc=False):
 
 class State(Struct):
     format: int = FORMAT
-    events: dict[str, Event] = {}
-    jobs: dict[int, Job] = {}
+    events: dict[str, EventRecord] = {}
+    jobs: dict[int, JobRecord] = {}
     last_job: int = 0
     last_token: int = 0
     asleep: dict[str, Sleep] = {}

@@ -10,7 +10,7 @@ from math import inf
 import msgspec
 
 from wattlease.ledger import entries
-from wattlease.ledger.records import FORMAT, Event, Job, State
+from wattlease.ledger.records import FORMAT, EventRecord, JobRecord, State
 from wattlease.ledger.traces import add_points, drop_trace
 from wattlease.model.copies import Relocation
 from wattlease.model.views import AuditLine, JobState
@@ -53,15 +53,15 @@ def _check_format(found: int) -> None:
         raise ValueError(f"the log has format {found}, and this release reads up to {FORMAT}")
 
 
-def _by_end(event: Event) -> tuple[datetime, str]:
+def _by_end(event: EventRecord) -> tuple[datetime, str]:
     return event.end, event.request.id
 
 
-def _spec_bytes(job: Job) -> int:
+def _spec_bytes(job: JobRecord) -> int:
     return len(encode(job.spec))
 
 
-def _first_closed(events: Iterator[Event], count: int) -> list[Event]:
+def _first_closed(events: Iterator[EventRecord], count: int) -> list[EventRecord]:
     return list(islice((event for event in events if event.closed), count))
 
 
@@ -80,14 +80,14 @@ class Ledger:
         """The size of the unfinished jobs' descriptions."""
         self._finished_spec_bytes = sum(_spec_bytes(job) for job in jobs if job.finished)
         self.open_events = {name: event for name, event in state.events.items() if not event.closed}
-        self._accepted: list[Event] = []
+        self._accepted: list[EventRecord] = []
         self._refused: defaultdict[str, deque[str]] = defaultdict(deque)
         for event in list(state.events.values()):
             self._index(event)
         traced = (event for event in self._accepted if event.closed and event.points)
         self._traced = sorted(traced, key=_by_end)
 
-    def newest_closed(self, count: int) -> list[Event]:
+    def newest_closed(self, count: int) -> list[EventRecord]:
         """Refused events and those that are over, the latest answer first."""
         return _first_closed(reversed(self.state.events.values()), count)
 
@@ -96,12 +96,12 @@ class Ledger:
         over = _first_closed(reversed(self._accepted), closed)
         return [*self.open_events, *(event.request.id for event in over)]
 
-    def apply(self, data: bytes) -> tuple[entries.Change, list[Job]]:
+    def apply(self, data: bytes) -> tuple[entries.Change, list[JobRecord]]:
         """Apply one entry. Returns it, and the jobs that it changed."""
         _check_format(_record_format(data).format)
         record = _decode_record(data)
         change = record.change
-        changed: list[Job] = []
+        changed: list[JobRecord] = []
         match change:
             case _ if record.format > 1 and self._is_repeat(change):
                 pass
@@ -148,7 +148,7 @@ class Ledger:
             audit.append(AuditLine(record.at, record.actor, action, subject))
             del audit[:-KEPT_AUDIT_LINES]
 
-    def _answer(self, event: Event, record: entries.Record) -> None:
+    def _answer(self, event: EventRecord, record: entries.Record) -> None:
         name = event.request.id
         if name in self.state.events:
             return
@@ -159,7 +159,7 @@ class Ledger:
         self._index(event)
         self._audit(record, "event refused" if event.closed else "event accepted", name)
 
-    def _index(self, event: Event) -> None:
+    def _index(self, event: EventRecord) -> None:
         if event.target_w is not None:
             self._accepted.append(event)
             return
@@ -187,7 +187,7 @@ class Ledger:
             event.cancelled_at, event.cancelled_by = record.at, record.actor
             self._audit(record, "event cancelled", name)
 
-    def _watch(self, watched: entries.EventWatched) -> list[Job]:
+    def _watch(self, watched: entries.EventWatched) -> list[JobRecord]:
         event = self.open_events.get(watched.id)
         if event is None:
             return []
@@ -197,24 +197,24 @@ class Ledger:
             self._keep_trace(event)
         return [job for loss in watched.lost_s.items() if (job := self._lend(*loss))]
 
-    def _lend(self, number: int, lost_s: float) -> Job | None:
+    def _lend(self, number: int, lost_s: float) -> JobRecord | None:
         job = self.state.jobs.get(number)
         if job is None or not job.placed or not job.spec.time_limit_s:
             return None
         job.lent_s += lost_s
         return job
 
-    def _keep_trace(self, event: Event) -> None:
+    def _keep_trace(self, event: EventRecord) -> None:
         if event.points:
             insort(self._traced, event, key=_by_end)
         while len(self._traced) > KEPT_TRACES:
             drop_trace(self._traced.pop(0))
 
-    def _submit(self, submitted: entries.JobSubmitted, record: entries.Record) -> list[Job]:
+    def _submit(self, submitted: entries.JobSubmitted, record: entries.Record) -> list[JobRecord]:
         if submitted.id in self.job_named:
             return []
         self.state.last_job += 1
-        job = Job(submitted.id, self.state.last_job, submitted.spec, record.actor)
+        job = JobRecord(submitted.id, self.state.last_job, submitted.spec, record.actor)
         job.servers = submitted.servers
         self.state.jobs[job.number] = self.job_named[job.id] = job
         self.job_counts[job.state] += 1
@@ -223,7 +223,7 @@ class Ledger:
             self._audit(record, "job submitted", job.id)
         return [job]
 
-    def _step(self, job: Job, change: entries.Change, record: entries.Record) -> bool:
+    def _step(self, job: JobRecord, change: entries.Change, record: entries.Record) -> bool:
         """The life of a job, as one state machine keyed by job and token."""
         match change, job.state:
             case entries.JobPlaced(token=job.token) as placed, "queued" | "parked":
@@ -259,14 +259,14 @@ class Ledger:
                 return False
         return True
 
-    def _enter(self, job: Job, state: JobState) -> None:
+    def _enter(self, job: JobRecord, state: JobState) -> None:
         self.job_counts[job.state] -= 1
         self.job_counts[state] += 1
         job.state = state
         if job.finished:
             job.checkpoint = None
 
-    def _retire(self, job: Job, record: entries.Record) -> None:
+    def _retire(self, job: JobRecord, record: entries.Record) -> None:
         finished, size = self.state.finished_jobs, _spec_bytes(job)
         self.spec_bytes -= size
         self._finished_spec_bytes += size
@@ -295,7 +295,7 @@ class Ledger:
             count += 1
         del finished[:count]
 
-    def _place(self, job: Job, placed: entries.JobPlaced, at: datetime) -> bool:
+    def _place(self, job: JobRecord, placed: entries.JobPlaced, at: datetime) -> bool:
         state = self.state
         if any(name in self.job_on or name in state.asleep for name in placed.servers):
             return False
@@ -306,7 +306,7 @@ class Ledger:
         self._enter(job, "running")
         return True
 
-    def _checkpoint(self, job: Job, saved: entries.JobCheckpointed, at: datetime) -> bool:
+    def _checkpoint(self, job: JobRecord, saved: entries.JobCheckpointed, at: datetime) -> bool:
         manifest, last = saved.manifest, job.checkpoint
         if not self._is_current(job, manifest.token) or (last and last.number >= manifest.number):
             return False
@@ -315,10 +315,10 @@ class Ledger:
             self._enter(job, "stopping")
         return True
 
-    def _is_current(self, job: Job, token: int) -> bool:
+    def _is_current(self, job: JobRecord, token: int) -> bool:
         return token == job.token
 
-    def _relocate(self, move: Relocation) -> Job | None:
+    def _relocate(self, move: Relocation) -> JobRecord | None:
         job = self.state.jobs.get(move.key.job)
         if job is None or job.checkpoint is None or job.checkpoint.number != move.key.number:
             return None

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.figures import figures_of
-from wattlease.ledger.records import Event, Point
+from wattlease.ledger.records import EventRecord, Point
 from wattlease.ledger.verdicts import UNWATCHED_S, Judge
 from wattlease.model.views import Departures
 
@@ -16,7 +16,7 @@ MAX_POINTS = 8000
 WHOLE_S = 300.0
 
 
-def add_points(event: Event, watched: EventWatched) -> None:
+def add_points(event: EventRecord, watched: EventWatched) -> None:
     event.traced_from = event.traced_from or watched.origin
     judge = Judge(event, watched)
     for point in watched.points:
@@ -38,7 +38,7 @@ def add_points(event: Event, watched: EventWatched) -> None:
     event.closed = watched.closed
 
 
-def drop_trace(event: Event) -> None:
+def drop_trace(event: EventRecord) -> None:
     """Keep an old event's figures in place of its samples and its jobs' costs."""
     event.figures = figures_of(event, event.points, still_open=False)
     event.points, event.lost_s = [], {}

@@ -3,7 +3,7 @@
 from math import inf
 
 from wattlease.ledger.entries import EventWatched
-from wattlease.ledger.records import Event, Evidence, Point
+from wattlease.ledger.records import EventRecord, Evidence, Point
 from wattlease.model.site import TARGET_SLACK
 
 UNWATCHED_S = 5.0
@@ -18,7 +18,7 @@ SAMPLE_S = 1.0
 class Judge:
     """Takes an event's samples in order, and keeps its findings in the event."""
 
-    def __init__(self, event: Event, watched: EventWatched) -> None:
+    def __init__(self, event: EventRecord, watched: EventWatched) -> None:
         self._event = event
         self._blur_s = watched.blur_s
         self._bounded = watched.origin is not None

@@ -32,7 +32,7 @@ class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):
     """Every job from the first number to the last that is not in `fences` has ended."""
 
 
-class Fetch(Struct, frozen=True, array_like=True, tag="s.fetch"):
+class FetchShard(Struct, frozen=True, array_like=True, tag="s.fetch"):
     """Get a copy of an acknowledged shard from the first of `sources` that has it intact."""
 
     key: ShardKey
@@ -63,5 +63,5 @@ class Relocation(Struct, frozen=True, array_like=True, gc=False):
     stores: tuple[str, ...]
 
 
-ToStore = Sync | Fetch
+ToStore = Sync | FetchShard
 FromStore = Synced | Fetched

@@ -50,7 +50,7 @@ class Rank(Struct, gc=False):
     """Set once every process has ended by itself."""
 
 
-class Snapshot(Struct, frozen=True):
+class LocalCheckpoint(Struct, frozen=True):
     """A rank's checkpoint files, complete on the local disk."""
 
     folder: str
@@ -76,7 +76,7 @@ class Runner(Protocol):
     def save(self, number: int, hold: bool) -> None:
         """Have the gang write a checkpoint at one point. A held rank gives the same one again."""
 
-    def snapshot(self, number: int) -> Snapshot | None:
+    def snapshot(self, number: int) -> LocalCheckpoint | None:
         """The files, once they are written. They stay until the next `save` or `release`."""
 
     def release(self) -> None:

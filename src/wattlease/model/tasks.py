@@ -82,10 +82,10 @@ class Stopped(_Tagged, frozen=True):
     """0 answers a `Start` for an instance that has been here and gone."""
 
 
-class Log(_Tagged, frozen=True):
+class LogText(_Tagged, frozen=True, tag="Log"):
     challenge: int
     text: str
 
 
 Task = Start | Save | Release | Stop | ShutDown | ReadLog
-Reply = Saved | Stopped | Log
+Reply = Saved | Stopped | LogText

@@ -141,7 +141,7 @@ class LogDisk:
         connection, stored = self._connection, self._stored
         if connection is None:
             raise LogDiskError(f"{self.path} is closed")
-        if not stored.empty and any(w.standing.epoch != stored.standing.epoch for w in writes):
+        if not stored.empty and any(w.hard_state.epoch != stored.hard_state.epoch for w in writes):
             # An override elsewhere is about to erase this log, which may hold what that one lost.
             self._copy_aside(connection)
         for write in writes:
@@ -230,7 +230,7 @@ def _read(connection: sqlite3.Connection, path: Path) -> Stored:
 
 
 def _whole(stored: Stored) -> Write:
-    return Write(0, stored.standing, stored.commit_index, stored.snapshot, 0, stored.entries)
+    return Write(0, stored.hard_state, stored.commit_index, stored.snapshot, 0, stored.entries)
 
 
 def seal(record: msgspec.Struct) -> tuple[bytes, int]:

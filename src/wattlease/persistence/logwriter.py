@@ -10,7 +10,7 @@ from wattlease.persistence.logdisk import LogDiskError
 from wattlease.raft import Write
 
 
-class Disk(Protocol):
+class LogStorage(Protocol):
     def write(self, writes: Sequence[Write]) -> None: ...
 
 
@@ -21,7 +21,7 @@ class LogWriter:
     the disk holds after a failed sync is unknown, and a restart trusts no disk.
     """
 
-    def __init__(self, disk: Disk, written: Callable[[int], None]) -> None:
+    def __init__(self, disk: LogStorage, written: Callable[[int], None]) -> None:
         self._disk, self._written = disk, written
         self._loop = asyncio.get_running_loop()
         self._waiting: queue.SimpleQueue[Write | None] = queue.SimpleQueue()

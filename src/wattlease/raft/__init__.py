@@ -5,29 +5,29 @@ from wattlease.raft.messages import Message
 from wattlease.raft.node import Effects, Node, Role
 from wattlease.raft.records import (
     Entry,
+    HardState,
     Member,
     Snapshot,
-    Standing,
     Stored,
     Write,
     genesis,
     refound,
 )
-from wattlease.raft.rules import Limits
+from wattlease.raft.rules import RaftLimits
 
 __all__ = [
     "BusyError",
     "DivergedError",
     "Effects",
     "Entry",
-    "Limits",
+    "HardState",
     "Member",
     "Message",
     "Node",
     "NotLeaderError",
+    "RaftLimits",
     "Role",
     "Snapshot",
-    "Standing",
     "Stored",
     "Write",
     "genesis",

@@ -3,7 +3,7 @@
 from math import inf
 
 from wattlease.raft.local import Local
-from wattlease.raft.messages import Canvass, Poll, Support, Vote
+from wattlease.raft.messages import PreVote, PreVoteGranted, RequestVote, Vote
 from wattlease.raft.records import MAX_TERM
 
 YIELD_HEARTBEATS = 2
@@ -17,7 +17,7 @@ class Election:
         self.leader: str | None = None
         self._leader_heard_at = -inf
         self._polling_since = inf
-        self._support: dict[str, float] = {}
+        self._pre_vote_granted: dict[str, float] = {}
         self._votes: set[str] = set()
         self._yielded = False
         self._voted_at: float | None = None
@@ -27,7 +27,7 @@ class Election:
 
     @property
     def campaigning(self) -> bool:
-        return bool(self._votes or self._support)
+        return bool(self._votes or self._pre_vote_granted)
 
     @property
     def loyal(self) -> bool:
@@ -57,7 +57,10 @@ class Election:
         self.restart_timer()
 
     def suspect(self, name: str) -> None:
-        """Stop waiting for a leader that seems dead. If others still hear it, the poll fails."""
+        """Stop waiting for a leader that seems dead.
+
+        If others still hear it, the pre-vote fails.
+        """
         if name == self.leader:
             local = self._local
             self._leader_heard_at = -inf
@@ -75,7 +78,7 @@ class Election:
 
     def forget(self, name: str) -> None:
         self._votes.discard(name)
-        self._support.pop(name, None)
+        self._pre_vote_granted.pop(name, None)
 
     def time_out(self, may_stand: bool) -> None:
         local = self._local
@@ -85,26 +88,26 @@ class Election:
             return
         self._polling_since = min(self._polling_since, local.now)
         for name in local.other_voters:
-            local.send(name, Poll(local.head, local.log.position, local.now))
-        self._count_support(local.name, local.now)
+            local.send(name, PreVote(local.head, local.log.position, local.now))
+        self._count_pre_vote_granted(local.name, local.now)
 
-    def on_poll(self, sender: str, poll: Poll) -> None:
+    def on_pre_vote(self, sender: str, pre_vote: PreVote) -> None:
         local, position = self._local, self._local.log.position
-        if poll.position < position:
+        if pre_vote.position < position:
             if not self.campaigning and not self._yielded:
                 self.deadline = min(self.deadline, local.now)
         elif not self._votes_in_flight:
-            local.send(sender, Support(local.head, poll.asked_at))
-            if not self._support or (poll.position, sender) > (position, local.name):
+            local.send(sender, PreVoteGranted(local.head, pre_vote.asked_at))
+            if not self._pre_vote_granted or (pre_vote.position, sender) > (position, local.name):
                 self._give_way()
 
-    def on_support(self, sender: str, support: Support) -> None:
-        if support.asked_at >= self._polling_since:
-            self._count_support(sender, support.asked_at)
+    def on_pre_vote_granted(self, sender: str, pre_vote_granted: PreVoteGranted) -> None:
+        if pre_vote_granted.asked_at >= self._polling_since:
+            self._count_pre_vote_granted(sender, pre_vote_granted.asked_at)
 
-    def on_canvass(self, sender: str, canvass: Canvass) -> None:
+    def on_request_vote(self, sender: str, request: RequestVote) -> None:
         local = self._local
-        if local.standing.voted_for in (None, sender) and canvass.position >= local.log.position:
+        if local.hard_state.voted_for in (None, sender) and request.position >= local.log.position:
             self._vote(local.term, sender)
             local.send_when_saved(sender, Vote(local.head))
             self._stop_polling()
@@ -128,11 +131,11 @@ class Election:
             local = self._local
             self.deadline = max(self.deadline, local.now + YIELD_HEARTBEATS * local.heartbeat_s)
 
-    def _count_support(self, name: str, asked_at: float) -> None:
+    def _count_pre_vote_granted(self, name: str, asked_at: float) -> None:
         local = self._local
-        self._support[name] = max(asked_at, self._support.get(name, -inf))
+        self._pre_vote_granted[name] = max(asked_at, self._pre_vote_granted.get(name, -inf))
         oldest = local.now - 2 * local.election_s
-        if local.is_quorum([name for name, at in self._support.items() if at >= oldest]):
+        if local.is_quorum([name for name, at in self._pre_vote_granted.items() if at >= oldest]):
             self._stand()
 
     def _stand(self) -> None:
@@ -144,7 +147,7 @@ class Election:
         self._votes.add(local.name)
         self._wait(local.election_s / 2)
         for name in local.other_voters:
-            local.send(name, Canvass(local.head, local.log.position))
+            local.send(name, RequestVote(local.head, local.log.position))
 
     def _vote(self, term: int, candidate: str) -> None:
         self._local.enter_term(term, voted_for=candidate)
@@ -152,7 +155,7 @@ class Election:
 
     def _stop_polling(self) -> None:
         self._polling_since = inf
-        self._support.clear()
+        self._pre_vote_granted.clear()
 
     def _wait(self, least_s: float) -> None:
         self.deadline = self._local.now + least_s * (1 + self._local.rng.random())

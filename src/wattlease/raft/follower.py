@@ -4,11 +4,11 @@ from msgspec.structs import replace
 
 from wattlease.raft.local import Local, Watermark
 from wattlease.raft.messages import Accepted, Append, Rejected
-from wattlease.raft.transfer import Transfer
+from wattlease.raft.transfer import SnapshotTransfer
 
 
 class Follower:
-    def __init__(self, local: Local, transfer: Transfer, leader: str) -> None:
+    def __init__(self, local: Local, transfer: SnapshotTransfer, leader: str) -> None:
         self._local, self._transfer, self._leader = local, transfer, leader
         self.term = local.term
         self._agreed = Watermark(local)

@@ -29,7 +29,7 @@ class Joining(Struct):
     round_index: int
 
 
-class Leader:
+class RaftLeader:
     def __init__(self, local: Local) -> None:
         self._local = local
         self._serial = 0

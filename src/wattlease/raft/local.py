@@ -7,10 +7,10 @@ from random import Random
 
 from msgspec.structs import replace
 
-from wattlease.raft.log import Log, size_bytes
+from wattlease.raft.log import RaftLog, size_bytes
 from wattlease.raft.messages import Head, Message
-from wattlease.raft.records import Standing, Stored, Write
-from wattlease.raft.rules import Limits, Rules, majority
+from wattlease.raft.records import HardState, Stored, Write
+from wattlease.raft.rules import RaftLimits, SafetyRules, majority
 
 
 class Local:
@@ -22,13 +22,13 @@ class Local:
         election_s: float,
         rng: Random,
         now: float,
-        rules: Rules,
-        limits: Limits,
+        rules: SafetyRules,
+        limits: RaftLimits,
     ) -> None:
         self.name, self.rng, self.now = name, rng, now
         self.heartbeat_s, self.election_s = heartbeat_s, election_s
         self.rules, self.limits = rules, limits
-        self.log = Log(stored)
+        self.log = RaftLog(stored)
         self.heard: dict[str, float] = {}
         self.written_id = 0
         self._issued_id = 0
@@ -36,22 +36,22 @@ class Local:
         self._unwritten_bytes = 0
         self._sends: list[tuple[str, Message]] = []
         self._held: dict[tuple[str, type], Message] = {}
-        self.promise(stored.standing)
+        self.promise(stored.hard_state)
 
-    def promise(self, standing: Standing) -> None:
-        self.standing = standing
-        self.term = standing.term
-        self.head = Head(standing.epoch, standing.term, standing.boots)
-        self._standing_id = self._issued_id + 1
+    def promise(self, hard_state: HardState) -> None:
+        self.hard_state = hard_state
+        self.term = hard_state.term
+        self.head = Head(hard_state.epoch, hard_state.term, hard_state.boots)
+        self._hard_state_id = self._issued_id + 1
 
     def enter_term(self, term: int, voted_for: str | None) -> None:
-        self.promise(replace(self.standing, term=term, voted_for=voted_for))
+        self.promise(replace(self.hard_state, term=term, voted_for=voted_for))
 
     def boot_of(self, name: str) -> int:
-        return self.standing.boots.get(name, 0)
+        return self.hard_state.boots.get(name, 0)
 
     def learn_boots(self, boots: dict[str, int]) -> None:
-        self.promise(replace(self.standing, boots=self.standing.boots | boots))
+        self.promise(replace(self.hard_state, boots=self.hard_state.boots | boots))
 
     def addressed(self, head: Head) -> bool:
         """Whether the sender knew of this boot. If not, it is replying to an earlier one."""
@@ -75,12 +75,12 @@ class Local:
     @property
     def saved(self) -> bool:
         """Whether the term, the vote and the crash vector are durable."""
-        return self.written_id >= self._standing_id
+        return self.written_id >= self._hard_state_id
 
     @property
     def barrier(self) -> int:
         """The id of the write that makes everything so far durable."""
-        return max(self._issued_id + self.log.changed, self._standing_id)
+        return max(self._issued_id + self.log.changed, self._hard_state_id)
 
     @property
     def disk_behind(self) -> bool:
@@ -109,7 +109,7 @@ class Local:
         self._unwritten.append((self._issued_id, size))
         self._unwritten_bytes += size
         commit_index = self.log.commit_index
-        return [Write(self._issued_id, self.standing, commit_index, snapshot, start, entries)]
+        return [Write(self._issued_id, self.hard_state, commit_index, snapshot, start, entries)]
 
     def written(self, write_id: int) -> None:
         if write_id > self._issued_id:

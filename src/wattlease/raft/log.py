@@ -13,7 +13,7 @@ def size_bytes(entry: Entry) -> int:
     return len(entry.data) + ENTRY_OVERHEAD_BYTES
 
 
-class Log:
+class RaftLog:
     def __init__(self, stored: Stored) -> None:
         self.reset(stored.snapshot)
         for entry in stored.entries:

@@ -10,7 +10,7 @@ Count = Annotated[int, Meta(ge=0)]
 
 
 class Head(Struct, frozen=True, array_like=True):
-    """The sender's standing when it made the message."""
+    """The sender's hard state when it made the message."""
 
     epoch: Count
     term: Annotated[int, Meta(ge=0, le=MAX_TERM)]
@@ -36,18 +36,18 @@ class Notice(_Message, tag="r.notice"):
     """Tells a sender that its epoch or term is over."""
 
 
-class Poll(_Message, tag="r.poll"):
+class PreVote(_Message, tag="r.poll"):
     """The pre-vote: would you vote for me in the next term?"""
 
     position: Position
     asked_at: float
 
 
-class Support(_Message, tag="r.support"):
+class PreVoteGranted(_Message, tag="r.support"):
     asked_at: float
 
 
-class Canvass(_Message, tag="r.canvass"):
+class RequestVote(_Message, tag="r.canvass"):
     position: Position
 
 
@@ -82,13 +82,13 @@ class Recover(_Message, tag="r.recover"):
     """A restarted member asks for term and log. Its new boot id is in the head."""
 
 
-class Answer(_Message, tag="r.answer"):
+class RecoveryResponse(_Message, tag="r.answer"):
     position: Position
     blank: bool
     """The sender knows that it lost its disk, so it vouches for nothing."""
 
 
-class Fetch(_Message, tag="r.fetch"):
+class FetchEntries(_Message, tag="r.fetch"):
     after_index: Count
 
 
@@ -111,16 +111,16 @@ class Chunk(_Message, tag="r.chunk"):
 
 Message = (
     Notice
-    | Poll
-    | Support
-    | Canvass
+    | PreVote
+    | PreVoteGranted
+    | RequestVote
     | Vote
     | Append
     | Accepted
     | Rejected
     | Recover
-    | Answer
-    | Fetch
+    | RecoveryResponse
+    | FetchEntries
     | Copy
     | FetchChunk
     | Chunk

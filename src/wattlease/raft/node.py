@@ -10,20 +10,20 @@ from wattlease.raft import messages
 from wattlease.raft.election import Election
 from wattlease.raft.errors import DivergedError, NotLeaderError
 from wattlease.raft.follower import Follower
-from wattlease.raft.leader import Leader
+from wattlease.raft.leader import RaftLeader
 from wattlease.raft.local import Local
 from wattlease.raft.messages import Head, Message
-from wattlease.raft.records import Entry, Member, Snapshot, Standing, Stored, Write
+from wattlease.raft.records import Entry, HardState, Member, Snapshot, Stored, Write
 from wattlease.raft.recovery import Recovery
-from wattlease.raft.rules import Limits, Rules
-from wattlease.raft.transfer import Transfer
+from wattlease.raft.rules import RaftLimits, SafetyRules
+from wattlease.raft.transfer import SnapshotTransfer
 
 Role = Literal["recovering", "follower", "candidate", "leader"]
 
 BOOT_RANDOM_BITS = 32
 STALL_HEARTBEATS = 2
 RESIGNED_ELECTIONS = 4
-DEFAULT_LIMITS = Limits()
+DEFAULT_LIMITS = RaftLimits()
 
 
 class Effects(Struct):
@@ -38,7 +38,7 @@ class Effects(Struct):
     """Confirmed, and valid once `committed` is applied."""
 
 
-class Node(Rules):
+class Node(SafetyRules):
     """Call `drain` after any other call, or after a batch of them.
 
     `rng` picks the boot id, so it must not repeat itself from one start to the next.
@@ -53,15 +53,15 @@ class Node(Rules):
         election_s: float,
         rng: Random,
         now: float,
-        limits: Limits = DEFAULT_LIMITS,
+        limits: RaftLimits = DEFAULT_LIMITS,
     ) -> None:
         self.name = name
         self._local = Local(name, stored, heartbeat_s, election_s, rng, now, self, limits)
         self._peers = [peer.name for peer in peers if peer.name != name]
         self._election = Election(self._local)
-        self._transfer = Transfer(self._local)
+        self._transfer = SnapshotTransfer(self._local)
         self._follower: Follower | None = None
-        self._leader: Leader | None = None
+        self._leader: RaftLeader | None = None
         self._recovery: Recovery | None = None
         self._drained_index = 0
         self._excused = (-inf, -inf)
@@ -207,7 +207,7 @@ class Node(Rules):
         self._drained_index = log.commit_index
         return Effects(writes, local.take_sends(), restore, committed, reads)
 
-    def _leading(self, now: float) -> Leader:
+    def _leading(self, now: float) -> RaftLeader:
         self._local.now = now
         if self._leader is None:
             raise NotLeaderError(self.leader)
@@ -254,17 +254,17 @@ class Node(Rules):
             self._follower = None
         if self._election.won:
             self._election.reset()
-            self._leader = Leader(local)
+            self._leader = RaftLeader(local)
 
     def _admit(self, sender: str, message: Message) -> bool:
         """Learn from a message's head. Returns whether its body is to be acted on."""
         local, head = self._local, message.head
-        if head.epoch > local.standing.epoch:
+        if head.epoch > local.hard_state.epoch:
             self._join_epoch(head.epoch)
-        if head.epoch < local.standing.epoch or not self._merge_boots(sender, head):
+        if head.epoch < local.hard_state.epoch or not self._merge_boots(sender, head):
             local.send(sender, messages.Notice(local.head))
             return False
-        if isinstance(message, messages.Poll | messages.Canvass) and (
+        if isinstance(message, messages.PreVote | messages.RequestVote) and (
             self._leader or self._election.loyal
         ):
             return False
@@ -278,7 +278,7 @@ class Node(Rules):
         local = self._local
         # The old crash vector goes too: it could outrank the founder's boot and depose it.
         boots = {self.name: local.boot_of(self.name)}
-        local.promise(Standing(epoch, local.term, self.name, boots))
+        local.promise(HardState(epoch, local.term, self.name, boots))
         local.log.reset(Snapshot())
         self._drained_index = 0
         self._transfer.cancel()
@@ -287,7 +287,7 @@ class Node(Rules):
     def _merge_boots(self, sender: str, head: Head) -> bool:
         """Void what restarted members said before. Returns whether the sender's boot is current."""
         local = self._local
-        if head.boots == local.standing.boots:
+        if head.boots == local.hard_state.boots:
             return True
         for name, boot in self.boots_told(sender, head.boots).items():
             known = local.boot_of(name)
@@ -309,8 +309,10 @@ class Node(Rules):
         match message:
             case messages.Recover():
                 blank = bool(self._recovery and self._recovery.blank)
-                local.send_when_saved(sender, messages.Answer(local.head, log.position, blank))
-            case messages.Fetch():
+                local.send_when_saved(
+                    sender, messages.RecoveryResponse(local.head, log.position, blank)
+                )
+            case messages.FetchEntries():
                 run = log.slice(message.after_index, local.limits.message_bytes)
                 local.send(sender, messages.Copy(local.head, log.position, run))
             case messages.FetchChunk():
@@ -320,7 +322,7 @@ class Node(Rules):
         match message:
             case messages.Append() if message.head.term == self.term:
                 self._election.follow(sender)
-            case messages.Answer() if self._local.addressed(message.head):
+            case messages.RecoveryResponse() if self._local.addressed(message.head):
                 recovery.on_answer(sender, message)
             case messages.Copy() if self._local.addressed(message.head):
                 recovery.on_copy(sender, message)
@@ -330,7 +332,7 @@ class Node(Rules):
     def _take_part(self, sender: str, message: Message) -> None:
         local, election = self._local, self._election
         if message.head.term < local.term:
-            if isinstance(message, messages.Append | messages.Poll | messages.Canvass):
+            if isinstance(message, messages.Append | messages.PreVote | messages.RequestVote):
                 local.send(sender, messages.Notice(local.head))
             return
         match message:
@@ -338,12 +340,12 @@ class Node(Rules):
                 self._follow(sender).on_append(message)
             case messages.Accepted() | messages.Rejected() if self._leader:
                 self._leader.on_reply(sender, message)
-            case messages.Poll():
-                election.on_poll(sender, message)
-            case messages.Support() if local.addressed(message.head):
-                election.on_support(sender, message)
-            case messages.Canvass():
-                election.on_canvass(sender, message)
+            case messages.PreVote():
+                election.on_pre_vote(sender, message)
+            case messages.PreVoteGranted() if local.addressed(message.head):
+                election.on_pre_vote_granted(sender, message)
+            case messages.RequestVote():
+                election.on_request_vote(sender, message)
             case messages.Vote() if local.addressed(message.head):
                 election.on_vote(sender)
             case messages.Chunk() if self._follower:

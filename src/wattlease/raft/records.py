@@ -35,7 +35,7 @@ class Snapshot(Struct, frozen=True, array_like=True):
     data: bytes = b""
 
 
-class Standing(Struct, frozen=True, array_like=True):
+class HardState(Struct, frozen=True, array_like=True):
     """What a member has promised, besides its log."""
 
     epoch: int = 0
@@ -50,7 +50,7 @@ class Write(Struct, frozen=True):
     """One atomic change to a disk. Writes become durable in the order of their ids."""
 
     id: int
-    standing: Standing
+    hard_state: HardState = field(name="standing")
     commit_index: int
     snapshot: Snapshot | None
     """Replaces the stored snapshot, and every entry up to its index."""
@@ -62,7 +62,7 @@ class Write(Struct, frozen=True):
 class Stored(Struct):
     """What a disk holds. `Stored()` is an empty disk."""
 
-    standing: Standing = field(default_factory=Standing)
+    hard_state: HardState = field(default_factory=HardState, name="standing")
     commit_index: int = 0
     """A lower bound, since a commit alone is not worth a write."""
     snapshot: Snapshot = field(default_factory=Snapshot)
@@ -90,7 +90,7 @@ class Stored(Struct):
             del self.entries[: max(write.snapshot.index + 1 - first, 0)]
             self.snapshot = write.snapshot
         self.entries += write.entries
-        self.standing, self.commit_index = write.standing, write.commit_index
+        self.hard_state, self.commit_index = write.hard_state, write.commit_index
 
     def copy(self) -> "Stored":
         return replace(self, entries=list(self.entries))
@@ -108,7 +108,7 @@ def check_members(members: tuple[Member, ...]) -> None:
 def genesis(members: tuple[Member, ...] | list[Member], snapshot: bytes) -> Stored:
     """The disk with which every member of a new cluster starts."""
     check_members(tuple(members))
-    return Stored(Standing(term=1), 1, Snapshot(1, 1, tuple(members), snapshot))
+    return Stored(HardState(term=1), 1, Snapshot(1, 1, tuple(members), snapshot))
 
 
 def refound(stored: Stored, founder: Member, snapshot: bytes, least_term: int) -> Stored:
@@ -116,10 +116,10 @@ def refound(stored: Stored, founder: Member, snapshot: bytes, least_term: int) -
 
     `least_term` must exceed every term of the old history, including those that `stored` missed.
     """
-    term = max(least_term, stored.standing.term + TERM_JUMP)
+    term = max(least_term, stored.hard_state.term + TERM_JUMP)
     if term > MAX_TERM - TERM_JUMP:
         raise ValueError(f"term {term} leaves no room below the highest, {MAX_TERM}")
     # The name breaks the tie if two members are refounded at once.
     epoch = term << 32 | crc32(founder.name.encode())
     index = stored.position[1] + 1
-    return Stored(Standing(epoch, term), index, Snapshot(index, term, (founder,), snapshot))
+    return Stored(HardState(epoch, term), index, Snapshot(index, term, (founder,), snapshot))

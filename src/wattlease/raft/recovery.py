@@ -5,18 +5,20 @@ from math import inf
 from msgspec.structs import replace
 
 from wattlease.raft.local import Local
-from wattlease.raft.messages import Answer, Copy, Fetch, Recover
+from wattlease.raft.messages import Copy, FetchEntries, Recover, RecoveryResponse
 from wattlease.raft.records import Position
-from wattlease.raft.transfer import Transfer
+from wattlease.raft.transfer import SnapshotTransfer
 
 ASK_HEARTBEATS = 2
 
 
 class Recovery:
-    def __init__(self, local: Local, transfer: Transfer, peers: list[str], blank: bool) -> None:
+    def __init__(
+        self, local: Local, transfer: SnapshotTransfer, peers: list[str], blank: bool
+    ) -> None:
         self._local, self._transfer, self._peers = local, transfer, peers
         self.blank = blank
-        self._answers: dict[str, Answer] = {}
+        self._answers: dict[str, RecoveryResponse] = {}
         self._copied = local.log.last_index
         self._fetching = False
         self._ask_at = local.now
@@ -50,7 +52,7 @@ class Recovery:
             del self._answers[source]
         self.resume()
 
-    def on_answer(self, sender: str, answer: Answer) -> None:
+    def on_answer(self, sender: str, answer: RecoveryResponse) -> None:
         # Any answer to this boot will do. The lowest can be reached while the log keeps growing.
         known = self._answers.get(sender)
         if known is None or known.blank or answer.position < known.position:
@@ -96,7 +98,7 @@ class Recovery:
         local, source = self._local, self._source()
         if source and not self._fetching and not local.disk_behind:
             self._fetching = True
-            local.send(source, Fetch(local.head, self._copied))
+            local.send(source, FetchEntries(local.head, self._copied))
         if source or not self._vouched():
             self._done_at = inf
         elif self._done_at == inf:

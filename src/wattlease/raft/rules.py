@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 
-class Limits(Struct, frozen=True):
+class RaftLimits(Struct, frozen=True):
     message_bytes: int = 256 << 10
     """Entries or snapshot in one message. A larger entry travels alone."""
     entry_bytes: int = 4 << 20
@@ -22,7 +22,7 @@ def majority(voters: int) -> int:
     return voters // 2 + 1
 
 
-class Rules:
+class SafetyRules:
     """One rule a method, so that a test can break it in a subclass of `Node`."""
 
     def must_recover(self) -> bool:

@@ -10,7 +10,7 @@ from wattlease.raft.messages import Chunk, FetchChunk
 RETRY_HEARTBEATS = 2
 
 
-class Transfer:
+class SnapshotTransfer:
     def __init__(self, local: Local) -> None:
         self._local = local
         self._source: tuple[str, int] | None = None

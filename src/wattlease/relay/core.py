@@ -39,7 +39,7 @@ MAX_REPLIES = 10_000
 NEVER = float("inf")
 
 
-class Relay:
+class RelayCore:
     def __init__(
         self,
         site: Site,

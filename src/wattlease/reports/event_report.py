@@ -15,7 +15,7 @@ import jinja2
 import msgspec
 import numpy as np
 
-from wattlease.ledger.figures import GAP_SPANS, Part, Series, Terms, measure
+from wattlease.ledger.figures import GAP_SPANS, Series, WindowPart, WindowTerms, measure
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.views import LIVE_STATES, EventView, JobCost, Sample, Target, Trace
 
@@ -30,7 +30,7 @@ SAMPLE_COLUMNS = (
 _FORMULA = re.compile(r"\s*[=+\-@\uff1d\uff0b\uff0d\uff20]|[\t\r\n]")
 
 
-class Report:
+class EventReport:
     def __init__(self, trace: Trace, source: str | None = None) -> None:
         """`source` names the meter, if the samples are not the cluster's own."""
         self.trace = trace
@@ -134,11 +134,11 @@ class Report:
         }
 
 
-PARTS: Mapping[str, Callable[[Report], str]] = {
-    "report.html": Report.page,
-    "figures.csv": Report.figures_csv,
-    "samples.csv": Report.samples_csv,
-    "jobs.csv": Report.jobs_csv,
+PARTS: Mapping[str, Callable[[EventReport], str]] = {
+    "report.html": EventReport.page,
+    "figures.csv": EventReport.figures_csv,
+    "samples.csv": EventReport.samples_csv,
+    "jobs.csv": EventReport.jobs_csv,
 }
 
 
@@ -165,12 +165,14 @@ def _targets(event: EventView) -> list[Target]:
     return [Target(event.due, event.end, event.target_mw - event.fallen_mw)]
 
 
-def _terms(event: EventView, targets: list[Target]) -> Terms:
-    return Terms(
+def _terms(event: EventView, targets: list[Target]) -> WindowTerms:
+    return WindowTerms(
         event.baseline_mw,
         event.target_mw,
         counted_from_mw=event.baseline_mw - event.fallen_mw,
-        parts=[Part.of(event.start, each.since, each.until, each.target_mw) for each in targets],
+        parts=[
+            WindowPart.of(event.start, each.since, each.until, each.target_mw) for each in targets
+        ],
         still_open=event.state in LIVE_STATES,
     )
 

@@ -12,7 +12,7 @@ import subprocess
 import time
 from pathlib import Path, PurePath
 
-from wattlease.job.attendance import POLL_S, Attendance
+from wattlease.job.attendance import POLL_S, GangMember
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
 from wattlease.model.tasks import Start
 from wattlease.runner import procfs
@@ -23,7 +23,7 @@ class ExitMode:
         self._rule = checked_rule(start.spec)
         self._signal = _signal_named(self._rule.signal) if self._rule.signal else None
         self._environment = environment
-        self._attendance = Attendance(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"})
+        self._member = GangMember(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"})
         self._first = self._rule.resume if start.shard is not None else start.spec.command
         self._ran_s = start.progress_s
 
@@ -31,11 +31,11 @@ class ExitMode:
         """Run the program, and again after each checkpoint, until it really ends."""
         program = self._start(self._first)
         while not (code := program.poll()):
-            wish = self._attendance.agree(extra=code is None)
-            if not wish.extra:
+            proposal = self._member.agree(extra=code is None)
+            if not proposal.extra:
                 return 0
             # Once one rank has finished, there is no whole gang to resume.
-            if not wish.save or self._attendance.on_any_rank(code is not None):
+            if not proposal.save or self._member.on_any_rank(code is not None):
                 self._sleep()
                 continue
             before = self._files()
@@ -44,9 +44,9 @@ class ExitMode:
             obeyed = self._signal is not None and code == 128 + self._signal and wrote
             if code and not obeyed:
                 break
-            if not self._attendance.on_any_rank(wrote):
+            if not self._member.on_any_rank(wrote):
                 return 0  # It ended without writing its files, so its work is done.
-            self._attendance.attend(self._attendance.agree(), self._copy_files, self._ran_s)
+            self._member.attend(self._member.agree(), self._copy_files, self._ran_s)
             program = self._start(self._rule.resume)
         return shell_code(code)
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from wattlease.job.mailbox import Mailbox, Status
+from wattlease.job.mailbox import Mailbox, RankStatus
 from wattlease.model.tasks import Start
 from wattlease.runner.settings import Account
 
@@ -32,7 +32,7 @@ class Launch(Struct, frozen=True):
     cgroup: str | None
 
 
-class Record(Struct, frozen=True):
+class InstanceRecord(Struct, frozen=True):
     """An instance that has not been stopped, and how to find its processes again."""
 
     format: int
@@ -67,15 +67,15 @@ class RankFolder(Mailbox):
     def sealed(self, number: int) -> Path:
         return self.private / f"checkpoint-{number}"
 
-    def read_status(self) -> Status:
+    def read_status(self) -> RankStatus:
         """The job owns this file, so it may be a link, a pipe or nonsense."""
         with suppress(OSError, ValueError, RecursionError):
             handle = os.open(self.status, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
             try:
-                return msgspec.json.decode(os.read(handle, MAX_STATUS_BYTES), type=Status)
+                return msgspec.json.decode(os.read(handle, MAX_STATUS_BYTES), type=RankStatus)
             finally:
                 os.close(handle)
-        return Status()
+        return RankStatus()
 
     def read_exit_code(self) -> int | None:
         try:

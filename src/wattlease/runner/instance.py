@@ -1,12 +1,12 @@
 """One launched rank: its record, its files and its processes."""
 
 from wattlease.model.ports import Rank
-from wattlease.runner.folders import KEEPER_LOST, RankFolder, Record
+from wattlease.runner.folders import KEEPER_LOST, InstanceRecord, RankFolder
 from wattlease.runner.groups import Group
 
 
 class Instance:
-    def __init__(self, record: Record, folder: RankFolder, group: Group) -> None:
+    def __init__(self, record: InstanceRecord, folder: RankFolder, group: Group) -> None:
         self.record = record
         self.folder = folder
         self.group = group

@@ -3,7 +3,7 @@
 The agent and the guard each open one on the same folder. All state is in files that change
 atomically, and no lock is taken, since the guard must act when the agent is frozen mid-call.
 
-    active/TOKEN        a `Record`, from launch until the last process is proved gone
+    active/TOKEN        a `InstanceRecord`, from launch until the last process is proved gone
     ranks/TOKEN-JOB/    a `RankFolder`; the newest few are kept for their logs and results
     trash/              being deleted in the background
 """
@@ -20,16 +20,16 @@ import msgspec
 
 from wattlease.job.mailbox import FOLDER_VARIABLE, Orders, replace_file
 from wattlease.model.jobs import StopReason
-from wattlease.model.ports import Rank, Snapshot
+from wattlease.model.ports import LocalCheckpoint, Rank
 from wattlease.model.tasks import Start
 from wattlease.runner import procfs
 from wattlease.runner.environment import gang_port
 from wattlease.runner.folders import (
     CANNOT_START,
     FORMAT,
+    InstanceRecord,
     Launch,
     RankFolder,
-    Record,
     flip,
     make_folder,
     seal,
@@ -91,7 +91,7 @@ class ProcessRunner:
             raise RuntimeError(f"instance {running.token} must be stopped before {start.token}")
         self.stop("crashed")  # Whatever a reboot ended.
         folder, spec = self._folder_of(start), start.spec
-        record = Record(FORMAT, self._boot, start.token, start.job, start.rank, spec.pause)
+        record = InstanceRecord(FORMAT, self._boot, start.token, start.job, start.rank, spec.pause)
         try:
             self._prepare(folder)
             folder.write_orders(Orders(acknowledged=start.number))
@@ -125,7 +125,7 @@ class ProcessRunner:
             self._discard_sealed(folder, but=number)
             folder.write_orders(replace(folder.read_orders(), save=number, hold=hold))
 
-    def snapshot(self, number: int) -> Snapshot | None:
+    def snapshot(self, number: int) -> LocalCheckpoint | None:
         instance = self._instance()
         if instance is None:
             return None
@@ -134,7 +134,7 @@ class ProcessRunner:
             return None
         if not folder.sealed(number).exists() and not self._take(folder, number):
             return None
-        return Snapshot(str(folder.sealed(number)), status.saved_progress_s)
+        return LocalCheckpoint(str(folder.sealed(number)), status.saved_progress_s)
 
     def release(self) -> None:
         if instance := self._instance():
@@ -173,7 +173,7 @@ class ProcessRunner:
         if not content:  # Only a power cut empties a record, and then no process is left.
             (self._active / str(max(tokens))).unlink(missing_ok=True)
             return self._instance()
-        record = msgspec.json.decode(content, type=Record)
+        record = msgspec.json.decode(content, type=InstanceRecord)
         if record.format != FORMAT:
             raise ValueError(f"{self._active} is in format {record.format}, not {FORMAT}")
         if self._known is None or self._known.record != record:
@@ -181,7 +181,7 @@ class ProcessRunner:
             self._known = Instance(record, folder, self._group(record, folder))
         return self._known
 
-    def _group(self, record: Record, folder: RankFolder) -> Group:
+    def _group(self, record: InstanceRecord, folder: RankFolder) -> Group:
         if record.boot != self._boot:
             return Family((0, 0), folder.folder)  # Pids and start times mean nothing now.
         if record.external is not None:
@@ -190,7 +190,7 @@ class ProcessRunner:
             return Cgroup(Path(record.cgroup))
         return Family(record.keeper, folder.folder)
 
-    def _folder_of(self, instance: Start | Record) -> RankFolder:
+    def _folder_of(self, instance: Start | InstanceRecord) -> RankFolder:
         return RankFolder(self._ranks / f"{instance.token}-{instance.job}")
 
     def _prepare(self, folder: RankFolder) -> None:
@@ -204,7 +204,7 @@ class ProcessRunner:
         folder.unpaused.touch()
         folder.wanted.touch()
 
-    def _spawn(self, start: Start, folder: RankFolder, record: Record) -> None:
+    def _spawn(self, start: Start, folder: RankFolder, record: InstanceRecord) -> None:
         if not start.spec.command:
             raise ValueError("it has no command")
         name = f"wattlease-{zlib.crc32(bytes(self._folder)):08x}-{start.token}"
@@ -232,7 +232,7 @@ class ProcessRunner:
             self._write(msgspec.structs.replace(record, cgroup=path, keeper=identity))
             go.write(b"1")
 
-    def _write(self, record: Record) -> None:
+    def _write(self, record: InstanceRecord) -> None:
         replace_file(self._active / str(record.token), msgspec.json.encode(record))
 
     def _take(self, folder: RankFolder, number: int) -> bool:

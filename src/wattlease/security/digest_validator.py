@@ -10,7 +10,7 @@ from wattlease.model.site import Site
 _READING = np.dtype(READING_FIELDS)
 
 
-class Remit:
+class DigestValidator:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._groups = {

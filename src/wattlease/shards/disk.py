@@ -33,7 +33,7 @@ class StoreFolderError(ValueError):
     """The folder cannot be this store's."""
 
 
-class Label(msgspec.Struct, frozen=True):
+class StoreLabel(msgspec.Struct, frozen=True):
     format: int
     cluster_id: str
 
@@ -48,7 +48,7 @@ class ShardDisk:
         make_private_folder(folder)
         self._lock = os.open(folder, os.O_RDONLY)
         try:
-            self._claim(Label(FORMAT, cluster_id))
+            self._claim(StoreLabel(FORMAT, cluster_id))
         except BaseException:
             os.close(self._lock)
             raise
@@ -138,7 +138,7 @@ class ShardDisk:
             self._log.rarely("disk_failed", error=str(error))
             raise
 
-    def _claim(self, label: Label) -> None:
+    def _claim(self, label: StoreLabel) -> None:
         """Another cluster's leader would have every copy here deleted as finished jobs'."""
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -148,7 +148,7 @@ class ShardDisk:
         if not path.exists():
             write_private(path, msgspec.json.encode(label))
         try:
-            found = msgspec.json.decode(path.read_bytes(), type=Label)
+            found = msgspec.json.decode(path.read_bytes(), type=StoreLabel)
         except ValueError as error:
             raise StoreFolderError(f"{path} is damaged: {error}") from error
         if found.format != FORMAT:

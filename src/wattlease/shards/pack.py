@@ -38,7 +38,7 @@ class Extent(Struct, frozen=True):
     payload: int
 
 
-class _Entry(Struct, frozen=True):
+class _FileEntry(Struct, frozen=True):
     head: bytes
     size: int = 0
     file: int = -1
@@ -76,14 +76,14 @@ def _head(kind: bytes, name: str, mode: int, size: int) -> bytes:
     return ENTRY.pack(kind, mode & 0o777, size, len(raw)) + raw
 
 
-def _walk(folder: int, owner: int, depth: int = 0) -> Iterator[_Entry]:
+def _walk(folder: int, owner: int, depth: int = 0) -> Iterator[_FileEntry]:
     """Sorted, so that a second pass gives the same bytes."""
     if depth > MAX_DEPTH:
         raise PackError(f"folders are nested more than {MAX_DEPTH} deep")
     for name in sorted(os.listdir(folder)):
         seen = os.lstat(name, dir_fd=folder)
         if stat.S_ISDIR(seen.st_mode):
-            yield _Entry(_head(FOLDER, name, seen.st_mode, 0))
+            yield _FileEntry(_head(FOLDER, name, seen.st_mode, 0))
             with _closing(os.open(name, _FOLDER_FLAGS, dir_fd=folder)) as child:
                 yield from _walk(child, owner, depth + 1)
             continue
@@ -95,8 +95,8 @@ def _walk(folder: int, owner: int, depth: int = 0) -> Iterator[_Entry]:
         with _closing(os.open(name, flags, dir_fd=folder)) as file:
             if not os.path.samestat(seen, os.fstat(file)):
                 raise PackError(f"{name!r} was replaced while it was packed")
-            yield _Entry(_head(FILE, name, seen.st_mode, seen.st_size), seen.st_size, file)
-    yield _Entry(_END)
+            yield _FileEntry(_head(FILE, name, seen.st_mode, seen.st_size), seen.st_size, file)
+    yield _FileEntry(_END)
 
 
 def measure(folder: int) -> Extent:

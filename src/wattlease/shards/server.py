@@ -8,7 +8,7 @@ import socket
 import threading
 from collections.abc import Callable, Iterator
 
-from wattlease.model.copies import Fetch, FromStore, ToStore
+from wattlease.model.copies import FetchShard, FromStore, ToStore
 from wattlease.model.jobs import ShardKey
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
@@ -17,21 +17,21 @@ from wattlease.shards.disk import Draft, ShardDisk
 from wattlease.shards.throttle import READ_SHARE, WRITE_SHARE, Throttle
 from wattlease.shards.wire import (
     Channel,
-    Digest,
     Get,
     Put,
     Ready,
     Receipt,
     Refused,
-    RefusedError,
+    ShardDigest,
+    StoreRefusedError,
     WireError,
 )
-from wattlease.store.core import Copy, Store
+from wattlease.store.core import Copy, StoreCore
 from wattlease.system import addresses
 from wattlease.system.logs import Log
 from wattlease.transport.gate import Gate
 
-PULSE_S = 1.0
+KEEPALIVE_S = 1.0
 RETRIES = 5
 
 _SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN)
@@ -40,7 +40,7 @@ _SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAG
 
 def _refuse(reason: str | None) -> None:
     if reason is not None:
-        raise RefusedError(reason)
+        raise StoreRefusedError(reason)
 
 
 class ShardServer:
@@ -64,13 +64,13 @@ class ShardServer:
         self._throttle = throttle
         self._log = Log(keys.name)
         self._lock = threading.Lock()
-        self._store = Store(disk, secrets.randbits(62), send, self._begin_fetch)
+        self._store = StoreCore(disk, secrets.randbits(62), send, self._begin_fetch)
         self._suspects: dict[Copy, int] = {}
         """Copies whose last read failed, and how many times they have been due another."""
         self._channels: set[Channel] = set()
         self._unproven: dict[Channel, None] = {}
         self._waiting: set[Channel] = set()
-        self._pulse_lock = threading.Lock()
+        self._keepalive_lock = threading.Lock()
         self._closed = threading.Event()
 
     def listen(self, listener: socket.socket | None = None) -> None:
@@ -81,7 +81,7 @@ class ShardServer:
             listener = socket.create_server((host, port), family=family, backlog=backlog)
         self._listener = listener
         threading.Thread(target=self._accept, daemon=True).start()
-        threading.Thread(target=self._pulse, daemon=True).start()
+        threading.Thread(target=self._keepalive, daemon=True).start()
 
     def close(self) -> None:
         self._closed.set()
@@ -151,12 +151,12 @@ class ShardServer:
         self._channels.discard(channel)
         channel.close()
 
-    def _pulse(self) -> None:
-        while not self._closed.wait(PULSE_S):
+    def _keepalive(self) -> None:
+        while not self._closed.wait(KEEPALIVE_S):
             for channel in self._waiting.copy():
-                with self._pulse_lock:
+                with self._keepalive_lock:
                     if channel in self._waiting:
-                        channel.pulse()
+                        channel.keepalive()
 
     @contextlib.contextmanager
     def _pulsing(self, channel: Channel) -> Iterator[None]:
@@ -165,7 +165,7 @@ class ShardServer:
         try:
             yield
         finally:
-            with self._pulse_lock:
+            with self._keepalive_lock:
                 self._waiting.discard(channel)
 
     def _serve(self, channel: Channel) -> None:
@@ -179,7 +179,7 @@ class ShardServer:
                     self._get(channel, request, restoring=hello.role == "agent")
                 else:
                     raise WireError(f"a {hello.role} may not send {type(request).__name__}")
-            except RefusedError as refusal:
+            except StoreRefusedError as refusal:
                 if refusal.reason == "stale":
                     self._log("stale_token", peer=channel.peer, request=request)
                 channel.send(Refused(refusal.reason))
@@ -194,22 +194,22 @@ class ShardServer:
 
     def _put(self, channel: Channel, put: Put) -> None:
         if min(put.key.job, put.key.number, put.key.rank) < 0:
-            raise RefusedError("the key has a negative number")
+            raise StoreRefusedError("the key has a negative number")
         with self._lock:
             _refuse(self._store.admit_write(put.key, put.token))
         if not self._disk.fits(put.size):
-            raise RefusedError("the disk is full")
+            raise StoreRefusedError("the disk is full")
         with contextlib.closing(Draft(self._disk)) as draft:
             channel.send(Ready())
             for chunk in channel.stream(put.size):
                 draft.write(chunk)
-            digest = channel.expect(Digest).digest
+            digest = channel.expect(ShardDigest).digest
             with self._pulsing(channel):
                 self._charge(draft.file, WRITE_SHARE, channel)
                 try:
                     draft.publish(put.key, digest)
                 except OSError as error:
-                    raise RefusedError(error.strerror or str(error)) from error
+                    raise StoreRefusedError(error.strerror or str(error)) from error
                 with self._lock:
                     _refuse(self._store.commit(put.key, put.token, digest))
         channel.send(Receipt(self._store.boot))
@@ -222,7 +222,7 @@ class ShardServer:
                 # Reading it settles whether the copy or the client is wrong.
                 with self._pulsing(channel), contextlib.suppress(OSError):
                     sum(map(len, self._read(file, get.key, get.digest)))
-                raise RefusedError("the copy has another size")
+                raise StoreRefusedError("the copy has another size")
             if restoring:
                 with self._pulsing(channel):
                     self._charge(file, READ_SHARE, channel)
@@ -236,7 +236,7 @@ class ShardServer:
             file = self._disk.open_copy(key, digest)
         except OSError as error:
             self._checked(key, digest, error)
-            raise RefusedError(f"its copy cannot be opened: {error.strerror}") from error
+            raise StoreRefusedError(f"its copy cannot be opened: {error.strerror}") from error
         try:
             yield file
         finally:
@@ -267,10 +267,10 @@ class ShardServer:
             self._log("copy_corrupt", key=key, error=why)
         self._store.checked(key, digest, intact=False)
 
-    def _begin_fetch(self, order: Fetch) -> None:
+    def _begin_fetch(self, order: FetchShard) -> None:
         threading.Thread(target=self._fetch, args=(order,), daemon=True).start()
 
-    def _fetch(self, order: Fetch) -> None:
+    def _fetch(self, order: FetchShard) -> None:
         durable = False
         try:
             sources = [source for source in order.sources if source in self._addresses]
@@ -281,7 +281,7 @@ class ShardServer:
             with self._lock:
                 self._store.fetched(order, durable)
 
-    def _fetch_from(self, source: str, order: Fetch) -> bool:
+    def _fetch_from(self, source: str, order: FetchShard) -> bool:
         try:
             channel = Channel.dial(self._addresses[source], self._keys, self._gate)
             with contextlib.closing(channel):

@@ -15,12 +15,12 @@ from wattlease.shards import pack
 from wattlease.shards.wire import (
     MAX_SHARD_BYTES,
     Channel,
-    Digest,
     Get,
     Put,
     Ready,
     Receipt,
-    RefusedError,
+    ShardDigest,
+    StoreRefusedError,
 )
 from wattlease.system.logs import Log
 from wattlease.transport.gate import Gate
@@ -90,7 +90,7 @@ class StoreTransfer:
             yield
         except OSError as error:
             self._failures.append(f"{store}: {error}")
-            if isinstance(error, RefusedError) and error.reason == "stale":
+            if isinstance(error, StoreRefusedError) and error.reason == "stale":
                 self.fenced = True
                 raise _GivenUpError("a newer instance of the job exists, or it ended") from error
 
@@ -152,14 +152,14 @@ class _Upload(StoreTransfer):
             self._send_each(chunk, channels)
             if not channels:
                 break
-        self._send_each(Digest(sent.digest()), channels)
+        self._send_each(ShardDigest(sent.digest()), channels)
         return sent.digest()
 
-    def _send_each(self, item: bytes | Digest, channels: list[Channel]) -> None:
+    def _send_each(self, item: bytes | ShardDigest, channels: list[Channel]) -> None:
         working = []
         for channel in channels:
             with self._trying(channel.peer):
-                if isinstance(item, Digest):
+                if isinstance(item, ShardDigest):
                     channel.send(item)
                 else:
                     channel.write(item)

@@ -41,19 +41,19 @@ _READ_AHEAD_BYTES = 4096
 _Size = Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
 
 
-class _Message(Struct, frozen=True, array_like=True, tag=True):
+class _StoreMessage(Struct, frozen=True, array_like=True, tag=True):
     pass
 
 
-class Put(_Message, frozen=True):
-    """Answered by `Ready`. Then come the bytes and `Digest`, answered by `Receipt`."""
+class Put(_StoreMessage, frozen=True):
+    """Answered by `Ready`. Then come the bytes and `ShardDigest`, answered by `Receipt`."""
 
     key: ShardKey
     token: int
     size: _Size
 
 
-class Get(_Message, frozen=True):
+class Get(_StoreMessage, frozen=True):
     """Answered by `Ready` and the bytes."""
 
     key: ShardKey
@@ -62,35 +62,35 @@ class Get(_Message, frozen=True):
     digest: bytes
 
 
-class Ready(_Message, frozen=True):
+class Ready(_StoreMessage, frozen=True):
     pass
 
 
-class Digest(_Message, frozen=True):
+class ShardDigest(_StoreMessage, frozen=True, tag="Digest"):
     digest: bytes
 
 
-class Receipt(_Message, frozen=True):
+class Receipt(_StoreMessage, frozen=True):
     boot: int
 
 
-class Refused(_Message, frozen=True):
+class Refused(_StoreMessage, frozen=True):
     reason: str
 
 
-class Wait(_Message, frozen=True):
+class Wait(_StoreMessage, frozen=True):
     """The store is still at work."""
 
 
-class Hello(Struct, frozen=True, array_like=True):
+class ChannelHello(Struct, frozen=True, array_like=True):
     role: Literal["agent", "store"]
     name: str
     generation: int
     nonce: bytes
 
 
-Message = Put | Get | Ready | Digest | Receipt | Refused | Wait
-_Expected = TypeVar("_Expected", bound=_Message)
+Message = Put | Get | Ready | ShardDigest | Receipt | Refused | Wait
+_Expected = TypeVar("_Expected", bound=_StoreMessage)
 _messages = msgspec.msgpack.Decoder[Message](Message)
 
 
@@ -98,14 +98,14 @@ class WireError(OSError):
     """The peer is not who it says, or broke the protocol."""
 
 
-class RefusedError(OSError):
+class StoreRefusedError(OSError):
     def __init__(self, reason: str) -> None:
         super().__init__(f"refused: {reason}")
         self.reason = reason
 
 
 class Channel:
-    """Every call may raise `OSError`. Only `pulse` and `abort` are for other threads."""
+    """Every call may raise `OSError`. Only `keepalive` and `abort` are for other threads."""
 
     def __init__(self, connection: socket.socket, keys: Keyring, gate: Gate | None) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -137,13 +137,13 @@ class Channel:
         self._patience_s = CLIENT_PATIENCE_S
         self.send(request)
 
-    def welcome(self) -> tuple[Hello, Message]:
+    def welcome(self) -> tuple[ChannelHello, Message]:
         """The store's half. The first signed message is what proves who the client is."""
         if self.read(len(VERSION)) != VERSION:
             raise WireError("the peer speaks another protocol or version")
         raw = self._frame()
         try:
-            hello = msgspec.msgpack.decode(raw, type=Hello)
+            hello = msgspec.msgpack.decode(raw, type=ChannelHello)
         except ValueError as error:
             raise WireError(f"garbled hello: {error}") from error
         pair = self._keys.pair(hello.role, hello.name, hello.generation)
@@ -160,7 +160,7 @@ class Channel:
         with self._busy:
             self.write(self._signed(message))
 
-    def pulse(self) -> None:
+    def keepalive(self) -> None:
         """Send `Wait` if that takes no waiting, and notice a client that has left."""
         if self._gate is not None and self._gate.send(self._keys.name, self.peer) is None:
             return
@@ -174,7 +174,7 @@ class Channel:
         while isinstance(message := self._message(), Wait):
             pass
         if isinstance(message, Refused):
-            raise RefusedError(message.reason)
+            raise StoreRefusedError(message.reason)
         if not isinstance(message, kind):
             raise WireError(f"expected {kind.__name__}, got {type(message).__name__}")
         return message

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import Literal, Protocol
 
-from wattlease.model.copies import Fence, Fetch, Fetched, FromStore, Sync, Synced, ToStore
+from wattlease.model.copies import Fence, Fetched, FetchShard, FromStore, Sync, Synced, ToStore
 from wattlease.model.jobs import ShardKey
 
 ENDED_KEPT = 100_000
@@ -30,7 +30,7 @@ class Disk(Protocol):
     def has_room(self) -> bool: ...
 
 
-class Store:
+class StoreCore:
     """Its host moves the bytes: it makes a copy durable first, and then calls `commit`."""
 
     def __init__(
@@ -38,7 +38,7 @@ class Store:
         disk: Disk,
         boot: int,
         send: Callable[[str, FromStore], None],
-        fetch: Callable[[Fetch], None],
+        fetch: Callable[[FetchShard], None],
     ) -> None:
         """`fetch` begins a copy from another store, which must end in a call of `fetched`."""
         self.boot = boot
@@ -97,13 +97,13 @@ class Store:
         else:
             self._order(controller, message)
 
-    def fetched(self, order: Fetch, durable: bool) -> None:
+    def fetched(self, order: FetchShard, durable: bool) -> None:
         controller = self._fetching.pop((order.key, order.digest))
         if durable:
             self._keep(order.key, order.digest)
         self._answer(controller, order)
 
-    def _order(self, controller: str, order: Fetch) -> None:
+    def _order(self, controller: str, order: FetchShard) -> None:
         copy = order.key, order.digest
         if copy in self._fetching:
             self._fetching[copy] = controller
@@ -113,7 +113,7 @@ class Store:
             self._fetching[copy] = controller
             self._fetch(order)
 
-    def _answer(self, controller: str, order: Fetch) -> None:
+    def _answer(self, controller: str, order: FetchShard) -> None:
         self._send(controller, Fetched(self.boot, order.key, self.holds(order.key, order.digest)))
 
     def _listed(self, key: ShardKey, digest: bytes) -> bool:

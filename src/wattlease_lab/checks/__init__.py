@@ -17,13 +17,13 @@ from wattlease_lab.checks import (
     targets,
     unpausable,
 )
-from wattlease_lab.checks.figures import Figures, measure
-from wattlease_lab.checks.findings import BREAKS, PROMISES, Finding, Terms
+from wattlease_lab.checks.figures import DrillFigures, measure
+from wattlease_lab.checks.findings import BREAKS, PROMISES, CheckTerms, Finding
 from wattlease_lab.record import (
+    DrillRecord,
     EventAnswer,
     InstanceStart,
     LeaseAudit,
-    Record,
     StatusRead,
 )
 
@@ -47,7 +47,7 @@ Verdict = Literal["kept", "broken", "not tested"]
 class Judgement(Struct):
     findings: list[Finding]
     promises: dict[int, Verdict]
-    figures: Figures | None
+    figures: DrillFigures | None
     """None if the record could not be read."""
 
     @property
@@ -55,7 +55,7 @@ class Judgement(Struct):
         return not self.findings
 
 
-def judge(record: Record, terms: Terms) -> Judgement:
+def judge(record: DrillRecord, terms: CheckTerms) -> Judgement:
     if findings := list(completeness.unusable(record)):
         return Judgement(findings, dict.fromkeys(PROMISES, "not tested"), None)
     findings = [finding for check in CHECKERS for finding in check(record, terms)]
@@ -69,7 +69,7 @@ def judge(record: Record, terms: Terms) -> Judgement:
     return Judgement(findings, verdicts, figures)
 
 
-def _tested(record: Record, figures: Figures) -> dict[int, bool]:
+def _tested(record: DrillRecord, figures: DrillFigures) -> dict[int, bool]:
     return {
         1: any(event.peak_mw is not None for event in figures.events),
         2: bool(record.lines(EventAnswer)),

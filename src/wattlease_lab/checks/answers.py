@@ -2,14 +2,14 @@
 
 from collections.abc import Iterator
 
-from wattlease_lab.checks.findings import Expected, Finding, Terms, offer_id
+from wattlease_lab.checks.findings import CheckTerms, Expected, Finding, offer_id
 from wattlease_lab.checks.windows import exchanges
-from wattlease_lab.record import EventAnswer, Record
+from wattlease_lab.record import DrillRecord, EventAnswer
 
 _RESULT = {"accept": "accepted", "refuse": "refused"}
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     answers = {event.sent.id: event.answer for event in exchanges(record.history)}
     for answer in answers.values():
         if answer.result == "refused" and not _states_offer(answer):

@@ -5,10 +5,10 @@ from itertools import product
 
 import numpy as np
 
-from wattlease_lab.checks.findings import Finding, Terms
+from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.checks.held import Held, held_by
 from wattlease_lab.checks.windows import exchanges
-from wattlease_lab.record import Meter, Record
+from wattlease_lab.record import DrillRecord, MeterTrace
 
 BASELINE_S = 10.0
 _STEPS = np.linspace(0, 1, 9).tolist()
@@ -18,7 +18,7 @@ def tolerance(servers: int) -> float:
     return 0.01 if servers < 1000 else 0.005
 
 
-def true_baselines_mw(record: Record) -> dict[str, float]:
+def true_baselines_mw(record: DrillRecord) -> dict[str, float]:
     """By event id. An event with no free sample before it is left out.
 
     Where the edges of an earlier event leave a range, this is its nearest to the stated one.
@@ -39,7 +39,9 @@ def true_baselines_mw(record: Record) -> dict[str, float]:
     return baselines
 
 
-def free_means_mw(meter: Meter, hall: int | None, at_s: float, held: list[Held]) -> Iterator[float]:
+def free_means_mw(
+    meter: MeterTrace, hall: int | None, at_s: float, held: list[Held]
+) -> Iterator[float]:
     """Over the last free seconds before a time, for each of many ways to place the edges."""
     from_s = _needed_from_s(at_s, held)
     held = [span for span in held if span.to_s[1] > from_s]
@@ -66,7 +68,7 @@ def _needed_from_s(at_s: float, held: list[Held]) -> float:
     return free_until_s - BASELINE_S - 1
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     true_mw = true_baselines_mw(record)
     for event in exchanges(record.history):
         name, stated_mw = event.sent.id, event.answer.baseline_mw

@@ -6,17 +6,17 @@ from math import inf
 import numpy as np
 
 from wattlease_lab.checks.baseline import free_means_mw, tolerance, true_baselines_mw
-from wattlease_lab.checks.findings import Terms
+from wattlease_lab.checks.findings import CheckTerms
 from wattlease_lab.checks.held import held_by
 from wattlease_lab.checks.windows import Exchange, exchanges
-from wattlease_lab.record import InstanceStop, Record
+from wattlease_lab.record import DrillRecord, InstanceStop
 
 _LAG_S = 2.0
 """The controller's last whole second of readings can end this long before the true time."""
 _WORK_NOISE = 0.0005
 
 
-def under(record: Record, terms: Terms) -> list[Exchange]:
+def under(record: DrillRecord, terms: CheckTerms) -> list[Exchange]:
     """The answered events, each with the fall of its load. None is counted within the tolerance."""
     events = exchanges(record.history)
     booked = [event for event in events if event.booked_drop and not terms.unregistered_load]
@@ -30,7 +30,7 @@ def under(record: Record, terms: Terms) -> list[Exchange]:
     return events
 
 
-def _load_at_start_mw(record: Record, event: Exchange, under_mw: float) -> float | None:
+def _load_at_start_mw(record: DrillRecord, event: Exchange, under_mw: float) -> float | None:
     """The most that it can have been, wherever shedding began. None unless surely `under_mw`."""
     sent, meter = event.sent, record.meter
     others = [
@@ -51,7 +51,7 @@ def _load_at_start_mw(record: Record, event: Exchange, under_mw: float) -> float
     return load_mw
 
 
-def _surely_unshed_until_s(record: Record, event: Exchange) -> float:
+def _surely_unshed_until_s(record: DrillRecord, event: Exchange) -> float:
     """Shedding may begin before the start, and lowers the meter just as a finished job does.
 
     But it costs work, switches servers off or moves jobs.

@@ -5,15 +5,15 @@ from math import ceil, inf
 
 import numpy as np
 
-from wattlease_lab.checks.findings import Finding, Terms, offer_id
+from wattlease_lab.checks.findings import CheckTerms, Finding, offer_id
 from wattlease_lab.record import (
     CopiesAudit,
+    DrillRecord,
     EventAnswer,
     EventSent,
-    Fault,
-    Meter,
+    FaultLine,
+    MeterTrace,
     ProcessExit,
-    Record,
     RequestFailed,
     StatusRead,
 )
@@ -24,7 +24,7 @@ _ELECTION_S = 5
 _SILENCING = ("leader", "follower", "controller", "network")
 
 
-def unusable(record: Record) -> Iterator[Finding]:
+def unusable(record: DrillRecord) -> Iterator[Finding]:
     """What keeps the other checkers from reading the record at all."""
     meter = record.meter
     if len(meter) < 2:
@@ -37,7 +37,7 @@ def unusable(record: Record) -> Iterator[Finding]:
         yield Finding("incomplete", "the meter has no column for an event's hall")
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     gaps = (
         *_meter_gaps(record.meter, terms),
         *_event_gaps(record, terms),
@@ -50,7 +50,7 @@ def check(record: Record, terms: Terms) -> Iterator[Finding]:
         )
 
 
-def _meter_gaps(meter: Meter, terms: Terms) -> Iterator[str]:
+def _meter_gaps(meter: MeterTrace, terms: CheckTerms) -> Iterator[str]:
     t_s = meter.between(0, terms.duration_s).t_s
     if len(t_s) + 1 < SAMPLES_PER_S * terms.duration_s:
         yield f"the meter has {len(t_s)} samples in {terms.duration_s:g} s, under 20 a second"
@@ -60,7 +60,7 @@ def _meter_gaps(meter: Meter, terms: Terms) -> Iterator[str]:
         yield f"the meter has no sample from {edges_s[widest]:.2f} to {edges_s[widest + 1]:.2f} s"
 
 
-def _event_gaps(record: Record, terms: Terms) -> Iterator[str]:
+def _event_gaps(record: DrillRecord, terms: CheckTerms) -> Iterator[str]:
     sent = {line.id for line in record.lines(EventSent)}
     answers = {line.id: line for line in record.lines(EventAnswer)}
     due = {event.id for event in terms.events}
@@ -73,7 +73,7 @@ def _event_gaps(record: Record, terms: Terms) -> Iterator[str]:
     yield from (f"{name} was never answered" for name in sorted(sent - answers.keys()))
 
 
-def _history_gaps(record: Record, terms: Terms) -> Iterator[str]:
+def _history_gaps(record: DrillRecord, terms: CheckTerms) -> Iterator[str]:
     if not record.history or not isinstance(record.history[-1], CopiesAudit):
         yield "the history does not end with the audit of copies"
     calm = _calm_seconds(record, terms)
@@ -82,10 +82,10 @@ def _history_gaps(record: Record, terms: Terms) -> Iterator[str]:
         yield f"only {reads} status reads were answered in {len(calm)} s with every controller up"
 
 
-def _calm_seconds(record: Record, terms: Terms) -> set[int]:
+def _calm_seconds(record: DrillRecord, terms: CheckTerms) -> set[int]:
     """The seconds in which no fault gives a read cause to fail."""
     calm = set(range(int(terms.duration_s)))
-    faults = [fault for fault in record.lines(Fault) if fault.target in _SILENCING]
+    faults = [fault for fault in record.lines(FaultLine) if fault.target in _SILENCING]
     for begin in (fault for fault in faults if fault.phase == "begin"):
         ends_s = (
             end.t_s

@@ -2,12 +2,12 @@
 
 from collections.abc import Iterator
 
-from wattlease_lab.checks.findings import Finding, Terms, offer_id
-from wattlease_lab.record import EventAnswer, Fault, Record
+from wattlease_lab.checks.findings import CheckTerms, Finding, offer_id
+from wattlease_lab.record import DrillRecord, EventAnswer, FaultLine
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
-    begun = [fault for fault in record.lines(Fault) if fault.phase == "begin"]
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
+    begun = [fault for fault in record.lines(FaultLine) if fault.phase == "begin"]
     if len(begun) < (due := terms.timed_faults + _due_on_acceptance(record, terms)):
         yield Finding("incomplete", f"only {len(begun)} of {due} faults began")
     for fault in begun:
@@ -15,7 +15,7 @@ def check(record: Record, terms: Terms) -> Iterator[Finding]:
             yield Finding("fault", f"the {fault.kind} at {fault.t_s:.2f} s hit no {fault.target}")
 
 
-def _due_on_acceptance(record: Record, terms: Terms) -> int:
+def _due_on_acceptance(record: DrillRecord, terms: CheckTerms) -> int:
     accepted = {
         answer.id
         for answer in record.lines(EventAnswer)

@@ -5,16 +5,16 @@ from msgspec import Struct
 
 from wattlease_lab.checks import booked, targets
 from wattlease_lab.checks.baseline import true_baselines_mw
-from wattlease_lab.checks.findings import Terms
+from wattlease_lab.checks.findings import CheckTerms
 from wattlease_lab.checks.ramp import steepest_rise
 from wattlease_lab.checks.windows import Exchange
 from wattlease_lab.record import (
     CheckpointAck,
     CopiesAudit,
+    DrillRecord,
     InstanceStop,
     LeaseAudit,
-    Meter,
-    Record,
+    MeterTrace,
     StatusRead,
 )
 
@@ -38,7 +38,7 @@ class EventFigures(Struct):
     """How far below `target_mw` a booked drop was owed."""
 
 
-class Figures(Struct):
+class DrillFigures(Struct):
     events: list[EventFigures]
     ramp_mw_per_s: float
     standby_loss: float | None
@@ -52,11 +52,11 @@ class Figures(Struct):
     """The most that were ever checked at once for their safe cap."""
 
 
-def measure(record: Record, terms: Terms) -> Figures:
+def measure(record: DrillRecord, terms: CheckTerms) -> DrillFigures:
     true_mw = true_baselines_mw(record)
     reads_s = [read.t_s - read.sent_s for read in record.lines(StatusRead)]
     stops = [str(stop.why) for stop in record.lines(InstanceStop)]
-    return Figures(
+    return DrillFigures(
         events=[
             _of_event(record.meter, event, true_mw.get(event.sent.id))
             for event in booked.under(record, terms)
@@ -73,7 +73,7 @@ def measure(record: Record, terms: Terms) -> Figures:
     )
 
 
-def _of_event(meter: Meter, event: Exchange, true_baseline_mw: float | None) -> EventFigures:
+def _of_event(meter: MeterTrace, event: Exchange, true_baseline_mw: float | None) -> EventFigures:
     answer = event.answer
     figures = EventFigures(
         id=answer.id,
@@ -95,6 +95,6 @@ def _of_event(meter: Meter, event: Exchange, true_baseline_mw: float | None) -> 
     return figures
 
 
-def _work_lost(window: Meter) -> float:
+def _work_lost(window: MeterTrace) -> float:
     full = float(window.column("work_full").sum())
     return 1 - float(window.column("work_rate").sum()) / full if full else 0.0

@@ -63,7 +63,7 @@ class Expected(Struct, frozen=True):
     """How many begin when it, or its offer, is accepted."""
 
 
-class Terms(Struct, frozen=True):
+class CheckTerms(Struct, frozen=True):
     duration_s: float
     servers: int
     ramp_mw_per_s: float

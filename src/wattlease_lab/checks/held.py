@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease_lab.checks.windows import Exchange
-from wattlease_lab.record import RECOVERED_SHARE, Fault, Floats, Meter, Record
+from wattlease_lab.record import RECOVERED_SHARE, DrillRecord, FaultLine, Floats, MeterTrace
 
 _DESCENT_S = 3.0
 _HALF_DESCENT_S = 0.5
@@ -28,7 +28,7 @@ class Held(NamedTuple):
     to_s: tuple[float, float]
 
 
-def held_by(record: Record, event: Exchange) -> Held:
+def held_by(record: DrillRecord, event: Exchange) -> Held:
     meter = record.meter
     last_s, hall = float(meter.t_s[-1]), event.sent.hall
     lived = meter.between(event.sent.t_s, event.end_s)
@@ -48,12 +48,12 @@ def held_by(record: Record, event: Exchange) -> Held:
     return Held(_shedding_began_s(lived, event, half_w), (earliest_s, latest_s))
 
 
-def _all_on_s(record: Record, event: Exchange) -> float:
+def _all_on_s(record: DrillRecord, event: Exchange) -> float:
     """When the servers that it switched off are on again. Empty ones cost no work meanwhile."""
     since = record.meter.between(event.sent.t_s, inf)
     crashed: Counter[str] = Counter()
     unpowered = np.zeros(len(since))
-    for fault in record.lines(Fault):
+    for fault in record.lines(FaultLine):
         if fault.kind == "crash":
             (crashed.update if fault.phase == "begin" else crashed.subtract)(fault.names)
             unpowered[since.t_s >= fault.t_s] = len(+crashed)
@@ -62,7 +62,7 @@ def _all_on_s(record: Record, event: Exchange) -> float:
     return float(since.t_s[back].min(initial=inf))
 
 
-def _shedding_began_s(lived: Meter, event: Exchange, half_w: float) -> tuple[float, float]:
+def _shedding_began_s(lived: MeterTrace, event: Exchange, half_w: float) -> tuple[float, float]:
     """Shortly before power last passed half way down, or any time from the event's start."""
     sent_s, before_due = event.sent.t_s, lived.between(-inf, event.due_s)
     high = np.flatnonzero(before_due.power_w(event.sent.hall) >= half_w)
@@ -72,7 +72,11 @@ def _shedding_began_s(lived: Meter, event: Exchange, half_w: float) -> tuple[flo
 
 
 def _plateau_s(
-    meter: Meter, from_s: float, column: Callable[[Meter], Floats], above: float, rise: float
+    meter: MeterTrace,
+    from_s: float,
+    column: Callable[[MeterTrace], Floats],
+    above: float,
+    rise: float,
 ) -> float:
     """The first second at which a column is high enough, and rises no further for a while."""
 

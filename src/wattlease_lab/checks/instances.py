@@ -3,11 +3,18 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from wattlease_lab.checks.findings import Finding, Terms
-from wattlease_lab.record import CheckpointAck, Fault, InstanceStart, InstanceStop, Line, Record
+from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.record import (
+    CheckpointAck,
+    DrillRecord,
+    FaultLine,
+    InstanceStart,
+    InstanceStop,
+    Line,
+)
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     running: defaultdict[str | int, set[int]] = defaultdict(set)
     newest: dict[str | int, int] = {}
     done, launches = _Done(), _Launches()
@@ -44,10 +51,10 @@ class _Done:
             # A fault is written just before it strikes, so a job can finish in between.
             if line.why == "done" and self._crashing.isdisjoint(line.servers):
                 self.jobs.add(line.job)
-        elif isinstance(line, Fault) and (line.kind, line.phase) == ("crash", "begin"):
+        elif isinstance(line, FaultLine) and (line.kind, line.phase) == ("crash", "begin"):
             self._crashing.update(line.names)
             self.jobs -= {self._last_on.get(name) for name in line.names}
-        elif isinstance(line, Fault) and line.kind == "crash":
+        elif isinstance(line, FaultLine) and line.kind == "crash":
             self._crashing.difference_update(line.names)
 
 
@@ -73,7 +80,7 @@ class _Launches:
         )
 
     def see(self, line: Line) -> None:
-        if isinstance(line, Fault) and (line.kind, line.phase) == ("crash", "begin"):
+        if isinstance(line, FaultLine) and (line.kind, line.phase) == ("crash", "begin"):
             self._crash_s = line.t_s
         elif isinstance(line, InstanceStart) and line.t_s > 0:  # Jobs listed at 0 were whole.
             self._open[line.job] = line

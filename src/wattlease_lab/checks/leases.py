@@ -2,11 +2,11 @@
 
 from collections.abc import Iterator
 
-from wattlease_lab.checks.findings import Finding, Terms
-from wattlease_lab.record import LeaseAudit, Record
+from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.record import DrillRecord, LeaseAudit
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     for audit in record.lines(LeaseAudit):
         if audit.over:
             yield Finding(

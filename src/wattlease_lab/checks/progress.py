@@ -2,18 +2,24 @@
 
 from collections.abc import Iterator
 
-from wattlease_lab.checks.findings import Finding, Terms
-from wattlease_lab.record import CheckpointAck, CopiesAudit, InstanceStart, InstanceStop, Record
+from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.record import (
+    CheckpointAck,
+    CopiesAudit,
+    DrillRecord,
+    InstanceStart,
+    InstanceStop,
+)
 
 ROUNDING_S = 1e-3
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     yield from _check_progress(record)
     yield from _check_copies(record)
 
 
-def _check_progress(record: Record) -> Iterator[Finding]:
+def _check_progress(record: DrillRecord) -> Iterator[Finding]:
     floors: dict[str | int, tuple[float, str]] = {}
     for line in record.history:
         if not isinstance(line, InstanceStart | InstanceStop | CheckpointAck):
@@ -31,7 +37,7 @@ def _check_progress(record: Record) -> Iterator[Finding]:
             floors[line.job] = (line.progress_s, f"the instance that was {line.why}")
 
 
-def _check_copies(record: Record) -> Iterator[Finding]:
+def _check_copies(record: DrillRecord) -> Iterator[Finding]:
     for ack in record.lines(CheckpointAck):
         if len(set(ack.stores)) < 2:
             yield Finding(

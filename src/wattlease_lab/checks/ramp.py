@@ -4,19 +4,19 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from wattlease_lab.checks.findings import Finding, Terms
-from wattlease_lab.record import Fault, Floats, Record
+from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.record import DrillRecord, FaultLine, Floats
 
 POWER_BACK_S = 2.0
 _SPAN_S = 1 + 1e-9
 """One second, however its ends were rounded."""
 
 
-def steepest_rise(record: Record) -> tuple[float, float]:
+def steepest_rise(record: DrillRecord) -> tuple[float, float]:
     """The rise in MW, and the time at which it topped out."""
     t_s = record.meter.t_s
     rise_w = _rises_w(t_s, record.meter.power_w())
-    for fault in record.lines(Fault):
+    for fault in record.lines(FaultLine):
         if fault.kind == "crash" and fault.phase == "end":
             rise_w[(t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)] = 0
     top = int(rise_w.argmax())
@@ -33,7 +33,7 @@ def _rises_w(t_s: Floats, power_w: Floats) -> Floats:
     return rise_w
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     rise_mw, at_s = steepest_rise(record)
     if rise_mw > terms.ramp_mw_per_s:
         yield Finding(

@@ -3,11 +3,11 @@
 from collections.abc import Iterator
 from math import inf
 
-from wattlease_lab.checks.findings import Finding, Terms
-from wattlease_lab.record import EventAnswer, EventSent, Record, StatusRead
+from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, StatusRead
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     known_s = _first_known_s(record)
     possible_s = {sent.id: sent.t_s for sent in record.lines(EventSent)}
     possible_s |= {line.id: inf for line in record.lines(EventAnswer) if line.result == "refused"}
@@ -29,7 +29,7 @@ def check(record: Record, terms: Terms) -> Iterator[Finding]:
                 )
 
 
-def _first_known_s(record: Record) -> dict[str, float]:
+def _first_known_s(record: DrillRecord) -> dict[str, float]:
     """When any client first learned of each acceptance, from its answer or from a read."""
     known_s: dict[str, float] = {}
     for line in record.history:

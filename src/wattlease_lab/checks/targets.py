@@ -4,19 +4,19 @@ from collections.abc import Iterator
 from math import inf, isclose
 
 from wattlease_lab.checks import booked
-from wattlease_lab.checks.findings import Finding, Terms
+from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.checks.windows import Exchange
-from wattlease_lab.record import Meter, Record
+from wattlease_lab.record import DrillRecord, MeterTrace
 
 ALLOWED_FACTOR = 1.03
 
 
-def window(meter: Meter, event: Exchange) -> Meter:
+def window(meter: MeterTrace, event: Exchange) -> MeterTrace:
     """Empty if the event was cancelled, or the run ended, before it was due."""
     return meter.between(event.due_s, event.end_s)
 
 
-def time_to_target_s(meter: Meter, event: Exchange) -> float | None:
+def time_to_target_s(meter: MeterTrace, event: Exchange) -> float | None:
     """None if power was still over the limit as the window ended."""
     lived = meter.between(event.sent.start_s, event.end_s)
     over = lived.power_w(event.sent.hall) > event.owed_mw * 1e6 * ALLOWED_FACTOR
@@ -24,21 +24,21 @@ def time_to_target_s(meter: Meter, event: Exchange) -> float | None:
     return float(stayed_s[0]) - event.sent.start_s if len(stayed_s) else None
 
 
-def mean_mw(meter: Meter, event: Exchange) -> float:
+def mean_mw(meter: MeterTrace, event: Exchange) -> float:
     return float(window(meter, event).power_w(event.sent.hall).mean()) / 1e6
 
 
-def peak_mw(meter: Meter, event: Exchange) -> float:
+def peak_mw(meter: MeterTrace, event: Exchange) -> float:
     return float(window(meter, event).power_w(event.sent.hall).max()) / 1e6
 
 
-def delivery(meter: Meter, event: Exchange) -> float | None:
+def delivery(meter: MeterTrace, event: Exchange) -> float | None:
     """None for a limit at or above the baseline, which asks for no drop."""
     drop_mw = event.answer.baseline_mw - event.target_mw
     return 1 + (event.owed_mw - mean_mw(meter, event)) / drop_mw if drop_mw > 0 else None
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     # Each event is held to its own target, so where windows overlap the lowest one rules.
     for event in booked.under(record, terms):
         if event.accepted:
@@ -57,7 +57,7 @@ def _check_stated_target(event: Exchange) -> Iterator[Finding]:
         )
 
 
-def _check_window(meter: Meter, event: Exchange) -> Iterator[Finding]:
+def _check_window(meter: MeterTrace, event: Exchange) -> Iterator[Finding]:
     name, taken_s = event.sent.id, time_to_target_s(meter, event)
     target = f"{event.owed_mw:.6g} MW"
     if event.fallen_mw:

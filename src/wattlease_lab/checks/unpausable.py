@@ -5,17 +5,17 @@ from math import inf
 
 import numpy as np
 
-from wattlease_lab.checks.findings import Finding, Terms
-from wattlease_lab.record import Fault, InstanceStart, InstanceStop, Record
+from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.record import DrillRecord, FaultLine, InstanceStart, InstanceStop
 
 
-def check(record: Record, terms: Terms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     paused = np.flatnonzero(record.meter.column("paused_unpausable") > 0)
     if len(paused):
         at_s = record.meter.t_s[paused[0]]
         yield Finding("unpausable", f"an unpausable job was paused at {at_s:.2f} s")
     unpausable = {line.job for line in record.lines(InstanceStart) if not line.pausable}
-    crashes = (fault.t_s for fault in record.lines(Fault) if fault.kind == "crash")
+    crashes = (fault.t_s for fault in record.lines(FaultLine) if fault.kind == "crash")
     first_crash_s = min(crashes, default=inf)
     for stop in record.lines(InstanceStop):
         # What is left of a gang has to be stopped once one of its servers has crashed.

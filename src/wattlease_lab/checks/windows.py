@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from math import inf
 
-from wattlease_lab.record import EventAnswer, EventCancelled, EventSent, Line
+from wattlease_lab.record import EventAnswer, EventCancelSent, EventSent, Line
 
 
 @dataclass(frozen=True)
@@ -49,7 +49,7 @@ class Exchange:
 def exchanges(history: list[Line]) -> list[Exchange]:
     """The events that were answered, in the order in which they were sent."""
     answers = {line.id: line for line in reversed(history) if isinstance(line, EventAnswer)}
-    cancels = {line.id: line.t_s for line in reversed(history) if isinstance(line, EventCancelled)}
+    cancels = {line.id: line.t_s for line in reversed(history) if isinstance(line, EventCancelSent)}
     return [
         Exchange(sent, answers[sent.id], cancels.get(sent.id, inf))
         for sent in history

@@ -12,9 +12,9 @@ from wattlease_lab.backends.local.cluster import LocalCluster
 from wattlease_lab.backends.local.plant_orders import Reading
 from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.cli.up import BROWSER_WARNING, page_address
-from wattlease_lab.driver.history import Witness
+from wattlease_lab.driver.history import HistoryRecorder
 from wattlease_lab.driver.readers import Readers
-from wattlease_lab.record import EventAnswer, EventSent, Fault, Line
+from wattlease_lab.record import EventAnswer, EventSent, FaultLine, Line
 from wattlease_lab.scenario.schema import Scenario
 
 _ROWS = 10
@@ -44,24 +44,26 @@ class DemoView:
     def __exit__(self, *_: object) -> None:
         self._live.stop()
 
-    def look(self, cluster: LocalCluster, readers: Readers, witness: Witness | None) -> None:
+    def look(
+        self, cluster: LocalCluster, readers: Readers, recorder: HistoryRecorder | None
+    ) -> None:
         if not self._introduced:
             self._introduce(cluster)
         reading = cluster.reading
         if reading is None:
             return
-        if witness is None:
+        if recorder is None:
             waiting = f"Ramping up from the safe caps: {reading.site_w / 1e3:.0f} kW"
             self._live.update(waiting, refresh=True)
             return
-        for line in witness.lines[self._lines_told :]:
+        for line in recorder.lines[self._lines_told :]:
             if story := _story(line):
                 self._console.print(f"{line.t_s:5.1f} s  {story}")
-        self._lines_told = len(witness.lines)
+        self._lines_told = len(recorder.lines)
         # The newest reading may still be one from the warm-up.
-        if reading.t_s <= witness.now_s():
+        if reading.t_s <= recorder.now_s():
             self._readings.append(reading)
-            self._show(_windows(witness.lines), readers.leader)
+            self._show(_windows(recorder.lines), readers.leader)
 
     def _introduce(self, cluster: LocalCluster) -> None:
         self._introduced = True
@@ -122,8 +124,8 @@ def _story(line: Line) -> str | None:
             return f"accepted, with a target of {target_mw * 1e3:.0f} kW"
         case EventAnswer(feasible_mw=float(feasible_mw)):
             return f"refused, with {feasible_mw * 1e3:.0f} kW on offer: {line.reason}"
-        case Fault(phase="begin"):
+        case FaultLine(phase="begin"):
             return f"fault: {line.kind} {line.target} ({', '.join(line.names)})"
-        case Fault():
+        case FaultLine():
             return f"back: {', '.join(line.names)}"
     return None

@@ -8,7 +8,7 @@ from rich.console import RenderableType
 from wattlease.cli.terminal import facts, stack, styled, table
 from wattlease_lab.backends.local.run import Result
 from wattlease_lab.backends.local.usage import Usage
-from wattlease_lab.checks.figures import EventFigures, Figures
+from wattlease_lab.checks.figures import DrillFigures, EventFigures
 from wattlease_lab.checks.findings import PROMISES
 
 FINDINGS_PER_RULE = 5
@@ -52,7 +52,7 @@ def _event(event: EventFigures) -> RenderableType:
     )
 
 
-def _site(result: Result, figures: Figures) -> RenderableType:
+def _site(result: Result, figures: DrillFigures) -> RenderableType:
     slowest = _shown(
         figures.status_read_p99_s and figures.status_read_p99_s * 1e3, ", p99 {:.0f} ms"
     )

@@ -24,7 +24,7 @@ from wattlease.cli.terminal import (
 if TYPE_CHECKING:
     from rich.console import RenderableType
 
-    from wattlease_lab.backends.simulated.plan import Plan
+    from wattlease_lab.backends.simulated.plan import SimPlan
     from wattlease_lab.backends.simulated.run import Outcome
     from wattlease_lab.backends.simulated.sweep import Totals
     from wattlease_lab.checks.figures import EventFigures
@@ -84,7 +84,7 @@ def command(
     raise typer.Exit(Exit.OK if passed else Exit.FAILED)
 
 
-def _stored(path: Path) -> "tuple[Callable[[int], Plan], int]":
+def _stored(path: Path) -> "tuple[Callable[[int], SimPlan], int]":
     from wattlease_lab.backends.simulated.plan import load_plan, reseeded
     from wattlease_lab.scenario.schema import ScenarioError
 
@@ -97,9 +97,9 @@ def _stored(path: Path) -> "tuple[Callable[[int], Plan], int]":
 
 def _source(
     month: bool, path: Path | None, without: list[str]
-) -> "tuple[Callable[[int], Plan], int]":
+) -> "tuple[Callable[[int], SimPlan], int]":
     from wattlease_lab.backends.simulated.draw import draw_month, draw_plan
-    from wattlease_lab.backends.simulated.plan import Plan, reseeded
+    from wattlease_lab.backends.simulated.plan import SimPlan, reseeded
     from wattlease_lab.backends.simulated.variations import VARIATIONS
     from wattlease_lab.cli.drill import read_scenario
 
@@ -109,10 +109,10 @@ def _source(
     if path is None:
         return draw_month if month else partial(draw_plan, without=without), 1
     scenario = read_scenario(path)
-    return partial(reseeded, Plan(scenario)), scenario.seed
+    return partial(reseeded, SimPlan(scenario)), scenario.seed
 
 
-def _run_one(plan: "Plan", out: Path | None, trace: bool, output: Format) -> bool:
+def _run_one(plan: "SimPlan", out: Path | None, trace: bool, output: Format) -> bool:
     import msgspec
 
     from wattlease_lab.backends.simulated.run import Run
@@ -132,7 +132,7 @@ def _run_one(plan: "Plan", out: Path | None, trace: bool, output: Format) -> boo
     return not outcome.violations
 
 
-def _run_many(draw: "Callable[[int], Plan]", seeds: range, jobs: int, output: Format) -> bool:
+def _run_many(draw: "Callable[[int], SimPlan]", seeds: range, jobs: int, output: Format) -> bool:
     from wattlease_lab.backends.simulated.sweep import Totals, sweep
 
     totals = Totals()

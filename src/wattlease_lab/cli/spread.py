@@ -48,14 +48,14 @@ def prepare(
 
     from wattlease_lab.backends.local.blueprint import default_agents_per_process
     from wattlease_lab.backends.multihost import prepared
-    from wattlease_lab.backends.multihost.layout import Layout, read_toml
+    from wattlease_lab.backends.multihost.layout import MachineLayout, read_toml
 
     scenario = read_scenario(scenario_file)
     if seed is not None:
         scenario = replace(scenario, seed=seed)
     packing = agents_per_process or default_agents_per_process(scenario.servers)
     with _explained():
-        prepared.prepare(scenario, read_toml(machines_file, Layout), packing, out)
+        prepared.prepare(scenario, read_toml(machines_file, MachineLayout), packing, out)
 
 
 @app.command()

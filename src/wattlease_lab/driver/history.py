@@ -7,7 +7,7 @@ from wattlease.system import clock
 from wattlease_lab.record import Line
 
 
-class Witness:
+class HistoryRecorder:
     def __init__(self, zero: float) -> None:
         self._zero = zero
         self._calendar_zero = datetime.now(UTC) - timedelta(seconds=self.now_s())

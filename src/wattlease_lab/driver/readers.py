@@ -12,7 +12,7 @@ from wattlease.model.site import Site
 from wattlease.model.views import Status
 from wattlease.security.profile import Profile
 from wattlease.system import clock
-from wattlease_lab.driver.history import Witness
+from wattlease_lab.driver.history import HistoryRecorder
 from wattlease_lab.driver.pipe import ClusterError
 from wattlease_lab.record import StatusRead
 
@@ -37,7 +37,7 @@ class Readers:
         self._steady_limit_s = START_S + 3 * _ramp_up_s(site)
         self._reads: set[asyncio.Task[None]] = set()
         self._answered = asyncio.Event()
-        self.witness: Witness | None = None
+        self.recorder: HistoryRecorder | None = None
         """Reads are written down once this is set."""
         self.status: Status | None = None
         self.status_at = float("-inf")
@@ -94,15 +94,15 @@ class Readers:
         read.add_done_callback(self._reads.discard)
 
     async def _read(self, controller: str) -> None:
-        witness = self.witness
-        sent_s = witness.now_s() if witness else 0.0
+        recorder = self.recorder
+        sent_s = recorder.now_s() if recorder else 0.0
         try:
             status = await self._clients[controller].status()
         except ApiError as error:
             self.last_error = f"{controller}: {error.message}"
             return
-        if witness:
-            witness.write(StatusRead(witness.now_s(), sent_s, status.accepted_ids, controller))
+        if recorder:
+            recorder.write(StatusRead(recorder.now_s(), sent_s, status.accepted_ids, controller))
             self.terms.add(status.term)
         if self.status is None or status.term >= self.status.term:
             self.status, self.status_at = status, clock.now()

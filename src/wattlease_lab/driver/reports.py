@@ -12,13 +12,13 @@ from wattlease.client.asynchronous import AsyncClient
 from wattlease.ledger.overlaps import Claimant, shared
 from wattlease.model.api import MAX_PAGE, EventRequest
 from wattlease.model.views import EventState, EventView, Sample, Trace, Verdict
-from wattlease.reports.event_report import PARTS, Report
+from wattlease.reports.event_report import PARTS, EventReport
 from wattlease.security.profile import Profile
 from wattlease_lab.checks import booked, targets
 from wattlease_lab.checks.baseline import BASELINE_S
-from wattlease_lab.checks.findings import Terms
+from wattlease_lab.checks.findings import CheckTerms
 from wattlease_lab.checks.windows import Exchange
-from wattlease_lab.record import Floats, Meter, Record
+from wattlease_lab.record import DrillRecord, Floats, MeterTrace
 
 FOLDER = "reports"
 OWN_FOLDER = "cluster"
@@ -41,14 +41,14 @@ async def fetch_traces(profile: Profile) -> dict[str, Trace]:
 
 
 def write_reports(
-    record: Record, terms: Terms, zero: datetime, traces: Mapping[str, Trace], out: Path
+    record: DrillRecord, terms: CheckTerms, zero: datetime, traces: Mapping[str, Trace], out: Path
 ) -> None:
     """`zero` is the calendar time of the record's time 0."""
     for stale in (out / FOLDER).rglob("*"):
         if stale.name.endswith(tuple(PARTS)):
             stale.unlink()
     for trace in traces.values():
-        Report(trace).write(out / FOLDER / OWN_FOLDER)
+        EventReport(trace).write(out / FOLDER / OWN_FOLDER)
     events = booked.under(record, terms)
     shared_mw = _shared_mw(record.meter, [event for event in events if event.accepted])
     for event in events:
@@ -57,10 +57,10 @@ def write_reports(
         samples = _samples(record.meter, event, zero, shared_mw.get(event.sent.id))
         told = own or Trace(view, [], [], complete=False, site_meter=True)
         trace = replace(told, event=view, samples=samples, site_meter=True, figures=None)
-        Report(trace, SOURCE).write(out / FOLDER)
+        EventReport(trace, SOURCE).write(out / FOLDER)
 
 
-def _shared_mw(meter: Meter, events: list[Exchange]) -> dict[str, Floats]:
+def _shared_mw(meter: MeterTrace, events: list[Exchange]) -> dict[str, Floats]:
     """By event, at each of the meter's samples: the part of its drop that others claim."""
     claimants = []
     for event in events:
@@ -73,7 +73,7 @@ def _shared_mw(meter: Meter, events: list[Exchange]) -> dict[str, Floats]:
 
 
 def _samples(
-    meter: Meter, event: Exchange, zero: datetime, shared_mw: Floats | None
+    meter: MeterTrace, event: Exchange, zero: datetime, shared_mw: Floats | None
 ) -> list[Sample]:
     end_s = event.end_s if event.accepted else event.sent.t_s
     back_s = meter.recovery_s(end_s)
@@ -87,7 +87,7 @@ def _samples(
     ]
 
 
-def _view(meter: Meter, event: Exchange, zero: datetime) -> EventView:
+def _view(meter: MeterTrace, event: Exchange, zero: datetime) -> EventView:
     sent, answer = event.sent, event.answer
     hall = None if sent.hall is None else str(sent.hall)
     start, due, end = (
@@ -127,12 +127,12 @@ def _state(event: Exchange, last_s: float) -> EventState:
     return "shedding" if event.sent.start_s <= last_s else "booked"
 
 
-def _fell_short(meter: Meter, event: Exchange, state: EventState) -> bool:
+def _fell_short(meter: MeterTrace, event: Exchange, state: EventState) -> bool:
     over = state in ("ended", "cancelled") and len(targets.window(meter, event)) > 0
     return over and targets.mean_mw(meter, event) > event.owed_mw
 
 
-def _verdict(meter: Meter, event: Exchange, state: EventState) -> Verdict:
+def _verdict(meter: MeterTrace, event: Exchange, state: EventState) -> Verdict:
     if not event.accepted or not len(targets.window(meter, event)):
         return "none"
     taken_s = targets.time_to_target_s(meter, event)

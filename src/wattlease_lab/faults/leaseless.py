@@ -25,7 +25,7 @@ def out_of_reach(site: Site, down: Collection[str]) -> NDArray[np.bool_]:
     return lost
 
 
-class LeaseWatch:
+class LeaseMonitor:
     """Holds each server that cannot have a lease to `Timing.self_cap_s`.
 
     That time covers one ignored cap command. Each further one that the plant ignored earns the

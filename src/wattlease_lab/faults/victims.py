@@ -5,11 +5,11 @@ from itertools import groupby
 from random import Random
 
 from wattlease.model.site import Site
-from wattlease_lab.scenario.schema import Fault
+from wattlease_lab.scenario.schema import ScenarioFault
 
 
 def choose(
-    fault: Fault,
+    fault: ScenarioFault,
     site: Site,
     rng: Random,
     *,

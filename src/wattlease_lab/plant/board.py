@@ -55,7 +55,7 @@ _LENGTH = struct.Struct("<Q")
 _REASONS: tuple[StopReason, ...] = get_args(StopReason)
 
 
-class Launch(Struct, frozen=True, array_like=True):
+class SimLaunch(Struct, frozen=True, array_like=True):
     at: float
     job: int
     job_id: str
@@ -151,17 +151,17 @@ class Board:
     def _slot(self, column: int, launch: int) -> int:
         return self._slots + (launch % KEPT_LAUNCHES * self.count + column) * _SLOT_BYTES
 
-    def put_launch(self, column: int, number: int, launch: Launch) -> None:
+    def put_launch(self, column: int, number: int, launch: SimLaunch) -> None:
         data = msgspec.msgpack.encode(launch)
         if _ENDING.size + _LENGTH.size + len(data) > _SLOT_BYTES:
             raise ValueError("a job's id and workload are longer than the API allows")
         at = self._slot(column, number) + _ENDING.size
         self._memory[at : at + _LENGTH.size + len(data)] = _LENGTH.pack(len(data)) + data
 
-    def launch(self, column: int, number: int) -> Launch:
+    def launch(self, column: int, number: int) -> SimLaunch:
         at = self._slot(column, number) + _ENDING.size + _LENGTH.size
         (size,) = _LENGTH.unpack_from(self._memory, at - _LENGTH.size)
-        return msgspec.msgpack.decode(self._memory[at : at + size], type=Launch)
+        return msgspec.msgpack.decode(self._memory[at : at + size], type=SimLaunch)
 
     def put_ending(self, column: int, number: int, ending: Ending) -> None:
         fields = ending.at, _REASONS.index(ending.why), ending.acknowledged

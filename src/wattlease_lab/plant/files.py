@@ -33,7 +33,7 @@ def progress_in(content: bytes, job: int, rank: int) -> float | None:
     return progress_s if owner in ([_FORMAT, job, rank], [_FORMAT, 0, 0]) else None
 
 
-class Files(Protocol):
+class CheckpointFiles(Protocol):
     """One server's local disk, as folders that each hold one checkpoint file."""
 
     def empty(self, name: str) -> str:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from wattlease.model.jobs import StopReason
-from wattlease_lab.plant.board import Launch
+from wattlease_lab.plant.board import SimLaunch
 from wattlease_lab.plant.hardware import FIRST_CHECKPOINT
 from wattlease_lab.plant.physics import Reals
 from wattlease_lab.plant.record import Line
@@ -18,8 +18,8 @@ _KEPT_POINTS = 16
 
 
 @dataclass(eq=False, slots=True)
-class Instance:
-    launch: Launch
+class SimInstance:
+    launch: SimLaunch
     """Of its first rank."""
     row: int
     columns: set[int] = field(default_factory=set)
@@ -35,7 +35,7 @@ class Instance:
     """How long it must still run to reach its next safe point; 0 or less while it is at one."""
 
 
-class Instances:
+class SimInstances:
     """Arrays have a row for each instance, and a last one for servers that have none."""
 
     def __init__(self, names: Sequence[str], holders: Holders) -> None:
@@ -44,8 +44,8 @@ class Instances:
         self._holders = holders
         self._none = servers
         self._free = list(range(servers - 1, -1, -1))
-        self._live: dict[tuple[int, int], list[Instance]] = {}
-        self._by_row: dict[int, Instance] = {}
+        self._live: dict[tuple[int, int], list[SimInstance]] = {}
+        self._by_row: dict[int, SimInstance] = {}
         self._values: dict[int, float] = {}
         self._warm_up_s: dict[int, float] = {}
         self._whole, self._value = np.zeros(servers + 1), np.zeros(servers + 1)
@@ -55,16 +55,16 @@ class Instances:
         self.rows = np.full(servers, self._none, np.intp)
         """By column."""
         self.work_full = 0.0
-        self.stepping: dict[int, Instance] = {}
+        self.stepping: dict[int, SimInstance] = {}
         """By row: those whose safe points are some time apart."""
         self.newest: dict[int, tuple[int, int]] = {}
         """By unfinished job: its newest acknowledged checkpoint, and how many ranks it has."""
         self.lines: list[Line] = []
 
-    def on(self, column: int) -> Instance | None:
+    def on(self, column: int) -> SimInstance | None:
         return self._by_row.get(int(self.rows[column]))
 
-    def join(self, column: int, launch: Launch, progress_s: float, at: float) -> None:
+    def join(self, column: int, launch: SimLaunch, progress_s: float, at: float) -> None:
         siblings = self._live.setdefault((launch.job, launch.token), [])
         # A rank launched twice under one token is a second instance, and must show as one.
         instance = next((other for other in siblings if launch.rank not in other.ranks), None)
@@ -79,8 +79,8 @@ class Instances:
         self.rows[column] = instance.row
         self._whole[instance.row] = len(instance.columns) == launch.servers
 
-    def _create(self, launch: Launch, progress_s: float, at: float) -> Instance:
-        instance = Instance(launch, row := self._free.pop())
+    def _create(self, launch: SimLaunch, progress_s: float, at: float) -> SimInstance:
+        instance = SimInstance(launch, row := self._free.pop())
         self._by_row[row] = instance
         if launch.step_s:
             self.stepping[row], instance.to_safe_point_s = instance, launch.step_s
@@ -92,7 +92,7 @@ class Instances:
         self._announce(instance, at)
         return instance
 
-    def _announce(self, instance: Instance, at: float) -> None:
+    def _announce(self, instance: SimInstance, at: float) -> None:
         if self._began_at is None:
             return
         launch, row = instance.launch, instance.row
@@ -137,7 +137,7 @@ class Instances:
             self.work_full = max(0.0, self.work_full - self._values.pop(launch.job, 0.0))
             self.newest.pop(launch.job, None)
 
-    def point(self, instance: Instance, number: int) -> float:
+    def point(self, instance: SimInstance, number: int) -> float:
         """The progress that every rank saves in this checkpoint. The first to ask fixes it."""
         points = instance.points
         if number not in points and len(points) >= _KEPT_POINTS:
@@ -160,7 +160,7 @@ class Instances:
         if instance := self.on(column):
             self._write("checkpoint_rejected", instance, at, {})
 
-    def advance(self, elapsed_s: float) -> list[Instance]:
+    def advance(self, elapsed_s: float) -> list[SimInstance]:
         """Work on at the speeds last set. Gives the instances that have finished."""
         self.progress_s += self.speed * elapsed_s
         finished = (self.progress_s >= self._end_s).nonzero()[0].tolist()
@@ -174,7 +174,7 @@ class Instances:
         np.minimum.at(self.speed, self.rows, server_speed)
         return float((self.speed * self._value).sum())
 
-    def _write(self, kind: str, instance: Instance, at: float, fields: Line) -> None:
+    def _write(self, kind: str, instance: SimInstance, at: float, fields: Line) -> None:
         if self._began_at is not None:
             t_s, launch = max(0.0, at - self._began_at), instance.launch
             self.lines.append(

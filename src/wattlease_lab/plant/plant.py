@@ -9,12 +9,12 @@ from numpy.typing import NDArray
 
 from wattlease.model.jobs import StopReason
 from wattlease_lab.plant import board as at
-from wattlease_lab.plant.board import Board, Launch
+from wattlease_lab.plant.board import Board, SimLaunch
 from wattlease_lab.plant.files import shard_bytes
 from wattlease_lab.plant.hardware import Hardware, Running
-from wattlease_lab.plant.instances import Holders, Instance, Instances
+from wattlease_lab.plant.instances import Holders, SimInstance, SimInstances
 from wattlease_lab.plant.physics import Columns, Flags, Meters, Physics, Reals
-from wattlease_lab.plant.record import Line, Sample, meter_header
+from wattlease_lab.plant.record import Line, MeterSample, meter_header
 from wattlease_lab.plant.server import describe, launch_of
 
 Scalar = TypeVar("Scalar", bound=np.generic)
@@ -46,7 +46,7 @@ class Plant:
         self._reals = np.asarray(board.all_reals).reshape(at.REALS, count)
         self.physics = Physics(hardware, self._servers)
         self._meters = Meters(site.ratings.meter_lag_s, self.physics.bias)
-        self._instances = Instances([site.servers[n].name for n in self._servers], holders)
+        self._instances = SimInstances([site.servers[n].name for n in self._servers], holders)
         self._occupied, self._paused = np.zeros(count, bool), np.zeros(count, bool)
         self._pausable, self._unheld = np.ones(count, bool), np.ones(count)
         self._mid_step = np.zeros(count, bool)
@@ -99,7 +99,7 @@ class Plant:
         self._began_at, self._begun = now, True
         self._instances.begin(now)
 
-    def step(self, now: float) -> Sample:
+    def step(self, now: float) -> MeterSample:
         self._before, self._now = self._now, max(now, self._now)
         for instance in self._instances.advance(self._now - self._before):
             for column in sorted(instance.columns):
@@ -117,7 +117,7 @@ class Plant:
         self._publish()
         halls_w = np.bincount(self._hall, self._draw_w, len(self._hardware.site.halls)).tolist()
         paused = int(np.count_nonzero(self._paused))
-        return Sample(
+        return MeterSample(
             t_s=self._now - self._began_at,
             site_w=sum(halls_w),
             work_rate=work_rate,
@@ -209,7 +209,7 @@ class Plant:
     def _phase(self, job: int) -> float:
         return Random(f"{self._hardware.seed} phase {job}").random()
 
-    def _occupy(self, column: int, launch: Launch, progress_s: float, phase: float) -> None:
+    def _occupy(self, column: int, launch: SimLaunch, progress_s: float, phase: float) -> None:
         self._occupied[column], self._pausable[column] = True, launch.pausable
         self._mid_step[column] = launch.steps
         self._unregistered.pop(column, None)
@@ -234,7 +234,7 @@ class Plant:
             if self._now - self._began_at >= until_s:
                 self._vacate(column, "done", self._now)
 
-    def _follow_steps(self, instance: Instance) -> None:
+    def _follow_steps(self, instance: SimInstance) -> None:
         """At a safe point one rank's pause or hold binds the gang, and a pause comes first."""
         launch, columns = instance.launch, sorted(instance.columns)
         if instance.to_safe_point_s > 0:

@@ -11,7 +11,7 @@ Line = dict[str, Any]
 """One object of history.jsonl."""
 
 
-class Sample(Struct, gc=False):
+class MeterSample(Struct, gc=False):
     """One row of meter.csv."""
 
     t_s: float
@@ -35,10 +35,12 @@ class Sample(Struct, gc=False):
 
 
 def meter_header(halls: int) -> str:
-    return ",".join([*Sample.__struct_fields__[:-1], *(f"hall{n}_w" for n in range(halls))])
+    return ",".join([*MeterSample.__struct_fields__[:-1], *(f"hall{n}_w" for n in range(halls))])
 
 
-def merge_samples(plants: Sequence[Sequence[Sample]], lines: Iterable[Line]) -> list[Sample]:
+def merge_samples(
+    plants: Sequence[Sequence[MeterSample]], lines: Iterable[Line]
+) -> list[MeterSample]:
     """Add up several plants' samples, at the first one's times.
 
     `work_full` comes from the history, since two plants both count a job that moved between them.
@@ -53,7 +55,7 @@ def merge_samples(plants: Sequence[Sequence[Sample]], lines: Iterable[Line]) -> 
             for samples, own_times in zip(plants, times, strict=True)
         ]
         merged.append(
-            Sample(
+            MeterSample(
                 t_s,
                 sum(part.site_w for part in parts),
                 sum(part.work_rate for part in parts),

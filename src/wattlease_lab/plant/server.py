@@ -5,11 +5,11 @@ from collections.abc import Callable
 from random import Random
 
 from wattlease.model.jobs import JobSpec, StopReason
-from wattlease.model.ports import DeviceError, Rank, Snapshot
+from wattlease.model.ports import DeviceError, LocalCheckpoint, Rank
 from wattlease.model.tasks import Start
 from wattlease_lab.plant import board as at
-from wattlease_lab.plant.board import Board, Ending, Launch
-from wattlease_lab.plant.files import Files, progress_in, shard_bytes, shard_content
+from wattlease_lab.plant.board import Board, Ending, SimLaunch
+from wattlease_lab.plant.files import CheckpointFiles, progress_in, shard_bytes, shard_content
 from wattlease_lab.plant.hardware import STEP_VARIABLE, WORK_VARIABLE
 
 RESTORE_FOLDER = "restore"
@@ -26,10 +26,10 @@ def _number(env: dict[str, str], name: str, default: float) -> float:
 
 def launch_of(
     spec: JobSpec, job: tuple[int, str], token: int, rank: int, progress_s: float | None, now: float
-) -> Launch:
+) -> SimLaunch:
     """`job` is its number and its id."""
     step_s = max(0.0, _number(spec.env, STEP_VARIABLE, 0.0))
-    return Launch(
+    return SimLaunch(
         now,
         *job,
         token,
@@ -45,7 +45,7 @@ def launch_of(
     )
 
 
-def describe(board: Board, column: int, launch: Launch, size: int) -> None:
+def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
     """Write what `scan` will find, while it still finds nothing."""
     words = board.words
     words[at.TOKEN][column] = launch.token
@@ -64,14 +64,19 @@ class PlantServer:
     __slots__ = ("_board", "_clock", "_column", "_files", "_rng", "_written")
 
     def __init__(
-        self, board: Board, server: int, clock: Callable[[], float], rng: Random, files: Files
+        self,
+        board: Board,
+        server: int,
+        clock: Callable[[], float],
+        rng: Random,
+        files: CheckpointFiles,
     ) -> None:
         self._board = board
         self._column = board.column(server)
         self._clock = clock
         self._rng = rng
         self._files = files
-        self._written: tuple[int, int, Snapshot] | None = None
+        self._written: tuple[int, int, LocalCheckpoint] | None = None
 
     @property
     def boot(self) -> int:
@@ -183,7 +188,7 @@ class PlantServer:
         if self._occupant():
             self._set(at.SAVE, number << 1 | hold)
 
-    def snapshot(self, number: int) -> Snapshot | None:
+    def snapshot(self, number: int) -> LocalCheckpoint | None:
         occupant = self._occupant()
         asked = occupant and self._get(at.SAVE) >> 1 == number
         if not asked or self._get(at.SEEN) != occupant or self._get(at.SAVED) != number:
@@ -194,7 +199,7 @@ class PlantServer:
             progress_s = self._board.reals[at.SAVED_PROGRESS][self._column]
             job, rank, size = self._get(at.JOB), self._get(at.RANK), self._get(at.SHARD_BYTES)
             folder = self._files.write(SAVE_FOLDER, shard_content(job, rank, progress_s, size))
-            self._written = occupant, number, Snapshot(folder, progress_s)
+            self._written = occupant, number, LocalCheckpoint(folder, progress_s)
         return self._written[2]
 
     def release(self) -> None:

@@ -9,14 +9,14 @@ import msgspec
 from wattlease.model.site import SILENT_SHARE
 from wattlease_lab.scenario.placement import spread
 from wattlease_lab.scenario.schema import (
-    Event,
-    Fault,
     FaultKind,
     JobGroup,
-    Layout,
-    Profile,
+    JobProfile,
     Scenario,
+    ScenarioEvent,
+    ScenarioFault,
     ServerGroup,
+    SiteLayout,
     Target,
 )
 
@@ -54,7 +54,7 @@ def random_scenario(seed: int) -> Scenario:
         2 * kind.count * kind.peak_w * max(profile.swing for profile in profiles[kind])
         for kind in kinds
     )
-    layout = Layout(
+    layout = SiteLayout(
         halls=halls,
         rack_size=rng.randint(2, 5),
         controllers=rng.choice((3, 5)),
@@ -77,7 +77,7 @@ def random_scenario(seed: int) -> Scenario:
     )
 
 
-def _profile(rng: Random, kind: ServerGroup, number: int) -> Profile:
+def _profile(rng: Random, kind: ServerGroup, number: int) -> JobProfile:
     def busy_w() -> float:
         return round(rng.uniform(kind.min_cap_w * 1.05, kind.peak_w * 0.95))
 
@@ -85,7 +85,7 @@ def _profile(rng: Random, kind: ServerGroup, number: int) -> Profile:
         return round(rng.uniform(0.1, 0.7), 2)
 
     wrong = rng.random() < 0.4
-    return Profile(
+    return JobProfile(
         name=f"{kind.name}-work-{number}",
         server_type=kind.name,
         busy_w=busy_w(),
@@ -98,7 +98,7 @@ def _profile(rng: Random, kind: ServerGroup, number: int) -> Profile:
 
 
 def _jobs(
-    rng: Random, kind: ServerGroup, profiles: list[Profile], halls: int, duration_s: float
+    rng: Random, kind: ServerGroup, profiles: list[JobProfile], halls: int, duration_s: float
 ) -> Iterator[JobGroup]:
     def group(count: int, nodes: int, arrive_s: float | None) -> JobGroup:
         finite = churn and rng.random() < 0.4
@@ -125,7 +125,7 @@ def _jobs(
         yield group(rng.randint(1, 4), rng.choice((1, 1, 2, 4)), round(rng.uniform(0, duration_s)))
 
 
-def _events(rng: Random, halls: int, peak_mw: float) -> Iterator[Event]:
+def _events(rng: Random, halls: int, peak_mw: float) -> Iterator[ScenarioEvent]:
     at_s = rng.randint(11, 15)
     for number in range(rng.choice((1, 1, 2, 2, 3))):
         (deadline_s,) = rng.choices(list(DEADLINE_WEIGHTS), list(DEADLINE_WEIGHTS.values()))
@@ -135,7 +135,7 @@ def _events(rng: Random, halls: int, peak_mw: float) -> Iterator[Event]:
         length_s = notice_s + deadline_s + hold_s
         whole_offer, as_limit = rng.random() < 0.5, rng.random() < 0.25
         drop_share = 0.95 if whole_offer else rng.uniform(0.03, 0.4)
-        yield Event(
+        yield ScenarioEvent(
             id=f"event-{number}",
             at_s=at_s,
             deadline_s=deadline_s,
@@ -152,8 +152,8 @@ def _events(rng: Random, halls: int, peak_mw: float) -> Iterator[Event]:
 
 
 def _faults(
-    rng: Random, events: tuple[Event, ...], servers: int, duration_s: float
-) -> Iterator[Fault]:
+    rng: Random, events: tuple[ScenarioEvent, ...], servers: int, duration_s: float
+) -> Iterator[ScenarioFault]:
     """At any moment, at most 5% of the servers, a controller, a relay and a store."""
     first = events[0]
     budget = int(servers * SILENT_SHARE)
@@ -161,7 +161,7 @@ def _faults(
     kinds: list[FaultKind] = ["cut", rng.choice(("cut", "kill", "pause", "crash"))]
     for kind, count in zip(kinds, (cut, budget - cut), strict=True):
         if count:
-            yield Fault(
+            yield ScenarioFault(
                 kind,
                 "agent",
                 at_s=round(first.at_s + rng.choice((-0.1, -0.1, rng.uniform(-5, 15))), 2),
@@ -172,7 +172,9 @@ def _faults(
     stops: tuple[FaultKind, ...] = ("kill", "pause", "cut")
     spoils: tuple[FaultKind, ...] = (*stops, "wipe", "rollback")
     if rng.random() < 0.5:
-        yield Fault(rng.choice(stops), "leader", on_accept=first.id, for_s=rng.randint(3, 15))
+        yield ScenarioFault(
+            rng.choice(stops), "leader", on_accept=first.id, for_s=rng.randint(3, 15)
+        )
     else:
         yield from _in_turn(rng, rng.choice(("leader", "leader", "follower")), spoils, duration_s)
     if rng.random() < 0.5:
@@ -183,9 +185,9 @@ def _faults(
 
 def _in_turn(
     rng: Random, target: Target, kinds: tuple[FaultKind, ...], duration_s: float
-) -> Iterator[Fault]:
+) -> Iterator[ScenarioFault]:
     at_s = rng.uniform(8, 25)
     while at_s < duration_s - _RECOVERY_S:
         for_s = rng.randint(3, 15)
-        yield Fault(rng.choice(kinds), target, at_s=round(at_s, 2), for_s=for_s)
+        yield ScenarioFault(rng.choice(kinds), target, at_s=round(at_s, 2), for_s=for_s)
         at_s += for_s + _REPAIR_S + rng.uniform(0, duration_s / 2)

@@ -9,7 +9,7 @@ from random import Random
 from msgspec import Struct
 from msgspec.structs import replace
 
-from wattlease.ledger.records import Job, State
+from wattlease.ledger.records import JobRecord, State
 from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
 from wattlease.model.timing import Ratings
@@ -29,7 +29,7 @@ Put = Callable[[ShardKey, int, bytes, tuple[str, ...]], Shard]
 """Writes a shard's one file, given with its token, to the disks of these stores."""
 
 
-class Arrival(Struct, frozen=True):
+class JobArrival(Struct, frozen=True):
     id: str
     at_s: float
     spec: JobSpec
@@ -109,7 +109,7 @@ class Genesis:
         ]
         later.sort(key=lambda pair: pair[0])
         self.arrivals = [
-            Arrival(f"job-{number}", at_s, _spec(group, 0.0))
+            JobArrival(f"job-{number}", at_s, _spec(group, 0.0))
             for number, (at_s, group) in enumerate(later, len(self.running) + 1)
         ]
 
@@ -162,7 +162,7 @@ class Genesis:
     def seed(self, put: Put, calendar: datetime) -> State:
         """Store each running job's checkpoint, and give the ledger that knows of them."""
         jobs = {
-            job.number: Job(
+            job.number: JobRecord(
                 id=job.id,
                 number=job.number,
                 spec=job.spec,

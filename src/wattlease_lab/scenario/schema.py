@@ -40,7 +40,7 @@ class _Table(Struct, frozen=True, forbid_unknown_fields=True):
     pass
 
 
-class Layout(_Table, frozen=True):
+class SiteLayout(_Table, frozen=True):
     halls: Annotated[int, Meta(ge=1, le=1000)] = 3
     rack_size: Count = 20
     controllers: Annotated[int, Meta(ge=1, le=9)] = 5
@@ -50,7 +50,7 @@ class Layout(_Table, frozen=True):
     byte_scale: Annotated[float, Meta(gt=0, le=1)] = 1e-6
 
 
-class Physics(_Table, frozen=True):
+class PhysicsSettings(_Table, frozen=True):
     cap_settle_s: Settle = 2.0
     pause_settle_s: Settle = 0.2
     cap_fail_rate: Share = 0.03
@@ -77,7 +77,7 @@ class ServerGroup(_Table, frozen=True):
             raise ValueError("off_w, idle_w, min_cap_w and peak_w must rise in that order")
 
 
-class Profile(_Table, frozen=True):
+class JobProfile(_Table, frozen=True):
     name: Text
     server_type: str
     busy_w: Watts
@@ -113,7 +113,7 @@ class JobGroup(_Table, frozen=True):
             raise ValueError("a job that is not registered cannot have an arrive_s")
 
 
-class Event(_Table, frozen=True):
+class ScenarioEvent(_Table, frozen=True):
     id: Text
     at_s: Seconds
     deadline_s: Annotated[float, Meta(gt=0, le=86_400)]
@@ -133,7 +133,7 @@ class Event(_Table, frozen=True):
             raise ValueError("cancel_s is before at_s")
 
 
-class Fault(_Table, frozen=True):
+class ScenarioFault(_Table, frozen=True):
     kind: FaultKind
     target: Target
     at_s: Seconds | None = None
@@ -169,12 +169,12 @@ class Scenario(_Table, frozen=True):
     seed: int
     duration_s: Positive
     server_types: Annotated[tuple[ServerGroup, ...], Meta(min_length=1)]
-    site: Layout = Layout()
-    physics: Physics = Physics()
-    workloads: tuple[Profile, ...] = ()
+    site: SiteLayout = SiteLayout()
+    physics: PhysicsSettings = PhysicsSettings()
+    workloads: tuple[JobProfile, ...] = ()
     jobs: tuple[JobGroup, ...] = ()
-    events: tuple[Event, ...] = ()
-    faults: tuple[Fault, ...] = ()
+    events: tuple[ScenarioEvent, ...] = ()
+    faults: tuple[ScenarioFault, ...] = ()
 
     @property
     def servers(self) -> int:

@@ -11,10 +11,10 @@ from openleadr import objects
 from tests.adapters.openadr.book import SITE, Book
 from tests.adapters.openadr.grid import Grid, event, now, signal, until
 from tests.api.fakes import FakeCluster
-from wattlease.adapters.openadr.adapter import Adapter
+from wattlease.adapters.openadr.adapter import OpenAdrAdapter
 from wattlease.adapters.openadr.exchange import NoReplyError
-from wattlease.adapters.openadr.session import Session
-from wattlease.adapters.openadr.settings import Settings
+from wattlease.adapters.openadr.session import VtnSession
+from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import Telemetry
 from wattlease.api import AsyncClient
 from wattlease.system.logs import Log
@@ -38,7 +38,7 @@ def adapter(tmp_path, grid, book):
     async def running():
         async with AsyncClient(cluster.profile("grid"), timeout_s=0.5) as client:
             task = asyncio.create_task(
-                Adapter(SITE, Settings(**grid.settings), client, Log("t")).run()
+                OpenAdrAdapter(SITE, OpenAdrSettings(**grid.settings), client, Log("t")).run()
             )
             try:
                 yield
@@ -180,7 +180,9 @@ def test_each_side_must_prove_who_it_is(grid, book, tmp_path, wrong):
     }
 
     async def story():
-        session = Session(Settings(**grid.settings | changes[wrong]), Telemetry(book), Log("t"))
+        session = VtnSession(
+            OpenAdrSettings(**grid.settings | changes[wrong]), Telemetry(book), Log("t")
+        )
         async with grid:
             with pytest.raises(NoReplyError):
                 await session.open()

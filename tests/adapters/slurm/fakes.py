@@ -7,15 +7,15 @@ from types import SimpleNamespace
 
 from msgspec.structs import asdict, replace
 
-from wattlease.adapters.slurm.adapter import Adapter
+from wattlease.adapters.slurm.adapter import SlurmAdapter
 from wattlease.adapters.slurm.holds import is_hold
 from wattlease.adapters.slurm.ports import (
+    JobStep,
     Policy,
     QueueEntry,
     SlurmError,
     SlurmNode,
     SlurmReservation,
-    Step,
 )
 from wattlease.adapters.slurm.rules import slurm_settings
 from wattlease.api.errors import ApiError
@@ -48,7 +48,7 @@ class FakeSlurm:
     def __init__(self) -> None:
         self.now = EPOCH
         self.jobs: dict[str, QueueEntry] = {}
-        self.step_list: list[Step] = []
+        self.step_list: list[JobStep] = []
         self.reserved: dict[str, SlurmReservation] = {}
         self.settings = Policy()
         self.timed_out: list[str] = []
@@ -257,7 +257,7 @@ class World:
 
     def restart(self) -> None:
         settings = slurm_settings(self.site)
-        self.adapter = Adapter(self.site, settings, self.slurm, self.cluster, self._log)
+        self.adapter = SlurmAdapter(self.site, settings, self.slurm, self.cluster, self._log)
 
     def _log(self, event: str, /, **fields: object) -> None:
         self.logged.append(event)

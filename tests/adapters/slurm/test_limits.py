@@ -2,7 +2,7 @@
 
 import pytest
 
-from wattlease.adapters.slurm.ports import Policy, SlurmSilentError, Step
+from wattlease.adapters.slurm.ports import JobStep, Policy, SlurmSilentError
 
 NEVER = "wattlease:pause=never"
 
@@ -19,7 +19,10 @@ def through_an_event(world, for_s: int = 600) -> None:
 
 def test_a_steps_own_limit_is_moved_by_the_time_lost(world):
     world.slurm.add(1, "g1")
-    world.slurm.step_list = [Step("1", "0", 1, world.slurm.now), Step("1", "4", 7, world.slurm.now)]
+    world.slurm.step_list = [
+        JobStep("1", "0", 1, world.slurm.now),
+        JobStep("1", "4", 7, world.slurm.now),
+    ]
     through_an_event(world, 590)
     assert [step.limit_min for step in world.slurm.steps()] == [11, 17]
     assert (world.slurm.jobs["1"].limit_min, world.slurm.jobs["1"].admin_comment) == (None, "")
@@ -68,7 +71,7 @@ def test_a_job_stays_in_a_reservation_that_is_long_enough(world):
 
 def test_a_booked_event_kills_no_job_although_the_adapter_is_dead_throughout(world):
     world.slurm.add(1, "g1", limit_min=3)
-    world.slurm.step_list = [Step("1", "0", 3, world.slurm.now)]
+    world.slurm.step_list = [JobStep("1", "0", 3, world.slurm.now)]
     world.cluster.book(120, 1790)
     world.run(3)
     world.run(1910, adapter=False)
@@ -81,7 +84,7 @@ def test_time_lent_early_is_taken_back_from_a_job_that_is_not_slowed(world):
     world.slurm.add(1, "g1", limit_min=3, comment=NEVER)
     world.slurm.add(2, "g2", limit_min=30, comment=NEVER)
     world.slurm.add(3, "g3", limit_min=30, comment=NEVER)
-    world.slurm.step_list = [Step("3", "0", 4, world.slurm.now)]
+    world.slurm.step_list = [JobStep("3", "0", 4, world.slurm.now)]
     world.cluster.book(120, 300)
     world.run(245)
     assert world.slurm.timed_out == ["1", "3"] and world.slurm.jobs["2"].limit_min > 35
@@ -113,7 +116,7 @@ def test_a_job_that_can_be_lent_no_time_is_neither_frozen_nor_capped(world, caus
     slurm.add(2, "g2", het_id="1")
     slurm.add(3, "g3")
     slurm.settings = Policy(budgeted_qos=frozenset(["trial"] * (cause == "budget")))
-    slurm.step_list = [Step("1", "0+1", 5, slurm.now)] * (cause == "split step")
+    slurm.step_list = [JobStep("1", "0+1", 5, slurm.now)] * (cause == "split step")
     slurm.unchangeable = {"1"} if cause == "refusal" else set()
     world.cluster.begin_event(600)
     world.run(6)

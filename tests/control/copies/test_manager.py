@@ -22,7 +22,7 @@ def halls_of(world, names):
 
 def test_choices_span_halls_and_spread_evenly():
     world = World()
-    choices = [world.keeper.choose(world.now) for _ in range(600)]
+    choices = [world.copy_manager.choose(world.now) for _ in range(600)]
     assert all(len(set(names)) == 4 and len(halls_of(world, names[:2])) == 2 for names in choices)
     load = Counter(name for names in choices for name in names[:2])
     assert max(load.values()) - min(load.values()) <= 2
@@ -30,7 +30,7 @@ def test_choices_span_halls_and_spread_evenly():
 
 def test_one_hall_still_gives_two_stores():
     world = World(halls="aaa")
-    assert len(set(world.keeper.choose(world.now))) == 3
+    assert len(set(world.copy_manager.choose(world.now))) == 3
 
 
 def test_silent_and_full_stores_are_not_chosen():
@@ -38,22 +38,22 @@ def test_silent_and_full_stores_are_not_chosen():
     world.down.add("s0")
     world.disks["s1"].full = True
     world.run(3)
-    assert world.keeper.choose(world.now) == ("s2",)
-    assert world.keeper.up(world.now) == {"s0": False, "s1": True, "s2": True}
+    assert world.copy_manager.choose(world.now) == ("s2",)
+    assert world.copy_manager.up(world.now) == {"s0": False, "s1": True, "s2": True}
 
 
 def test_a_receipt_counts_only_while_its_store_is_heard_in_the_same_boot():
     world = World()
     shard, boots = Shard(1, b"", ("s0", "s2")), (world.stores["s0"].boot, world.stores["s2"].boot)
-    assert world.keeper.vouches(shard, boots, world.now)
-    assert not world.keeper.vouches(shard, boots, world.now + 2)
-    assert not world.keeper.vouches(Shard(1, b"", ("s0",)), boots[:1], world.now)
-    assert not world.keeper.vouches(Shard(1, b"", ("s0", "s0")), boots[:1] * 2, world.now)
-    assert not world.keeper.vouches(Shard(1, b"", ("s0", "other")), boots, world.now)
+    assert world.copy_manager.vouches(shard, boots, world.now)
+    assert not world.copy_manager.vouches(shard, boots, world.now + 2)
+    assert not world.copy_manager.vouches(Shard(1, b"", ("s0",)), boots[:1], world.now)
+    assert not world.copy_manager.vouches(Shard(1, b"", ("s0", "s0")), boots[:1] * 2, world.now)
+    assert not world.copy_manager.vouches(Shard(1, b"", ("s0", "other")), boots, world.now)
     world.restart("s2", MemoryDisk())
     world.run(0.5)
-    world.keeper.receive("s2", Synced(1, 1, boots[1], (), True), world.now)
-    assert not world.keeper.vouches(shard, boots, world.now)
+    world.copy_manager.receive("s2", Synced(1, 1, boots[1], (), True), world.now)
+    assert not world.copy_manager.vouches(shard, boots, world.now)
 
 
 def test_a_new_token_is_fenced_on_every_store_without_waiting_for_a_tick():
@@ -61,10 +61,10 @@ def test_a_new_token_is_fenced_on_every_store_without_waiting_for_a_tick():
     job = world.state.jobs[1]
     old = job.token
     world.next_token(job)
-    assert not world.keeper.fenced(job, world.now)
+    assert not world.copy_manager.fenced(job, world.now)
     assert all(message.fences[0].token == job.token for _, message in world.to_stores[-6:])
     world.run(0.1)
-    assert world.keeper.fenced(job, world.now)
+    assert world.copy_manager.fenced(job, world.now)
     assert all(store.is_stale(1, old) for store in world.stores.values())
 
 
@@ -75,9 +75,9 @@ def test_a_dead_store_delays_a_start_briefly_and_is_fenced_on_its_return():
     world.next_token(job)
     world.elect()
     world.run(1)
-    assert not world.keeper.fenced(job, world.now)
+    assert not world.copy_manager.fenced(job, world.now)
     world.run(1.5)
-    assert world.keeper.fenced(job, world.now)
+    assert world.copy_manager.fenced(job, world.now)
     world.restart("s0", MemoryDisk())
     world.run(1)
     assert world.stores["s0"].is_stale(1, job.token - 1)
@@ -137,7 +137,7 @@ def test_a_store_back_on_a_bad_disk_is_made_good_by_all(disk, new_leader):
         world.elect()
     assert world.least_copies() == 1
     world.run(4)
-    assert (world.least_copies(), world.keeper.counts()) == (2, (0, 0))
+    assert (world.least_copies(), world.copy_manager.counts()) == (2, (0, 0))
     assert len(set(world.fetches)) == 6
     assert all(len(halls_of(world, shard.stores)) == 2 for _, shard in world.shards())
     assert world.held_keys() == {key for key, _ in world.shards()}
@@ -149,10 +149,14 @@ def test_a_corrupt_copy_is_replaced_once_repairs_stop_yielding():
     world.yielding = True
     world.corrupt(job.checkpoint.shards[0].stores[0], ShardKey(1, 1, 0))
     world.run(3)
-    assert (world.keeper.counts(), world.keeper.copies(job), world.fetches) == ((1, 0), 1, [])
+    assert (world.copy_manager.counts(), world.copy_manager.copies(job), world.fetches) == (
+        (1, 0),
+        1,
+        [],
+    )
     world.yielding = False
     world.run(2)
-    assert (world.keeper.counts(), world.keeper.copies(job)) == ((0, 0), 2)
+    assert (world.copy_manager.counts(), world.copy_manager.copies(job)) == ((0, 0), 2)
     assert (world.least_copies(), len(world.fetches)) == (2, 1)
 
 
@@ -165,7 +169,7 @@ def test_a_restart_copies_nothing_and_a_long_silence_rehomes():
     assert world.fetches == []
     world.down.add("s0")
     world.run(25)
-    assert (world.least_copies(), world.keeper.counts()) == (2, (0, 0))
+    assert (world.least_copies(), world.copy_manager.counts()) == (2, (0, 0))
 
 
 def test_a_store_taken_out_of_the_site_is_rehomed():
@@ -183,10 +187,10 @@ def test_a_shard_is_lost_while_both_its_stores_are_and_not_after():
     first, second = job.checkpoint.shards[0].stores
     world.down |= {first, second}
     world.run(25)
-    assert (world.keeper.counts(), world.keeper.copies(job)) == ((0, 1), 0)
+    assert (world.copy_manager.counts(), world.copy_manager.copies(job)) == ((0, 1), 0)
     world.restart(second)
     world.run(5)
-    assert (world.least_copies(), world.keeper.counts()) == (2, (0, 0))
+    assert (world.least_copies(), world.copy_manager.counts()) == (2, (0, 0))
 
 
 def test_a_copy_that_the_log_no_longer_names_can_save_a_shard():
@@ -222,4 +226,4 @@ def test_random_faults_one_disk_at_a_time_lose_nothing(seed):
             world.run(1)
             assert world.least_copies() >= 1
         world.run(40)
-        assert (world.least_copies(), world.keeper.counts()) == (2, (0, 0))
+        assert (world.least_copies(), world.copy_manager.counts()) == (2, (0, 0))

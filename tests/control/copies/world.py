@@ -1,14 +1,14 @@
-"""A keeper and its stores on a seeded clock and network."""
+"""A copy manager and its stores on a seeded clock and network."""
 
 from random import Random
 
 from msgspec import structs
 
-from wattlease.control.copies.manager import Keeper
-from wattlease.ledger.records import Job, State
+from wattlease.control.copies.manager import CopyManager
+from wattlease.ledger.records import JobRecord, State
 from wattlease.model import site
 from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
-from wattlease.store.core import Store
+from wattlease.store.core import StoreCore
 from wattlease.store.memory import MemoryDisk
 
 STEP_S = 0.05
@@ -44,17 +44,19 @@ class World:
 
     def elect(self):
         self._term += 1
-        self.keeper = Keeper(
+        self.copy_manager = CopyManager(
             self.site, self.state, self._term, self._to_store, self._propose, self.rng, self.now
         )
 
     def restart(self, name, disk=None):
         self.disks[name] = disk or self.disks[name]
         self.down.discard(name)
-        store = self.stores[name] = Store(
+        store = self.stores[name] = StoreCore(
             self.disks[name],
             self.rng.getrandbits(60),
-            lambda _, message: self._later(lambda: self.keeper.receive(name, message, self.now)),
+            lambda _, message: self._later(
+                lambda: self.copy_manager.receive(name, message, self.now)
+            ),
             lambda order: self._pending.append(
                 (self.now + 0.1, lambda: self._fetch(name, store, order))
             ),
@@ -63,7 +65,7 @@ class World:
     def run(self, seconds):
         for _ in range(round(seconds / STEP_S)):
             if self._steps % 5 == 0:
-                self.keeper.tick(self.now, self.yielding)
+                self.copy_manager.tick(self.now, self.yielding)
             self._steps += 1
             self.now += STEP_S
             pending, self._pending = self._pending, []
@@ -75,7 +77,7 @@ class World:
 
     def start(self, ranks=1):
         number = self.state.last_job = self.state.last_job + 1
-        job = self.state.jobs[number] = Job(str(number), number, JobSpec("w", servers=ranks))
+        job = self.state.jobs[number] = JobRecord(str(number), number, JobSpec("w", servers=ranks))
         job.state = "running"
         self.next_token(job)
         self.checkpoint(job)
@@ -83,7 +85,7 @@ class World:
 
     def next_token(self, job):
         job.token = self.state.last_token = self.state.last_token + 1
-        self.keeper.changed(job, self.now)
+        self.copy_manager.changed(job, self.now)
 
     def write(self, key, token, stores):
         for name in stores:
@@ -95,16 +97,18 @@ class World:
         number = job.checkpoint.number + 1 if job.checkpoint else 1
         shards = []
         for rank in range(job.spec.servers):
-            stores = tuple(name for name in self.keeper.choose(self.now) if name not in self.down)
+            stores = tuple(
+                name for name in self.copy_manager.choose(self.now) if name not in self.down
+            )
             if len(stores) < 2:
                 return
             shards.append(self.write(ShardKey(job.number, number, rank), job.token, stores[:2]))
         job.checkpoint = Manifest(number, job.token, 0.0, tuple(shards))
-        self.keeper.changed(job, self.now)
+        self.copy_manager.changed(job, self.now)
 
     def finish(self, job):
         job.state = "done"
-        self.keeper.changed(job, self.now)
+        self.copy_manager.changed(job, self.now)
 
     def corrupt(self, name, key):
         self.disks[name].blobs[key, digest_of(key)] = False
@@ -159,4 +163,4 @@ class World:
             shards = list(job.checkpoint.shards)
             shards[key.rank] = structs.replace(shards[key.rank], stores=stores)
             job.checkpoint = structs.replace(job.checkpoint, shards=tuple(shards))
-            self.keeper.changed(job, self.now)
+            self.copy_manager.changed(job, self.now)

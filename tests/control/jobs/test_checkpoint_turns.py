@@ -6,7 +6,7 @@ from tests.control.test_small_sites import SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -18,7 +18,7 @@ def site(servers, jobs, storage_gb_per_s):
         site=replace(SITE.site, storage_gb_per_s=storage_gb_per_s),
         jobs=(jobs,),
     )
-    run = Run(Plan(scenario))
+    run = Run(SimPlan(scenario))
     run.world.run_for(10)
     return run.world, run.cluster, Clients(run.cluster, lambda _: None)
 
@@ -43,7 +43,7 @@ def test_a_checkpoint_that_was_asked_for_does_not_pass_to_the_servers_next_job()
 def test_checkpoints_that_each_take_long_do_not_pile_up():
     world, cluster, _ = site(12, JobGroup("work", 12, checkpoint_every_s=30), 1)
     world.run_for(150)
-    assert len(cluster.leader().core.leader._saves.attempts) <= 2
+    assert len(cluster.leader().core.leader._checkpoints.attempts) <= 2
 
 
 def test_a_leaving_job_that_reaches_no_safe_point_holds_up_no_other():
@@ -54,5 +54,5 @@ def test_a_leaving_job_that_reaches_no_safe_point_holds_up_no_other():
     world.run_for(30)
     before = checkpoints(cluster)
     world.run_for(30)
-    assert cluster.leader().core.leader._saves.attempts[hung.number].hold
+    assert cluster.leader().core.leader._checkpoints.attempts[hung.number].hold
     assert sum(number > before[job] for job, number in checkpoints(cluster).items()) == 3

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from tests.control.test_small_sites import SITE
 from wattlease.model import api
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -17,7 +17,7 @@ def test_a_parked_job_does_not_wait_for_good_on_a_server_that_fails_to_boot():
         site=replace(SITE.site, halls=2),
         jobs=(JobGroup("work", 1, nodes=4),),
     )
-    run = Run(Plan(scenario))
+    run = Run(SimPlan(scenario))
     world, cluster, clients = run.world, run.cluster, Clients(run.cluster, lambda _: None)
     world.run_for(20)
     clients.ask(api.SubmitEvent(api.EventRequest("e", 70, 10, limit_mw=0.003)))

@@ -14,16 +14,16 @@ from wattlease.model.api import MoveJob
 from wattlease.model.leases import Digest, Grant
 from wattlease.raft.messages import Append
 from wattlease_lab.backends.simulated.parts import Parts
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import (
-    Event,
     JobGroup,
-    Layout,
-    Physics,
-    Profile,
+    JobProfile,
+    PhysicsSettings,
     Scenario,
+    ScenarioEvent,
     ServerGroup,
+    SiteLayout,
 )
 
 SCENARIO = Scenario(
@@ -31,9 +31,9 @@ SCENARIO = Scenario(
     seed=1,
     duration_s=22,
     server_types=(ServerGroup("gpu", 6, idle_w=1150, min_cap_w=4650, peak_w=7400),),
-    site=Layout(halls=2, controllers=3, stores=3, ramp_mw_per_s=0.1, byte_scale=1e-8),
-    physics=Physics(cap_fail_rate=0, cap_stuck_share=0),
-    workloads=(Profile("work", "gpu", busy_w=5900, slowdown=0.3),),
+    site=SiteLayout(halls=2, controllers=3, stores=3, ramp_mw_per_s=0.1, byte_scale=1e-8),
+    physics=PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0),
+    workloads=(JobProfile("work", "gpu", busy_w=5900, slowdown=0.3),),
     jobs=(JobGroup("work", 1, nodes=2, checkpoint_every_s=1e6),),
 )
 ENTRIES = ("JobLeaving", "JobCheckpointed", "JobStopped", "JobPlaced")
@@ -53,7 +53,7 @@ class Ambush:
 
     def __init__(self, step, kind, seed):
         self.step, self.kind, self.passed, self.hit = step, kind, set(), None
-        plan = Plan(msgspec.structs.replace(SCENARIO, seed=seed), "budget")
+        plan = SimPlan(msgspec.structs.replace(SCENARIO, seed=seed), "budget")
         self.run = Run(plan, Parts(replica=watched(self)))
         self.world, self.cluster = self.run.world, self.run.cluster
         self.world.after(0, self._ask)
@@ -167,7 +167,7 @@ def test_a_move_survives_the_loss_of_its_leader(step, kind, seed):
 
 
 def test_a_hall_moves_no_more_jobs_than_its_drop_needs_once_their_servers_are_off():
-    booked = Event("e", 10, 10, hold_s=200, drop_mw=0.03, notice_s=30, hall=0, cancel_s=90)
+    booked = ScenarioEvent("e", 10, 10, hold_s=200, drop_mw=0.03, notice_s=30, hall=0, cancel_s=90)
     jobs = (JobGroup("work", 40),)
     [event] = sites.play(sites.site(64, layout={"halls": 2}, jobs=jobs, events=(booked,))).events
     assert 1 <= event.delivery < 1.2

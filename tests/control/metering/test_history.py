@@ -3,7 +3,7 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
-from wattlease.control.clock import Clock
+from wattlease.control.clock import CalendarClock
 from wattlease.control.metering.history import History, Second
 
 NOON = datetime(2027, 1, 1, 12, tzinfo=UTC)
@@ -41,15 +41,15 @@ def test_a_successor_has_the_baseline_and_ignores_a_deposed_leader():
     leader, deposed, follower = History(2), History(2), History(2)
     feed(leader, 0, 20, 100.0, 100.0)
     feed(deposed, 0, 20, 1.0, 1.0)
-    follower.follow(leader.pulse(5))
-    follower.follow(deposed.pulse(4))
+    follower.follow(leader.baseline_sync(5))
+    follower.follow(deposed.baseline_sync(4))
     assert follower.baseline_w(-1) == pytest.approx(200)
 
 
 @pytest.mark.parametrize("step_s", [-3600, 3600])
 @pytest.mark.parametrize("peers", [["b", "c"], ["b"]])
 def test_one_stepped_clock_does_not_move_the_calendar(step_s, peers):
-    clock = Clock(NOON, 0.0)
+    clock = CalendarClock(NOON, 0.0)
     for peer in peers:
         clock.hear(peer, NOON.timestamp(), 0.0)
     clock.adjust(NOON + timedelta(seconds=step_s), {"a", "b", "c"}, 0.0)
@@ -57,7 +57,7 @@ def test_one_stepped_clock_does_not_move_the_calendar(step_s, peers):
 
 
 def test_the_calendar_follows_a_majority():
-    clock, later = Clock(NOON, 0.0), NOON + timedelta(hours=1)
+    clock, later = CalendarClock(NOON, 0.0), NOON + timedelta(hours=1)
     for peer in "bc":
         clock.hear(peer, later.timestamp(), 0.0)
     clock.adjust(NOON, {"a", "b", "c"}, 0.0)

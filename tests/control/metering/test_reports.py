@@ -8,15 +8,15 @@ from msgspec.structs import replace
 
 from tests.lab.backends.simulated.sites import WORK, cut, offer, site
 from wattlease.model import api, views
-from wattlease.reports.event_report import Report
+from wattlease.reports.event_report import EventReport
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.plan import Amend, EventOptions, Plan
+from wattlease_lab.backends.simulated.plan import Amend, EventOptions, SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.checks import targets
 from wattlease_lab.checks.windows import exchanges
-from wattlease_lab.scenario.schema import Event, Fault, JobGroup
+from wattlease_lab.scenario.schema import JobGroup, ScenarioEvent, ScenarioFault
 
-EVENT = Event("e", at_s=10, deadline_s=10, hold_s=20, drop_mw=0.04, expect="accept")
+EVENT = ScenarioEvent("e", at_s=10, deadline_s=10, hold_s=20, drop_mw=0.04, expect="accept")
 ROUND_S = 0.25
 JOBS = (
     JobGroup("work", 4, nodes=4, weight=5, checkpoint_gb=40, checkpoint_every_s=120),
@@ -27,7 +27,7 @@ JOBS = (
 def play(*events, duration_s=55, seed=1, layout=None, plan=None, **tables):
     tables = {"workloads": (replace(WORK, swing=0.03),), "jobs": JOBS} | tables
     scenario = site(40, seed, layout, events=events, **tables)
-    run = Run(Plan(replace(scenario, duration_s=duration_s), **plan or {}))
+    run = Run(SimPlan(replace(scenario, duration_s=duration_s), **plan or {}))
     return run, run.play()
 
 
@@ -39,7 +39,7 @@ def ask(run, request, kind):
 
 
 def report(run, name="e"):
-    return Report(ask(run, api.GetTrace(name), views.Trace))
+    return EventReport(ask(run, api.GetTrace(name), views.Trace))
 
 
 def mean_mw(run, from_s, to_s, hall=None):
@@ -57,7 +57,7 @@ KINDS = {
     "cut off": (EVENT, (cut(9, 25),)),
     "failovers": (
         replace(EVENT, drop_mw=0.09),
-        tuple(Fault("kill", "leader", at_s=s, for_s=5) for s in (28, 40.5)),
+        tuple(ScenarioFault("kill", "leader", at_s=s, for_s=5) for s in (28, 40.5)),
     ),
 }
 
@@ -80,7 +80,7 @@ def test_the_figures_are_the_plants(kind, seed):
 
 def test_a_miss_is_called_one_though_many_servers_are_silent():
     deep = replace(offer("e", 10, 10, 10), notice_s=20)
-    silence = Fault("cut", "agent", at_s=15, share=0.7)
+    silence = ScenarioFault("cut", "agent", at_s=15, share=0.7)
     run, outcome = play(deep, faults=(silence,), jobs=(JobGroup("work", 40),))
     true = outcome.figures.events[-1]
     assert true.peak_mw > 1.03 * true.target_mw
@@ -89,19 +89,21 @@ def test_a_miss_is_called_one_though_many_servers_are_silent():
 
 def test_a_miss_with_every_controller_dead_is_called_one():
     booked = replace(EVENT, notice_s=20, hold_s=5, drop_mw=0.12)
-    run, _ = play(booked, faults=(Fault("kill", "controller", at_s=15, share=1.0, for_s=32),))
+    run, _ = play(
+        booked, faults=(ScenarioFault("kill", "controller", at_s=15, share=1.0, for_s=32),)
+    )
     assert report(run).trace.event.verdict == "missed"
 
 
 @pytest.mark.parametrize("hold_s", [2, 20])
 def test_a_window_in_which_nothing_was_read_is_not_kept(hold_s):
-    frozen = Fault("pause", "relay", at_s=19.5, share=1.0, for_s=hold_s + 3)
+    frozen = ScenarioFault("pause", "relay", at_s=19.5, share=1.0, for_s=hold_s + 3)
     run, _ = play(replace(EVENT, hold_s=hold_s), faults=(frozen,))
     assert report(run).trace.event.verdict == "unknown"
 
 
 def test_leases_run_on_in_the_baseline_of_a_leader_that_has_heard_nobody():
-    dead = Fault("kill", "relay", at_s=11, share=1.0, for_s=9)
+    dead = ScenarioFault("kill", "relay", at_s=11, share=1.0, for_s=9)
     _, outcome = play(replace(EVENT, at_s=22), faults=(dead,), duration_s=25)
     (event,) = outcome.figures.events
     assert event.baseline_mw == pytest.approx(event.true_baseline_mw, rel=0.01)
@@ -109,7 +111,7 @@ def test_leases_run_on_in_the_baseline_of_a_leader_that_has_heard_nobody():
 
 @pytest.mark.parametrize("hall", [None, 0])
 def test_overlapping_events_claim_each_watt_hour_once(hall):
-    second = Event("f", 15, 10.4, 10, drop_mw=0.06 if hall is None else 0.02, hall=hall)
+    second = ScenarioEvent("f", 15, 10.4, 10, drop_mw=0.06 if hall is None else 0.02, hall=hall)
     run, _ = play(EVENT, second, layout={"halls": 2})
     reports = report(run), report(run, "f")
     true_mwh = (reports[0].figures.baseline_mw - mean_mw(run, 20, 40)) * 20 / 3600
@@ -122,7 +124,7 @@ def test_overlapping_events_claim_each_watt_hour_once(hall):
 
 
 def test_an_outsider_can_check_the_baseline_of_a_hall_that_jobs_left_first():
-    booked = Event("e", 10, 10, hold_s=200, drop_mw=0.02, notice_s=30, hall=0, cancel_s=60)
+    booked = ScenarioEvent("e", 10, 10, hold_s=200, drop_mw=0.02, notice_s=30, hall=0, cancel_s=60)
     run, outcome = play(booked, duration_s=70, layout={"halls": 2}, jobs=(JobGroup("work", 24),))
     trace = report(run).trace
     (period,), (moved,) = trace.baseline_periods, trace.departures

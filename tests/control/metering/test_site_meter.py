@@ -12,14 +12,14 @@ from tests.lab.backends.simulated.sites import site
 from wattlease.control.metering.site_meter import UNREAD
 from wattlease.model import api, views
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 
 COOLING_W = 100e3
 
 
 def metered_site():
-    run = Run(Plan(replace(SITE, site=replace(SITE.site, ramp_mw_per_s=1.0))))
+    run = Run(SimPlan(replace(SITE, site=replace(SITE.site, ramp_mw_per_s=1.0))))
     world, cluster = run.world, run.cluster
     cluster.site = replace(cluster.site, sections={"devices": {"site_meter": {}}})
 
@@ -60,7 +60,7 @@ def test_a_failover_leaves_the_baseline_alone():
 
 
 def test_nothing_is_promised_for_a_site_whose_meter_has_never_been_read():
-    run = Run(Plan(SITE))
+    run = Run(SimPlan(SITE))
     run.cluster.site = replace(run.cluster.site, sections={"devices": {"site_meter": {}}})
     run.world.run_for(20)
     answers, request = [], api.EventRequest("e", deadline_s=20, hold_s=20, limit_mw=0.35)
@@ -73,7 +73,7 @@ def test_nothing_is_promised_for_a_site_whose_meter_has_never_been_read():
 
 @pytest.mark.parametrize(("limit_mw", "held"), [(0.37, False), (0.12, True)])
 def test_a_far_booking_holds_other_schedulers_starts_only_if_they_could_break_it(limit_mw, held):
-    run = Run(Plan(replace(SITE, jobs=(replace(SITE.jobs[0], count=30),))))
+    run = Run(SimPlan(replace(SITE, jobs=(replace(SITE.jobs[0], count=30),))))
     run.world.run_for(20)
     clients, answers = Clients(run.cluster, lambda _: None), []
     start = run.world.calendar() + timedelta(days=7)
@@ -91,7 +91,7 @@ class Metered:
     """A site whose meter shows `shown(true_w)`, or nothing while that is None."""
 
     def __init__(self, shown=lambda true_w: true_w):
-        self.run, self.shown = Run(Plan(site(40))), shown
+        self.run, self.shown = Run(SimPlan(site(40))), shown
         self.world, self.cluster = self.run.world, self.run.cluster
         self.cluster.site = replace(self.cluster.site, sections={"devices": {"site_meter": {}}})
         self.world.after(2, self._poll)

@@ -11,15 +11,15 @@ from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power.limits import Limit, levels
-from wattlease.control.power.planner import Market
+from wattlease.control.power.planner import Planner
 from wattlease.control.power.shedding import Shed
-from wattlease_lab.scenario.schema import JobGroup, Physics
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
-EXACT = Physics(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)
+EXACT = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)
 
 
 def floor(live, *timing, **options):
-    return live.schedule().outlook.floor(WHOLE_SITE, True, *timing, **options)
+    return live.schedule().floor_cache.floor(WHOLE_SITE, True, *timing, **options)
 
 
 @pytest.fixture(scope="module")
@@ -56,8 +56,8 @@ def test_a_real_program_is_counted_on_to_park_only_if_it_says_how_soon_it_can():
     live.submit("silent", **common)
     live.submit("stated", pause_s=20, **common)
     live.wait(5)
-    parking, roster = floor(live).parking, live.leader.office.roster
-    assert [roster.job_on(head).id for head in parking.heads] == ["stated"]
+    parking, allocations = floor(live).parking, live.leader.office.allocations
+    assert [allocations.job_on(head).id for head in parking.heads] == ["stated"]
     assert parking.work_s[1] > 2 * 20, "a failover makes it wait for a second safe point"
 
 
@@ -82,9 +82,9 @@ def random_site(seed):
 @pytest.mark.parametrize("seed", range(6))
 def test_no_choice_of_silent_servers_beats_the_floor_for_any_number_of_parked_jobs(seed):
     live = random_site(seed)
-    picture, parking = live.picture(), floor(live).parking
-    head, pausable, budget = picture.gangs.head, picture.roster.pausable, 2
-    assert picture.inventory.silent_budget == budget
+    snapshot, parking = live.snapshot(), floor(live).parking
+    head, pausable, budget = snapshot.gangs.head, snapshot.allocations.pausable, 2
+    assert snapshot.inventory.silent_budget == budget
 
     def power_w(parked, silent):
         blocked = np.isin(head, head[silent])
@@ -108,10 +108,10 @@ def test_no_choice_of_silent_servers_beats_the_floor_for_any_number_of_parked_jo
 @pytest.mark.parametrize("left_s", [0.7, 1, 2, 5, 11])
 def test_shedding_reaches_every_floor_and_nothing_much_under_it(seed, left_s):
     live = random_site(seed)
-    picture, lowest_w = live.picture(), floor(live, left_s).power_w
-    now = picture.now
+    snapshot, lowest_w = live.snapshot(), floor(live, left_s).power_w
+    now = snapshot.now
     limit = Limit("e", 0, WHOLE_SITE, lowest_w + 1, lowest_w + 1000, now, now + left_s, now + 60)
     for target_w, reached in ((limit.target_w, True), (0.97 * limit.target_w, False)):
-        wanted, shed = levels(replace(limit, target_w=target_w), picture), Shed(picture)
-        shed.bridge(Market(picture, wanted.at), wanted)
+        wanted, shed = levels(replace(limit, target_w=target_w), snapshot), Shed(snapshot)
+        shed.bridge(Planner(snapshot, wanted.at), wanted)
         assert (shed.excess_w(wanted) <= 0) == reached

@@ -10,27 +10,27 @@ from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.arrays import NEVER
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power.limits import Limit, binding, levels
-from wattlease.control.power.planner import Market
+from wattlease.control.power.planner import Planner
 from wattlease.control.power.shedding import Shed
-from wattlease_lab.scenario.schema import JobGroup, Physics
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 WEIGHTS = 1, 3, 9, 27
 FULL_W = len(WEIGHTS) * WORK.busy_w
 
 
 @pytest.fixture(scope="module")
-def picture():
+def snapshot():
     jobs = tuple(JobGroup("work", 1, weight=weight) for weight in WEIGHTS)
-    physics = Physics(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)
-    return LiveSite(len(WEIGHTS), physics=physics, jobs=jobs).picture()
+    physics = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)
+    return LiveSite(len(WEIGHTS), physics=physics, jobs=jobs).snapshot()
 
 
-def by_weight(picture, values):
-    return values[np.argsort(picture.roster.weight)].tolist()
+def by_weight(snapshot, values):
+    return values[np.argsort(snapshot.allocations.weight)].tolist()
 
 
-def plan_for(picture, aim_w, **options):
-    return Market(picture, picture.now, **options).solve(np.array([NEVER]), aim_w)
+def plan_for(snapshot, aim_w, **options):
+    return Planner(snapshot, snapshot.now, **options).solve(np.array([NEVER]), aim_w)
 
 
 def best_value(aim_w):
@@ -41,40 +41,42 @@ def best_value(aim_w):
 
 
 @pytest.mark.parametrize("share", [0.98, 0.93, 0.85, 0.7, 0.55, 0.4])
-def test_the_plan_meets_its_aim_and_is_within_one_job_of_the_best(picture, share):
-    plan = plan_for(picture, share * FULL_W)
+def test_the_plan_meets_its_aim_and_is_within_one_job_of_the_best(snapshot, share):
+    plan = plan_for(snapshot, share * FULL_W)
     draw_w = np.where(plan.paused, GPU.idle_w, np.minimum(plan.cap_w, WORK.busy_w))
     assert draw_w.sum() <= share * FULL_W + len(WEIGHTS), "caps are rounded up to a watt"
     # One price cannot split a job, so the last one paused may have been worth keeping.
-    last_paused = (picture.roster.weight * plan.paused).max()
-    assert plan.speed @ picture.roster.weight >= best_value(share * FULL_W) - last_paused - 1e-3
+    last_paused = (snapshot.allocations.weight * plan.paused).max()
+    assert (
+        plan.speed @ snapshot.allocations.weight >= best_value(share * FULL_W) - last_paused - 1e-3
+    )
 
 
-def test_a_job_that_must_run_to_be_parked_is_paused_last(picture):
-    cheapest = picture.roster.weight == 1
-    assert by_weight(picture, plan_for(picture, 0.8 * FULL_W).paused) == [1, 0, 0, 0]
-    plan = plan_for(picture, 0.8 * FULL_W, spared=cheapest)
-    assert by_weight(picture, plan.paused) == [0, 1, 0, 0]
-    assert plan_for(picture, 0.2 * FULL_W, spared=cheapest).paused.all()
+def test_a_job_that_must_run_to_be_parked_is_paused_last(snapshot):
+    cheapest = snapshot.allocations.weight == 1
+    assert by_weight(snapshot, plan_for(snapshot, 0.8 * FULL_W).paused) == [1, 0, 0, 0]
+    plan = plan_for(snapshot, 0.8 * FULL_W, spared=cheapest)
+    assert by_weight(snapshot, plan.paused) == [0, 1, 0, 0]
+    assert plan_for(snapshot, 0.2 * FULL_W, spared=cheapest).paused.all()
 
 
-def bridged(picture, drop_w, left_s, **options):
-    now = picture.now
+def bridged(snapshot, drop_w, left_s, **options):
+    now = snapshot.now
     limit = Limit("e", 0, WHOLE_SITE, FULL_W - drop_w, FULL_W, now, now + left_s, now + 60)
-    wanted, shed = levels(limit, picture), Shed(picture)
-    shed.bridge(Market(picture, wanted.at, **options), wanted)
+    wanted, shed = levels(limit, snapshot), Shed(snapshot)
+    shed.bridge(Planner(snapshot, wanted.at, **options), wanted)
     assert shed.excess_w(wanted) <= 0
-    return by_weight(picture, shed.run), by_weight(picture, shed.cap_w < GPU.peak_w)
+    return by_weight(snapshot, shed.run), by_weight(snapshot, shed.cap_w < GPU.peak_w)
 
 
-def test_a_short_deadline_pauses_the_cheapest_jobs_and_no_more(picture):
-    assert bridged(picture, 7000, 1) == ([0, 0, 1, 1], [1, 1, 0, 0])
+def test_a_short_deadline_pauses_the_cheapest_jobs_and_no_more(snapshot):
+    assert bridged(snapshot, 7000, 1) == ([0, 0, 1, 1], [1, 1, 0, 0])
 
 
-def test_spared_jobs_are_capped_before_any_is_paused(picture):
+def test_spared_jobs_are_capped_before_any_is_paused(snapshot):
     everyone = np.ones(len(WEIGHTS), bool)
-    assert bridged(picture, 2000, 3, spared=everyone) == ([1, 1, 1, 1], [1, 1, 0, 0])
-    assert bridged(picture, 7000, 3, spared=everyone) == ([0, 1, 1, 1], [1, 1, 1, 1])
+    assert bridged(snapshot, 2000, 3, spared=everyone) == ([1, 1, 1, 1], [1, 1, 0, 0])
+    assert bridged(snapshot, 7000, 3, spared=everyone) == ([0, 1, 1, 1], [1, 1, 1, 1])
 
 
 @pytest.mark.parametrize("seed", range(20))

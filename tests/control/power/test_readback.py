@@ -4,26 +4,26 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import (
-    Event,
     JobGroup,
-    Layout,
-    Physics,
-    Profile,
+    JobProfile,
+    PhysicsSettings,
     Scenario,
+    ScenarioEvent,
     ServerGroup,
+    SiteLayout,
 )
 
-EVENT = Event("e", at_s=10, deadline_s=10, hold_s=25, drop_mw=0.06, expect="accept")
+EVENT = ScenarioEvent("e", at_s=10, deadline_s=10, hold_s=25, drop_mw=0.06, expect="accept")
 SCENARIO = Scenario(
     name="readback",
     seed=1,
     duration_s=46,
     server_types=(ServerGroup("gpu", 60, idle_w=1150, min_cap_w=4650, peak_w=7400),),
-    site=Layout(halls=1, controllers=3, stores=3, ramp_mw_per_s=0.04, byte_scale=1e-8),
-    workloads=(Profile("work", "gpu", busy_w=6500, slowdown=0.3),),
+    site=SiteLayout(halls=1, controllers=3, stores=3, ramp_mw_per_s=0.04, byte_scale=1e-8),
+    workloads=(JobProfile("work", "gpu", busy_w=6500, slowdown=0.3),),
     jobs=(JobGroup("work", 60),),
     events=(EVENT,),
 )
@@ -32,7 +32,7 @@ SEEDS = [1, *(pytest.param(seed, marks=pytest.mark.full) for seed in range(2, 11
 
 def excess(seed, physics):
     """Power over the target, as a share of it: just after the first caps settle, and when due."""
-    run = Run(Plan(replace(SCENARIO, seed=seed, physics=physics)))
+    run = Run(SimPlan(replace(SCENARIO, seed=seed, physics=physics)))
     outcome = run.play()
     t_s, site_w = np.array([sample.values()[:2] for sample in run.cluster.samples]).T
     (answer,) = (line for line in run.record.history if hasattr(line, "target_mw"))
@@ -46,8 +46,8 @@ def excess(seed, physics):
 @pytest.mark.parametrize(
     "physics",
     [
-        pytest.param(Physics(true_cap_fail_rate=0.6), id="60% of commands ignored"),
-        pytest.param(Physics(true_cap_stuck_share=0.5), id="half of the servers stuck"),
+        pytest.param(PhysicsSettings(true_cap_fail_rate=0.6), id="60% of commands ignored"),
+        pytest.param(PhysicsSettings(true_cap_stuck_share=0.5), id="half of the servers stuck"),
     ],
 )
 def test_the_readback_closes_the_gap(physics, seed):

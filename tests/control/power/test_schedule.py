@@ -97,12 +97,12 @@ def test_a_job_is_stopped_at_its_time_limit_but_gets_back_what_an_event_took():
 
 def test_a_placement_counts_before_it_is_committed():
     live = LiveSite(jobs=(JobGroup("work", 10),))
-    before_w = live.schedule().outlook.floor(-1, True).power_w
+    before_w = live.schedule().floor_cache.floor(-1, True).power_w
     live.submit("gang", servers=8)
     while not live.leader.office.arrivals.placing:
         live.wait(0.0002)
     assert live.leader.office.ledger.job_named["gang"].state == "queued"
-    assert live.schedule().outlook.floor(-1, True).power_w > before_w + 8 * 3400
+    assert live.schedule().floor_cache.floor(-1, True).power_w > before_w + 8 * 3400
 
 
 def test_a_start_waits_for_an_offer_to_be_taken_and_polling_does_not_hold_it_for_ever():
@@ -155,7 +155,7 @@ def test_a_commitment_that_can_no_longer_be_kept_is_named_with_its_hall():
 
 def test_a_leader_whose_round_has_stalled_renews_no_lease_while_an_event_is_due():
     def lapses_after_stall(live):
-        live.leader.govern = lambda picture: None
+        live.leader.govern = lambda snapshot: None
         live.wait(8)
         return live.status().lapses
 

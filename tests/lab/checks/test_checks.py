@@ -8,22 +8,22 @@ import pytest
 from msgspec.structs import replace
 
 from wattlease_lab.checks import judge
-from wattlease_lab.checks.findings import Expected, Terms
+from wattlease_lab.checks.findings import CheckTerms, Expected
 from wattlease_lab.record import (
     METER_COLUMNS,
     CheckpointAck,
     CopiesAudit,
+    DrillRecord,
     EventAnswer,
-    EventCancelled,
+    EventCancelSent,
     EventSent,
-    Fault,
+    FaultLine,
     InstanceStart,
     InstanceStop,
     LeaseAudit,
     Line,
-    Meter,
+    MeterTrace,
     ProcessExit,
-    Record,
     RecordError,
     StatusRead,
     merge,
@@ -43,7 +43,7 @@ class Run:
         self.off = np.zeros(len(self.t_s))
         self.kept = np.ones(len(self.t_s), dtype=bool)
         self.audit: list[Line] = [CopiesAudit(100, lost=0, single=0)]
-        self.terms = Terms(100, 2000, 1.0, (Expected("first", "accept"),))
+        self.terms = CheckTerms(100, 2000, 1.0, (Expected("first", "accept"),))
         self.reads_every_s = 0.1
         self.lines: list[Line] = [
             InstanceStart(0, "a", 1, 50, pausable=True),
@@ -81,7 +81,7 @@ class Run:
         index = max(index for index, line in enumerate(self.lines) if isinstance(line, kind))
         self.lines[index] = replace(self.lines[index], **fields)
 
-    def record(self) -> Record:
+    def record(self) -> DrillRecord:
         accepted = [
             line
             for line in self.lines
@@ -94,7 +94,7 @@ class Run:
         zeros, halls_w = np.zeros_like(self.t_s), self.halls_mw * 1e6
         columns = [self.t_s, halls_w.sum(0), self.work * 100, zeros + 100, zeros]
         rows = np.column_stack([*columns, self.paused_unpausable, self.off, *halls_w])
-        return Record(Meter(rows[self.kept]), merge(self.lines, reads) + self.audit)
+        return DrillRecord(MeterTrace(rows[self.kept]), merge(self.lines, reads) + self.audit)
 
     def rules(self) -> set[str]:
         return {finding.rule for finding in judge(self.record(), self.terms).findings}
@@ -179,7 +179,7 @@ PLANTED: dict[str, tuple[Callable[[Run], object], str, set[int]]] = {
         "incomplete",
         set(),
     ),
-    "fault hit nobody": (adding(Fault(70, "kill", "agent", [], "begin")), "fault", set()),
+    "fault hit nobody": (adding(FaultLine(70, "kill", "agent", [], "begin")), "fault", set()),
     "offer never taken": (ignore_offer, "incomplete", set()),
     "no answer": (adding(EventSent(70, "x", 70, 1, 1, None, 1)), "incomplete", set()),
 }
@@ -204,14 +204,14 @@ def test_a_read_may_not_forget_what_an_earlier_read_showed():
 
 def test_lost_packets_name_nobody_and_a_refused_event_fires_no_fault():
     run = Run()
-    run.lines.append(Fault(70, "loss", "network", [], "begin"))
+    run.lines.append(FaultLine(70, "loss", "network", [], "begin"))
     run.refuse("big", 70, drop_mw=9, feasible_mw=4)
     run.terms = replace(run.terms, events=(Expected("big", faults=1),), timed_faults=1)
     assert run.rules() == set()
 
 
 def power(t_s, server, phase="begin") -> Line:
-    return Fault(t_s, "crash", "agent", [server], phase)
+    return FaultLine(t_s, "crash", "agent", [server], phase)
 
 
 @pytest.mark.parametrize(
@@ -243,7 +243,7 @@ def stop(t_s, token, why, progress_s=10) -> Line:
 
 def crash(t_s, token, progress_s=10) -> list[Line]:
     return [
-        Fault(t_s, "crash", "agent", ["gpu-1"], "begin"),
+        FaultLine(t_s, "crash", "agent", ["gpu-1"], "begin"),
         stop(t_s, token, "crashed", progress_s),
     ]
 
@@ -339,7 +339,7 @@ def test_a_small_site_has_a_wider_baseline_tolerance():
 
 def test_the_ramp_leaves_out_two_seconds_after_power_returns():
     run = Run()
-    run.lines.append(Fault(80, "crash", "agent", ["gpu-1"], "end"))
+    run.lines.append(FaultLine(80, "crash", "agent", ["gpu-1"], "end"))
     run.add_mw(1.5, 80, 100)
     assert run.rules() == set()
     run.add_mw(1.5, 82.1, 100)
@@ -350,14 +350,14 @@ def test_a_cancel_ends_the_window():
     run = Run()
     run.add_mw(0.9, 35.01, 46)
     assert "deadline" in run.rules()
-    run.lines.append(EventCancelled(35, "first"))
+    run.lines.append(EventCancelSent(35, "first"))
     assert run.rules() == set()
 
 
 def test_an_event_cancelled_before_it_is_due_owes_nothing():
     run = Run()
     run.ask("booked", 70, drop_mw=3, baseline_mw=10, notice_s=10)
-    run.lines.append(EventCancelled(75, "booked"))
+    run.lines.append(EventCancelSent(75, "booked"))
     assert run.rules() == set()
     assert run.figures(1).delivery is None
 

@@ -1,7 +1,7 @@
 import numpy as np
 
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site
-from wattlease_lab.faults.leaseless import LeaseWatch, out_of_reach
+from wattlease_lab.faults.leaseless import LeaseMonitor, out_of_reach
 
 SITE = Site(
     "test",
@@ -17,7 +17,7 @@ STATED_S = SITE.timing.self_cap_s(SITE.ratings)
 
 def over_at(at_s: float, *, draw_w=900.0, stuck=False, ignored=0) -> int | None:
     """How many are over, of one server that is cut off at time 0."""
-    watch = LeaseWatch(SITE)
+    watch = LeaseMonitor(SITE)
     watch.set_down({"gpu-1"}, 0)
     for now_s in (0, at_s):
         audit = watch.audit(now_s, np.full(6, draw_w), np.full(6, stuck), np.full(6, ignored))

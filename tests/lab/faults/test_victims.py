@@ -4,13 +4,13 @@ from random import Random
 from wattlease_lab.backends.local.sandbox import small_scenario
 from wattlease_lab.faults.victims import choose
 from wattlease_lab.scenario.genesis import site_of
-from wattlease_lab.scenario.schema import Fault
+from wattlease_lab.scenario.schema import ScenarioFault
 
 SITE = site_of(small_scenario())
 
 
 def chosen(target, *, seed=0, faulty=(), draws_w=(), **keys) -> list[str]:
-    fault = Fault("kill", target, at_s=0, **keys)
+    fault = ScenarioFault("kill", target, at_s=0, **keys)
     return choose(fault, SITE, Random(seed), faulty=faulty, leader="controller-1", draws_w=draws_w)
 
 

@@ -11,7 +11,7 @@ from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.files import DiskFiles, MemoryFiles
 from wattlease_lab.plant.hardware import Hardware, Running
 from wattlease_lab.plant.plant import Plant
-from wattlease_lab.plant.record import Sample
+from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.plant.server import PlantServer
 
 KIND = ServerType("box", 100, 300, 1000, off_w=10, boot_s=5, checkpoint_w=50)
@@ -59,7 +59,7 @@ class Rig:
             n: PlantServer(self.board, n, lambda: self.now, rng, self.files[n]) for n in own
         }
 
-    def run(self, seconds: float) -> Sample:
+    def run(self, seconds: float) -> MeterSample:
         """Steps at 20 Hz, after one at this very moment."""
         began, sample = self.now, self.plant.step(self.now)
         for step in range(1, round(seconds * 20) + 1):

@@ -12,7 +12,7 @@ from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.files import progress_in
 from wattlease_lab.plant.plant import Plant
 from wattlease_lab.scenario.genesis import Genesis
-from wattlease_lab.scenario.schema import Fault, ScenarioError, load, parse
+from wattlease_lab.scenario.schema import ScenarioError, ScenarioFault, load, parse
 
 SCENARIOS = Path(__file__).parents[3] / "scenarios"
 BASE = """
@@ -88,8 +88,8 @@ def test_a_missing_file_is_a_scenario_error(tmp_path):
 
 
 def test_a_share_is_rounded_down_as_written():
-    assert Fault("cut", "agent", at_s=1, share=0.29).how_many(100) == 29
-    assert Fault("cut", "agent", at_s=1, share=0.05).how_many(96) == 4
+    assert ScenarioFault("cut", "agent", at_s=1, share=0.29).how_many(100) == 29
+    assert ScenarioFault("cut", "agent", at_s=1, share=0.05).how_many(96) == 4
 
 
 def test_only_the_plant_knows_the_true_figures():

@@ -11,8 +11,8 @@ from functools import partial
 from wattlease.adapters.openadr.dispatch import EventReader
 from wattlease.adapters.openadr.elements import text_at
 from wattlease.adapters.openadr.exchange import NoReplyError
-from wattlease.adapters.openadr.session import Session
-from wattlease.adapters.openadr.settings import Settings
+from wattlease.adapters.openadr.session import VtnSession
+from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import Telemetry
 from wattlease.adapters.openadr.tracker import EventTracker
 from wattlease.client.asynchronous import AsyncClient
@@ -30,14 +30,16 @@ REGISTER_S = 2.0
 _calendar = partial(datetime.now, UTC)
 
 
-class Adapter:
-    def __init__(self, site: Site, settings: Settings, client: AsyncClient, log: Log) -> None:
+class OpenAdrAdapter:
+    def __init__(
+        self, site: Site, settings: OpenAdrSettings, client: AsyncClient, log: Log
+    ) -> None:
         self._site = site
         self._settings = settings
         self._client = client
         self._log = log
         self._tracker = EventTracker(client, log, implied_cancel=settings.implied_cancel)
-        self._session: Session | None = None
+        self._session: VtnSession | None = None
         self._register_at = self._sync_at = -math.inf
         self._polled_at: datetime | None = None
 
@@ -70,7 +72,7 @@ class Adapter:
 
     async def _register(self) -> None:
         self._register_at = clock.now() + REGISTER_S
-        session = Session(self._settings, Telemetry(self._client), self._log)
+        session = VtnSession(self._settings, Telemetry(self._client), self._log)
         try:
             asked_s = await session.open()
         except BaseException:
@@ -79,7 +81,7 @@ class Adapter:
         self._session = session
         self._log("registered", poll_s=self._settings.poll_s, server_asks_poll_s=asked_s)
 
-    async def _listen(self, session: Session) -> None:
+    async def _listen(self, session: VtnSession) -> None:
         sent_at, syncing = _calendar(), clock.now() >= self._sync_at
         message = await (session.request_events() if syncing else session.poll())
         if message is not None:

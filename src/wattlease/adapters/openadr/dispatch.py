@@ -16,8 +16,8 @@ from wattlease.adapters.openadr.elements import (
     instant,
     text_at,
 )
-from wattlease.adapters.openadr.settings import Settings
-from wattlease.adapters.openadr.signals import Interval, Span, Step
+from wattlease.adapters.openadr.settings import OpenAdrSettings
+from wattlease.adapters.openadr.signals import Interval, SignalSpan, SignalStep
 from wattlease.adapters.openadr.targets import Targets
 from wattlease.model.site import Site
 
@@ -30,11 +30,11 @@ class Decision:
 
 
 @dataclass(frozen=True)
-class Terms:
+class DispatchTerms:
     issued: datetime
     ramp: timedelta
-    span: Span
-    steps: tuple[Step, ...]
+    span: SignalSpan
+    steps: tuple[SignalStep, ...]
     hall: str | None = None
     delay: timedelta = timedelta(0)
     """Our random share of `startafter`. The span and the steps already include it."""
@@ -42,7 +42,7 @@ class Terms:
     """The priority: 1 is the highest, and none is the lowest."""
     market: str = ""
 
-    def supersede(self, other: "Terms") -> bool:
+    def supersede(self, other: "DispatchTerms") -> bool:
         """Whether these terms replace the others where they overlap. If neither does, both hold."""
         if self.hall not in (None, other.hall):
             return False
@@ -59,7 +59,7 @@ class Dispatch:
     modification: int
     status: str
     wants_answer: bool
-    terms: Terms | Decision
+    terms: DispatchTerms | Decision
     """Or the optOut that says why they cannot be promised."""
 
     @property
@@ -68,7 +68,7 @@ class Dispatch:
 
 
 class EventReader:
-    def __init__(self, site: Site, settings: Settings, ven_id: str) -> None:
+    def __init__(self, site: Site, settings: OpenAdrSettings, ven_id: str) -> None:
         self._settings = settings
         self._targets = Targets(site, settings, ven_id)
         self._seed = f"{settings.ven_name}/{site.name}"
@@ -84,7 +84,7 @@ class EventReader:
                 terms=self._terms_or_opt_out(event),
             )
 
-    def _terms_or_opt_out(self, event: Element) -> Terms | Decision:
+    def _terms_or_opt_out(self, event: Element) -> DispatchTerms | Decision:
         try:
             return self._terms(event)
         except UnsupportedError as error:
@@ -94,7 +94,7 @@ class EventReader:
                 False, f"its times are outside the calendar: {error}", Code.INVALID_DATA
             )
 
-    def _terms(self, event: Element) -> Terms:
+    def _terms(self, event: Element) -> DispatchTerms:
         (descriptor,) = find_all(event, "eventDescriptor")
         (period,) = find_all(event, "eiActivePeriod/properties")
         market = self._market(descriptor)
@@ -106,10 +106,10 @@ class EventReader:
         baseline = self._baseline(event, hall, delay) if relative else []
         ramp = duration(text_at(period, "x-eiRampUp/duration"), span.begin)
         issued = text_at(descriptor, "modificationDateTime")
-        return Terms(
+        return DispatchTerms(
             issued=instant(issued or text_at(descriptor, "createdDateTime")),
             ramp=ramp or timedelta(seconds=self._settings.ramp_up_s),
-            span=Span(span.begin + delay, max(one.end for one in intervals)),
+            span=SignalSpan(span.begin + delay, max(one.end for one in intervals)),
             steps=tuple(signals.read_steps(signal, intervals, baseline, self._settings)),
             hall=hall,
             delay=delay,

@@ -11,8 +11,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from wattlease.adapters.openadr import parts
-from wattlease.adapters.openadr.signals import Step
-from wattlease.adapters.openadr.windows import AT_ONCE, LONGEST, Ramp, Window
+from wattlease.adapters.openadr.signals import SignalStep
+from wattlease.adapters.openadr.windows import AT_ONCE, LONGEST, RampPeriod, Window
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.api import AmendEvent, EventRequest
 from wattlease.model.views import Amendment, EventView
@@ -23,7 +23,7 @@ MOST_REVISIONS = 990
 """A part is replaced before it reaches the API's limit, so that it can still be ended."""
 
 
-class RefusedError(Exception):
+class EditRefusedError(Exception):
     pass
 
 
@@ -51,7 +51,7 @@ class Editor:
     async def realise(
         self, windows: Sequence[Window], prefix: str, successors: Iterable[EventView]
     ) -> None:
-        """Raises `RefusedError`. What can be refused comes first, as that can be taken back."""
+        """Raises `EditRefusedError`. What can be refused comes first, as that can be taken back."""
         pairs, new, spare = _match(self.live, windows, self._now)
         new = [window for window in new if window is windows[-1] or not self._is_scrap(window)]
         for window in new:
@@ -71,7 +71,7 @@ class Editor:
             if part.id not in before:
                 await self.cancel([part])
             elif part.revision != before[part.id].revision:
-                with suppress(RefusedError):
+                with suppress(EditRefusedError):
                     await self._change(Pair(part, _window_of(before[part.id])))
 
     async def end_by(self, end: datetime) -> None:
@@ -111,7 +111,7 @@ class Editor:
                 part = self.parts[request.id] = await self._client.submit_event(request)
             if part.result == "accepted":
                 return
-        raise RefusedError(refusal(part))
+        raise EditRefusedError(refusal(part))
 
     async def _change(self, pair: Pair) -> None:
         for ramp in pair.window.ramps(self._now):
@@ -122,7 +122,7 @@ class Editor:
                 answer = await self._amend(amendment)
             if answer.accepted:
                 return
-        raise RefusedError(refusal(answer))
+        raise EditRefusedError(refusal(answer))
 
     async def _amend(self, amendment: AmendEvent) -> Amendment:
         answer = await self._client.amend_event(amendment)
@@ -136,13 +136,13 @@ def _invalid_as_refused() -> Iterator[None]:
         yield
     except ApiError as error:
         if error.code in ("invalid", "not_found", "over_limit"):
-            raise RefusedError(error.message) from error
+            raise EditRefusedError(error.message) from error
         raise
 
 
 def _window_of(part: EventView) -> Window:
-    step = Step(0, part.due, part.end, part.request.drop_mw, part.request.limit_mw)
-    return Window(step, part.request.hall, Ramp(part.start, part.due), part.due - part.start)
+    step = SignalStep(0, part.due, part.end, part.request.drop_mw, part.request.limit_mw)
+    return Window(step, part.request.hall, RampPeriod(part.start, part.due), part.due - part.start)
 
 
 def _match(
@@ -195,7 +195,7 @@ def _retargets(pair: Pair) -> bool:
     return (request.drop_mw, request.limit_mw) != (step.drop_mw, step.limit_mw)
 
 
-def _amendment(pair: Pair, ramp: Ramp, now: datetime) -> AmendEvent:
+def _amendment(pair: Pair, ramp: RampPeriod, now: datetime) -> AmendEvent:
     """It names only what differs."""
     part, step = pair.part, pair.window.step
     amendment, due = AmendEvent(part.id, part.revision + 1), part.due

@@ -12,7 +12,7 @@ import aiohttp
 from openleadr import OpenADRClient, objects
 
 from wattlease.adapters.openadr.elements import Code, find_all, text_at
-from wattlease.adapters.openadr.settings import Settings
+from wattlease.adapters.openadr.settings import OpenAdrSettings
 
 REPLY_S = 4.0
 """openleadr itself would wait 10 s, which is a whole deadline."""
@@ -27,7 +27,7 @@ class NoReplyError(Exception):
     """The registration may still be good."""
 
 
-def tls_context(settings: Settings) -> ssl.SSLContext:
+def tls_context(settings: OpenAdrSettings) -> ssl.SSLContext:
     """Raises `ValueError`. The profile's suites come last, for servers that have no better."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     usual = [cipher["name"] for cipher in context.get_ciphers()]
@@ -41,7 +41,7 @@ def tls_context(settings: Settings) -> ssl.SSLContext:
     return context
 
 
-def connect(settings: Settings) -> OpenADRClient:
+def connect(settings: OpenAdrSettings) -> OpenADRClient:
     # openleadr's templates escape nothing.
     ven = OpenADRClient(
         ven_name=escape(settings.ven_name),

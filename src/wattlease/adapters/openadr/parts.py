@@ -22,7 +22,7 @@ _LONGEST_NAME = 150
 _PART = re.compile(rf"({PREFIX}[^/]*/)([0-9]+)/([0-9]+)of([0-9]+)(?:\.[0-9]+)?")
 
 
-class Label(NamedTuple):
+class PartLabel(NamedTuple):
     stem: str
     modification: int
     last: bool
@@ -35,11 +35,11 @@ def stem(event_id: str) -> str:
     return f"{PREFIX}{name}/"
 
 
-def label(part: EventView) -> Label:
+def label(part: EventView) -> PartLabel:
     found = _PART.fullmatch(part.id)
     if found is None:
         raise ValueError(f"{part.id} is not a part")
-    return Label(found[1], int(found[2]), found[3] == found[4])
+    return PartLabel(found[1], int(found[2]), found[3] == found[4])
 
 
 def unused_id(plain: str, taken: Container[str]) -> str:

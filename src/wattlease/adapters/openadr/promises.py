@@ -5,8 +5,8 @@ from dataclasses import replace
 from datetime import datetime, timedelta
 
 from wattlease.adapters.openadr import parts
-from wattlease.adapters.openadr.dispatch import Decision, Dispatch, Terms
-from wattlease.adapters.openadr.editor import Editor, RefusedError, refusal
+from wattlease.adapters.openadr.dispatch import Decision, Dispatch, DispatchTerms
+from wattlease.adapters.openadr.editor import Editor, EditRefusedError, refusal
 from wattlease.adapters.openadr.elements import Code
 from wattlease.adapters.openadr.windows import Window, windows
 from wattlease.client.asynchronous import AsyncClient
@@ -21,7 +21,7 @@ class Promise:
 
     def __init__(self, client: AsyncClient) -> None:
         self._client = client
-        self.terms: Terms | None = None
+        self.terms: DispatchTerms | None = None
         """Those that we last opted in to, for as long as they are in force."""
         self.standing: list[EventView] | None = None
         """The live parts, as the last finished change left them."""
@@ -69,7 +69,7 @@ class Promise:
             return self._opt_out(dispatch, "it was over before it was seen")
         try:
             await self._take(dispatch, terms, others, editor, now)
-        except RefusedError as error:
+        except EditRefusedError as error:
             await self._fall_back(terms.span.end, editor)
             return self._opt_out(dispatch, str(error))
         return COMMITTED
@@ -77,7 +77,7 @@ class Promise:
     async def _take(
         self,
         dispatch: Dispatch,
-        terms: Terms,
+        terms: DispatchTerms,
         others: Sequence["Promise"],
         editor: Editor,
         now: datetime,
@@ -101,7 +101,7 @@ class Promise:
 
     async def _wind_up(self, dispatch: Dispatch, editor: Editor, now: datetime) -> None:
         """An event that began after a random delay ends after the same one."""
-        terms = dispatch.terms if isinstance(dispatch.terms, Terms) else self.terms
+        terms = dispatch.terms if isinstance(dispatch.terms, DispatchTerms) else self.terms
         self.terms, self._windows, self._editing = None, None, True
         if terms and (dispatch.status == "completed" or (terms.delay and terms.span.begin <= now)):
             await editor.end_by(min(now + terms.delay, terms.span.end))
@@ -153,7 +153,7 @@ def _keep_refusal(editor: Editor, modification: int) -> None:
     """Neither a restart nor a lost answer asks again for what the log has refused."""
     newest = next(iter(editor.parts.values()), None)
     if newest and newest.state == "refused" and parts.label(newest).modification == modification:
-        raise RefusedError(refusal(newest))
+        raise EditRefusedError(refusal(newest))
 
 
 def _whole(live: list[EventView], logged: list[EventView], modification: int) -> list[EventView]:

@@ -17,7 +17,7 @@ from wattlease.adapters.openadr.exchange import (
     exchange,
     send,
 )
-from wattlease.adapters.openadr.settings import Settings
+from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import POINTS, Telemetry
 from wattlease.system.logs import Log
 
@@ -29,7 +29,7 @@ Chore = Callable[[], Awaitable[object]]
 
 class Reporter:
     def __init__(
-        self, ven: OpenADRClient, settings: Settings, telemetry: Telemetry, log: Log
+        self, ven: OpenADRClient, settings: OpenAdrSettings, telemetry: Telemetry, log: Log
     ) -> None:
         self._ven = ven
         self._log = log
@@ -105,6 +105,6 @@ class Reporter:
         await send(self._ven, "EiReport", "oadrRegisteredReport", **fields)
 
 
-def _watts(settings: Settings) -> Any:
+def _watts(settings: OpenAdrSettings) -> Any:
     supply = objects.PowerAttributes(settings.hertz, settings.voltage, ac=settings.hertz > 0)
     return objects.Measurement("powerReal", "RealPower", "W", scale="none", power_attributes=supply)

@@ -17,7 +17,7 @@ from wattlease.adapters.openadr.exchange import (
     send,
 )
 from wattlease.adapters.openadr.reporting import Reporter
-from wattlease.adapters.openadr.settings import Settings
+from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import Telemetry
 from wattlease.system.logs import Log
 
@@ -29,8 +29,8 @@ class SessionOverError(Exception):
     pass
 
 
-class Session:
-    def __init__(self, settings: Settings, telemetry: Telemetry, log: Log) -> None:
+class VtnSession:
+    def __init__(self, settings: OpenAdrSettings, telemetry: Telemetry, log: Log) -> None:
         self._ven = connect(settings)
         self._signs = settings.sign_messages
         self._reporter = Reporter(self._ven, settings, telemetry, log)

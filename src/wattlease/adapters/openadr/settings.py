@@ -21,7 +21,7 @@ TargetKind = Literal[
 ]
 
 
-class Settings(Struct, frozen=True):
+class OpenAdrSettings(Struct, frozen=True):
     vtn_url: str
     ven_name: Name
     cert_file: str
@@ -47,9 +47,9 @@ class Settings(Struct, frozen=True):
     voltage: Annotated[int, Meta(gt=0)] = 230
 
 
-def read(site: Site) -> Settings:
+def read(site: Site) -> OpenAdrSettings:
     """Raises `ValueError`, naming the key."""
-    settings = sitefile.section(site, "openadr", Settings)
+    settings = sitefile.section(site, "openadr", OpenAdrSettings)
     if settings is None:
         raise ValueError("the site file has no [openadr] table")
     if not settings.vtn_url.startswith("https://"):

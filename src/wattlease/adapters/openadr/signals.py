@@ -15,7 +15,7 @@ from wattlease.adapters.openadr.elements import (
     instant,
     text_at,
 )
-from wattlease.adapters.openadr.settings import Settings
+from wattlease.adapters.openadr.settings import OpenAdrSettings
 
 MAX_INTERVALS = 100
 MAX_BASELINE_INTERVALS = 500
@@ -26,7 +26,7 @@ _MEGA_PER = {"none": 1e-6, "k": 1e-3, "M": 1.0, "G": 1e3}
 _SCALE_OF = {"W": "none", "kW": "k", "MW": "M"}
 
 
-class Span(NamedTuple):
+class SignalSpan(NamedTuple):
     begin: datetime
     end: datetime
 
@@ -39,7 +39,7 @@ class Interval(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Step:
+class SignalStep:
     """An interval that asks for less power, or the piece of one that has one baseline."""
 
     number: int
@@ -50,16 +50,16 @@ class Step:
     baseline_mw: float | None = None
 
 
-def read_span(node: Element) -> Span:
+def read_span(node: Element) -> SignalSpan:
     """Of an active period or a baseline. A duration of zero means that it has no end."""
     begin = instant(text_at(node, "dtstart/date-time"))
     length = duration(text_at(node, "duration/duration"), begin)
     if length < timedelta(0):
         raise UnsupportedError("it ends before it begins")
-    return Span(begin, begin + length if length else NEVER)
+    return SignalSpan(begin, begin + length if length else NEVER)
 
 
-def read_intervals(stream: Element, span: Span, most: int = MAX_INTERVALS) -> list[Interval]:
+def read_intervals(stream: Element, span: SignalSpan, most: int = MAX_INTERVALS) -> list[Interval]:
     """The span has the last word on the end, unless the intervals add up to it."""
     intervals = list(_as_stated(find_all(stream, "intervals/interval"), span))
     if len(intervals) > most:
@@ -75,7 +75,7 @@ def read_intervals(stream: Element, span: Span, most: int = MAX_INTERVALS) -> li
     return [one._replace(end=min(one.end, span.end)) for one in intervals if one.begin < span.end]
 
 
-def _as_stated(nodes: list[Element], span: Span) -> Iterator[Interval]:
+def _as_stated(nodes: list[Element], span: SignalSpan) -> Iterator[Interval]:
     starts = [text_at(node, "dtstart/date-time") for node in nodes]
     end = span.begin
     for number, node in enumerate(nodes, start=1):
@@ -95,7 +95,7 @@ def _as_stated(nodes: list[Element], span: Span) -> Iterator[Interval]:
         yield Interval(number, begin, end, value)
 
 
-def read_baseline(node: Element, settings: Settings) -> list[Interval]:
+def read_baseline(node: Element, settings: OpenAdrSettings) -> list[Interval]:
     """In MW, whether it is given as power or as each interval's energy."""
     intervals = read_intervals(node, read_span(node), MAX_BASELINE_INTERVALS)
     scale = text_at(node, "energyReal/siScaleCode")
@@ -114,12 +114,12 @@ def _hours(interval: Interval) -> float:
 
 
 def read_steps(
-    signal: Element, intervals: list[Interval], baseline: list[Interval], settings: Settings
-) -> Iterator[Step]:
+    signal: Element, intervals: list[Interval], baseline: list[Interval], settings: OpenAdrSettings
+) -> Iterator[SignalStep]:
     signal_type = text_at(signal, "signalType")
     scale = 1.0 if signal_type == "multiplier" else _mw_per_unit(signal, "it", settings)
     for number, begin, end, value in intervals:
-        step = Step(number, begin, end)
+        step = SignalStep(number, begin, end)
         if signal_type == "setpoint":
             yield replace(step, limit_mw=_positive(value * scale, "setpoint"))
         elif signal_type == "multiplier":
@@ -129,13 +129,13 @@ def read_steps(
             yield from _by_baseline(step, baseline) if baseline else [step]
 
 
-def _drop(delta_mw: float, settings: Settings) -> float:
+def _drop(delta_mw: float, settings: OpenAdrSettings) -> float:
     if (delta_mw > 0) != (settings.delta_sheds == "positive"):
         raise UnsupportedError(f"it asks for more load, given delta_sheds = {settings.delta_sheds}")
     return abs(delta_mw)
 
 
-def _multiplied(step: Step, share: float, baseline: list[Interval]) -> Iterator[Step]:
+def _multiplied(step: SignalStep, share: float, baseline: list[Interval]) -> Iterator[SignalStep]:
     if _positive(share, "multiplier") > 1:
         raise UnsupportedError("its multiplier asks for more load")
     if not baseline:
@@ -145,7 +145,7 @@ def _multiplied(step: Step, share: float, baseline: list[Interval]) -> Iterator[
             yield replace(piece, drop_mw=drop_mw)
 
 
-def _by_baseline(step: Step, baseline: list[Interval]) -> Iterator[Step]:
+def _by_baseline(step: SignalStep, baseline: list[Interval]) -> Iterator[SignalStep]:
     begin = step.begin
     for interval in baseline:
         if interval.begin <= begin < min(interval.end, step.end):
@@ -162,7 +162,7 @@ def _positive(value: float, what: str) -> float:
     return value
 
 
-def _mw_per_unit(stream: Element, subject: str, settings: Settings) -> float:
+def _mw_per_unit(stream: Element, subject: str, settings: OpenAdrSettings) -> float:
     if scale := text_at(stream, "powerReal/siScaleCode"):
         return _mega_per(scale)
     if other := text_at(stream, "*/itemDescription"):

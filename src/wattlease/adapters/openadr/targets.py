@@ -4,14 +4,14 @@ from collections.abc import Iterable
 from xml.etree.ElementTree import Element
 
 from wattlease.adapters.openadr.elements import Code, UnsupportedError, kind
-from wattlease.adapters.openadr.settings import Settings
+from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.model.site import Site
 
 
 class Targets:
     """The names by which the grid may address this site."""
 
-    def __init__(self, site: Site, settings: Settings, ven_id: str) -> None:
+    def __init__(self, site: Site, settings: OpenAdrSettings, ven_id: str) -> None:
         self._halls = set(site.halls)
         self._whole_site = {("resourceID", site.name)}
         self._ours: set[tuple[str, str]] = {("venID", ven_id), *self._whole_site}

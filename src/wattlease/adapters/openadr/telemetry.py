@@ -12,7 +12,7 @@ from wattlease.system import clock
 FRESH_S = 0.5
 
 
-class Point(NamedTuple):
+class DataPoint(NamedTuple):
     name: str
     report_type: str
     reading_type: str
@@ -23,9 +23,12 @@ def _offer_name(deadline_s: float) -> str:
 
 
 POINTS = (
-    Point("power", "demand", "Summed"),
-    Point("baseline", "baseline", "Mean"),
-    *(Point(_offer_name(within_s), "x-firmDrop", "Projected") for within_s in OFFER_DEADLINES_S),
+    DataPoint("power", "demand", "Summed"),
+    DataPoint("baseline", "baseline", "Mean"),
+    *(
+        DataPoint(_offer_name(within_s), "x-firmDrop", "Projected")
+        for within_s in OFFER_DEADLINES_S
+    ),
 )
 
 

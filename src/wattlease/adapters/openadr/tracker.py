@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from datetime import datetime
 
 from wattlease.adapters.openadr import parts
-from wattlease.adapters.openadr.dispatch import Decision, Dispatch, Terms
+from wattlease.adapters.openadr.dispatch import Decision, Dispatch, DispatchTerms
 from wattlease.adapters.openadr.elements import NEVER
 from wattlease.adapters.openadr.promises import OUTDATED, Promise
 from wattlease.client.asynchronous import ApiError, AsyncClient
@@ -129,13 +129,15 @@ def _version(dispatch: Dispatch) -> tuple[int, bool]:
 def _turn(case: _Case) -> tuple[float, bool, datetime]:
     """An event comes before those that it may supersede, and otherwise new ones come first."""
     terms = case.dispatch.terms
-    rank, begin = (terms.rank, terms.span.begin) if isinstance(terms, Terms) else (math.inf, NEVER)
+    rank, begin = (
+        (terms.rank, terms.span.begin) if isinstance(terms, DispatchTerms) else (math.inf, NEVER)
+    )
     return rank, case.decision is not None, begin
 
 
 def _dated(dispatch: Dispatch, since: datetime) -> Dispatch:
     """A change is no older than the last poll: openleadr's server leaves its date as it was."""
-    if dispatch.modification == 0 or not isinstance(dispatch.terms, Terms):
+    if dispatch.modification == 0 or not isinstance(dispatch.terms, DispatchTerms):
         return dispatch
     issued = max(dispatch.terms.issued, since)
     return replace(dispatch, terms=replace(dispatch.terms, issued=issued))

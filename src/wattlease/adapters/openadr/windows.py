@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from wattlease.adapters.openadr.dispatch import Terms
-from wattlease.adapters.openadr.signals import Span, Step
+from wattlease.adapters.openadr.dispatch import DispatchTerms
+from wattlease.adapters.openadr.signals import SignalSpan, SignalStep
 
 AT_ONCE = timedelta(seconds=1)
 """An interval that begins this soon after it was issued is meant to begin at once."""
@@ -18,7 +18,7 @@ RENEWAL = timedelta(days=1)
 """How long before one week ends the next is asked for."""
 
 
-class Ramp(NamedTuple):
+class RampPeriod(NamedTuple):
     start: datetime
     due: datetime
 
@@ -29,13 +29,13 @@ class Ramp(NamedTuple):
 
 @dataclass(frozen=True)
 class Window:
-    step: Step
+    step: SignalStep
     hall: str | None
-    ramp: Ramp
+    ramp: RampPeriod
     """By the grid's own times, so that time spent on the way counts at admission."""
     ramp_up: timedelta
 
-    def ramps(self, now: datetime) -> list[Ramp]:
+    def ramps(self, now: datetime) -> list[RampPeriod]:
         """What to ask for, in turn. If the grid's deadline is past, that is the rest from now."""
         ramps = [self.ramp] if now < self.ramp.due else []
         if self.ramp.due - now < min(NEARLY_DUE, (self.ramp.due - self.ramp.start) / 2):
@@ -43,8 +43,8 @@ class Window:
         return ramps
 
 
-def windows(terms: Terms, superseded: Sequence[Span], now: datetime) -> list[Window]:
-    steps: Iterable[Step] = (week for step in terms.steps for week in _weeks(step, now))
+def windows(terms: DispatchTerms, superseded: Sequence[SignalSpan], now: datetime) -> list[Window]:
+    steps: Iterable[SignalStep] = (week for step in terms.steps for week in _weeks(step, now))
     for span in superseded:
         steps = [piece for step in steps for piece in _outside(step, span)]
     return [
@@ -54,32 +54,32 @@ def windows(terms: Terms, superseded: Sequence[Span], now: datetime) -> list[Win
     ]
 
 
-def _weeks(step: Step, now: datetime) -> Iterator[Step]:
+def _weeks(step: SignalStep, now: datetime) -> Iterator[SignalStep]:
     begin = step.begin + max(0, (now - step.begin) // LONGEST) * LONGEST
     while begin < step.end and (begin == step.begin or begin <= now + RENEWAL):
         yield replace(step, begin=begin, end=min(step.end, begin + LONGEST))
         begin += LONGEST
 
 
-def _outside(step: Step, span: Span) -> Iterator[Step]:
+def _outside(step: SignalStep, span: SignalSpan) -> Iterator[SignalStep]:
     if step.begin < span.begin:
         yield replace(step, end=min(step.end, span.begin))
     if step.end > span.end:
         yield replace(step, begin=max(step.begin, span.end))
 
 
-def _ramp(step: Step, terms: Terms) -> Ramp:
+def _ramp(step: SignalStep, terms: DispatchTerms) -> RampPeriod:
     """Only the event's own start can have its ramp after it, or power would rise between steps."""
     if step.begin == terms.span.begin:
         ahead = terms.ramp > timedelta(0) and step.begin - terms.delay > terms.issued + AT_ONCE
     else:
         ahead = step.begin > terms.issued + AT_ONCE
     if ahead:
-        return Ramp(step.begin - abs(terms.ramp), step.begin)
+        return RampPeriod(step.begin - abs(terms.ramp), step.begin)
     # An issue date past the end can only come from a clock that is wrong.
     start = terms.issued if step.begin < terms.issued < step.end else step.begin
     return _ramp_from(start, abs(terms.ramp), step.end)
 
 
-def _ramp_from(start: datetime, ramp_up: timedelta, end: datetime) -> Ramp:
-    return Ramp(start, start + (ramp_up if start + ramp_up < end else (end - start) / 2))
+def _ramp_from(start: datetime, ramp_up: timedelta, end: datetime) -> RampPeriod:
+    return RampPeriod(start, start + (ramp_up if start + ramp_up < end else (end - start) / 2))

@@ -3,15 +3,22 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from wattlease.adapters.slurm.gate import Gate
-from wattlease.adapters.slurm.grants import Grants
-from wattlease.adapters.slurm.holds import Span
-from wattlease.adapters.slurm.limits import Limits
-from wattlease.adapters.slurm.loans import Outlook
-from wattlease.adapters.slurm.ports import Cluster, Log, Policy, QueueEntry, Slurm, SlurmError
+from wattlease.adapters.slurm.gate import ReservationGate
+from wattlease.adapters.slurm.grants import StartGrants
+from wattlease.adapters.slurm.holds import HoldSpan
+from wattlease.adapters.slurm.limits import TimeLimits
+from wattlease.adapters.slurm.loans import UpcomingEvents
+from wattlease.adapters.slurm.ports import (
+    ClusterApi,
+    LogPort,
+    Policy,
+    QueueEntry,
+    Slurm,
+    SlurmError,
+)
 from wattlease.adapters.slurm.registry import Registry, slurm_jobs
-from wattlease.adapters.slurm.rules import Rules, SlurmSettings
-from wattlease.adapters.slurm.slowing import Slowing, outlook_of
+from wattlease.adapters.slurm.rules import JobRules, SlurmSettings
+from wattlease.adapters.slurm.slowing import Slowing, upcoming_of
 from wattlease.adapters.slurm.starts import Starts
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError
@@ -24,23 +31,23 @@ POLICY_S = 60.0
 REPEAT_S = 30.0
 
 
-class Adapter:
+class SlurmAdapter:
     def __init__(
-        self, site: Site, settings: SlurmSettings, slurm: Slurm, cluster: Cluster, log: Log
+        self, site: Site, settings: SlurmSettings, slurm: Slurm, cluster: ClusterApi, log: LogPort
     ) -> None:
-        rules = Rules(site, settings)
+        rules = JobRules(site, settings)
         self._site = site
         self._gap_s = settings.poll_s + OUTAGE_S
         self._slurm = slurm
         self._cluster = cluster
         self._log = log
         self._registry = Registry(site, rules, cluster, log)
-        self._gate = Gate(slurm, log)
-        self._starts = Starts(site, slurm, self._gate, Grants(site, rules, cluster), log)
-        self._limits = Limits(slurm, log)
+        self._gate = ReservationGate(slurm, log)
+        self._starts = Starts(site, slurm, self._gate, StartGrants(site, rules, cluster), log)
+        self._limits = TimeLimits(slurm, log)
         self._slowing = Slowing()
         self._policy: tuple[float, Policy] | None = None
-        self._watched: Span | None = None
+        self._watched: HoldSpan | None = None
         """The latest stretch in which we have kept hearing from both sides."""
         self._complained_at: dict[str, float] = {}
 
@@ -79,10 +86,12 @@ class Adapter:
             with self._trying("admit_jobs", now):
                 self._starts.admit(holds, self._registry.freezable, view)
 
-    def _report(self, view: SlurmView) -> list[Span]:
+    def _report(self, view: SlurmView) -> list[HoldSpan]:
         answer = self._cluster.report_occupancy(view.occupancy(self._site.index_of))
         return [
-            Span(*(view.now + (at - answer.at).total_seconds() for at in (hold.since, hold.until)))
+            HoldSpan(
+                *(view.now + (at - answer.at).total_seconds() for at in (hold.since, hold.until))
+            )
             for hold in answer.holds
         ]
 
@@ -90,20 +99,20 @@ class Adapter:
         now, watched = view.now, self._watched
         affected = slurm_jobs(self._cluster, affected=True)
         unbroken = watched is not None and now - watched.until <= self._gap_s
-        self._watched = Span(watched.since if watched and unbroken else now, now)
-        outlook = outlook_of(status, self._watched.since, now)
-        in_event = outlook.in_force is not None
+        self._watched = HoldSpan(watched.since if watched and unbroken else now, now)
+        upcoming = upcoming_of(status, self._watched.since, now)
+        in_event = upcoming.in_force is not None
         # An event caps the servers of jobs that the cluster has not been told of.
         unknown = self._registry.unregistered(view.free_at) if in_event else set()
         slowed = self._slowing.slowed(view, affected, unknown, in_event)
-        return self._limits.update(view, self._on_site(view), slowed, outlook)
+        return self._limits.update(view, self._on_site(view), slowed, upcoming)
 
     def _lend_blindly(self, view: SlurmView) -> None:
         now, jobs = view.now, self._on_site(view)
-        self._watched = watched = self._watched or Span(now, now)
+        self._watched = watched = self._watched or HoldSpan(now, now)
         if now - watched.until > OUTAGE_S:
             slowed = dict.fromkeys((job.id for job in jobs), watched.until)
-            self._limits.update(view, jobs, slowed, Outlook(now, None, [], now))
+            self._limits.update(view, jobs, slowed, UpcomingEvents(now, None, [], now))
 
     def _on_site(self, view: SlurmView) -> list[QueueEntry]:
         servers = self._site.index_of.keys()

@@ -7,10 +7,10 @@ So we reserve the nodes that will be free first, and its backfill then works aro
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
-from wattlease.adapters.slurm.availability import Room
-from wattlease.adapters.slurm.gate import Gate, is_let_in
-from wattlease.adapters.slurm.grants import Grants
-from wattlease.adapters.slurm.holds import Claim, is_place
+from wattlease.adapters.slurm.availability import NodeAvailability
+from wattlease.adapters.slurm.gate import ReservationGate, is_let_in
+from wattlease.adapters.slurm.grants import StartGrants
+from wattlease.adapters.slurm.holds import NodeHold, is_place
 from wattlease.adapters.slurm.ports import QueueEntry, SlurmReservation
 from wattlease.adapters.slurm.turns import Turn, Turns
 from wattlease.adapters.slurm.view import SlurmView
@@ -28,24 +28,24 @@ _WAITS_FOR_NODES = (
 
 
 @dataclass
-class Admission:
+class QueueAdmission:
     view: SlurmView
     holds: list[SlurmReservation]
     freezable: set[str]
     holding: bool
     """An event is near, in force or being recovered from."""
-    room: Room
+    availability: NodeAvailability
     turns: Turns
-    grants: Grants
-    gate: Gate
-    places: list[Claim] = field(default_factory=list)
+    grants: StartGrants
+    gate: ReservationGate
+    places: list[NodeHold] = field(default_factory=list)
     """Those that Slurm has to be told of."""
     refused: bool = False
     _place_count: int = 0
 
     def walk(self, pending: list[QueueEntry]) -> None:
         for turn in self.turns.open.values():
-            self.room.take(turn.job, turn.nodes)
+            self.availability.take(turn.job, turn.nodes)
         most_turns = len(self.turns.open) + TURNS_PER_PASS
         stuck: set[Hashable] = set()
         for job in filter(self._waits, sorted(pending, key=lambda job: -job.priority)):
@@ -71,11 +71,11 @@ class Admission:
         """False if the next job of its shape would come away with nothing."""
         now = self.view.now
         held = self._is_held(job, now)
-        barred = self.room.barred(job, now)
-        nodes = self.room.open_to(job, barred)
+        barred = self.availability.barred(job, now)
+        nodes = self.availability.open_to(job, barred)
         if held and not job.exclusive and not self.freezable.isdisjoint(nodes):
             # A job that it joins can no longer be frozen, so it joins none unless it has to.
-            others = self.room.open_to(job, barred | self.freezable)
+            others = self.availability.open_to(job, barred | self.freezable)
             if others or self.holding:
                 barred, nodes = barred | self.freezable, others
         if not nodes:
@@ -83,9 +83,9 @@ class Admission:
         if held and not self._is_granted(job, nodes):
             return (self.holding or self._has_place(nodes)) and self._keep_place(job)
         if held:
-            self.gate.let_in(job, self.holds[-1].name, barred & self.room.within_reach(job))
+            self.gate.let_in(job, self.holds[-1].name, barred & self.availability.within_reach(job))
         self.turns.give(Turn(job, nodes[: job.node_count], now, held))
-        self.room.take(job, nodes[: job.node_count])
+        self.availability.take(job, nodes[: job.node_count])
         return True
 
     def _is_held(self, job: QueueEntry, starts_by: float) -> bool:
@@ -107,7 +107,7 @@ class Admission:
     def _keep_place(self, job: QueueEntry) -> bool:
         if self._place_count >= MAX_PLACES or not self.turns.deserves_place(job, self.view.now):
             return False
-        place = self.room.keep_place(job)
+        place = self.availability.keep_place(job)
         if place is None:
             return False
         self._place_count += 1

@@ -8,14 +8,14 @@ import re
 from collections import defaultdict
 from collections.abc import Collection
 
-from wattlease.adapters.slurm.holds import Claim, Span
+from wattlease.adapters.slurm.holds import HoldSpan, NodeHold
 from wattlease.adapters.slurm.ports import QueueEntry, SlurmNode
 from wattlease.adapters.slurm.view import SlurmView
 
 _FEATURE = re.compile(r"[\w.=-]+")
 
 
-class Room:
+class NodeAvailability:
     def __init__(self, nodes: list[SlurmNode], view: SlurmView) -> None:
         self._view = view
         self._in_partition: dict[str, list[SlurmNode]] = defaultdict(list)
@@ -29,7 +29,7 @@ class Room:
                 self._ever_free[node.partition].append(node)
         self._idle_cpus = {node.name: node.idle_cpus for node in nodes}
         self._free_at = dict(view.free_at)
-        self._places: list[Claim] = []
+        self._places: list[NodeHold] = []
 
     def within_reach(self, job: QueueEntry) -> set[str]:
         return {node.name for name in job.partitions for node in self._in_partition[name]}
@@ -61,7 +61,7 @@ class Room:
             self._idle_cpus[name] = left
             self._free_at[name] = max(self._free_at.get(name, 0.0), ends_at)
 
-    def keep_place(self, job: QueueEntry) -> Claim | None:
+    def keep_place(self, job: QueueEntry) -> NodeHold | None:
         """Set aside the nodes that time limits will have freed first, if they ever will."""
         barred = self.barred(job, self._view.now).union(*(place.nodes for place in self._places))
         places = []
@@ -72,7 +72,7 @@ class Room:
         since, names = min(places, default=(math.inf, []))
         if math.isinf(since):
             return None
-        self._places.append(Claim(frozenset(names), Span(since, since)))
+        self._places.append(NodeHold(frozenset(names), HoldSpan(since, since)))
         return self._places[-1]
 
     def _free(self, name: str) -> float:

@@ -14,13 +14,13 @@ from msgspec.structs import replace
 from wattlease.adapters.slurm import parsing
 from wattlease.adapters.slurm.ports import (
     JobChange,
+    JobStep,
     Policy,
     QueueEntry,
     SlurmError,
     SlurmNode,
     SlurmReservation,
     SlurmSilentError,
-    Step,
 )
 
 TIMEOUT_S = 20.0
@@ -49,7 +49,7 @@ class SlurmCommands:
                 if job.handle in excluded
             ]
 
-    def steps(self) -> list[Step]:
+    def steps(self) -> list[JobStep]:
         with _reading("squeue"):
             return list(filter(None, map(parsing.step, _table("--steps", parsing.STEP_COLUMNS))))
 
@@ -96,7 +96,7 @@ class SlurmCommands:
             AdminComment=change.admin_comment,
         )
 
-    def limit_step(self, step: Step, limit_min: int) -> None:
+    def limit_step(self, step: JobStep, limit_min: int) -> None:
         _update(StepId=f"{step.job}.{step.name}", TimeLimit=limit_min)
 
     def _queue(self, states: str) -> list[QueueEntry]:

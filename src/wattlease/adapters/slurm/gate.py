@@ -10,7 +10,7 @@ from urllib.parse import quote, unquote
 from wattlease.adapters.slurm.ports import (
     OUR_PREFIX,
     JobChange,
-    Log,
+    LogPort,
     QueueEntry,
     Slurm,
     SlurmError,
@@ -25,8 +25,8 @@ def is_let_in(job: QueueEntry) -> bool:
     return job.reservation.startswith(OUR_PREFIX) or bool(_ASKED.search(job.admin_comment))
 
 
-class Gate:
-    def __init__(self, slurm: Slurm, log: Log) -> None:
+class ReservationGate:
+    def __init__(self, slurm: Slurm, log: LogPort) -> None:
         self._slurm = slurm
         self._log = log
 

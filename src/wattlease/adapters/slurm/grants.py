@@ -5,8 +5,8 @@ from collections.abc import Collection
 from typing import Literal, NamedTuple
 
 from wattlease.adapters.slurm.limits import is_budgeted
-from wattlease.adapters.slurm.ports import Cluster, Policy, QueueEntry
-from wattlease.adapters.slurm.rules import Rules
+from wattlease.adapters.slurm.ports import ClusterApi, Policy, QueueEntry
+from wattlease.adapters.slurm.rules import JobRules
 from wattlease.model.site import Site
 
 REFUSALS_PER_PASS = 5
@@ -26,8 +26,8 @@ class Question(NamedTuple):
         return alike and self.servers >= other.servers and self.for_s >= other.for_s
 
 
-class Grants:
-    def __init__(self, site: Site, rules: Rules, cluster: Cluster) -> None:
+class StartGrants:
+    def __init__(self, site: Site, rules: JobRules, cluster: ClusterApi) -> None:
         self._site = site
         self._rules = rules
         self._cluster = cluster

@@ -8,7 +8,7 @@ import secrets
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from wattlease.adapters.slurm.ports import OUR_PREFIX, Log, Slurm, SlurmReservation
+from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, Slurm, SlurmReservation
 
 PLACE_PREFIX = f"{OUR_PREFIX}place-"
 LINGER_S = 120.0
@@ -19,16 +19,16 @@ MAX_HOLDS = 24
 """Slurm tests every waiting job against every reservation."""
 
 
-class Span(NamedTuple):
+class HoldSpan(NamedTuple):
     since: float
     until: float
 
 
-class Claim(NamedTuple):
+class NodeHold(NamedTuple):
     """Nodes on which nothing may start by itself, if it could be running in the span."""
 
     nodes: frozenset[str]
-    span: Span
+    span: HoldSpan
 
 
 def is_hold(reservation: SlurmReservation) -> bool:
@@ -39,28 +39,28 @@ def is_place(reservation: SlurmReservation) -> bool:
     return reservation.name.startswith(PLACE_PREFIX)
 
 
-def bounded(spans: Iterable[Span]) -> list[Span]:
+def bounded(spans: Iterable[HoldSpan]) -> list[HoldSpan]:
     """At most `MAX_HOLDS` that cover them all.
 
     The last stands for all the far ones. A job that reaches it has crossed the others anyway.
     """
-    merged: list[Span] = []
+    merged: list[HoldSpan] = []
     for span in sorted(spans):
         if merged and (len(merged) == MAX_HOLDS or span.since <= merged[-1].until + LINGER_S):
-            merged[-1] = Span(merged[-1].since, max(merged[-1].until, span.until))
+            merged[-1] = HoldSpan(merged[-1].since, max(merged[-1].until, span.until))
         else:
             merged.append(span)
     return merged
 
 
 class Reserver:
-    def __init__(self, slurm: Slurm, log: Log, prefix: str) -> None:
+    def __init__(self, slurm: Slurm, log: LogPort, prefix: str) -> None:
         self._slurm = slurm
         self._log = log
         self._prefix = prefix
 
     def keep(
-        self, claims: list[Claim], made: list[SlurmReservation], now: float
+        self, claims: list[NodeHold], made: list[SlurmReservation], now: float
     ) -> list[SlurmReservation]:
         """A reservation for each claim, and no other. New ones come before old ones go."""
         spare = [reservation for reservation in made if reservation.ends_at > now]
@@ -75,7 +75,7 @@ class Reserver:
             self._log("reservation_lifted", name=reservation.name)
         return kept
 
-    def _make(self, claim: Claim, now: float) -> SlurmReservation:
+    def _make(self, claim: NodeHold, now: float) -> SlurmReservation:
         name = f"{self._prefix}{secrets.token_hex(4)}"
         starts_at = int(max(claim.span.since - EARLY_S, now))
         ends_at = claim.span.until + LINGER_S
@@ -83,13 +83,13 @@ class Reserver:
         self._log("reserved", name=name, nodes=len(claim.nodes), in_s=round(starts_at - now))
         return SlurmReservation(name, claim.nodes, starts_at, ends_at)
 
-    def _move_end(self, reservation: SlurmReservation, claim: Claim) -> SlurmReservation:
+    def _move_end(self, reservation: SlurmReservation, claim: NodeHold) -> SlurmReservation:
         ends_at = claim.span.until + LINGER_S
         if abs(ends_at - reservation.ends_at) > LINGER_S / 2:
             self._slurm.move_end(reservation, ends_at)
         return reservation
 
 
-def _begins(reservation: SlurmReservation, claim: Claim, now: float) -> bool:
+def _begins(reservation: SlurmReservation, claim: NodeHold, now: float) -> bool:
     early_s = max(claim.span.since, now) - max(reservation.starts_at, now)
     return 0 <= early_s <= 2 * EARLY_S and reservation.nodes == claim.nodes

@@ -10,17 +10,17 @@ from functools import partial
 from typing import NamedTuple
 
 from wattlease.adapters.slurm import loans
-from wattlease.adapters.slurm.holds import Span, is_hold
-from wattlease.adapters.slurm.loans import Loan, Outlook
+from wattlease.adapters.slurm.holds import HoldSpan, is_hold
+from wattlease.adapters.slurm.loans import Loan, UpcomingEvents
 from wattlease.adapters.slurm.ports import (
     JobChange,
-    Log,
+    JobStep,
+    LogPort,
     Policy,
     QueueEntry,
     Slurm,
     SlurmError,
     SlurmSilentError,
-    Step,
 )
 from wattlease.adapters.slurm.view import SlurmView
 
@@ -50,8 +50,8 @@ def is_budgeted(job: QueueEntry, policy: Policy) -> bool:
     )
 
 
-class Limits:
-    def __init__(self, slurm: Slurm, log: Log) -> None:
+class TimeLimits:
+    def __init__(self, slurm: Slurm, log: LogPort) -> None:
         self._slurm = slurm
         self._log = log
         self._refusals: Counter[str] = Counter()
@@ -71,7 +71,11 @@ class Limits:
         return {job.id for job in view.jobs if not nodes.isdisjoint(job.nodes)}
 
     def update(
-        self, view: SlurmView, jobs: list[QueueEntry], slowed: Mapping[str, float], outlook: Outlook
+        self,
+        view: SlurmView,
+        jobs: list[QueueEntry],
+        slowed: Mapping[str, float],
+        upcoming: UpcomingEvents,
     ) -> bool:
         """`slowed` says since when, by job id. True if anything was changed."""
         steps_of = defaultdict(list)
@@ -85,7 +89,7 @@ class Limits:
             change
             for job in jobs
             if not (job.preempted or job.id in self._refused_at)
-            for change in self._changes(job, steps_of[job.id], slowed.get(job.id), view, outlook)
+            for change in self._changes(job, steps_of[job.id], slowed.get(job.id), view, upcoming)
         ]
         changes.sort(key=lambda change: change.needed_by)
         for change in changes[:CHANGES_PER_PASS]:
@@ -105,15 +109,15 @@ class Limits:
     def _changes(
         self,
         job: QueueEntry,
-        steps: list[Step],
+        steps: list[JobStep],
         slowed_since: float | None,
         view: SlurmView,
-        outlook: Outlook,
+        upcoming: UpcomingEvents,
     ) -> Iterator[Change]:
         noted = loans.loan_of(job)
-        loan = loans.as_it_stands(noted, outlook)
+        loan = loans.as_it_stands(noted, upcoming)
         ends_at = min(job.ends_at - 60 * loans.lent_min(job), view.evicted_at(job))
-        wanted = loans.wanted_loan(loan, Span(job.started_at, ends_at), slowed_since, outlook)
+        wanted = loans.wanted_loan(loan, HoldSpan(job.started_at, ends_at), slowed_since, upcoming)
         of_steps = list(self._step_changes(job, steps, loan, wanted, view.now)) if loan else []
         yield from of_steps
         if wanted is None and of_steps:
@@ -125,7 +129,7 @@ class Limits:
             yield Change(needed_by, job, partial(self._slurm.change_job, job, change), facts)
 
     def _step_changes(
-        self, job: QueueEntry, steps: list[Step], loan: Loan, wanted: Loan | None, now: float
+        self, job: QueueEntry, steps: list[JobStep], loan: Loan, wanted: Loan | None, now: float
     ) -> Iterator[Change]:
         for step in filter(lambda step: step.name.isdecimal(), steps):
             lifted = step.limit_min in LIFTED
@@ -156,7 +160,7 @@ class Limits:
             self._log("limit_set", slurm_job=id, **change.facts)
 
 
-def _step_end(step: Step) -> float:
+def _step_end(step: JobStep) -> float:
     return step.started_at + 60 * step.limit_min
 
 

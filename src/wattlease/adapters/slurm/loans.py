@@ -9,7 +9,7 @@ import math
 import re
 from typing import NamedTuple
 
-from wattlease.adapters.slurm.holds import Span
+from wattlease.adapters.slurm.holds import HoldSpan
 from wattlease.adapters.slurm.ports import QueueEntry
 
 AHEAD_MIN = 5
@@ -33,12 +33,12 @@ class Loan(NamedTuple):
         return self._replace(minutes=needed_min + AHEAD_MIN) if needed_min > self.minutes else self
 
 
-class Outlook(NamedTuple):
+class UpcomingEvents(NamedTuple):
     """The events that are in force or booked soon, on our own clock."""
 
     now: float
-    in_force: Span | None
-    booked: list[Span]
+    in_force: HoldSpan | None
+    booked: list[HoldSpan]
     watched_since: float
     """Since then we have seen every job that was slowed."""
 
@@ -62,24 +62,24 @@ def noted(job: QueueEntry, loan: Loan | None, limit_min: int | None) -> str:
     return f"{comment} wattlease-lent={loan.minutes}min@{loan.began}{details}".lstrip()
 
 
-def as_it_stands(loan: Loan | None, outlook: Outlook) -> Loan | None:
+def as_it_stands(loan: Loan | None, upcoming: UpcomingEvents) -> Loan | None:
     """An event that we did not watch from its start may have slowed the job."""
-    missed = loan is not None and loan.began < outlook.watched_since
+    missed = loan is not None and loan.began < upcoming.watched_since
     return loan._replace(early=False) if loan and missed else loan
 
 
 def wanted_loan(
-    loan: Loan | None, own: Span, slowed_since: float | None, outlook: Outlook
+    loan: Loan | None, own: HoldSpan, slowed_since: float | None, upcoming: UpcomingEvents
 ) -> Loan | None:
     """For a job that has this loan, and without it would run for the span `own`."""
-    now, in_force = outlook.now, outlook.in_force
+    now, in_force = upcoming.now, upcoming.in_force
     until = in_force.until if in_force else now
     if loan is not None and not loan.early:
         return loan.reaching(until) if in_force or slowed_since is not None else None
     if slowed_since is not None:
         began = max(in_force.since if in_force else slowed_since, own.since)
         return Loan(loan.minutes if loan else 0, int(began)).reaching(until)
-    ahead = [span for span in outlook.booked if span.since < own.until]
+    ahead = [span for span in upcoming.booked if span.since < own.until]
     if own.until <= now or not (ahead or (loan and in_force)):
         return None
     first = (

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
 
-from wattlease.adapters.slurm.ports import Policy, QueueEntry, SlurmNode, SlurmReservation, Step
+from wattlease.adapters.slurm.ports import JobStep, Policy, QueueEntry, SlurmNode, SlurmReservation
 from wattlease.config.sitefile.hosts import expand
 
 JOB_COLUMNS = (
@@ -71,12 +71,12 @@ def job(row: dict[str, str]) -> QueueEntry:
     )
 
 
-def step(row: dict[str, str]) -> Step | None:
+def step(row: dict[str, str]) -> JobStep | None:
     """None if it has no limit of its own."""
     name, limit_min = row["StepID"].rpartition(".")[2], _minutes(row["TimeLimit"])
     if limit_min is None or not name[:1].isdigit():
         return None
-    return Step(str(int(row["JobID"])), name, limit_min, _number(row["StartTime"]))
+    return JobStep(str(int(row["JobID"])), name, limit_min, _number(row["StartTime"]))
 
 
 def node(line: str) -> SlurmNode:

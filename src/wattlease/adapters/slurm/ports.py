@@ -78,7 +78,7 @@ class QueueEntry(Struct, frozen=True):
         return size, where, whose, self.exclusive, self.features, self.gres
 
 
-class Step(Struct, frozen=True):
+class JobStep(Struct, frozen=True):
     """A job step that has a time limit of its own."""
 
     job: str
@@ -146,7 +146,7 @@ class Slurm(Protocol):
 
     def pending(self) -> list[QueueEntry]: ...
 
-    def steps(self) -> list[Step]: ...
+    def steps(self) -> list[JobStep]: ...
 
     def nodes(self) -> list[SlurmNode]: ...
 
@@ -163,10 +163,10 @@ class Slurm(Protocol):
 
     def change_job(self, job: QueueEntry, change: JobChange) -> None: ...
 
-    def limit_step(self, step: Step, limit_min: int) -> None: ...
+    def limit_step(self, step: JobStep, limit_min: int) -> None: ...
 
 
-class Cluster(Protocol):
+class ClusterApi(Protocol):
     """The part of the API client that is used. Each call may raise `ApiError`."""
 
     def status(self) -> Status: ...
@@ -192,5 +192,5 @@ class Cluster(Protocol):
     ) -> Reservation: ...
 
 
-class Log(Protocol):
+class LogPort(Protocol):
     def __call__(self, event: str, **fields: object) -> None: ...

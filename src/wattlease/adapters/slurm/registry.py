@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from wattlease.adapters.slurm.ports import Cluster, Log, QueueEntry
-from wattlease.adapters.slurm.rules import Rules
+from wattlease.adapters.slurm.ports import ClusterApi, LogPort, QueueEntry
+from wattlease.adapters.slurm.rules import JobRules
 from wattlease.api.errors import ApiError
 from wattlease.model.api import MAX_PAGE
 from wattlease.model.jobs import MAX_GANG, JobSpec
@@ -21,7 +21,7 @@ CHANGES_PER_PASS = 200
 """So that a long backlog does not delay the next look at whether starts must be held."""
 
 
-class Part(NamedTuple):
+class JobPart(NamedTuple):
     """A Slurm job's servers of one type in one hall: one job to the cluster."""
 
     servers: tuple[str, ...]
@@ -32,7 +32,9 @@ def slurm_id(spec: JobSpec) -> str:
     return (spec.external or "").removeprefix(PREFIX)
 
 
-def slurm_jobs(cluster: Cluster, state: str | None = None, affected: bool = False) -> list[JobView]:
+def slurm_jobs(
+    cluster: ClusterApi, state: str | None = None, affected: bool = False
+) -> list[JobView]:
     views: list[JobView] = []
     while True:
         page = cluster.jobs(state=state, affected=affected, offset=len(views), limit=MAX_PAGE)
@@ -42,8 +44,8 @@ def slurm_jobs(cluster: Cluster, state: str | None = None, affected: bool = Fals
 
 
 def parts_of(
-    jobs: list[QueueEntry], spared: Collection[str], site: Site, rules: Rules
-) -> Iterator[Part]:
+    jobs: list[QueueEntry], spared: Collection[str], site: Site, rules: JobRules
+) -> Iterator[JobPart]:
     """A server has one job, so a shared one goes to the job that came first.
 
     Freezing that job would not idle the server, as the plan expects. So it is only capped.
@@ -63,21 +65,21 @@ def parts_of(
                 servers = tuple(sorted(nodes[first : first + MAX_GANG]))
                 if spec := rules.spec(job, server_type, len(servers)):
                     pause = spec.pause if freezable and job.id not in spared else "never"
-                    yield Part(servers, replace(spec, pause=pause, full_speed=job.id in spared))
+                    yield JobPart(servers, replace(spec, pause=pause, full_speed=job.id in spared))
 
 
-def _still_there(part: Part, nodes_of: dict[str, tuple[str, ...]]) -> bool:
+def _still_there(part: JobPart, nodes_of: dict[str, tuple[str, ...]]) -> bool:
     nodes = nodes_of.get(slurm_id(part.spec))
     return nodes is not None and set(part.servers) <= set(nodes)
 
 
 class Registry:
-    def __init__(self, site: Site, rules: Rules, cluster: Cluster, log: Log) -> None:
+    def __init__(self, site: Site, rules: JobRules, cluster: ClusterApi, log: LogPort) -> None:
         self._site = site
         self._rules = rules
         self._cluster = cluster
         self._log = log
-        self._registered: dict[str, Part] = {}
+        self._registered: dict[str, JobPart] = {}
         self._refused: set[tuple[str, ...]] = set()
         self._reread_at = 0.0
 
@@ -109,20 +111,22 @@ class Registry:
             self._reread_at = 0.0  # A change may have been made although it got no answer.
             raise
 
-    def _reread(self, wanted: dict[tuple[str, ...], Part], now: float) -> None:
+    def _reread(self, wanted: dict[tuple[str, ...], JobPart], now: float) -> None:
         queued, running = (slurm_jobs(self._cluster, state) for state in ("queued", "running"))
-        known = {view.id: Part(tuple(sorted(view.servers)), view.spec) for view in running}
+        known = {view.id: JobPart(tuple(sorted(view.servers)), view.spec) for view in running}
         # A job that waits for its servers' last job to go does not show which they are.
         placed = {part.servers for part in known.values()}
         unplaced = [part for part in wanted.values() if part.servers not in placed]
         for view in queued:
-            guess = next((part for part in unplaced if part.spec == view.spec), Part((), view.spec))
+            guess = next(
+                (part for part in unplaced if part.spec == view.spec), JobPart((), view.spec)
+            )
             known.setdefault(view.id, self._registered.get(view.id, guess))
         self._registered = known
         self._refused.clear()
         self._reread_at = now + REREAD_S
 
-    def _let_go(self, wanted: dict[tuple[str, ...], Part], unchanging: list[QueueEntry]) -> None:
+    def _let_go(self, wanted: dict[tuple[str, ...], JobPart], unchanging: list[QueueEntry]) -> None:
         """Letting go thaws a job, so during an event a mere change of its rule has to wait."""
         nodes_of = {job.id: job.nodes for job in unchanging}
         stale = [
@@ -135,7 +139,9 @@ class Registry:
             self._log("let_go", job=id)
             del self._registered[id]
 
-    def _register(self, wanted: dict[tuple[str, ...], Part], jobs: dict[str, QueueEntry]) -> None:
+    def _register(
+        self, wanted: dict[tuple[str, ...], JobPart], jobs: dict[str, QueueEntry]
+    ) -> None:
         busy = {server for part in self._registered.values() for server in part.servers}
         missing = [
             part
@@ -145,7 +151,7 @@ class Registry:
         for part in missing[:CHANGES_PER_PASS]:
             self._submit(part, jobs[slurm_id(part.spec)])
 
-    def _submit(self, part: Part, job: QueueEntry) -> None:
+    def _submit(self, part: JobPart, job: QueueEntry) -> None:
         # An id is spent for ever, and one Slurm job may be registered many times.
         id = f"slurm-{job.id}-{secrets.token_hex(4)}"
         try:

@@ -55,7 +55,7 @@ def read_comment(comment: str) -> Rule:
     return msgspec.convert({name: value for name, _, value in pairs}, Rule, strict=False)
 
 
-class Rules:
+class JobRules:
     def __init__(self, site: Site, settings: SlurmSettings) -> None:
         self._site = site
         self._settings = settings

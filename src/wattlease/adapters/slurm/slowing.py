@@ -1,7 +1,7 @@
 """Which of Slurm's jobs the cluster is slowing, since when, and for how long it may go on."""
 
-from wattlease.adapters.slurm.holds import Span
-from wattlease.adapters.slurm.loans import Outlook
+from wattlease.adapters.slurm.holds import HoldSpan
+from wattlease.adapters.slurm.loans import UpcomingEvents
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.views import JobView, Status
 
@@ -13,10 +13,12 @@ PASSING_S = 30.0
 """Outside an event, a cap that lasts less is a job's ordinary ramp up, and earns no time."""
 
 
-def outlook_of(status: Status, watched_since: float, now: float) -> Outlook:
+def upcoming_of(status: Status, watched_since: float, now: float) -> UpcomingEvents:
     begun, booked = [], []
     for event in status.events:
-        span = Span(*(now + (at - status.at).total_seconds() for at in (event.start, event.end)))
+        span = HoldSpan(
+            *(now + (at - status.at).total_seconds() for at in (event.start, event.end))
+        )
         if event.state in ("shedding", "holding") or (
             event.state == "booked" and span.since <= now
         ):
@@ -24,9 +26,11 @@ def outlook_of(status: Status, watched_since: float, now: float) -> Outlook:
         elif event.state == "booked" and span.since < now + EARLY_S:
             booked.append(span)
     if not begun:
-        return Outlook(now, None, booked, watched_since)
+        return UpcomingEvents(now, None, booked, watched_since)
     ends = [span.until for span in begun + booked if span.since < now + SOON_S or span in begun]
-    return Outlook(now, Span(min(min(begun).since, now), max(ends)), booked, watched_since)
+    return UpcomingEvents(
+        now, HoldSpan(min(min(begun).since, now), max(ends)), booked, watched_since
+    )
 
 
 class Slowing:

@@ -1,26 +1,26 @@
 """Holds the starts that could run into an event, and lets granted jobs through one by one."""
 
-from wattlease.adapters.slurm.admission import Admission
-from wattlease.adapters.slurm.availability import Room
-from wattlease.adapters.slurm.gate import Gate, is_let_in
-from wattlease.adapters.slurm.grants import Grants
+from wattlease.adapters.slurm.admission import QueueAdmission
+from wattlease.adapters.slurm.availability import NodeAvailability
+from wattlease.adapters.slurm.gate import ReservationGate, is_let_in
+from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import (
     LINGER_S,
     PLACE_PREFIX,
-    Claim,
+    HoldSpan,
+    NodeHold,
     Reserver,
-    Span,
     bounded,
     is_hold,
     is_place,
 )
-from wattlease.adapters.slurm.ports import OUR_PREFIX, Log, Slurm, SlurmReservation
+from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, Slurm, SlurmReservation
 from wattlease.adapters.slurm.turns import Turns
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.site import Site
 
 
-class Backlog:
+class BacklogRelease:
     """After an event the hold stays on, so that the waiting jobs come in within the ramp limit.
 
     Only real starts keep it on, and only until they could have filled the site.
@@ -52,7 +52,9 @@ class Backlog:
 
 
 class Starts:
-    def __init__(self, site: Site, slurm: Slurm, gate: Gate, grants: Grants, log: Log) -> None:
+    def __init__(
+        self, site: Site, slurm: Slurm, gate: ReservationGate, grants: StartGrants, log: LogPort
+    ) -> None:
         self._site = site
         self._slurm = slurm
         self._holds = Reserver(slurm, log, OUR_PREFIX)
@@ -60,12 +62,12 @@ class Starts:
         self._gate = gate
         self._grants = grants
         self._turns = Turns()
-        self._backlog = Backlog(len(site.servers))
+        self._backlog = BacklogRelease(len(site.servers))
         self.in_event = False
         self._idle = False
         """No hold is on, and no waiting job is left altered."""
 
-    def hold(self, spans: list[Span], view: SlurmView) -> list[SlurmReservation]:
+    def hold(self, spans: list[HoldSpan], view: SlurmView) -> list[SlurmReservation]:
         now, made = view.now, list(filter(is_hold, view.reservations))
         in_event = any(span.since <= now for span in spans)
         if in_event != self.in_event:
@@ -74,10 +76,12 @@ class Starts:
         self._backlog.resume(made, now)
         if in_event:
             self._backlog.begin(now)
-        padded = [Span(max(since - view.policy.overrun_s, now), until) for since, until in spans]
-        padded += [Span(now, now)] * self._backlog.waits(now)
+        padded = [
+            HoldSpan(max(since - view.policy.overrun_s, now), until) for since, until in spans
+        ]
+        padded += [HoldSpan(now, now)] * self._backlog.waits(now)
         nodes = self._servers() if padded else frozenset()
-        return self._holds.keep([Claim(nodes, span) for span in bounded(padded)], made, now)
+        return self._holds.keep([NodeHold(nodes, span) for span in bounded(padded)], made, now)
 
     def admit(self, holds: list[SlurmReservation], freezable: set[str], view: SlurmView) -> None:
         if self._idle and not holds:
@@ -90,9 +94,9 @@ class Starts:
                 self._gate.take_back(job, view)
         holding = self._backlog.waits(now)
         self._grants.begin_pass(holding, now)
-        room = Room(self._slurm.nodes(), view)
-        admission = Admission(
-            view, holds, freezable, holding, room, self._turns, self._grants, self._gate
+        availability = NodeAvailability(self._slurm.nodes(), view)
+        admission = QueueAdmission(
+            view, holds, freezable, holding, availability, self._turns, self._grants, self._gate
         )
         admission.walk(pending if holds else [])
         self._places.keep(admission.places, list(filter(is_place, view.reservations)), now)

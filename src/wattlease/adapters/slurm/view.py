@@ -6,7 +6,7 @@ from collections.abc import Container
 from dataclasses import dataclass
 from functools import cached_property
 
-from wattlease.adapters.slurm.ports import Policy, QueueEntry, SlurmReservation, Step
+from wattlease.adapters.slurm.ports import JobStep, Policy, QueueEntry, SlurmReservation
 from wattlease.model.api import Occupied
 
 LEFT_BITS = 7
@@ -17,7 +17,7 @@ LEFT_BITS = 7
 class SlurmView:
     now: float
     jobs: list[QueueEntry]
-    steps: list[Step]
+    steps: list[JobStep]
     reservations: list[SlurmReservation]
     policy: Policy
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from wattlease.config.sitefile.document import SiteFileError, read_text
-from wattlease.config.sitefile.servers import Block, Roster
+from wattlease.config.sitefile.servers import Block, ServerCollector
 from wattlease.model.site import Server
 
 DELIMITERS = ",;\t|"
@@ -28,7 +28,7 @@ Row = tuple[int, list[str]]
 """A line number and the cells."""
 
 
-def read_inventory(path: Path, roster: Roster) -> list[Server]:
+def read_inventory(path: Path, collector: ServerCollector) -> list[Server]:
     """The servers by hall, rack and name, so that sorting the sheet moves none to another relay."""
     text = read_text(path)
     delimiter, (header_line, header) = _find_header(path, text)
@@ -37,7 +37,7 @@ def read_inventory(path: Path, roster: Roster) -> list[Server]:
     for line, cells in _rows(path, text, delimiter, strict=True):
         if line > header_line and any(cells) and cells != header:
             try:
-                servers += roster.admit(_block(columns, cells))
+                servers += collector.admit(_block(columns, cells))
             except ValueError as error:
                 raise SiteFileError(path, line, str(error)) from error
     if not servers:

@@ -10,7 +10,7 @@ from msgspec import Struct, structs
 from wattlease.config.sitefile import rules
 from wattlease.config.sitefile.document import Document, SiteFileError
 from wattlease.config.sitefile.inventory import read_inventory
-from wattlease.config.sitefile.servers import Block, BlockError, Roster
+from wattlease.config.sitefile.servers import Block, BlockError, ServerCollector
 from wattlease.config.sitefile.tables import hint, read_table, read_tables
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
 from wattlease.model.timing import Ratings, Timing
@@ -93,18 +93,18 @@ def _read_all_but_servers(document: Document, top: _Top) -> Site:
 def _read_servers(document: Document, top: _Top, site: Site) -> tuple[Server, ...]:
     if not site.server_types:
         raise document.error((), "there are no [[server_types]]")
-    roster = Roster(site.type_named, roles(site))
+    collector = ServerCollector(site.type_named, roles(site))
     servers: list[Server] = []
     for at, block in enumerate(read_tables(document, "servers", Block)):
         try:
-            servers += roster.admit(block)
+            servers += collector.admit(block)
         except BlockError as error:
             raise document.error(("servers", at, error.key), str(error)) from error
     if top.inventory is not None:
         inventory = document.path.parent / top.inventory
         if not inventory.is_file():
             raise document.error(("inventory",), f"there is no file {str(inventory)!r}")
-        servers += read_inventory(inventory, roster)
+        servers += read_inventory(inventory, collector)
     return tuple(servers)
 
 

@@ -43,7 +43,7 @@ def check_label(what: str, label: str) -> None:
         )
 
 
-class Roster:
+class ServerCollector:
     def __init__(self, types: Collection[str], other_nodes: Collection[str]) -> None:
         self._types = types
         # Host names ignore case, so two that differ only in it are one machine listed twice.

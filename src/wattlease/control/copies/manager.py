@@ -1,6 +1,6 @@
 """The leader's care of checkpoint copies: where they go, fences, audits and repairs.
 
-A keeper lives for one term and stores nothing. It rebuilds its view by auditing every store.
+A copy manager lives for one term and stores nothing. It rebuilds its view by auditing every store.
 """
 
 from collections.abc import Callable, Sequence
@@ -8,8 +8,8 @@ from random import Random
 
 from wattlease.control.copies.census import Census
 from wattlease.control.copies.repair import Repairs
-from wattlease.control.copies.store_link import GONE_S, LIVE_S, Link, Walk, expected_keys
-from wattlease.ledger.records import Job, State
+from wattlease.control.copies.store_link import GONE_S, LIVE_S, StoreLink, Walk, expected_keys
+from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import Fetched, FromStore, Relocation, Sync, ToStore
 from wattlease.model.jobs import Shard, ShardKey
 from wattlease.model.site import Site
@@ -21,7 +21,7 @@ TICK_BUDGET = 9000
 MESSAGE_BUDGET = 1500
 
 
-class Keeper:
+class CopyManager:
     def __init__(
         self,
         site: Site,
@@ -36,14 +36,16 @@ class Keeper:
         self._term = term
         self._send = send
         self._rng = rng
-        self._stores = [Link(store.name, store.hall, state, term, now) for store in site.stores]
+        self._stores = [
+            StoreLink(store.name, store.hall, state, term, now) for store in site.stores
+        ]
         self._links = {link.name: link for link in self._stores}
         """Also stores that the log names and the site no longer has."""
         self._budget = min(MESSAGE_BUDGET, 1 + TICK_BUDGET // max(1, len(self._stores)))
         self._roll_call = Walk(state)
         self._census = Census(state)
         self._repairs = Repairs(self._census, self._links, send, relocate, rng)
-        self._chosen: dict[Link, int] = {}
+        self._chosen: dict[StoreLink, int] = {}
 
     def receive(self, store: str, message: FromStore, now: float) -> None:
         link = self._links.get(store)
@@ -67,7 +69,7 @@ class Keeper:
             self._ask(link, link.news(self._budget, now) if live else link.probe(), now)
         self._repairs.tick(now, yielding)
 
-    def changed(self, job: Job, now: float) -> None:
+    def changed(self, job: JobRecord, now: float) -> None:
         self._census.review(job.number)
         for link in self._links.values():
             link.tell(job.number)
@@ -99,7 +101,7 @@ class Keeper:
             for link, boot in zip(links, boots, strict=True)
         )
 
-    def fenced(self, job: Job, now: float) -> bool:
+    def fenced(self, job: JobRecord, now: float) -> bool:
         """Whether every live store rejects the job's older tokens. Asking hurries them."""
         behind = [
             link
@@ -118,21 +120,21 @@ class Keeper:
         """How many jobs' checkpoints have a shard with one copy, and how many one with none."""
         return self._census.counts()
 
-    def copies(self, job: Job) -> int:
+    def copies(self, job: JobRecord) -> int:
         """Of the job's least-copied shard."""
         if job.checkpoint is None or job.finished:
             return 0
         return self._census.least_copies(job.number)
 
-    def _ask(self, link: Link, sync: Sync, now: float) -> None:
+    def _ask(self, link: StoreLink, sync: Sync, now: float) -> None:
         link.sent(sync, now)
         self._send(link.name, sync)
 
-    def _hurry(self, link: Link, now: float) -> None:
+    def _hurry(self, link: StoreLink, now: float) -> None:
         if link.hurried:
             self._ask(link, link.urgent_news(self._budget), now)
 
-    def _record(self, link: Link, question: Sync, missing: Sequence[ShardKey]) -> None:
+    def _record(self, link: StoreLink, question: Sync, missing: Sequence[ShardKey]) -> None:
         self._census.record(link.name, (fence.job for fence in question.fences), missing)
         self._repairs.want(missing)
 
@@ -146,4 +148,4 @@ class Keeper:
         )
         named = {name for shard in shards for name in shard.stores}
         for name in sorted(named - self._links.keys()):
-            self._links[name] = Link(name, None, self._state, self._term, now - 2 * GONE_S)
+            self._links[name] = StoreLink(name, None, self._state, self._term, now - 2 * GONE_S)

@@ -11,8 +11,8 @@ from random import Random
 from msgspec import Struct
 
 from wattlease.control.copies.census import COPIES, Census
-from wattlease.control.copies.store_link import LIVE_S, Link
-from wattlease.model.copies import Fetch, Fetched, Relocation, ToStore
+from wattlease.control.copies.store_link import LIVE_S, StoreLink
+from wattlease.model.copies import Fetched, FetchShard, Relocation, ToStore
 from wattlease.model.jobs import Shard, ShardKey
 
 FETCHES_PER_STORE = 4
@@ -23,8 +23,8 @@ LOOKS_PER_ANSWER = 16
 
 
 class _Attempt(Struct):
-    order: Fetch
-    target: Link
+    order: FetchShard
+    target: StoreLink
     boot: int | None
     due_at: float
     """When to repeat the order or, once the copy is made, the relocation."""
@@ -39,7 +39,7 @@ class Repairs:
     def __init__(
         self,
         census: Census,
-        links: dict[str, Link],
+        links: dict[str, StoreLink],
         send: Callable[[str, ToStore], None],
         relocate: Callable[[list[Relocation]], None],
         rng: Random,
@@ -127,7 +127,7 @@ class Repairs:
             elif self._yielding or not self._order(key, shard, live, now):
                 self._queue.append(key)
 
-    def _order(self, key: ShardKey, shard: Shard, live: list[Link], now: float) -> bool:
+    def _order(self, key: ShardKey, shard: Shard, live: list[StoreLink], now: float) -> bool:
         if len(self._landed) >= LOOKS_PER_TICK:
             return False
         holders = self._census.holders(key, shard)
@@ -137,13 +137,13 @@ class Repairs:
         # A store that the log no longer names may still have the last copy.
         others = [link.name for link in live if link is not target]
         sources = tuple(sorted(others, key=lambda name: name not in holders))
-        order = Fetch(key, shard.size, shard.digest, sources)
+        order = FetchShard(key, shard.size, shard.digest, sources)
         self._fetching[key] = _Attempt(order, target, target.boot, now + RESEND_S)
         self._load[target.name] = self._load.get(target.name, 0) + 1
         self._send(target.name, order)
         return True
 
-    def _target(self, holders: list[str], live: list[Link]) -> Link | None:
+    def _target(self, holders: list[str], live: list[StoreLink]) -> StoreLink | None:
         halls = {self._links[name].hall for name in holders if name in self._links} - {None}
         able = [link for link in live if link.has_room and link.name not in holders]
         apart = [link for link in able if link.hall not in halls] or able

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from wattlease.ledger.records import Job, State
+from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import Fence, Sync, Synced
 from wattlease.model.jobs import ShardKey
 
@@ -15,7 +15,7 @@ GONE_S = 20.0
 AUDIT_EVERY_S = 900.0
 
 
-def cost(job: Job | None) -> int:
+def cost(job: JobRecord | None) -> int:
     """The work of looking at a job, in the units that bound a tick."""
     return 1 if job is None or job.checkpoint is None else 1 + len(job.checkpoint.shards)
 
@@ -49,7 +49,7 @@ class _Question(Struct, frozen=True):
     sent_at: float
 
 
-class Link:
+class StoreLink:
     def __init__(self, name: str, hall: str | None, state: State, term: int, now: float) -> None:
         self.name = name
         self.hall = hall
@@ -165,7 +165,7 @@ class Link:
         self._request += 1
         return Sync(self._term, self._request, tuple(fences), tuple(ended), span)
 
-    def _fence(self, job: Job) -> Fence:
+    def _fence(self, job: JobRecord) -> Fence:
         if job.checkpoint is None:
             return Fence(job.number, job.token, 0)
         name, shards = self.name, enumerate(job.checkpoint.shards)

@@ -8,7 +8,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.traits import Traits, traits_of
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 
 
@@ -38,7 +38,7 @@ class Gangs:
         return np.append(jobs, False)[self.row]
 
 
-class Roster:
+class Allocations:
     """Each array has one element a server, which describes the job on it."""
 
     def __init__(self, inventory: Inventory, ledger: Ledger) -> None:
@@ -71,12 +71,12 @@ class Roster:
         self.waking = np.zeros(count, bool)
         self.withdrawn = np.zeros(count, bool)
         self.dead = np.zeros(count, bool)
-        self.waiting: dict[int, Job] = {}
-        self.interrupted: dict[int, Job] = {}
+        self.waiting: dict[int, JobRecord] = {}
+        self.interrupted: dict[int, JobRecord] = {}
         """Those of the waiting that have run before."""
-        self.adopting: dict[int, Job] = {}
+        self.adopting: dict[int, JobRecord] = {}
         """Those of the waiting that another scheduler has started."""
-        self.departing: dict[int, Job] = {}
+        self.departing: dict[int, JobRecord] = {}
         self._misfits: dict[int, str] = {}
         """Placed jobs that name what the site file lacks. A later entry may yet end them."""
         self.servers_of: dict[int, list[int]] = {}
@@ -88,7 +88,7 @@ class Roster:
     def gangs(self) -> Gangs:
         return Gangs(self.head)
 
-    def job_on(self, server: int) -> Job | None:
+    def job_on(self, server: int) -> JobRecord | None:
         return self.ledger.state.jobs.get(int(self.number[server]))
 
     def check(self) -> None:
@@ -102,7 +102,7 @@ class Roster:
                 f"{misfits[0]}, which the site file no longer lists: put it back until that is over"
             )
 
-    def job_changed(self, job: Job) -> None:
+    def job_changed(self, job: JobRecord) -> None:
         waits = job.state in ("queued", "parked")
         for jobs, belongs in (
             (self.waiting, waits),
@@ -146,7 +146,7 @@ class Roster:
                 self.withdrawn[server] = name in state.service
                 self.dead[server] = state.service.get(name) == "dead"
 
-    def _occupy(self, job: Job) -> list[int]:
+    def _occupy(self, job: JobRecord) -> list[int]:
         inventory, spec = self.inventory, job.spec
         try:
             servers = [inventory.site.index_of[name] for name in job.servers]
@@ -163,7 +163,7 @@ class Roster:
         self._describe(at, traits_of(spec, inventory.site))
         return servers
 
-    def _vacate(self, job: Job) -> None:
+    def _vacate(self, job: JobRecord) -> None:
         if (servers := self.servers_of.pop(job.number, None)) is None:
             return
         at = servers[0] if len(servers) == 1 else np.array(servers)

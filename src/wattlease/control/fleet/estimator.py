@@ -1,16 +1,16 @@
-"""Turns readings into a picture, remembering how each server has changed."""
+"""Turns readings into a snapshot, remembering how each server has changed."""
 
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
-from wattlease.control.clock import Clock
-from wattlease.control.fleet.allocations import Gangs, Roster
+from wattlease.control.clock import CalendarClock
+from wattlease.control.fleet.allocations import Allocations, Gangs
 from wattlease.control.fleet.descent import Draws, cap_course
 from wattlease.control.fleet.grants import Grants
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.occupancy import Occupancy
 from wattlease.control.fleet.profiles import Profiles
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.model import leases
 from wattlease.model.leases import Phase
@@ -24,14 +24,19 @@ TRIM = 0.02
 """After a change smaller than this share, a server's last reading still stands."""
 
 
-class Observer:
+class Estimator:
     def __init__(
-        self, inventory: Inventory, roster: Roster, fleet: Fleet, grants: Grants, clock: Clock
+        self,
+        inventory: Inventory,
+        allocations: Allocations,
+        fleet: Fleet,
+        grants: Grants,
+        clock: CalendarClock,
     ) -> None:
         self._clock = clock
-        self.occupancy = Occupancy(roster, fleet)
+        self.occupancy = Occupancy(allocations, fleet)
         self._inventory = inventory
-        self._roster = roster
+        self._allocations = allocations
         self._fleet = fleet
         self._grants = grants
         self._site = inventory.site
@@ -50,33 +55,37 @@ class Observer:
         self._paused_by = np.full(count, NEVER)
         self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
 
-    def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> Picture:
-        fleet, roster, inventory = self._fleet, self._roster, self._inventory
+    def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:
+        fleet, allocations, inventory = self._fleet, self._allocations, self._inventory
         timing, ratings = self._site.timing, self._site.ratings
         fleet.reconcile(now)
         readings = fleet.readings
         heard, flags, phase = (readings[name].copy() for name in ("heard", "flags", "phase"))
         in_term = readings["term"] == fleet.term
-        off = (fleet.off_at > heard) | roster.confirmed_off
+        off = (fleet.off_at > heard) | allocations.confirmed_off
         responsive = (
             in_term
             & ~off
             & (heard > now - timing.silent_s)
             & (fleet.owed_since > now - 1.2 * timing.reach_s)
         )
-        roster.set_unregistered(self.occupancy.unregistered(off, now))
-        has_job = roster.head >= 0
-        current = has_job & (readings["token"] == roster.token)
+        allocations.set_unregistered(self.occupancy.unregistered(off, now))
+        has_job = allocations.head >= 0
+        current = has_job & (readings["token"] == allocations.token)
         known = heard > LONG_AGO
         pausing = (flags & leases.PAUSING != 0) & current & ~off
-        paused_by = np.where(pausing, np.minimum(self._paused_by, heard + roster.pause_s), NEVER)
+        paused_by = np.where(
+            pausing, np.minimum(self._paused_by, heard + allocations.pause_s), NEVER
+        )
         self._paused_by = paused_by
         # A pause that takes longer than its job declared has to be made up for elsewhere.
         overdue = paused_by + timing.renew_s < np.where(responsive, now, heard)
-        running = np.where(known, flags & leases.RUN != 0, has_job) | pausing | roster.unregistered
+        running = (
+            np.where(known, flags & leases.RUN != 0, has_job) | pausing | allocations.unregistered
+        )
         running &= ~off
         # An old report of an instance that has since been proved stopped.
-        running &= responsive | has_job | roster.dead
+        running &= responsive | has_job | allocations.dead
         seen_cap_w = np.where(known, readings["cap_w"], inventory.peak_w)
         measured = current & (readings["want_w"] > 0)
         job_want_w, low_w, high_w = self._wants(measured, now)
@@ -85,7 +94,7 @@ class Observer:
         # Its level is unknown until its cap is seen to work, so there is no error to learn.
         self._error_w[capless] = self._error_samples[capless] = 0
         rest_w = np.where(
-            (off & fleet.dark) | roster.confirmed_off, inventory.off_w, inventory.idle_w
+            (off & fleet.dark) | allocations.confirmed_off, inventory.off_w, inventory.idle_w
         )
         draws = Draws(rest_w, low_w, high_w, capless, blind)
         level_w = draws.level_w(seen_cap_w, running)
@@ -100,24 +109,26 @@ class Observer:
         top_cap_w = np.where(doubted, inventory.peak_w, np.maximum(seen_cap_w, fleet.rise_cap_w))
         # A server that is off, unless we keep it so, can boot at any time.
         top_w = np.maximum(
-            draws.level_w(top_cap_w, top_run), inventory.idle_w * ~roster.confirmed_off
+            draws.level_w(top_cap_w, top_run), inventory.idle_w * ~allocations.confirmed_off
         )
         copying = np.flatnonzero((phase == Phase.FETCHING) | (phase == Phase.SAVING))
         copying_w = top_w[copying] + inventory.checkpoint_w[copying]
         top_w[copying] = np.maximum(top_w[copying], np.minimum(copying_w, top_cap_w[copying]))
         claimable = fleet.raise_from != 0
-        silent = ~responsive & ~off & ~roster.asleep
-        metered = (verified | self._trimmed | roster.unregistered) & responsive & ~blind
+        silent = ~responsive & ~off & ~allocations.asleep
+        metered = (verified | self._trimmed | allocations.unregistered) & responsive & ~blind
         steady = metered & verified & ~capless & (phase != Phase.SAVING)
         swing_w = draws.swing_w(seen_cap_w, running)
-        error_w = self._errors(level_w, swing_w, steady & ~roster.unregistered, responsive, heard)
-        booting = roster.waking & ~fleet.dark
-        lost = off & ~roster.asleep
-        return Picture(
+        error_w = self._errors(
+            level_w, swing_w, steady & ~allocations.unregistered, responsive, heard
+        )
+        booting = allocations.waking & ~fleet.dark
+        lost = off & ~allocations.asleep
+        return FleetSnapshot(
             now=now,
             inventory=inventory,
-            roster=roster,
-            gangs=roster.gangs,
+            allocations=allocations,
+            gangs=allocations.gangs,
             profiles=self.profiles,
             draws=draws,
             job_want_w=job_want_w,
@@ -131,7 +142,7 @@ class Observer:
             running=running,
             paused_by=np.where(overdue | rising | doubted, NEVER, paused_by),
             cap_w=np.where(claimable, fleet.cap_w, np.minimum(fleet.cap_w, seen_cap_w)),
-            run=(fleet.run | ~roster.pausable) & ((running & ~pausing) | claimable),
+            run=(fleet.run | ~allocations.pausable) & ((running & ~pausing) | claimable),
             top_w=top_w,
             top_cap_w=top_cap_w,
             top_run=top_run,
@@ -147,49 +158,49 @@ class Observer:
             metered=metered,
             hot=self.occupancy.hot(),
             taken=self.occupancy.taken(),
-            stays_off=roster.confirmed_off | (roster.waking & fleet.dark & off),
+            stays_off=allocations.confirmed_off | (allocations.waking & fleet.dark & off),
             switchable=~((fleet.unswitched & responsive) | booting | lost) & inventory.may_sleep,
-            ends_at=np.minimum(roster.ends_s - self._clock.seconds(0), self.occupancy.ends_at),
+            ends_at=np.minimum(allocations.ends_s - self._clock.seconds(0), self.occupancy.ends_at),
             scheduler_silent=self.occupancy.scheduler_silent(now),
         )
 
     def take_overcount_j(self) -> Floats:
-        """By hall: energy in earlier pictures that later news shows was not drawn."""
+        """By hall: energy in earlier snapshots that later news shows was not drawn."""
         overcount_j, self._overcount_j = self._overcount_j, np.zeros(self._inventory.halls)
         return overcount_j
 
-    def speeds(self, picture: Picture) -> Floats:
+    def speeds(self, snapshot: FleetSnapshot) -> Floats:
         """Each job's speed, by the model."""
-        share = self._shares(picture)
-        slowdown = self.profiles.slowdown[self._roster.workload[picture.gangs.heads]]
+        share = self._shares(snapshot)
+        slowdown = self.profiles.slowdown[self._allocations.workload[snapshot.gangs.heads]]
         return np.where(share > 0, share**slowdown, 0.0)
 
-    def learn(self, picture: Picture) -> None:
+    def learn(self, snapshot: FleetSnapshot) -> None:
         """Correct the model from the capped jobs that report their own speed."""
-        gangs = picture.gangs
+        gangs = snapshot.gangs
         reported = self._fleet.readings["speed"][gangs.heads]
-        if not ((reported > 0) & (self._cap_w[gangs.heads] < picture.job_want_w)).any():
+        if not ((reported > 0) & (self._cap_w[gangs.heads] < snapshot.job_want_w)).any():
             return
-        sure = gangs.tally(~(picture.verified & picture.responsive & picture.measured)) == 0
-        self.profiles.learn_slowdown(self._roster, self._shares(picture), reported, sure)
+        sure = gangs.tally(~(snapshot.verified & snapshot.responsive & snapshot.measured)) == 0
+        self.profiles.learn_slowdown(self._allocations, self._shares(snapshot), reported, sure)
 
-    def _shares(self, picture: Picture) -> Floats:
+    def _shares(self, snapshot: FleetSnapshot) -> Floats:
         """For each job, the share of the power that it wants which its slowest server gets."""
-        inventory, gangs, draws = self._inventory, picture.gangs, picture.draws
-        lapsed = picture.silent & (picture.lapse_at < picture.now)
+        inventory, gangs, draws = self._inventory, snapshot.gangs, snapshot.draws
+        lapsed = snapshot.silent & (snapshot.lapse_at < snapshot.now)
         cap_w = np.where(lapsed, np.minimum(self._cap_w, inventory.safe_cap_w), self._cap_w)
-        level_w = draws.level_w(cap_w, picture.running & (picture.phase != Phase.HELD))
+        level_w = draws.level_w(cap_w, snapshot.running & (snapshot.phase != Phase.HELD))
         free_w = (draws.low_w + draws.high_w) / 2
         share = np.ones(gangs.count + 1, np.float32)
         np.minimum.at(share, gangs.row, (level_w - draws.rest_w) / (free_w - draws.rest_w))
         return np.maximum(share[:-1], 0)
 
     def _wants(self, measured: Mask, now: LeaseTime) -> tuple[Floats, Floats, Floats]:
-        roster, inventory = self._roster, self._inventory
-        gangs, learned = roster.gangs, self._learned
+        allocations, inventory = self._allocations, self._inventory
+        gangs, learned = allocations.gangs, self._learned
         if learned is None or learned[1] is not gangs or now - learned[0] > RELEARN_S:
-            want_w = self.profiles.want_w(roster, self._fleet.readings, measured)
-            swing = self.profiles.swing[roster.workload[gangs.heads]]
+            want_w = self.profiles.want_w(allocations, self._fleet.readings, measured)
+            swing = self.profiles.swing[allocations.workload[gangs.heads]]
             # What runs on a server with no job in the ledger is unknown, and counts at the peak.
             low_w, high_w = (
                 np.clip(gangs.spread(each_w, np.inf), inventory.idle_w + 1, inventory.peak_w)

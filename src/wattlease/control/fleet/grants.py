@@ -16,7 +16,7 @@ SECOND_RELAY_S = 0.1
 """A relay that has not taken a table by then is backed up by its servers' second relay."""
 
 
-class Link:
+class RelayLink:
     """What the leader knows of one relay."""
 
     def __init__(self, name: str, now: LeaseTime) -> None:
@@ -50,7 +50,7 @@ class Grants:
         self._patience_s = max(SECOND_RELAY_S, 3 * inventory.site.news_s)
         self._vouched_at = vouched_at
         """The last time at which this leader surely led, and was enforcing what is due."""
-        self.links = [Link(relay.name, now) for relay in inventory.site.relays]
+        self.links = [RelayLink(relay.name, now) for relay in inventory.site.relays]
         self._index_of = {link.name: index for index, link in enumerate(self.links)}
         self._backed = np.zeros(inventory.count, bool)
         self._most_backed = len(inventory.served[0]) + 1
@@ -89,7 +89,7 @@ class Grants:
         """What takes a time on a relay's clock to ours."""
         return self.links[self._index_of[relay]].offset_s
 
-    def up(self, link: Link, now: LeaseTime) -> bool:
+    def up(self, link: RelayLink, now: LeaseTime) -> bool:
         return now - link.heard_at < 3 * self._timing.relay_s
 
     def quiet_since(self, now: LeaseTime) -> Floats:
@@ -138,7 +138,7 @@ class Grants:
             ):
                 self._grant(index, now)
 
-    def _renumber(self, link: Link, now: LeaseTime) -> None:
+    def _renumber(self, link: RelayLink, now: LeaseTime) -> None:
         link.table_number += 1
         link.behind_since = min(link.behind_since, now)
 

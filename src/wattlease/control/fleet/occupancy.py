@@ -3,7 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
-from wattlease.control.fleet.allocations import Roster
+from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.state import Fleet
 from wattlease.model.api import ReportOccupancy
 from wattlease.model.timing import LeaseTime
@@ -20,10 +20,10 @@ POLL_SLACK_S = 2.0
 
 
 class Occupancy:
-    def __init__(self, roster: Roster, fleet: Fleet) -> None:
-        self._roster = roster
+    def __init__(self, allocations: Allocations, fleet: Fleet) -> None:
+        self._allocations = allocations
         self._fleet = fleet
-        self._inventory = inventory = roster.inventory
+        self._inventory = inventory = allocations.inventory
         ratings = inventory.site.ratings
         error = ratings.meter_bias + WARM_SIGMAS * ratings.meter_noise
         self._busy_w = inventory.idle_w * (1 + WARM_SHARE + error)
@@ -57,12 +57,12 @@ class Occupancy:
     def taken(self) -> Mask:
         """The servers that have a job, or so much other load that they must not be given one."""
         loud = self._reported | (self._fleet.readings["draw_w"] > self._taken_w)
-        return (self._roster.number != 0) | (self._roster.unregistered & loud)
+        return (self._allocations.number != 0) | (self._allocations.unregistered & loud)
 
     def unregistered(self, off: Mask, now: LeaseTime) -> Mask:
         readings, ratings = self._fleet.readings, self._inventory.site.ratings
         heard = readings["heard"]
-        ours = (self._roster.number != 0) | (readings["token"] != 0)
+        ours = (self._allocations.number != 0) | (readings["token"] != 0)
         np.copyto(self._ours_at, now, where=ours)
         vacant = ~ours & ~off
         # A meter goes on showing a job for a moment after it has gone.

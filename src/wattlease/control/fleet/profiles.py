@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
-from wattlease.control.fleet.allocations import Roster
+from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.model.leases import MEAN_SAMPLES
 from wattlease.model.site import Workload
@@ -41,7 +41,9 @@ class Profiles:
         want_w, swing = max(self._declared_w[workload], self.busy_w[workload]), self.swing[workload]
         return want_w * (1 - swing), want_w * (1 + swing)
 
-    def want_w(self, roster: Roster, readings: NDArray[np.void], measured: Mask) -> Floats:
+    def want_w(
+        self, allocations: Allocations, readings: NDArray[np.void], measured: Mask
+    ) -> Floats:
         """Each job's mean draw a server with no cap.
 
         A job is taken to be like the rest of its workload unless it differs by more than a swing
@@ -49,8 +51,8 @@ class Profiles:
         Until it has been watched through a whole swing, its phase is unknown: it is then taken to
         be as declared, as far as the readings allow.
         """
-        gangs, kinds = roster.gangs, len(self.busy_w)
-        workload = roster.workload[gangs.heads]
+        gangs, kinds = allocations.gangs, len(self.busy_w)
+        workload = allocations.workload[gangs.heads]
         swing, slow = self.swing[workload], self._slow[workload]
         seen = gangs.sum(measured)
         mean_w, peak_w, watched_s = (
@@ -73,18 +75,21 @@ class Profiles:
         unsure_w = np.where(refuted, np.maximum(most_w, seen_w), declared_w)
         return np.where(whole, np.where(apart, seen_w, usual_w), unsure_w)
 
-    def probes(self, roster: Roster, able: Mask, now: LeaseTime) -> Mask:
+    def probes(self, allocations: Allocations, able: Mask, now: LeaseTime) -> Mask:
         """One cheap job of each unmeasured workload, to be capped for a few seconds.
 
         A workload that is declared to suffer much from a cap would never get one, and so the
         declaration would never be corrected.
         """
-        gangs = roster.gangs
+        gangs = allocations.gangs
         probes = np.zeros(gangs.count, bool)
         unknown = np.flatnonzero((self._squares == 0) & (now < self._probed_since + PROBE_S))
         if not len(unknown):
             return probes
-        value, workload = roster.weight[gangs.heads] * gangs.size, roster.workload[gangs.heads]
+        value, workload = (
+            allocations.weight[gangs.heads] * gangs.size,
+            allocations.workload[gangs.heads],
+        )
         able = able & (value < PROBE_VALUE_SHARE * value.sum())
         for kind in unknown:
             if len(rows := np.flatnonzero(able & (workload == kind))):
@@ -92,12 +97,14 @@ class Profiles:
                 self._probed_since[kind] = min(self._probed_since[kind], now)
         return probes
 
-    def learn_slowdown(self, roster: Roster, share: Floats, speed: Floats, usable: Mask) -> None:
+    def learn_slowdown(
+        self, allocations: Allocations, share: Floats, speed: Floats, usable: Mask
+    ) -> None:
         """Fit speed = share ** slowdown for each workload, from one figure a job."""
         chosen = np.flatnonzero(usable & (speed > 0.01) & (share > 0.01) & (share < 0.98))
         if not len(chosen):
             return
-        workload = roster.workload[roster.gangs.heads[chosen]]
+        workload = allocations.workload[allocations.gangs.heads[chosen]]
         x, y = np.log(share[chosen]), np.log(speed[chosen])
         self._products = MEMORY * self._products + sum_by(workload, x * y, len(self._declared))
         self._squares = MEMORY * self._squares + sum_by(workload, x * x, len(self._declared))

@@ -6,7 +6,7 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.fleet.allocations import Gangs, Roster
+from wattlease.control.fleet.allocations import Allocations, Gangs
 from wattlease.control.fleet.descent import (
     Draws,
     cap_course,
@@ -21,10 +21,10 @@ from wattlease.model.timing import LeaseTime, Ratings
 
 
 @dataclass
-class Picture:
+class FleetSnapshot:
     now: LeaseTime
     inventory: Inventory
-    roster: Roster
+    allocations: Allocations
     gangs: Gangs
     profiles: Profiles
     draws: Draws
@@ -146,7 +146,9 @@ class Picture:
     @cached_property
     def least_cap_w(self) -> Floats:
         """The lowest cap that its job may be given."""
-        return np.where(self.roster.full_speed, self.inventory.peak_w, self.inventory.min_cap_w)
+        return np.where(
+            self.allocations.full_speed, self.inventory.peak_w, self.inventory.min_cap_w
+        )
 
     @cached_property
     def job_swing_w(self) -> Floats:
@@ -166,7 +168,7 @@ class Picture:
 
     @cached_property
     def job_period_s(self) -> Floats:
-        return self.profiles.swing_period_s[self.roster.workload[self.gangs.heads]]
+        return self.profiles.swing_period_s[self.allocations.workload[self.gangs.heads]]
 
     def jobs_within(self, scope: int) -> Mask:
         return self.inventory.within(scope)[self.gangs.heads]

@@ -7,7 +7,7 @@ from wattlease.model.site import Site
 
 
 class Traits(NamedTuple):
-    """`Roster` and `Load` keep an array of each, under the same name."""
+    """`Allocations` and `Load` keep an array of each, under the same name."""
 
     weight: float = 1.0
     full_speed: bool = False

@@ -6,7 +6,7 @@ from typing import get_args
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.office import Office
 from wattlease.model import leases, views
 from wattlease.model.leases import Phase
@@ -14,34 +14,34 @@ from wattlease.model.leases import Phase
 STATES: tuple[views.ServerState, ...] = get_args(views.ServerState)
 
 
-def caps_in_force_w(picture: Picture, servers: Ints) -> Floats:
+def caps_in_force_w(snapshot: FleetSnapshot, servers: Ints) -> Floats:
     """A silent server whose lease has run out is at its safe cap, whatever it last reported."""
-    cap_w, safe_cap_w = picture.cap_w[servers], picture.inventory.safe_cap_w[servers]
-    lapsed = picture.silent[servers] & (picture.lapse_at[servers] < picture.now)
+    cap_w, safe_cap_w = snapshot.cap_w[servers], snapshot.inventory.safe_cap_w[servers]
+    lapsed = snapshot.silent[servers] & (snapshot.lapse_at[servers] < snapshot.now)
     return np.where(lapsed, np.minimum(cap_w, safe_cap_w), cap_w)
 
 
 class ServerViews:
-    def __init__(self, office: Office, picture: Picture) -> None:
+    def __init__(self, office: Office, snapshot: FleetSnapshot) -> None:
         self._office = office
         self._inventory = office.inventory
-        self.picture = picture
+        self.snapshot = snapshot
 
     @cached_property
     def states(self) -> Ints:
         """Each server's index into `STATES`."""
-        picture = self.picture
+        snapshot = self.snapshot
         cap_w = self._office.fleet.readings["cap_w"]
         tests = {
-            "off": picture.off | (self._office.roster.asleep & ~picture.responsive),
-            "silent": picture.silent,
-            "stuck": picture.flags & (leases.STUCK | leases.BLIND) != 0,
-            "paused": picture.current
-            & ~picture.running
-            & (picture.phase > Phase.READY)
-            & (picture.phase < Phase.DONE),
-            "capped": (picture.flags & leases.LEASED == 0)
-            | (picture.running & (cap_w < 0.99 * picture.draws.high_w)),
+            "off": snapshot.off | (self._office.allocations.asleep & ~snapshot.responsive),
+            "silent": snapshot.silent,
+            "stuck": snapshot.flags & (leases.STUCK | leases.BLIND) != 0,
+            "paused": snapshot.current
+            & ~snapshot.running
+            & (snapshot.phase > Phase.READY)
+            & (snapshot.phase < Phase.DONE),
+            "capped": (snapshot.flags & leases.LEASED == 0)
+            | (snapshot.running & (cap_w < 0.99 * snapshot.draws.high_w)),
         }
         codes = [STATES.index(name) for name in tests]
         return np.select(list(tests.values()), codes, STATES.index("leased"))
@@ -54,7 +54,7 @@ class ServerViews:
         inventory = self._inventory
         inventory.scope(hall)
         counts = self.counts(inventory.rack, len(inventory.racks))
-        power_w: Floats = np.bincount(inventory.rack, self.picture.estimate_w).astype(float)
+        power_w: Floats = np.bincount(inventory.rack, self.snapshot.estimate_w).astype(float)
         return [
             views.RackView(rack, its_hall, rack_w / 1e3, servers)
             for (its_hall, rack), rack_w, servers in zip(
@@ -66,10 +66,10 @@ class ServerViews:
     def node(self, index: int) -> views.NodeView:
         office = self._office
         server, reading = self._inventory.site.servers[index], office.fleet.readings[index]
-        job, known = office.roster.job_on(index), reading["heard"] > LONG_AGO
+        job, known = office.allocations.job_on(index), reading["heard"] > LONG_AGO
         cap_w = reading["cap_w"]
-        if self.picture.silent[index]:
-            (cap_w,) = caps_in_force_w(self.picture, np.array([index]))
+        if self.snapshot.silent[index]:
+            (cap_w,) = caps_in_force_w(self.snapshot, np.array([index]))
         return views.NodeView(
             name=server.name,
             type=server.type,
@@ -80,5 +80,5 @@ class ServerViews:
             job=job.id if job else None,
             cap_w=float(cap_w) if known else None,
             draw_w=float(reading["draw_w"]) if known else None,
-            heard_s=max(self.picture.now - float(reading["heard"]), 0.0) if known else None,
+            heard_s=max(self.snapshot.now - float(reading["heard"]), 0.0) if known else None,
         )

@@ -8,32 +8,32 @@ import numpy as np
 
 from wattlease.control.arrays import Mask
 from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.office import Office
 from wattlease.control.power.arrivals import ends_at
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.load import Arrival
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.model import leases
 
 
-class Room:
+class Capacity:
     """Valid for one round of decisions."""
 
-    def __init__(self, office: Office, picture: Picture) -> None:
+    def __init__(self, office: Office, snapshot: FleetSnapshot) -> None:
         self._office = office
-        self._picture = picture
-        inventory, roster = office.inventory, office.roster
-        free = picture.responsive & ~picture.taken & (office.fleet.readings["token"] == 0)
-        free &= ~roster.asleep & ~roster.withdrawn & (picture.flags & leases.LEASED != 0)
+        self._snapshot = snapshot
+        inventory, allocations = office.inventory, office.allocations
+        free = snapshot.responsive & ~snapshot.taken & (office.fleet.readings["token"] == 0)
+        free &= ~allocations.asleep & ~allocations.withdrawn & (snapshot.flags & leases.LEASED != 0)
         if office.commitments:
-            free &= picture.flags & leases.BLIND == 0
+            free &= snapshot.flags & leases.BLIND == 0
         self._free: dict[tuple[int, int], list[int]] = {}
         for server in np.flatnonzero(free).tolist():
             key = int(inventory.hall[server]), int(inventory.type[server])
             self._free.setdefault(key, []).append(server)
         self._promised: Counter[tuple[int, int]] = Counter()
-        self._schedule = office.schedule(picture)
+        self._schedule = office.schedule(snapshot)
         self.near = [x for x in office.commitments.near if self._schedule.is_near(x)]
         self._limited = {limit.scope for limit in self.near}
 
@@ -54,24 +54,24 @@ class Room:
 
     def keep_for_moves(self) -> None:
         """Set aside the servers that jobs already on the move are heading for."""
-        roster, halls = self._office.roster, self._office.inventory.hall_index
-        for job in (*roster.departing.values(), *roster.interrupted.values()):
+        allocations, halls = self._office.allocations, self._office.inventory.hall_index
+        for job in (*allocations.departing.values(), *allocations.interrupted.values()):
             if job.hall in halls and job.spec.workload in self._office.inventory.workload_index:
                 self.keep(job, halls[job.hall])
 
-    def keep(self, job: Job, hall: int) -> None:
+    def keep(self, job: JobRecord, hall: int) -> None:
         self._promised[hall, self.type_of(job.spec.workload)] += job.spec.servers
 
-    def has_storage_for(self, job: Job) -> bool:
+    def has_storage_for(self, job: JobRecord) -> bool:
         """Whether its checkpoint can be written or read without delaying promised parking."""
         return job.spec.checkpoint_gb < self._schedule.spare_gb
 
-    def promise(self, job: Job, halls: list[int]) -> int | None:
+    def promise(self, job: JobRecord, halls: list[int]) -> int | None:
         """For a move: the first of these halls that has the servers and can bear the job."""
         if not self.has_storage_for(job):
             return None
         left = np.zeros(self._office.inventory.count, bool)
-        left[self._office.roster.servers_of[job.number]] = True
+        left[self._office.allocations.servers_of[job.number]] = True
         for hall in halls:
             if self.spare(job.spec.workload, hall) < job.spec.servers:
                 continue
@@ -82,7 +82,7 @@ class Room:
                 return hall
         return None
 
-    def take(self, job: Job, halls: list[int]) -> Arrival | None:
+    def take(self, job: JobRecord, halls: list[int]) -> Arrival | None:
         """Servers for a job, in the first of these halls that has enough."""
         count = job.spec.servers
         for hall in halls:
@@ -96,8 +96,8 @@ class Room:
                 return self.arrival(job, servers)
         return None
 
-    def arrival(self, job: Job, servers: list[int]) -> Arrival:
-        return Arrival(job.spec, servers, ends_at(job.spec.time_limit_s, self._picture.now))
+    def arrival(self, job: JobRecord, servers: list[int]) -> Arrival:
+        return Arrival(job.spec, servers, ends_at(job.spec.time_limit_s, self._snapshot.now))
 
     def objection(
         self, arrivals: Sequence[Arrival], gone: Mask | None = None, returning: bool = True
@@ -106,11 +106,11 @@ class Room:
         schedule = self._schedule
         if not schedule.limits:
             return None
-        outlook = schedule.outlook
+        floor_cache = schedule.floor_cache
         if not returning:
-            outlook = replace(outlook, returning=list)
-            schedule = schedule.under(outlook)
-        return schedule.eroded_in(schedule.under(outlook.beside(arrivals, gone)))
+            floor_cache = replace(floor_cache, returning=list)
+            schedule = schedule.under(floor_cache)
+        return schedule.eroded_in(schedule.under(floor_cache.beside(arrivals, gone)))
 
     def type_of(self, workload: str) -> int:
         inventory = self._office.inventory

@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Mask, fitting
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.office import Office
 from wattlease.ledger.entries import JobCheckpointed, JobStaying
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import Manifest
 from wattlease.model.leases import Phase
 from wattlease.model.tasks import Release, Save, Saved
@@ -29,7 +29,7 @@ MAX_ATTEMPTS = 2000
 
 @dataclass
 class Attempt:
-    job: Job
+    job: JobRecord
     token: int
     number: int
     hold: bool
@@ -42,7 +42,7 @@ class Attempt:
     logged: bool = False
 
 
-class Saves:
+class Checkpoints:
     def __init__(self, office: Office) -> None:
         self._office = office
         self._number = office.fleet.term << 31
@@ -56,8 +56,8 @@ class Saves:
         self.starved = False
         """A leaving job is waiting for the power to write its checkpoint."""
 
-    def request(self, job: Job) -> None:
-        self._requested_token[self._office.roster.servers_of[job.number][0]] = job.token
+    def request(self, job: JobRecord) -> None:
+        self._requested_token[self._office.allocations.servers_of[job.number][0]] = job.token
 
     def urgent(self, now: LeaseTime) -> bool:
         """Whether a leaving job is using the storage, so that all else should wait."""
@@ -71,12 +71,12 @@ class Saves:
         """The servers whose job's last attempt failed a moment ago."""
         return self._not_before > now
 
-    def tick(self, picture: Picture, limited: bool, parking: bool) -> None:
+    def tick(self, snapshot: FleetSnapshot, limited: bool, parking: bool) -> None:
         """While `parking`, the storage belongs to the jobs that are leaving."""
-        now = picture.now
-        able = picture.responsive & picture.current & picture.running & picture.run
-        able &= (picture.phase >= Phase.RUNNING) & (picture.phase <= Phase.HELD)
-        unfit = picture.gangs.servers(picture.gangs.tally(~able) > 0)
+        now = snapshot.now
+        able = snapshot.responsive & snapshot.current & snapshot.running & snapshot.run
+        able &= (snapshot.phase >= Phase.RUNNING) & (snapshot.phase <= Phase.HELD)
+        unfit = snapshot.gangs.servers(snapshot.gangs.tally(~able) > 0)
         for attempt in list(self.attempts.values()):
             if not (attempt.hold or attempt.whole_at) and (
                 parking or attempt.job.state == "leaving"
@@ -84,14 +84,14 @@ class Saves:
                 self._give_up(attempt, "a job that is leaving goes first", now, rest_s=0.0)
             else:
                 self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
-        self._begin_for_leaving(picture, unfit)
+        self._begin_for_leaving(snapshot, unfit)
         if not (parking or self.urgent(now)):
-            self._begin_routine(picture, unfit, limited)
-        self._ask(picture)
-        self._release_forgotten(picture)
+            self._begin_routine(snapshot, unfit, limited)
+        self._ask(snapshot)
+        self._release_forgotten(snapshot)
 
     def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
-        attempt = self.attempts.get(int(self._office.roster.number[server]))
+        attempt = self.attempts.get(int(self._office.allocations.number[server]))
         if attempt is None or (attempt.token, attempt.number) != (saved.token, saved.number):
             return
         if attempt.logged:
@@ -103,53 +103,59 @@ class Saves:
         if len(attempt.saved) == len(attempt.servers):
             self._log(attempt, now)
 
-    def _begin(self, job: Job, now: LeaseTime) -> None:
+    def _begin(self, job: JobRecord, now: LeaseTime) -> None:
         self._number += 1
-        servers = self._office.roster.servers_of[job.number]
+        servers = self._office.allocations.servers_of[job.number]
         hold = job.state == "leaving"
         self.attempts[job.number] = Attempt(job, job.token, self._number, hold, now, servers)
         self._attempting[servers] = True
 
-    def _begin_for_leaving(self, picture: Picture, unfit: Mask) -> None:
-        office, now = self._office, picture.now
-        leaving = [job for job in office.roster.departing.values() if job.state == "leaving"]
+    def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask) -> None:
+        office, now = self._office, snapshot.now
+        leaving = [job for job in office.allocations.departing.values() if job.state == "leaving"]
         since = self._leaving_since
         self._leaving_since = {job.number: since.get(job.number, now) for job in leaving}
         for job in leaving:
             if job.number in self.attempts or job.number in office.deciding:
                 continue
-            servers = office.roster.servers_of[job.number]
+            servers = office.allocations.servers_of[job.number]
             if not unfit[servers[0]] and self._not_before[servers[0]] <= now:
                 self._begin(job, now)
             elif now - self._leaving_since[job.number] > RESUME_PATIENCE_S or (
-                job.why == "parked" and picture.silent[servers].any()
+                job.why == "parked" and snapshot.silent[servers].any()
             ):
                 self._not_before[servers] = now + RETRY_S
                 office.decide(job.number, JobStaying(job.number, job.token))
 
-    def _begin_routine(self, picture: Picture, unfit: Mask, limited: bool) -> None:
-        office, now = self._office, picture.now
-        roster = office.roster
-        overdue_s = office.clock.seconds(now) - roster.checkpoint_due
-        requested = self._requested_token == roster.token
+    def _begin_routine(self, snapshot: FleetSnapshot, unfit: Mask, limited: bool) -> None:
+        office, now = self._office, snapshot.now
+        allocations = office.allocations
+        overdue_s = office.clock.seconds(now) - allocations.checkpoint_due
+        requested = self._requested_token == allocations.token
         # Under a limit a checkpoint costs watts as well as time, so it waits one more period.
-        wanted = requested | (overdue_s > (roster.checkpoint_every_s if limited else 0))
-        wanted &= ~(unfit | self._attempting | roster.leaving | roster.stopping | self.resting(now))
-        heads = np.flatnonzero(wanted & picture.has_job)
-        if not len(heads) or len(office.keeper.choose(now)) < 2:
+        wanted = requested | (overdue_s > (allocations.checkpoint_every_s if limited else 0))
+        wanted &= ~(
+            unfit
+            | self._attempting
+            | allocations.leaving
+            | allocations.stopping
+            | self.resting(now)
+        )
+        heads = np.flatnonzero(wanted & snapshot.has_job)
+        if not len(heads) or len(office.copy_manager.choose(now)) < 2:
             return
         heads = heads[np.lexsort((-overdue_s[heads], ~requested[heads]))]
         flying = self._flying(now)
         room_gb = ROUTINE_S * office.inventory.site.storage_gb_per_s
         room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
-        count = max(fitting(roster.checkpoint_gb[heads], room_gb), not flying)
+        count = max(fitting(allocations.checkpoint_gb[heads], room_gb), not flying)
         for head in heads[: min(count, MAX_ATTEMPTS - len(self.attempts))].tolist():
-            if (job := roster.job_on(head)) and job.spec.checkpoint != "none":
+            if (job := allocations.job_on(head)) and job.spec.checkpoint != "none":
                 self._begin(job, now)
 
-    def _ask(self, picture: Picture) -> None:
+    def _ask(self, snapshot: FleetSnapshot) -> None:
         """Ask the ranks that have not been asked, as far as there is power for their writes."""
-        office, now = self._office, picture.now
+        office, now = self._office, snapshot.now
         unasked = [
             (attempt, server)
             for attempt in self.attempts.values()
@@ -161,12 +167,14 @@ class Saves:
         if not unasked:
             return
         servers = np.array([server for _, server in unasked])
-        under_cap_w = np.maximum(picture.cap_w[servers] - picture.draws.low_w[servers], 0)
+        under_cap_w = np.maximum(snapshot.cap_w[servers] - snapshot.draws.low_w[servers], 0)
         extra_w = np.minimum(office.inventory.checkpoint_w[servers], under_cap_w)
         count = office.governor.claim(servers, extra_w, now)
         self.starved = any(attempt.hold for attempt, _ in unasked[count:])
         for attempt, server in unasked[:count]:
-            save = Save(attempt.token, attempt.number, attempt.hold, office.keeper.choose(now))
+            save = Save(
+                attempt.token, attempt.number, attempt.hold, office.copy_manager.choose(now)
+            )
             attempt.asked[server], attempt.asked_at = save, now
             office.grants.give(server, save)
 
@@ -180,7 +188,7 @@ class Saves:
             self._log(attempt, now)
         elif unfit:
             self._give_up(attempt, "a rank is paused or silent", now)
-        elif now - attempt.began > PATIENCE_S + self._office.roster.save_s[
+        elif now - attempt.began > PATIENCE_S + self._office.allocations.save_s[
             attempt.servers[0]
         ] + self._transfer_s(job):
             self._give_up(attempt, "it took too long", now)
@@ -190,7 +198,7 @@ class Saves:
                 if server not in attempt.saved:
                     self._office.grants.give(server, save)
 
-    def _transfer_s(self, job: Job) -> float:
+    def _transfer_s(self, job: JobRecord) -> float:
         site = self._office.inventory.site
         return 2 * len(site.stores) * job.spec.checkpoint_gb / site.storage_gb_per_s
 
@@ -198,7 +206,7 @@ class Saves:
         office = self._office
         attempt.whole_at = attempt.whole_at or now
         parts = [attempt.saved[server] for server in attempt.servers]
-        if not all(x.shard and office.keeper.vouches(x.shard, x.boots, now) for x in parts):
+        if not all(x.shard and office.copy_manager.vouches(x.shard, x.boots, now) for x in parts):
             if now - attempt.whole_at > VOUCH_S:
                 self._give_up(attempt, "a store that holds a shard has gone", now)
             return
@@ -225,18 +233,20 @@ class Saves:
         del self.attempts[attempt.job.number]
         self._attempting[attempt.servers] = False
 
-    def _release(self, job: Job, servers: list[int], number: int) -> None:
+    def _release(self, job: JobRecord, servers: list[int], number: int) -> None:
         release = Release(job.token, number, job.checkpoint.number if job.checkpoint else 0)
         for server in servers:
             self._office.grants.give(server, release)
 
-    def _release_forgotten(self, picture: Picture) -> None:
+    def _release_forgotten(self, snapshot: FleetSnapshot) -> None:
         """Let go of ranks that wait on an attempt that is over, or was another leader's."""
-        roster, now = self._office.roster, picture.now
-        waiting = (picture.phase == Phase.HELD) | (picture.phase == Phase.SAVING)
-        waiting &= picture.responsive & picture.current & ~self._attempting & ~roster.stopping
+        allocations, now = self._office.allocations, snapshot.now
+        waiting = (snapshot.phase == Phase.HELD) | (snapshot.phase == Phase.SAVING)
+        waiting &= (
+            snapshot.responsive & snapshot.current & ~self._attempting & ~allocations.stopping
+        )
         servers = np.flatnonzero(waiting & (self._released_at < now - ASK_AGAIN_S))
         self._released_at[servers] = now
         for server in servers.tolist():
-            if (job := roster.job_on(server)) and job.number not in self._office.deciding:
+            if (job := allocations.job_on(server)) and job.number not in self._office.deciding:
                 self._release(job, [server], self._number)

@@ -8,41 +8,41 @@ import msgspec
 import numpy as np
 
 from wattlease.control.arrays import Floats
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.views import caps_in_force_w
-from wattlease.control.jobs.capacity import Room
-from wattlease.control.jobs.checkpoints import Saves
-from wattlease.control.jobs.instances import Instances
+from wattlease.control.jobs.capacity import Capacity
+from wattlease.control.jobs.checkpoints import Checkpoints
+from wattlease.control.jobs.instances import InstanceReconciler
 from wattlease.control.jobs.validation import check_job
 from wattlease.control.office import Office, Reply
 from wattlease.ledger import entries
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.model import api, views
 from wattlease.model.api import ProblemError
 from wattlease.model.leases import PAUSING, Phase
-from wattlease.model.tasks import Log, ReadLog
+from wattlease.model.tasks import LogText, ReadLog
 
 MAX_LOG_READS = 100
 FULL_SPEED = 0.999
 
 
-class JobDesk:
+class JobRequestHandler:
     def __init__(
         self,
         office: Office,
-        instances: Instances,
-        saves: Saves,
-        seen: Callable[[], tuple[Picture, Floats]],
+        instances: InstanceReconciler,
+        checkpoints: Checkpoints,
+        seen: Callable[[], tuple[FleetSnapshot, Floats]],
     ) -> None:
         self._office = office
         self._instances = instances
-        self._saves = saves
+        self._checkpoints = checkpoints
         self._seen = seen
         self._log_reads: dict[int, Callable[[str], None]] = {}
-        self._binding_in: Picture | None = None
+        self._binding_in: FleetSnapshot | None = None
         self._binding: dict[int, str | None] = {}
 
-    def find(self, name: str) -> Job:
+    def find(self, name: str) -> JobRecord:
         if (job := self._office.ledger.job_named.get(name)) is None:
             raise ProblemError("not_found", f"there is no job {name!r}")
         return job
@@ -70,9 +70,9 @@ class JobDesk:
             raise ProblemError("conflict", f"job {request.id!r} exists with a different body")
         return self.view(job)
 
-    def checkpoint(self, job: Job) -> None:
+    def checkpoint(self, job: JobRecord) -> None:
         self._check_saves(job)
-        self._saves.request(job)
+        self._checkpoints.request(job)
 
     def move(self, request: api.MoveJob) -> entries.Change | None:
         office, job = self._office, self.find(request.id)
@@ -83,11 +83,13 @@ class JobDesk:
         self._check_saves(job)
         if job.spec.pause == "never" or job.spec.external:
             raise ProblemError("conflict", f"job {job.id!r} may not be paused, so it may not move")
-        room = Room(office, self._seen()[0])
-        room.keep_for_moves()
-        home = int(inventory.hall[office.roster.servers_of[job.number][0]])
-        others = sorted(range(inventory.halls), key=lambda hall: (hall == home, room.limited(hall)))
-        hall = room.promise(job, others if request.hall is None else [scope])
+        capacity = Capacity(office, self._seen()[0])
+        capacity.keep_for_moves()
+        home = int(inventory.hall[office.allocations.servers_of[job.number][0]])
+        others = sorted(
+            range(inventory.halls), key=lambda hall: (hall == home, capacity.limited(hall))
+        )
+        hall = capacity.promise(job, others if request.hall is None else [scope])
         if hall is None:
             raise ProblemError(
                 "conflict", f"no {job.spec.servers} free servers there can take job {job.id!r} now"
@@ -109,40 +111,42 @@ class JobDesk:
             del self._log_reads[next(iter(self._log_reads))]
         office.grants.give(server, ReadLog(job.number, challenge))
 
-    def log_read(self, log: Log) -> None:
+    def log_read(self, log: LogText) -> None:
         if answer := self._log_reads.pop(log.challenge, None):
             answer(log.text)
 
     def page(self, request: api.ListJobs) -> views.Page[views.JobView]:
-        jobs: Collection[Job] = self._office.ledger.state.jobs.values()
+        jobs: Collection[JobRecord] = self._office.ledger.state.jobs.values()
         if request.affected:
             jobs = self._costliest()
         if request.state == "stranded":
-            jobs = [job for job in self._office.roster.departing.values() if self.stranded_on(job)]
+            jobs = [
+                job for job in self._office.allocations.departing.values() if self.stranded_on(job)
+            ]
         elif request.state is not None:
             jobs = [job for job in jobs if job.state == request.state]
         chosen = islice(jobs, request.offset, request.offset + request.limit)
         return views.Page([self.view(job) for job in chosen], len(jobs))
 
-    def _costliest(self) -> list[Job]:
+    def _costliest(self) -> list[JobRecord]:
         """The jobs that are held back, by the value that each loses in a second."""
-        roster, jobs = self._office.roster, self._office.ledger.state.jobs
-        picture, speeds = self._seen()
+        allocations, jobs = self._office.allocations, self._office.ledger.state.jobs
+        snapshot, speeds = self._seen()
         rows = np.flatnonzero(speeds < FULL_SPEED)
-        heads = picture.gangs.heads[rows]
-        costs = roster.weight[heads] * picture.gangs.size[rows] * (1 - speeds[rows])
-        cost_of = dict(zip(roster.number[heads].tolist(), costs.tolist(), strict=True))
-        parked = (job for job in roster.waiting.values() if job.state == "parked")
-        for job in (*parked, *roster.departing.values()):
+        heads = snapshot.gangs.heads[rows]
+        costs = allocations.weight[heads] * snapshot.gangs.size[rows] * (1 - speeds[rows])
+        cost_of = dict(zip(allocations.number[heads].tolist(), costs.tolist(), strict=True))
+        parked = (job for job in allocations.waiting.values() if job.state == "parked")
+        for job in (*parked, *allocations.departing.values()):
             cost_of.setdefault(job.number, job.spec.weight * job.spec.servers)
         numbers = sorted(cost_of, key=cost_of.__getitem__, reverse=True)
         return [jobs[number] for number in numbers if number in jobs]
 
-    def stranded_on(self, job: Job) -> list[str]:
+    def stranded_on(self, job: JobRecord) -> list[str]:
         silent, names = self._seen()[0].silent, self._office.inventory.names
         return sorted(names[server] for server in self._instances.unproved(job) if silent[server])
 
-    def view(self, job: Job) -> views.JobView:
+    def view(self, job: JobRecord) -> views.JobView:
         office, saved = self._office, job.checkpoint
         view = views.JobView(
             id=job.id,
@@ -161,7 +165,10 @@ class JobDesk:
             submitted_by=job.submitted_by,
         )
         if saved is not None:
-            size, copies = sum(shard.size for shard in saved.shards), office.keeper.copies(job)
+            size, copies = (
+                sum(shard.size for shard in saved.shards),
+                office.copy_manager.copies(job),
+            )
             view.checkpoint = views.CheckpointView(saved.number, saved.progress_s, size, copies)
         if job.placed:
             self._describe(job, view)
@@ -171,20 +178,20 @@ class JobDesk:
             view.why = "waiting for free servers in one hall, and for room under commitments"
         return view
 
-    def _describe(self, job: Job, view: views.JobView) -> None:
+    def _describe(self, job: JobRecord, view: views.JobView) -> None:
         office = self._office
-        picture, speeds = self._seen()
-        servers = np.array(office.roster.servers_of[job.number])
+        snapshot, speeds = self._seen()
+        servers = np.array(office.allocations.servers_of[job.number])
         head = servers[0]
         hall = int(office.inventory.hall[head])
         view.hall = office.inventory.site.halls[hall]
-        view.cap_w = float(caps_in_force_w(picture, servers).min())
-        view.draw_kw = float(picture.estimate_w[servers].sum()) / 1e3
-        row = picture.gangs.row[head]
+        view.cap_w = float(caps_in_force_w(snapshot, servers).min())
+        view.draw_kw = float(snapshot.estimate_w[servers].sum()) / 1e3
+        row = snapshot.gangs.row[head]
         view.speed = float(speeds[row]) if row < len(speeds) else 0.0
-        near = self._binding_event(hall, picture)
+        near = self._binding_event(hall, snapshot)
         cause = f"to keep event {near}" if near else "waiting its turn to ramp back"
-        if silent := np.flatnonzero(picture.silent[servers]).tolist():
+        if silent := np.flatnonzero(snapshot.silent[servers]).tolist():
             cause = f"{job.servers[silent[0]]} is silent, and caps itself"
         if stranded := self.stranded_on(job):
             view.action = "stranded"
@@ -192,30 +199,30 @@ class JobDesk:
                 f"no proof that it has stopped on {', '.join(stranded[:5])}: restore contact, "
                 "power the server off, or run `wattlease node declare-dead` once it is surely dead"
             )
-        elif job.number in self._saves.attempts or job.state == "leaving":
+        elif job.number in self._checkpoints.attempts or job.state == "leaving":
             view.action = "saving"
             view.why = f"to be {job.why}" if job.state == "leaving" else "a checkpoint"
         elif job.state == "stopping":
             view.why = job.note or f"to be {job.why}"
-        elif not (picture.current & (picture.phase > Phase.READY))[servers].all():
+        elif not (snapshot.current & (snapshot.phase > Phase.READY))[servers].all():
             view.action, view.why = "starting", cause if near or silent else "being launched"
-        elif unpaused := np.flatnonzero(picture.flags[servers] & PAUSING).tolist():
+        elif unpaused := np.flatnonzero(snapshot.flags[servers] & PAUSING).tolist():
             view.action, view.why = "pausing", f"not yet seen to stop on {job.servers[unpaused[0]]}"
-        elif view.speed < FULL_SPEED and (picture.phase[servers] < Phase.DONE).all():
+        elif view.speed < FULL_SPEED and (snapshot.phase[servers] < Phase.DONE).all():
             view.action, view.why = "capped" if view.speed > 0 else "paused", cause
 
-    def _binding_event(self, hall: int, picture: Picture) -> str | None:
+    def _binding_event(self, hall: int, snapshot: FleetSnapshot) -> str | None:
         """Of the events for which a hall's jobs are held back, the one with the lowest target."""
-        if picture is not self._binding_in:
-            self._binding_in, self._binding = picture, {}
+        if snapshot is not self._binding_in:
+            self._binding_in, self._binding = snapshot, {}
         if hall not in self._binding:
             commitments = self._office.commitments
             covering = (limit for limit in commitments.near if limit.covers(hall))
-            acting = [limit for limit in covering if commitments.is_acting(limit.id, picture.now)]
+            acting = [limit for limit in covering if commitments.is_acting(limit.id, snapshot.now)]
             self._binding[hall] = min(acting, key=lambda x: x.target_w).id if acting else None
         return self._binding[hall]
 
-    def _check_saves(self, job: Job) -> None:
+    def _check_saves(self, job: JobRecord) -> None:
         if job.state != "running":
             raise ProblemError("conflict", f"job {job.id!r} is {job.state}, not running")
         if job.spec.checkpoint == "none":

@@ -9,10 +9,10 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.office import Office
 from wattlease.ledger.entries import JobStopped, JobStopping
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
@@ -28,7 +28,7 @@ class Proof:
     asked_at: LeaseTime = LONG_AGO
 
 
-class Instances:
+class InstanceReconciler:
     def __init__(self, office: Office) -> None:
         self._office = office
         self._proofs: dict[int, Proof] = {}
@@ -37,16 +37,16 @@ class Instances:
         self._absent_since = np.full(count, NEVER)
         self._gone_token = np.zeros(count, np.uint32)
 
-    def tick(self, picture: Picture) -> None:
-        self._end_broken(picture)
-        self._stop_strays(picture)
-        self._start(picture)
-        for job in self._office.roster.departing.values():
+    def tick(self, snapshot: FleetSnapshot) -> None:
+        self._end_broken(snapshot)
+        self._stop_strays(snapshot)
+        self._start(snapshot)
+        for job in self._office.allocations.departing.values():
             if job.state == "stopping":
-                self.stop(job, picture.now)
+                self.stop(job, snapshot.now)
 
     def stopped(self, server: int, reply: Stopped, now: LeaseTime) -> None:
-        job = self._office.roster.job_on(server)
+        job = self._office.allocations.job_on(server)
         if job is None or job.token != reply.token:
             return
         if reply.challenge == 0:
@@ -56,17 +56,17 @@ class Instances:
             self._conclude(job, proof)
 
     def switched_off(self, server: int) -> None:
-        self._gone_token[server] = self._office.roster.token[server]
+        self._gone_token[server] = self._office.allocations.token[server]
 
-    def unproved(self, job: Job) -> set[int]:
+    def unproved(self, job: JobRecord) -> set[int]:
         proof = self._proofs.get(job.number)
         return proof.missing if proof and job.state == "stopping" else set()
 
-    def stop(self, job: Job, now: LeaseTime) -> None:
+    def stop(self, job: JobRecord, now: LeaseTime) -> None:
         office = self._office
         proof = self._proofs.get(job.number)
         if proof is None or proof.token != job.token:
-            servers = set(office.roster.servers_of[job.number])
+            servers = set(office.allocations.servers_of[job.number])
             proof = self._proofs[job.number] = Proof(
                 job.token, office.rng.getrandbits(62) | 1, servers
             )
@@ -79,22 +79,24 @@ class Instances:
             office.grants.give(server, Stop(job.token, job.why, proof.challenge, acknowledged))
         self._conclude(job, proof)
 
-    def forget(self, job: Job) -> None:
+    def forget(self, job: JobRecord) -> None:
         self._proofs.pop(job.number, None)
 
     def _is_gone(self, server: int, token: int) -> bool:
-        return bool(self._gone_token[server] == token or self._office.roster.dead[server])
+        return bool(self._gone_token[server] == token or self._office.allocations.dead[server])
 
-    def _conclude(self, job: Job, proof: Proof) -> None:
+    def _conclude(self, job: JobRecord, proof: Proof) -> None:
         if not proof.missing:
             self._office.decide(job.number, JobStopped(job.number, job.token))
 
-    def _jobs_on(self, servers: Mask) -> list[tuple[int, Job]]:
-        roster = self._office.roster
-        pairs = ((server, roster.job_on(server)) for server in np.flatnonzero(servers).tolist())
+    def _jobs_on(self, servers: Mask) -> list[tuple[int, JobRecord]]:
+        allocations = self._office.allocations
+        pairs = (
+            (server, allocations.job_on(server)) for server in np.flatnonzero(servers).tolist()
+        )
         return [(server, job) for server, job in pairs if job is not None]
 
-    def _break(self, job: Job, note: str, failed: bool = False) -> None:
+    def _break(self, job: JobRecord, note: str, failed: bool = False) -> None:
         if job.state not in ("running", "leaving"):
             return
         self._office.host.log("instance broken", job=job.id, token=job.token, why=note)
@@ -103,24 +105,26 @@ class Instances:
             change = JobStopping(job.number, job.token, "done", "done", note)
         self._office.decide(job.number, change)
 
-    def _end_broken(self, picture: Picture) -> None:
-        office, gangs = self._office, picture.gangs
-        roster, names = office.roster, office.inventory.names
-        live = (roster.number > 0) & ~roster.stopping
-        for server, job in self._jobs_on(live & (self._gone_token == roster.token)):
+    def _end_broken(self, snapshot: FleetSnapshot) -> None:
+        office, gangs = self._office, snapshot.gangs
+        allocations, names = office.allocations, office.inventory.names
+        live = (allocations.number > 0) & ~allocations.stopping
+        for server, job in self._jobs_on(live & (self._gone_token == allocations.token)):
             self._break(job, f"{names[server]} lost power")
-        for server, job in self._jobs_on(live & roster.dead):
+        for server, job in self._jobs_on(live & allocations.dead):
             self._break(job, f"{names[server]} was declared dead")
-        for _, job in self._jobs_on(live & (roster.ends_s < office.clock.seconds(picture.now))):
+        for _, job in self._jobs_on(
+            live & (allocations.ends_s < office.clock.seconds(snapshot.now))
+        ):
             note = "it ran past its time limit"
             office.decide(job.number, JobStopping(job.number, job.token, "done", "failed", note))
-        reporting = live & picture.current & picture.responsive
-        for server, job in self._jobs_on(reporting & (picture.phase == Phase.FAILED)):
+        reporting = live & snapshot.current & snapshot.responsive
+        for server, job in self._jobs_on(reporting & (snapshot.phase == Phase.FAILED)):
             self._break(job, f"its rank on {names[server]} failed: see its log", failed=True)
-        done = reporting & (picture.phase == Phase.DONE)
+        done = reporting & (snapshot.phase == Phase.DONE)
         if done.any():
             for head in gangs.heads[gangs.tally(done) == gangs.size].tolist():
-                if ended := roster.job_on(head):
+                if ended := allocations.job_on(head):
                     office.decide(
                         ended.number, JobStopping(ended.number, ended.token, "done", "done")
                     )
@@ -128,23 +132,23 @@ class Instances:
     def _due(self, servers: Mask, now: LeaseTime) -> Ints:
         return np.flatnonzero(servers & (self._asked_at < now - ASK_AGAIN_S))
 
-    def _stop_strays(self, picture: Picture) -> None:
+    def _stop_strays(self, snapshot: FleetSnapshot) -> None:
         office = self._office
         token = office.fleet.readings["token"]
-        strays = self._due(picture.responsive & ~picture.current & (token != 0), picture.now)
-        self._asked_at[strays] = picture.now
+        strays = self._due(snapshot.responsive & ~snapshot.current & (token != 0), snapshot.now)
+        self._asked_at[strays] = snapshot.now
         for server in strays.tolist():
             office.grants.give(server, Stop(int(token[server]), "fenced", 1, 0))
 
-    def _start(self, picture: Picture) -> None:
-        office, now = self._office, picture.now
-        roster, readings = office.roster, office.fleet.readings
-        absent = (roster.number > 0) & picture.responsive & ~roster.stopping
+    def _start(self, snapshot: FleetSnapshot) -> None:
+        office, now = self._office, snapshot.now
+        allocations, readings = office.allocations, office.fleet.readings
+        absent = (allocations.number > 0) & snapshot.responsive & ~allocations.stopping
         absent &= readings["token"] == 0
         self._absent_since[~absent] = NEVER
         starts: list[tuple[int, Start]] = []
         for server in self._due(absent, now).tolist():
-            if (job := roster.job_on(server)) and (start := self._order(job, server, now)):
+            if (job := allocations.job_on(server)) and (start := self._order(job, server, now)):
                 starts.append((server, start))
         if not starts:
             return
@@ -155,9 +159,9 @@ class Instances:
         for server, start in starts[:count]:
             office.grants.give(server, start)
 
-    def _order(self, job: Job, server: int, now: LeaseTime) -> Start | None:
+    def _order(self, job: JobRecord, server: int, now: LeaseTime) -> Start | None:
         office = self._office
-        site, servers = office.inventory.site, office.roster.servers_of[job.number]
+        site, servers = office.inventory.site, office.allocations.servers_of[job.number]
         rank, session = servers.index(server), int(office.fleet.readings["session"][server])
         # Within one boot a rank that has run leaves its record, so an empty server never ran it.
         if not (job.spec.external or (job.sessions and same_boot(job.sessions[rank], session))):
@@ -171,6 +175,6 @@ class Instances:
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
         if (saved := job.checkpoint) is None:
             return Start(*place)
-        if not office.keeper.fenced(job, now):
+        if not office.copy_manager.fenced(job, now):
             return None
         return Start(*place, saved.number, saved.shards[rank], saved.progress_s)

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from wattlease.control.arrays import LONG_AGO
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.validation import server_type
 from wattlease.control.office import Office
 from wattlease.control.power.arrivals import GRANTED_S
@@ -21,12 +21,12 @@ class OtherScheduler:
         self._held_at = LONG_AGO
 
     def reserve(
-        self, request: api.ReserveStart, picture: Picture, may_raise: bool
+        self, request: api.ReserveStart, snapshot: FleetSnapshot, may_raise: bool
     ) -> views.Reservation:
-        office, now = self._office, picture.now
+        office, now = self._office, snapshot.now
         kind = server_type(request.workload, office.inventory.site)
-        schedule = office.schedule(picture)
-        with_it = replace(schedule.outlook, arrivals=office.arrivals.let_in(picture, request))
+        schedule = office.schedule(snapshot)
+        with_it = replace(schedule.floor_cache, arrivals=office.arrivals.let_in(snapshot, request))
         if eroded := schedule.eroded_in(schedule.under(with_it)):
             return views.Reservation(False, f"event {eroded.id!r} could not bear it")
         # Long after an event it starts jobs as it likes, so the ramp is no reason to wait.
@@ -37,16 +37,16 @@ class OtherScheduler:
         office.arrivals.granted(request, now)
         return views.Reservation(True, "start it now")
 
-    def holds(self, picture: Picture) -> views.Holds:
+    def holds(self, snapshot: FleetSnapshot) -> views.Holds:
         calendar = self._office.clock.calendar
-        holds = [views.Hold(*map(calendar, span)) for span in self.spans(picture)]
-        return views.Holds(calendar(picture.now), holds)
+        holds = [views.Hold(*map(calendar, span)) for span in self.spans(snapshot)]
+        return views.Holds(calendar(snapshot.now), holds)
 
-    def spans(self, picture: Picture) -> list[tuple[LeaseTime, LeaseTime]]:
+    def spans(self, snapshot: FleetSnapshot) -> list[tuple[LeaseTime, LeaseTime]]:
         """When jobs may run only if they were let in: merged, and in order."""
-        now, merged = picture.now, list[tuple[LeaseTime, LeaseTime]]()
+        now, merged = snapshot.now, list[tuple[LeaseTime, LeaseTime]]()
         spans = [(now, now + RECOVERY_S)] if self._is_held(now) else []
-        for since, until in sorted([*spans, *_guarded(self._office.schedule(picture))]):
+        for since, until in sorted([*spans, *_guarded(self._office.schedule(snapshot))]):
             if merged and since <= merged[-1][1]:
                 merged[-1] = merged[-1][0], max(merged[-1][1], until)
             else:
@@ -65,5 +65,5 @@ def _guarded(schedule: Schedule) -> list[tuple[LeaseTime, LeaseTime]]:
         (max(last_end, schedule.now), limit.end + RECOVERY_S)
         for limit, last_end in schedule.last_ends()
         if schedule.is_near(limit)
-        or schedule.outlook.floor(limit.scope, False, crowded=True).power_w > limit.target_w
+        or schedule.floor_cache.floor(limit.scope, False, crowded=True).power_w > limit.target_w
     ]

@@ -6,21 +6,21 @@ from itertools import islice
 from math import log2
 
 from wattlease.control.arrays import NEVER
-from wattlease.control.fleet.snapshot import Picture
-from wattlease.control.jobs.capacity import Room
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.office import Office
 from wattlease.control.power.arrivals import ends_at
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.load import Arrival
 from wattlease.ledger.entries import JobPlaced
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.model.timing import LeaseTime
 
 LOOK_AHEAD = 1000
 MOST_A_ROUND = 300
 BATCH_STEP = 4
 RESTORE_BACKLOG_S = 3.0
-BAR_S = 3.0
+BACKOFF_S = 3.0
 TURN_S = 120.0
 TURN_GAP_S = 5.0
 """The jobs that a gang waits for may never end. So after `TURN_S`, and again each time that its
@@ -28,17 +28,17 @@ wait has doubled, others may pass it for this long."""
 
 
 @dataclass(frozen=True)
-class Bar:
+class Backoff:
     """A commitment could not bear a job, so for a while none like it is tried there."""
 
-    job: Job
+    job: JobRecord
     limit: Limit
     last_end: LeaseTime
     until: LeaseTime
     queue: bool
     """It would fit but for jobs that passed it, so no more may."""
 
-    def stops(self, job: Job, hall: int, now: LeaseTime) -> bool:
+    def stops(self, job: JobRecord, hall: int, now: LeaseTime) -> bool:
         if not self.limit.covers(hall) or ends_at(job.spec.time_limit_s, now) < self.last_end:
             return False
         if self.queue and not job.token and job.number > self.job.number:
@@ -46,7 +46,7 @@ class Bar:
         return _kind(job) == _kind(self.job) and job.spec.servers >= self.job.spec.servers
 
 
-def _kind(job: Job) -> tuple[object, ...]:
+def _kind(job: JobRecord) -> tuple[object, ...]:
     return job.spec.workload, job.spec.pause, job.spec.checkpoint, bool(job.token)
 
 
@@ -54,7 +54,7 @@ def _in_gap(waited_s: float) -> bool:
     return waited_s >= TURN_S and waited_s - TURN_S * 2 ** int(log2(waited_s / TURN_S)) < TURN_GAP_S
 
 
-def _gb_per_value(job: Job) -> float:
+def _gb_per_value(job: JobRecord) -> float:
     """Restores wait for storage bandwidth, so the most value for each gigabyte goes first."""
     return job.spec.checkpoint_gb / (job.spec.weight * job.spec.servers)
 
@@ -65,18 +65,18 @@ class Placement:
         self._restoring_until = now
         self._batch = MOST_A_ROUND
         """How many starts are put to the schedule at once. It shrinks until one is to blame."""
-        self._bars: list[Bar] = []
+        self._backoffs: list[Backoff] = []
         self._kept_since: dict[int, tuple[int, LeaseTime]] = {}
         """By type of server: the job for which free ones are kept, and since when."""
 
-    def tick(self, picture: Picture, storage_taken: bool) -> None:
-        office, now = self._office, picture.now
+    def tick(self, snapshot: FleetSnapshot, storage_taken: bool) -> None:
+        office, now = self._office, snapshot.now
         # Free servers are only known once the last round is in the ledger.
         if office.arrivals.placing:
             return
-        for job in islice(office.roster.adopting.values(), MOST_A_ROUND):
+        for job in islice(office.allocations.adopting.values(), MOST_A_ROUND):
             self._adopt(job)
-        batch = self._choose(picture, storage_taken) if office.roster.waiting else []
+        batch = self._choose(snapshot, storage_taken) if office.allocations.waiting else []
         ready = office.arrivals.announce({job.number: arrival for job, arrival in batch}, now)
         if ready:
             self._batch = min(self._batch * BATCH_STEP, MOST_A_ROUND)
@@ -84,90 +84,111 @@ class Placement:
             if job.number in ready:
                 self._place(job, arrival, now)
 
-    def _choose(self, picture: Picture, storage_taken: bool) -> list[tuple[Job, Arrival]]:
+    def _choose(
+        self, snapshot: FleetSnapshot, storage_taken: bool
+    ) -> list[tuple[JobRecord, Arrival]]:
         """The next jobs that have servers, if every commitment can bear them all."""
-        office, now = self._office, picture.now
-        self._bars = [x for x in self._bars if now < x.until and x.limit.id in office.commitments]
-        room = Room(office, picture)
-        if room.empty:
+        office, now = self._office, snapshot.now
+        self._backoffs = [
+            x for x in self._backoffs if now < x.until and x.limit.id in office.commitments
+        ]
+        capacity = Capacity(office, snapshot)
+        if capacity.empty:
             return []
         restoring_until = NEVER if storage_taken else self._restoring_until
         back = sorted(
-            office.roster.interrupted.values(),
+            office.allocations.interrupted.values(),
             key=lambda job: (job.hall is None, _gb_per_value(job)),
         )
-        batch = list(islice(self._returns(back, room, restoring_until, now), self._batch))
+        batch = list(islice(self._returns(back, capacity, restoring_until, now), self._batch))
         if new := not batch:
-            self._keep_homes(back, room, restoring_until, now)
-            batch = list(islice(self._starts(room, picture), self._batch))
+            self._keep_homes(back, capacity, restoring_until, now)
+            batch = list(islice(self._starts(capacity, snapshot), self._batch))
         if not batch:
             return []
-        if (objection := room.objection([x for _, x in batch], returning=new)) is None:
+        if (objection := capacity.objection([x for _, x in batch], returning=new)) is None:
             return batch
         if len(batch) == 1:
-            self._bar(*batch[0], objection, room, picture, in_turn=new)
+            self._backoff(*batch[0], objection, capacity, snapshot, in_turn=new)
         self._batch = max(len(batch) // BATCH_STEP, 1)
         return []
 
     def _returns(
-        self, back: list[Job], room: Room, restoring_until: LeaseTime, now: LeaseTime
-    ) -> Iterator[tuple[Job, Arrival]]:
+        self, back: list[JobRecord], capacity: Capacity, restoring_until: LeaseTime, now: LeaseTime
+    ) -> Iterator[tuple[JobRecord, Arrival]]:
         restoring_until = max(restoring_until, now)
         roomless: set[tuple[str, int, int | None, bool]] = set()
         for job in back:
             shape = job.spec.workload, job.spec.servers, self._home(job), job.state == "parked"
-            backlog = restoring_until > now + RESTORE_BACKLOG_S or not room.has_storage_for(job)
+            backlog = restoring_until > now + RESTORE_BACKLOG_S or not capacity.has_storage_for(job)
             if (job.checkpoint and backlog) or shape in roomless or not self._known(job):
                 continue
-            if arrival := room.take(job, self._halls(job, room, now)):
+            if arrival := capacity.take(job, self._halls(job, capacity, now)):
                 restoring_until += self._restore_s(job)
                 yield job, arrival
-            elif not self._bars:
+            elif not self._backoffs:
                 roomless.add(shape)
 
-    def _starts(self, room: Room, picture: Picture) -> Iterator[tuple[Job, Arrival]]:
-        roster = self._office.roster
+    def _starts(
+        self, capacity: Capacity, snapshot: FleetSnapshot
+    ) -> Iterator[tuple[JobRecord, Arrival]]:
+        allocations = self._office.allocations
         roomless: set[tuple[str, int]] = set()
         first_waiting: set[int] = set()
-        for job in islice(roster.waiting.values(), LOOK_AHEAD + len(roster.interrupted)):
+        for job in islice(allocations.waiting.values(), LOOK_AHEAD + len(allocations.interrupted)):
             shape = job.spec.workload, job.spec.servers
             if job.spec.external or shape in roomless or not self._known(job):
                 continue
-            halls = self._halls(job, room, picture.now)
-            if not job.token and (arrival := room.take(job, halls)):
+            halls = self._halls(job, capacity, snapshot.now)
+            if not job.token and (arrival := capacity.take(job, halls)):
                 yield job, arrival
-            elif halls and max(room.spare(job.spec.workload, x) for x in halls) < job.spec.servers:
-                roomless.update([shape] * (not self._bars))
-                if (kind := room.type_of(job.spec.workload)) not in first_waiting:
-                    first_waiting.update([kind] * self._keep_turn(job, halls, room, picture.now))
+            elif (
+                halls
+                and max(capacity.spare(job.spec.workload, x) for x in halls) < job.spec.servers
+            ):
+                roomless.update([shape] * (not self._backoffs))
+                if (kind := capacity.type_of(job.spec.workload)) not in first_waiting:
+                    first_waiting.update(
+                        [kind] * self._keep_turn(job, halls, capacity, snapshot.now)
+                    )
 
-    def _keep_turn(self, job: Job, halls: list[int], room: Room, now: LeaseTime) -> bool:
+    def _keep_turn(
+        self, job: JobRecord, halls: list[int], capacity: Capacity, now: LeaseTime
+    ) -> bool:
         """Keep a hall's free servers for a job that would fit, but for jobs that passed it."""
-        inventory, roster = self._office.inventory, self._office.roster
-        kind = room.type_of(job.spec.workload)
-        passed = (roster.number > job.number) & (inventory.type == kind)
+        inventory, allocations = self._office.inventory, self._office.allocations
+        kind = capacity.type_of(job.spec.workload)
+        passed = (allocations.number > job.number) & (inventory.type == kind)
         if job.token:
-            passed &= roster.token > job.token
+            passed &= allocations.token > job.token
         passers = inventory.by_hall(passed)
-        for hall in sorted(halls, key=lambda hall: -room.spare(job.spec.workload, hall)):
-            if room.spare(job.spec.workload, hall) + passers[hall] >= job.spec.servers:
+        for hall in sorted(halls, key=lambda hall: -capacity.spare(job.spec.workload, hall)):
+            if capacity.spare(job.spec.workload, hall) + passers[hall] >= job.spec.servers:
                 number, since = self._kept_since.get(kind, (0, now))
                 self._kept_since[kind] = job.number, since if number == job.number else now
                 if number != job.number or not _in_gap(now - since):
-                    room.keep(job, hall)
+                    capacity.keep(job, hall)
                 return True
         return False
 
-    def _bar(
-        self, job: Job, arrival: Arrival, limit: Limit, room: Room, picture: Picture, in_turn: bool
+    def _backoff(
+        self,
+        job: JobRecord,
+        arrival: Arrival,
+        limit: Limit,
+        capacity: Capacity,
+        snapshot: FleetSnapshot,
+        in_turn: bool,
     ) -> None:
-        schedule, passed = self._office.schedule(picture), picture.roster.number > job.number
+        schedule, passed = self._office.schedule(snapshot), snapshot.allocations.number > job.number
         last_end = next(end for each, end in schedule.last_ends() if each is limit)
-        queue = in_turn and bool(passed.any()) and not room.objection([arrival], gone=passed)
-        self._bars.append(Bar(job, limit, last_end, picture.now + BAR_S + len(self._bars), queue))
+        queue = in_turn and bool(passed.any()) and not capacity.objection([arrival], gone=passed)
+        self._backoffs.append(
+            Backoff(job, limit, last_end, snapshot.now + BACKOFF_S + len(self._backoffs), queue)
+        )
 
     def _keep_homes(
-        self, back: list[Job], room: Room, restoring_until: LeaseTime, now: LeaseTime
+        self, back: list[JobRecord], capacity: Capacity, restoring_until: LeaseTime, now: LeaseTime
     ) -> None:
         """Servers boot a few at a time, and new jobs would take each before a gang had all."""
         office = self._office
@@ -177,53 +198,57 @@ class Placement:
             if job.state != "parked" or not self._known(job):
                 continue
             if (home := self._home(job)) is not None and (backlog or booting[home]):
-                room.keep(job, home)
+                capacity.keep(job, home)
 
-    def _known(self, job: Job) -> bool:
+    def _known(self, job: JobRecord) -> bool:
         return job.spec.workload in self._office.inventory.workload_index
 
-    def _restore_s(self, job: Job) -> float:
+    def _restore_s(self, job: JobRecord) -> float:
         storage_gb_per_s = self._office.inventory.site.storage_gb_per_s
         return job.spec.checkpoint_gb / storage_gb_per_s if job.checkpoint else 0.0
 
-    def _home(self, job: Job) -> int | None:
+    def _home(self, job: JobRecord) -> int | None:
         inventory = self._office.inventory
         if job.hall is not None:
             return inventory.hall_index.get(job.hall)
         server = inventory.site.index_of.get(job.servers[0]) if job.servers else None
         return None if server is None else int(inventory.hall[server])
 
-    def _halls(self, job: Job, room: Room, now: LeaseTime) -> list[int]:
+    def _halls(self, job: JobRecord, capacity: Capacity, now: LeaseTime) -> list[int]:
         inventory, home = self._office.inventory, self._home(job)
         halls = list(range(inventory.halls))
         if job.state == "parked":
             # Each fitted in its own hall, and others taking its place could leave no room for it.
             waking = self._office.returning(now) & (inventory.hall == home)
-            if home is not None and not room.kept_down(home) and waking.any():
+            if home is not None and not capacity.kept_down(home) and waking.any():
                 halls = [home]
-            halls = [hall for hall in halls if not room.kept_down(hall)]
+            halls = [hall for hall in halls if not capacity.kept_down(hall)]
         return sorted(
-            (hall for hall in halls if not any(bar.stops(job, hall, now) for bar in self._bars)),
+            (
+                hall
+                for hall in halls
+                if not any(backoff.stops(job, hall, now) for backoff in self._backoffs)
+            ),
             key=lambda hall: (
                 hall != home and job.hall is not None,
-                room.limited(hall),
+                capacity.limited(hall),
                 hall != home,
-                -room.spare(job.spec.workload, hall),
+                -capacity.spare(job.spec.workload, hall),
             ),
         )
 
-    def _adopt(self, job: Job) -> None:
+    def _adopt(self, job: JobRecord) -> None:
         office = self._office
         servers = [office.inventory.site.index_of.get(name, -1) for name in job.servers]
-        if min(servers) >= 0 and self._known(job) and not office.roster.number[servers].any():
+        if min(servers) >= 0 and self._known(job) and not office.allocations.number[servers].any():
             self._log(job, servers)
 
-    def _place(self, job: Job, arrival: Arrival, now: LeaseTime) -> None:
+    def _place(self, job: JobRecord, arrival: Arrival, now: LeaseTime) -> None:
         if self._log(job, arrival.servers):
             self._office.arrivals.appended(job.number, arrival)
             self._restoring_until = max(self._restoring_until, now) + self._restore_s(job)
 
-    def _log(self, job: Job, servers: list[int]) -> bool:
+    def _log(self, job: JobRecord, servers: list[int]) -> bool:
         office = self._office
         names = tuple(office.inventory.names[server] for server in servers)
         sessions = tuple(office.fleet.readings["session"][servers].tolist())

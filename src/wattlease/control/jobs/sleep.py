@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.office import Office
 from wattlease.control.power.arrivals import OFFER_LIFE_S
 from wattlease.ledger.entries import SleepChanged
@@ -24,7 +24,7 @@ BOOT_SHARE = 0.005
 MOST_A_ROUND = 2000
 
 
-class Sleep:
+class SleepManager:
     def __init__(self, office: Office, switched_off: Callable[[int], None]) -> None:
         self._office = office
         self._switched_off = switched_off
@@ -34,30 +34,34 @@ class Sleep:
         self._reached_at = np.full(count, LONG_AGO)
         self._told_at = np.full(count, LONG_AGO)
 
-    def tick(self, picture: Picture, sleepy: Mask, may_raise: bool) -> None:
-        office, now = self._office, picture.now
-        roster, fleet = office.roster, office.fleet
-        self._read_switches(picture)
-        if not (sleepy.any() or roster.asleep.any()):
+    def tick(self, snapshot: FleetSnapshot, sleepy: Mask, may_raise: bool) -> None:
+        office, now = self._office, snapshot.now
+        allocations, fleet = office.allocations, office.fleet
+        self._read_switches(snapshot)
+        if not (sleepy.any() or allocations.asleep.any()):
             return
-        empty = picture.responsive & ~picture.has_job & (fleet.readings["token"] == 0)
-        stopping = roster.asleep & ~roster.confirmed_off & ~roster.waking
+        empty = snapshot.responsive & ~snapshot.has_job & (fleet.readings["token"] == 0)
+        stopping = allocations.asleep & ~allocations.confirmed_off & ~allocations.waking
         needed = sleepy.copy()
-        for scope in office.schedule(picture).kept_down:
+        for scope in office.schedule(snapshot).kept_down:
             needed |= office.inventory.within(scope)
-        fleet.waking_since = np.where(roster.waking, np.minimum(fleet.waking_since, now), NEVER)
+        fleet.waking_since = np.where(
+            allocations.waking, np.minimum(fleet.waking_since, now), NEVER
+        )
         # An order to shut down can still arrive for as long as a lease lasts.
-        awake = roster.waking & picture.responsive
+        awake = allocations.waking & snapshot.responsive
         awake &= fleet.readings["heard"] > fleet.waking_since + office.inventory.site.timing.lease_s
         # Someone else may have turned one on.
         lit = fleet.readings["heard"] > np.maximum(fleet.off_at, fleet.since) + ASK_AGAIN_S
-        self._log((empty & sleepy & ~roster.asleep) | (roster.confirmed_off & lit), "stopping")
-        self._log((stopping | roster.waking) & fleet.dark & picture.off & needed, "off")
-        self._log(roster.asleep & ~roster.waking & ~needed, "waking")
+        self._log(
+            (empty & sleepy & ~allocations.asleep) | (allocations.confirmed_off & lit), "stopping"
+        )
+        self._log((stopping | allocations.waking) & fleet.dark & snapshot.off & needed, "off")
+        self._log(allocations.asleep & ~allocations.waking & ~needed, "waking")
         self._log(awake, None)
         # Only a server whose switch has just answered can be counted on to come back.
         reachable = self._reached_at > now - 2 * ASK_AGAIN_S
-        idle = stopping & empty & ~picture.hot
+        idle = stopping & empty & ~snapshot.hot
         for server in self._untold(idle & needed & reachable, now).tolist():
             self._told_at[server] = now
             office.grants.give(server, ShutDown(int(fleet.readings["version"][server])))
@@ -76,7 +80,7 @@ class Sleep:
         asked_at, token = asked
         # The reading may be as old as the question.
         since = max(fleet.readings["heard"][server], self._told_at[server])
-        if since > asked_at or self._office.roster.token[server] != token:
+        if since > asked_at or self._office.allocations.token[server] != token:
             return
         fleet.dark[server] = not on
         if not on:
@@ -92,12 +96,12 @@ class Sleep:
             names = [self._office.inventory.names[server] for server in chosen]
             self._office.decide(("sleep", sleep), SleepChanged(names, sleep))
 
-    def _read_switches(self, picture: Picture) -> None:
-        office, now = self._office, picture.now
-        office.fleet.dark &= ~picture.responsive
+    def _read_switches(self, snapshot: FleetSnapshot) -> None:
+        office, now = self._office, snapshot.now
+        office.fleet.dark &= ~snapshot.responsive
         overdue = office.fleet.readings["heard"] < now - 1.5 * office.inventory.site.timing.renew_s
-        unsure = overdue | ~picture.responsive | office.roster.asleep
-        unsure = (unsure | office.fleet.unswitched) & ~office.roster.confirmed_off
+        unsure = overdue | ~snapshot.responsive | office.allocations.asleep
+        unsure = (unsure | office.fleet.unswitched) & ~office.allocations.confirmed_off
         servers = np.flatnonzero(unsure & (self._read_at < now - ASK_AGAIN_S))
         servers = servers[np.argsort(self._read_at[servers], kind="stable")]
         if office.inventory.may_sleep:
@@ -108,7 +112,7 @@ class Sleep:
         for server in servers[: max(MOST_READS - len(self._reading), 0)].tolist():
             if server not in self._reading:
                 self._read_at[server] = now
-                self._reading[server] = now, int(office.roster.token[server])
+                self._reading[server] = now, int(office.allocations.token[server])
                 office.host.read_switch(office.inventory.names[server])
 
     def _turn_on(self, servers: Ints, now: LeaseTime) -> None:

@@ -6,7 +6,7 @@ from wattlease.control.metering.history import Second
 from wattlease.control.office import Office
 from wattlease.ledger import overlaps
 from wattlease.ledger.figures import counted_from_w
-from wattlease.ledger.records import Event
+from wattlease.ledger.records import EventRecord
 
 MOMENTS_S = np.linspace(-0.45, 0.45, 10)
 """About a sample's time. A window can open or close inside its second."""
@@ -15,17 +15,17 @@ MOMENTS_S = np.linspace(-0.45, 0.45, 10)
 class Claims:
     def __init__(self, office: Office) -> None:
         self._office = office
-        self._events: list[Event] = []
+        self._events: list[EventRecord] = []
         self._shared_w: dict[float, dict[str, float]] = {}
 
-    def among(self, events: list[Event]) -> None:
+    def among(self, events: list[EventRecord]) -> None:
         """The events that are being traced, in order of acceptance."""
         self._events = events
         seconds = self._office.history.seconds
         oldest_s = seconds[0].calendar_s if seconds and events else np.inf
         self._shared_w = {at_s: w for at_s, w in self._shared_w.items() if at_s >= oldest_s}
 
-    def shared_w(self, event: Event, second: Second) -> float:
+    def shared_w(self, event: EventRecord, second: Second) -> float:
         if len(self._events) < 2:
             return 0.0
         if second.calendar_s not in self._shared_w:
@@ -38,7 +38,7 @@ class Claims:
         shares = zip(present.items(), overlaps.shared(list(present.values())), strict=True)
         return {name: float(w[np.isfinite(x.owed_drop)].mean()) for (name, x), w in shares}
 
-    def _claimant(self, event: Event, second: Second) -> overlaps.Claimant:
+    def _claimant(self, event: EventRecord, second: Second) -> overlaps.Claimant:
         hall, from_w, at_s = (
             event.request.hall,
             counted_from_w(event),

@@ -9,7 +9,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.office import Office
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import Departures
 
@@ -63,12 +63,12 @@ class Exits:
 
     def __init__(self, office: Office) -> None:
         self._office = office
-        self._leaving: dict[tuple[int, int], tuple[Job, str, str | None]] = {}
+        self._leaving: dict[tuple[int, int], tuple[JobRecord, str, str | None]] = {}
         """By job and token: the job, its first server and the hall that it is to go to."""
 
     def poll(self, now: LeaseTime) -> list[Departure]:
         was, self._leaving = self._leaving, {}
-        for job in self._office.roster.departing.values():
+        for job in self._office.allocations.departing.values():
             if job.why in ("moved", "parked"):
                 self._leaving[job.number, job.token] = job, job.servers[0], job.hall
         return [
@@ -77,7 +77,9 @@ class Exits:
             if job.token != token or job.state in ("queued", "parked")
         ]
 
-    def _departure(self, job: Job, server: str, hall: str | None, now: LeaseTime) -> Departure:
+    def _departure(
+        self, job: JobRecord, server: str, hall: str | None, now: LeaseTime
+    ) -> Departure:
         inventory, at = self._office.inventory, self._office.clock.calendar(now)
         count = Departures(
             "parked" if job.why == "parked" else "moved", 1, job.spec.servers, at, at

@@ -56,7 +56,7 @@ class Contact(Struct, frozen=True, array_like=True):
     power_w: list[float]
 
 
-class Pulse(Struct, frozen=True, array_like=True, tag="c.pulse"):
+class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     """The leader's recent readings, so that its successor has a baseline."""
 
     term: int
@@ -148,19 +148,23 @@ class History:
         later = takewhile(lambda second: second.calendar_s > calendar_s, reversed(self.seconds))
         return list(later)[::-1]
 
-    def pulse(self, term: int) -> Pulse:
+    def baseline_sync(self, term: int) -> BaselineSync:
         self._term = term
         free = [_last(each, NEVER) for each in self._free]
         seconds = self.recent(REPEATED_SECONDS)
-        return Pulse(term, seconds, free, self.held.tolist(), self.meter, self.contact)
+        return BaselineSync(term, seconds, free, self.held.tolist(), self.meter, self.contact)
 
-    def follow(self, pulse: Pulse) -> None:
-        if pulse.term < self._term or len(pulse.held) != len(self.held):
+    def follow(self, baseline_sync: BaselineSync) -> None:
+        if baseline_sync.term < self._term or len(baseline_sync.held) != len(self.held):
             return
-        self._term, self._part = pulse.term, []
-        self._free = [deque(each, KEPT_SPANS) for each in pulse.free]
-        self.held, self.meter, self.contact = np.array(pulse.held), pulse.meter, pulse.contact
-        for second in pulse.seconds:
+        self._term, self._part = baseline_sync.term, []
+        self._free = [deque(each, KEPT_SPANS) for each in baseline_sync.free]
+        self.held, self.meter, self.contact = (
+            np.array(baseline_sync.held),
+            baseline_sync.meter,
+            baseline_sync.contact,
+        )
+        for second in baseline_sync.seconds:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
                 self.seconds.append(second)
                 self._last = second.calendar_s + 0.5, np.array(second.power_w)

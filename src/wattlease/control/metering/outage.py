@@ -20,7 +20,7 @@ Told = tuple[LeaseTime, float, float]
 """A tally's time, its power and the fresh part of that."""
 
 
-class Outage:
+class OutageBackfill:
     def __init__(self, office: Office) -> None:
         self._office = office
         self._series: dict[tuple[int, int], list[Told]] = {}
@@ -64,7 +64,7 @@ class Outage:
         inventory, readings = self._office.inventory, self._office.fleet.readings
         tallied_w = np.minimum(readings["draw_w"], inventory.safe_cap_w)
         above_off_w = np.maximum(tallied_w - inventory.off_w, 0)
-        return with_site(inventory.by_hall(above_off_w * self._office.roster.confirmed_off))
+        return with_site(inventory.by_hall(above_off_w * self._office.allocations.confirmed_off))
 
     def _held_from(self) -> Floats:
         """For each hall, when an open event first held it down."""

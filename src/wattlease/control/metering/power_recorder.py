@@ -3,7 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.sampling import Sampler
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.metering.trace_recorder import MAX_RECOVERY_S, TraceRecorder
@@ -17,7 +17,7 @@ IDLE_WORK_S = 1.0
 """How often jobs' speeds are worked out while no event is being traced."""
 
 
-class Watch:
+class PowerRecorder:
     def __init__(self, office: Office, now: LeaseTime) -> None:
         self._office = office
         office.site_meter.take_over(now)
@@ -33,9 +33,9 @@ class Watch:
         self.recorder = TraceRecorder(office, now)
         self.work_share = office.history.work_share
 
-    def hold(self, limits: list[Limit], picture: Picture) -> bool:
+    def hold(self, limits: list[Limit], snapshot: FleetSnapshot) -> bool:
         """Mark the halls that are held down or coming back. True if one has just become so."""
-        office, now = self._office, picture.now
+        office, now = self._office, snapshot.now
         inventory, history = office.inventory, office.history
         limited = np.array([any(x.covers(hall) for x in limits) for hall in range(inventory.halls)])
         begins = bool((limited & ~history.held).any())
@@ -43,9 +43,9 @@ class Watch:
             if limited.any():
                 self._last_held_token = office.ledger.state.last_token
             # Jobs that have started since are no part of coming back, and may never stop coming.
-            held = (office.roster.token <= self._last_held_token) | office.roster.unparked
+            held = (office.allocations.token <= self._last_held_token) | office.allocations.unparked
             waiting_w = inventory.by_hall(office.governor.waiting_w * held)
-            rising = waiting_w > RECOVERED * inventory.by_hall(picture.estimate_w)
+            rising = waiting_w > RECOVERED * inventory.by_hall(snapshot.estimate_w)
             away = inventory.by_hall(office.returning(now)) > 0
             self._limited_at[limited] = now
             self._busy_at[limited | rising | away | (office.ledger.job_counts["parked"] > 0)] = now
@@ -55,15 +55,15 @@ class Watch:
             )
         return begins
 
-    def sample(self, picture: Picture) -> bool:
+    def sample(self, snapshot: FleetSnapshot) -> bool:
         """True if that completes a second."""
-        history, now = self._office.history, picture.now
+        history, now = self._office.history, snapshot.now
         if history.held.any() or self.recorder.busy or now - self._worked_at >= IDLE_WORK_S:
-            progress = self._throughput.measure(picture)
+            progress = self._throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now
             self.recorder.note(progress, now)
-        return history.add(self._sampler.take(picture, self.work_share))
+        return history.add(self._sampler.take(snapshot, self.work_share))
 
-    def trace(self, picture: Picture) -> None:
+    def trace(self, snapshot: FleetSnapshot) -> None:
         """Once a second: log what the open events have seen."""
-        self.recorder.tick(picture.now)
+        self.recorder.tick(snapshot.now)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.history import Contact, Second, with_site
 from wattlease.control.metering.outage import run_down_w
 from wattlease.control.office import Office
@@ -32,12 +32,12 @@ class Sampler:
         self._inventory = office.inventory
         self._timing, self._ratings = office.inventory.site.timing, office.inventory.site.ratings
 
-    def take(self, picture: Picture, work_share: float) -> Second:
-        office, now = self._office, picture.now
-        power_w = self._by_scope(picture.estimate_w)
-        estimated_w = self._by_scope(picture.estimate_w * ~picture.metered)
-        least_w, most_w = self._bounds(picture)
-        awake = ~picture.off & ~office.roster.asleep
+    def take(self, snapshot: FleetSnapshot, work_share: float) -> Second:
+        office, now = self._office, snapshot.now
+        power_w = self._by_scope(snapshot.estimate_w)
+        estimated_w = self._by_scope(snapshot.estimate_w * ~snapshot.metered)
+        least_w, most_w = self._bounds(snapshot)
+        awake = ~snapshot.off & ~office.allocations.asleep
         fresh = office.fleet.readings["heard"] > now - FRESH_RENEWALS * self._timing.renew_s
         unread = self._by_scope(fresh & awake) < LEAST_READ * self._by_scope(awake)
         if not unread[-1]:
@@ -55,47 +55,47 @@ class Sampler:
     def _by_scope(self, values: Floats | Mask) -> Floats:
         return with_site(self._inventory.by_hall(values))
 
-    def _bounds(self, picture: Picture) -> Bounds:
-        estimate_w = picture.estimate_w
+    def _bounds(self, snapshot: FleetSnapshot) -> Bounds:
+        estimate_w = snapshot.estimate_w
         least_w, most_w = estimate_w.copy(), estimate_w.copy()
-        unmetered = np.flatnonzero(~picture.metered)
-        least_w[unmetered], most_w[unmetered] = self._unmetered(picture, unmetered)
+        unmetered = np.flatnonzero(~snapshot.metered)
+        least_w[unmetered], most_w[unmetered] = self._unmetered(snapshot, unmetered)
         noise_w = NOISE_SIGMAS * self._ratings.meter_noise * np.sqrt(self._by_scope(least_w**2))
         return Bounds(
-            self._by_scope(least_w) - noise_w, self._by_scope(most_w) + self._stuck_w(picture)
+            self._by_scope(least_w) - noise_w, self._by_scope(most_w) + self._stuck_w(snapshot)
         )
 
-    def _unmetered(self, picture: Picture, servers: Ints) -> Bounds:
+    def _unmetered(self, snapshot: FleetSnapshot, servers: Ints) -> Bounds:
         """A changing server is between its last reading and its order. A silent one runs on."""
         inventory, readings = self._inventory, self._office.fleet.readings[servers]
-        estimate_w, draw_w = picture.estimate_w[servers], readings["draw_w"]
-        dark = picture.off[servers] | self._office.roster.asleep[servers]
-        heard = ~dark & ~picture.silent[servers] & (readings["flags"] & leases.BLIND == 0)
+        estimate_w, draw_w = snapshot.estimate_w[servers], readings["draw_w"]
+        dark = snapshot.off[servers] | self._office.allocations.asleep[servers]
+        heard = ~dark & ~snapshot.silent[servers] & (readings["flags"] & leases.BLIND == 0)
         rest_w = np.where(dark, inventory.off_w[servers], inventory.idle_w[servers])
         running = heard & (readings["flags"] & leases.RUN != 0)
         least_w = np.where(running, np.minimum(draw_w, readings["cap_w"]), rest_w)
-        least_w += self._running_on_w(picture, servers)
+        least_w += self._running_on_w(snapshot, servers)
         return Bounds(np.minimum(least_w, estimate_w), np.maximum(estimate_w, draw_w * heard))
 
-    def _running_on_w(self, picture: Picture, servers: Ints) -> Floats:
+    def _running_on_w(self, snapshot: FleetSnapshot, servers: Ints) -> Floats:
         """The least that jobs add on silent servers, unless an order to pause may have landed."""
-        inventory, fleet, now = self._inventory, self._office.fleet, picture.now
+        inventory, fleet, now = self._inventory, self._office.fleet, snapshot.now
         readings = fleet.readings[servers]
         silent_since = readings["heard"] + self._timing.silent_s
-        runs_on = (picture.silent & picture.current & (picture.ends_at > now))[servers]
+        runs_on = (snapshot.silent & snapshot.current & (snapshot.ends_at > now))[servers]
         runs_on &= fleet.run[servers] | (fleet.owed_since[servers] > silent_since)
         runs_on &= readings["flags"] & (leases.RUN | leases.PAUSING | leases.STUCK) == leases.RUN
         runs_on &= readings["heard"] > now - RUNS_ON_S
-        level_w = np.minimum(picture.draws.low_w, inventory.min_cap_w)[servers]
+        level_w = np.minimum(snapshot.draws.low_w, inventory.min_cap_w)[servers]
         return (level_w - inventory.idle_w[servers]) * runs_on * RUNS_ON_SHARE
 
-    def _stuck_w(self, picture: Picture) -> Floats | float:
+    def _stuck_w(self, snapshot: FleetSnapshot) -> Floats | float:
         """What silent servers may draw beyond their safe caps: past the fault budget, anything."""
         inventory, readings = self._inventory, self._office.fleet.readings
-        if not (silent := int(picture.silent.sum())):
+        if not (silent := int(snapshot.silent.sum())):
             return 0.0
         paused = (readings["heard"] > LONG_AGO) & (readings["flags"] & leases.RUN == 0)
-        room_w = (inventory.peak_w - picture.estimate_w) * (picture.silent & ~paused)
+        room_w = (inventory.peak_w - snapshot.estimate_w) * (snapshot.silent & ~paused)
         unbudgeted = max(1 - inventory.silent_budget / silent, 0.0)
         return self._by_scope(room_w) * min(unbudgeted + self._ratings.cap_stuck_share, 1.0)
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.history import History, MeterTrust, Second
 from wattlease.model.timing import LeaseTime
 
@@ -40,7 +40,7 @@ class Servers(NamedTuple):
     most_w: float
 
 
-class SiteMeter:
+class SiteMeterValidator:
     def __init__(self, inventory: Inventory, history: History) -> None:
         self._fitted, self._history = inventory.site_metered, history
         self._ratings = inventory.site.ratings
@@ -96,7 +96,7 @@ class SiteMeter:
             self.overhead_w, unread_s, self._contradiction, self._period_s
         )
 
-    def read(self, power_w: float, picture: Picture, now: LeaseTime) -> None:
+    def read(self, power_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
         if not self._servers:
             return
         self._read_at.append(now)
@@ -109,7 +109,7 @@ class SiteMeter:
         if contradiction := self._implausible(power_w, frozen):
             self._contradiction, self._contradicted_at = contradiction, now
         elif now - self._contradicted_at > PROBATION_S and not self._ignores(then_w):
-            self._believe(power_w - then_w, picture, now)
+            self._believe(power_w - then_w, snapshot, now)
 
     def correct(self, sample: Second, now: LeaseTime) -> None:
         """Put the meter's word for the site in place of the servers' sum."""
@@ -151,10 +151,10 @@ class SiteMeter:
             return f"{reads}, but {servers}: check its register, scale_w and other_load_w"
         return None
 
-    def _believe(self, beyond_w: float, picture: Picture, now: LeaseTime) -> None:
+    def _believe(self, beyond_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
         if self.fault(now):
             self.overhead_w, self._averaged = beyond_w, 0
-        if (picture.responsive & ~picture.metered).mean() < CHANGING_SHARE:
+        if (snapshot.responsive & ~snapshot.metered).mean() < CHANGING_SHARE:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
             self.overhead_w += (beyond_w - self.overhead_w) / self._averaged
         if self._moving_w < MOVED * self._servers[-1].power_w:

@@ -5,13 +5,13 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.office import Office
-from wattlease.ledger.records import Job
+from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase
 
 
-class Progress(NamedTuple):
+class JobProgress(NamedTuple):
     """One row for each job that has started and not finished, placed or not."""
 
     numbers: Ints
@@ -34,54 +34,58 @@ class Throughput:
         self._from_w = np.zeros(inventory.count, np.float32)
         self._capped_at = np.full(inventory.count, LONG_AGO)
         self._placed = np.zeros(0, int)
-        self._away = {job.number: job for job in office.roster.waiting.values() if job.token}
+        self._away = {job.number: job for job in office.allocations.waiting.values() if job.token}
         """Jobs that have run and are waiting to run again."""
 
-    def measure(self, picture: Picture) -> Progress:
-        roster, inventory, gangs = self._office.roster, self._office.inventory, picture.gangs
-        numbers = roster.number[gangs.heads]
-        values = np.where(numbers > 0, roster.weight[gangs.heads], 1.0) * gangs.size
+    def measure(self, snapshot: FleetSnapshot) -> JobProgress:
+        allocations, inventory, gangs = (
+            self._office.allocations,
+            self._office.inventory,
+            snapshot.gangs,
+        )
+        numbers = allocations.number[gangs.heads]
+        values = np.where(numbers > 0, allocations.weight[gangs.heads], 1.0) * gangs.size
         speeds = np.ones(gangs.count + 1)
-        slowed, server_speeds = self._server_speeds(picture)
+        slowed, server_speeds = self._server_speeds(snapshot)
         np.minimum.at(speeds, gangs.row[slowed], server_speeds)
-        values[self._not_at_work(picture, numbers)] = 0
+        values[self._not_at_work(snapshot, numbers)] = 0
         away = self._waiting(numbers)
         last_on = [inventory.site.index_of.get(job.servers[0], 0) for job in away]
-        return Progress(
+        return JobProgress(
             np.append(numbers, np.array([job.number for job in away], int)),
             inventory.hall[np.append(gangs.heads, np.array(last_on, int))],
             np.append(values, [job.spec.weight * job.spec.servers for job in away]),
             np.append(speeds[:-1], np.zeros(len(away))),
         )
 
-    def _server_speeds(self, picture: Picture) -> tuple[Ints, Floats]:
+    def _server_speeds(self, snapshot: FleetSnapshot) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""
-        draws, phase, cap_w = picture.draws, picture.phase, self._effective_cap_w(picture)
+        draws, phase, cap_w = snapshot.draws, snapshot.phase, self._effective_cap_w(snapshot)
         # A save ends by itself, so a silent server's last word of one is soon out of date.
-        saving = (phase == Phase.SAVING) & ~picture.silent
-        stalled = ~picture.running | saving | (phase == Phase.HELD)
+        saving = (phase == Phase.SAVING) & ~snapshot.silent
+        stalled = ~snapshot.running | saving | (phase == Phase.HELD)
         slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~draws.capless))
         idle_w, cap_w = self._office.inventory.idle_w[slowed], cap_w[slowed]
-        slowdown = picture.profiles.slowdown[self._office.roster.workload[slowed]]
+        slowdown = snapshot.profiles.slowdown[self._office.allocations.workload[slowed]]
         low, high = (
             np.clip((cap_w - idle_w) / np.maximum(want_w[slowed] - idle_w, 1), 0, 1) ** slowdown
             for want_w in (draws.low_w, draws.high_w)
         )
         return slowed, np.where(stalled[slowed], 0.0, (low + high) / 2)
 
-    def _effective_cap_w(self, picture: Picture) -> Floats:
+    def _effective_cap_w(self, snapshot: FleetSnapshot) -> Floats:
         """A cap moves to its new value in a straight line. A lapse sets the safe cap."""
-        inventory, readings, now = self._office.inventory, self._office.fleet.readings, picture.now
+        inventory, readings, now = self._office.inventory, self._office.fleet.readings, snapshot.now
         timing, heard = inventory.site.timing, readings["heard"]
         cap_w = np.where(heard > LONG_AGO, readings["cap_w"], inventory.peak_w)
         lapse_s = timing.lease_s - timing.spread_s / 2
-        lapsed = picture.silent & (heard < now - lapse_s)
+        lapsed = snapshot.silent & (heard < now - lapse_s)
         cap_w = np.where(lapsed, np.minimum(cap_w, inventory.safe_cap_w), cap_w)
         changed = np.flatnonzero(cap_w != self._cap_w)
         at = (heard + lapsed * lapse_s)[changed]
         from_w = np.where(self._cap_w[changed] > 0, self._course_w(changed, at), cap_w[changed])
         # A lower cap has no effect until it is under what the job wants.
-        most_w = np.maximum(picture.draws.high_w, cap_w)[changed]
+        most_w = np.maximum(snapshot.draws.high_w, cap_w)[changed]
         self._from_w[changed], self._capped_at[changed] = np.minimum(from_w, most_w), at
         self._cap_w = cap_w.copy()
         moving = np.flatnonzero(self._capped_at > now - inventory.site.ratings.cap_settle_s)
@@ -93,18 +97,18 @@ class Throughput:
         done = np.clip((at - self._capped_at[servers]) / settle_s, 0, 1)
         return self._from_w[servers] * (1 - done) + self._cap_w[servers] * done
 
-    def _not_at_work(self, picture: Picture, numbers: Ints) -> Mask:
+    def _not_at_work(self, snapshot: FleetSnapshot, numbers: Ints) -> Mask:
         """The placed jobs that have finished, or have yet to run for the first time."""
-        gangs, jobs, phase = picture.gangs, self._office.ledger.state.jobs, picture.phase
+        gangs, jobs, phase = snapshot.gangs, self._office.ledger.state.jobs, snapshot.phase
         idle = gangs.tally(phase == Phase.DONE) > 0
-        absent = gangs.tally((phase < Phase.RUNNING) & ~picture.running) > 0
+        absent = gangs.tally((phase < Phase.RUNNING) & ~snapshot.running) > 0
         for row in np.flatnonzero(absent & (numbers > 0)).tolist():
             if job := jobs.get(int(numbers[row])):
                 idle[row] |= not _has_work(job)
         return idle
 
-    def _waiting(self, placed: Ints) -> list[Job]:
-        waiting = self._office.roster.waiting
+    def _waiting(self, placed: Ints) -> list[JobRecord]:
+        waiting = self._office.allocations.waiting
         if not np.array_equal(placed, self._placed):
             left = np.setdiff1d(self._placed, placed).tolist()
             self._away |= {number: waiting[number] for number in left if number in waiting}
@@ -113,7 +117,7 @@ class Throughput:
         return list(self._away.values())
 
 
-def _has_work(job: Job) -> bool:
+def _has_work(job: JobRecord) -> bool:
     if job.state == "stopping":
         return job.then in ("queued", "parked")
     return job.checkpoint is not None or job.restarts > 0

@@ -8,11 +8,11 @@ from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.metering.claims import Claims
 from wattlease.control.metering.costs import Costs, Departure, Exits
 from wattlease.control.metering.history import BASELINE_S, Second
-from wattlease.control.metering.throughput import Progress
+from wattlease.control.metering.throughput import JobProgress
 from wattlease.control.office import Office
 from wattlease.control.power.limits import lead_s
 from wattlease.ledger.entries import EventWatched
-from wattlease.ledger.records import Event, Point, StartLoad
+from wattlease.ledger.records import EventRecord, Point, StartLoad
 from wattlease.ledger.traces import summed
 from wattlease.ledger.verdicts import READING_AGE_S, SAMPLE_S
 from wattlease.model.timing import LeaseTime
@@ -52,14 +52,14 @@ class TraceRecorder:
         self._claims = Claims(office)
         self._exits = Exits(office)
         self._departed: list[Departure] = []
-        self._progress: Progress | None = None
+        self._progress: JobProgress | None = None
         self._ticked_at = now
 
     @property
     def busy(self) -> bool:
         return bool(self._recordings)
 
-    def note(self, progress: Progress, now: LeaseTime) -> None:
+    def note(self, progress: JobProgress, now: LeaseTime) -> None:
         self._progress = progress
         self._departed += self._exits.poll(now)
 
@@ -79,7 +79,7 @@ class TraceRecorder:
         for event in unbegun[:ENTRIES_PER_TICK]:
             self._decide(EventWatched(event.request.id, [], {}, 0.0, False, closed=True))
 
-    def points(self, event: Event) -> list[Point]:
+    def points(self, event: EventRecord) -> list[Point]:
         """What has been seen of an open event since its last logged point."""
         if (recording := self._recordings.get(event.request.id)) is None:
             return []
@@ -88,18 +88,20 @@ class TraceRecorder:
         seconds = self._office.history.since(max(recording.from_s, logged_s + SAME_S))
         return [self._point(event, recording.scope, origin_s, second) for second in seconds]
 
-    def recovery_s(self, event: Event) -> float | None:
+    def recovery_s(self, event: EventRecord) -> float | None:
         end_s = event.end.timestamp()
         if event.recovery_s is not None or event.end <= event.due:
             return event.recovery_s
         full_s = (second.full_work_s for second in self._office.history.since(end_s))
         return next((max(at_s - end_s, 0.0) for at_s in full_s if at_s is not None), None)
 
-    def _sort_out(self, calendar: datetime, now: LeaseTime) -> tuple[list[Event], list[Event]]:
+    def _sort_out(
+        self, calendar: datetime, now: LeaseTime
+    ) -> tuple[list[EventRecord], list[EventRecord]]:
         """The open events to trace, and those that were cancelled before anything was done."""
         office = self._office
-        traced: list[Event] = []
-        unbegun: list[Event] = []
+        traced: list[EventRecord] = []
+        unbegun: list[EventRecord] = []
         horizon, held = calendar + self._lead, office.history.held.any()
         for name, event in office.ledger.open_events.items():
             if event.cancelled_at is not None:
@@ -111,16 +113,16 @@ class TraceRecorder:
                 traced.append(event)
         return traced, unbegun
 
-    def _begins(self, event: Event) -> datetime:
+    def _begins(self, event: EventRecord) -> datetime:
         return min(event.start, event.due - self._lead)
 
-    def _recording(self, event: Event, calendar: datetime, now: LeaseTime) -> Recording:
+    def _recording(self, event: EventRecord, calendar: datetime, now: LeaseTime) -> Recording:
         if known := self._recordings.get(event.request.id):
             return known
         from_s = min(calendar, self._begins(event)).timestamp() - SAMPLE_S - BASELINE_S
         return Recording(self._office.inventory.scope(event.request.hall), from_s, now)
 
-    def _charge(self, traced: list[Event], calendar: datetime, elapsed_s: float) -> None:
+    def _charge(self, traced: list[EventRecord], calendar: datetime, elapsed_s: float) -> None:
         """Each lost second goes to one event: a live one first, and a hall's before the site's."""
         if (progress := self._progress) is None:
             return
@@ -134,20 +136,20 @@ class TraceRecorder:
                 recording.costs.add(progress.numbers, lost_s * within)
                 lost_s[within] = 0
 
-    def _note_departures(self, event: Event, calendar: datetime) -> None:
+    def _note_departures(self, event: EventRecord, calendar: datetime) -> None:
         recording = self._recordings[event.request.id]
         if calendar < event.end:
             leaving = (each for each in self._departed if each.leaves(recording.scope))
             recording.departures += [each.counted for each in leaving]
 
-    def _is_due(self, event: Event, calendar: datetime, now: LeaseTime) -> bool:
+    def _is_due(self, event: EventRecord, calendar: datetime, now: LeaseTime) -> bool:
         name = event.request.id
         to_judge = not event.judged and (calendar - event.end).total_seconds() > JUDGED_AFTER_S
         its_turn = now - self._recordings[name].logged_at >= LOG_EVERY_S
         waiting = ("watch", name) in self._office.deciding
         return not waiting and (its_turn or to_judge or self._is_over(event, calendar))
 
-    def _is_over(self, event: Event, calendar: datetime) -> bool:
+    def _is_over(self, event: EventRecord, calendar: datetime) -> bool:
         name, after_s = event.request.id, (calendar - event.end).total_seconds()
         if after_s <= JUDGED_AFTER_S or name in self._office.commitments:
             return False
@@ -158,7 +160,7 @@ class TraceRecorder:
         )
         return (back and timed) or after_s > MAX_RECOVERY_S / 2
 
-    def _log(self, event: Event, calendar: datetime, now: LeaseTime) -> None:
+    def _log(self, event: EventRecord, calendar: datetime, now: LeaseTime) -> None:
         recording, closed = self._recordings[event.request.id], self._is_over(event, calendar)
         recording.logged_at, lost_s = now, {}
         if closed or now - recording.costed_at >= COSTS_EVERY_S or not recording.costs.all_taken:
@@ -181,14 +183,14 @@ class TraceRecorder:
     def _decide(self, watched: EventWatched) -> None:
         self._office.decide(("watch", watched.id), watched)
 
-    def _start_load(self, event: Event, scope: int, calendar: datetime) -> StartLoad | None:
+    def _start_load(self, event: EventRecord, scope: int, calendar: datetime) -> StartLoad | None:
         logged = event.start_load is not None and event.start_load.start == event.start
         if logged or not event.start <= calendar:
             return None
         periods = self._office.history.baseline_periods(scope, event.start.timestamp())
         return StartLoad(event.start, periods)
 
-    def _point(self, event: Event, scope: int, origin_s: float, second: Second) -> Point:
+    def _point(self, event: EventRecord, scope: int, origin_s: float, second: Second) -> Point:
         return Point(
             second.calendar_s - origin_s,
             second.power_w[scope],

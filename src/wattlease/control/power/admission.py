@@ -20,7 +20,7 @@ OFFER_FAILOVERS = 3
 """An offer's parking still fits after this many failovers' time."""
 
 
-class Firm(NamedTuple):
+class FirmOffer(NamedTuple):
     drop_w: float
     limited_by: str
 
@@ -30,19 +30,19 @@ class Admission:
 
     def __init__(self, schedule: Schedule, asked: Limit, booked: bool = False) -> None:
         self._schedule = schedule
-        self._outlook = schedule.outlook
-        self._picture = picture = schedule.outlook.picture
-        self._site = picture.inventory.site
+        self._floor_cache = schedule.floor_cache
+        self._snapshot = snapshot = schedule.floor_cache.snapshot
+        self._site = snapshot.inventory.site
         self._asked = asked
-        self._left_s = asked.due - picture.now
+        self._left_s = asked.due - snapshot.now
         self._wander_w = self._baseline_swing_w() if booked else 0.0
 
     def accepts(self, drop: bool) -> bool:
-        picture, asked, left_s = self._picture, self._asked, self._left_s
+        snapshot, asked, left_s = self._snapshot, self._asked, self._left_s
         reach_s = max(left_s - self._site.ratings.pause_settle_s, QUICKEST_REACH_S)
         # An urgent event forbids raising from now on, so what is already shed stays shed.
-        urgent = left_s <= self._schedule.lead_s and not picture.scheduler_silent
-        held_w = picture.held(asked.due, asked.scope)[0] if urgent else None
+        urgent = left_s <= self._schedule.lead_s and not snapshot.scheduler_silent
+        held_w = snapshot.held(asked.due, asked.scope)[0] if urgent else None
         target_w = asked.target_w - self._wander_w * drop
         return not self._objection(replace(asked, target_w=target_w), left_s, reach_s, 0.0, held_w)
 
@@ -53,11 +53,11 @@ class Admission:
             return None
         return Need(self._asked, floor, floor.parking.needed(self._asked.target_w))
 
-    def offer(self) -> Firm:
+    def offer(self) -> FirmOffer:
         """The drop that will still be accepted a moment from now, even across a failover."""
-        picture, asked, timing = self._picture, self._asked, self._site.timing
-        if fault := picture.unmetered(asked.scope):
-            return Firm(0.0, fault)
+        snapshot, asked, timing = self._snapshot, self._asked, self._site.timing
+        if fault := snapshot.unmetered(asked.scope):
+            return FirmOffer(0.0, fault)
         quickest_s = min(self._left_s, timing.reach_s + self._site.ratings.pause_settle_s)
         sure_s = max(self._left_s - timing.failover_s, quickest_s)
         after_s = OFFER_FAILOVERS * timing.failover_s
@@ -71,32 +71,32 @@ class Admission:
         if why := objection(target_w):
             floor = self._floor(sure_s, timing.reach_s, gentle=True)
             if objection(target_w := floor.power_w):
-                return Firm(0.0, why)
-        elif self._left_s > self._schedule.lead_s and picture.inventory.may_sleep:
+                return FirmOffer(0.0, why)
+        elif self._left_s > self._schedule.lead_s and snapshot.inventory.may_sleep:
             levels_w = np.unique(floor.parking.power_w[floor.parking.power_w < target_w]).tolist()
             deepest = bisect_left(levels_w, True, key=lambda level_w: not objection(level_w))
             target_w = (*levels_w, target_w)[deepest]
-        swing_w = picture.swing_margin_w(picture.job_swing_w, asked.scope)
+        swing_w = snapshot.swing_margin_w(snapshot.job_swing_w, asked.scope)
         slack_w = OFFER_SLACK * asked.baseline_w + swing_w / 4 + 1.1 * self._wander_w
         causes = [why, self._unheard, floor.limited_by(target_w)]
         drop_w = max(asked.baseline_w - target_w - slack_w, 0.0)
-        return Firm(drop_w, "; ".join(filter(None, causes)))
+        return FirmOffer(drop_w, "; ".join(filter(None, causes)))
 
     @property
     def _unheard(self) -> str:
-        silent = self._picture.scheduler_silent
+        silent = self._snapshot.scheduler_silent
         return "the scheduler's adapter is silent, so any job may start" if silent else ""
 
     def _floor(
         self, left_s: float, reach_s: float, held_w: Floats | None = None, gentle: bool = False
     ) -> Floor:
-        return self._outlook.floor(
+        return self._floor_cache.floor(
             self._asked.scope,
             self._schedule.is_near(self._asked),
             left_s,
             reach_s,
             gentle=gentle,
-            crowded=self._picture.scheduler_silent,
+            crowded=self._snapshot.scheduler_silent,
             held_w=held_w,
         )
 
@@ -140,7 +140,7 @@ class Admission:
 
     @cached_property
     def _delayed(self) -> list[Need]:
-        ending = np.isfinite(self._picture.ends_at).any() or self._outlook.arrivals(-1)
+        ending = np.isfinite(self._snapshot.ends_at).any() or self._floor_cache.arrivals(-1)
         return list(self._schedule.needs_beside(self._asked)) if ending else self._schedule.needs
 
     @cached_property
@@ -164,8 +164,8 @@ class Admission:
 
     def _baseline_swing_w(self) -> float:
         """How far swings alone can lower one baseline from another."""
-        picture = self._picture
-        over_s = BASELINE_S % picture.job_period_s
-        unaveraged = np.minimum(over_s, picture.job_period_s - over_s) / BASELINE_S
-        swings_w = picture.gangs.sum(picture.draws.high_w - picture.draws.low_w)
-        return picture.swing_margin_w(swings_w * unaveraged, self._asked.scope)
+        snapshot = self._snapshot
+        over_s = BASELINE_S % snapshot.job_period_s
+        unaveraged = np.minimum(over_s, snapshot.job_period_s - over_s) / BASELINE_S
+        swings_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.low_w)
+        return snapshot.swing_margin_w(swings_w * unaveraged, self._asked.scope)

@@ -4,13 +4,13 @@ from datetime import datetime, timedelta
 
 from msgspec.structs import replace
 
-from wattlease.ledger.records import Event, Step
+from wattlease.ledger.records import EventRecord, Step
 from wattlease.model.api import AmendEvent, EventRequest, ProblemError
 
 LEAST_HOLD_S = 1e-3
 
 
-def is_repeat(amendment: AmendEvent, event: Event) -> bool:
+def is_repeat(amendment: AmendEvent, event: EventRecord) -> bool:
     """Whether this is the amendment that made the event what it is."""
     if amendment.revision != event.revision:
         return False
@@ -20,7 +20,7 @@ def is_repeat(amendment: AmendEvent, event: Event) -> bool:
     return (replace(again, hold_s=event.request.hold_s) if ended else again) == event.request
 
 
-def amended(old: Event, amendment: AmendEvent, now: datetime) -> Event:
+def amended(old: EventRecord, amendment: AmendEvent, now: datetime) -> EventRecord:
     name = old.request.id
     if old.target_w is None or old.cancelled_at is not None or old.closed or now >= old.end:
         state = "refused" if old.target_w is None else "cancelled" if old.cancelled_at else "over"
@@ -58,7 +58,7 @@ def _terms(request: EventRequest, amendment: AmendEvent) -> EventRequest:
     )
 
 
-def _steps(old: Event, new: Event, now: datetime, within_s: float) -> list[Step]:
+def _steps(old: EventRecord, new: EventRecord, now: datetime, within_s: float) -> list[Step]:
     """What was owed until now stands. From now on no part is deeper than the new target."""
     if new.owed_w == old.owed_w:
         return old.steps

@@ -7,8 +7,8 @@ from functools import cache
 import numpy as np
 
 from wattlease.control.arrays import NEVER
-from wattlease.control.fleet.allocations import Roster
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Arrival
 from wattlease.model.api import ReserveStart
 from wattlease.model.jobs import JobSpec
@@ -31,12 +31,12 @@ def ends_at(time_limit_s: float | None, now: LeaseTime) -> LeaseTime:
 
 
 class Arrivals:
-    def __init__(self, roster: Roster, now: LeaseTime) -> None:
+    def __init__(self, allocations: Allocations, now: LeaseTime) -> None:
         self._offered_at = now
         self._announced_at: dict[int, LeaseTime] = {}
         self.announced: list[Arrival] = []
         """Starts that wait only for earlier offers to be taken or left."""
-        self._roster = roster
+        self._allocations = allocations
         self._placing: dict[int, Arrival] = {}
         self._granted: list[Granted] = []
         self.version = 0
@@ -71,18 +71,20 @@ class Arrivals:
         self._granted.append(Granted(request, now))
         self.version += 1
 
-    def let_in(self, picture: Picture, *more: ReserveStart) -> Callable[[int], Sequence[Arrival]]:
+    def let_in(
+        self, snapshot: FleetSnapshot, *more: ReserveStart
+    ) -> Callable[[int], Sequence[Arrival]]:
         """For each scope: placements on their way, and other schedulers' starts at their worst."""
-        head = picture.gangs.head
+        head = snapshot.gangs.head
         placing = [each for each in self._placing.values() if head[each.servers[0]] < 0]
-        requests = [x.request for x in self._granted if picture.now < x.at + GRANTED_S]
-        return cache(lambda scope: [*placing, *_at_worst([*requests, *more], picture, scope)])
+        requests = [x.request for x in self._granted if snapshot.now < x.at + GRANTED_S]
+        return cache(lambda scope: [*placing, *_at_worst([*requests, *more], snapshot, scope)])
 
     def returning(self) -> list[Arrival]:
         """The waiting jobs that have run before, each where it last was."""
-        site, taken = self._roster.inventory.site, set[int]()
+        site, taken = self._allocations.inventory.site, set[int]()
         arrivals = []
-        for job in self._roster.interrupted.values():
+        for job in self._allocations.interrupted.values():
             servers = [site.index_of.get(name, -1) for name in job.servers]
             known = min(servers) >= 0 and job.spec.workload in site.workload_named
             if known and taken.isdisjoint(servers):
@@ -91,22 +93,22 @@ class Arrivals:
         return arrivals
 
 
-def _at_worst(requests: list[ReserveStart], picture: Picture, scope: int) -> list[Arrival]:
+def _at_worst(requests: list[ReserveStart], snapshot: FleetSnapshot, scope: int) -> list[Arrival]:
     """They may land anywhere: inside the scope, and if they share, beside the largest gangs."""
-    inventory, gangs, roster = picture.inventory, picture.gangs, picture.roster
+    inventory, gangs, allocations = snapshot.inventory, snapshot.gangs, snapshot.allocations
     unused, arrivals = inventory.within(scope).copy(), []
     for request in requests:
         kind = inventory.site.workload_named[request.workload].server_type
         fits = unused & (inventory.type == inventory.type_index[kind])
         spec = JobSpec(request.workload, pause=request.pause)
-        places = [np.flatnonzero(fits & ~picture.has_job)[: request.servers]]
+        places = [np.flatnonzero(fits & ~snapshot.has_job)[: request.servers]]
         if request.shares:
-            hosts = np.flatnonzero((fits & roster.pausable)[gangs.heads])
+            hosts = np.flatnonzero((fits & allocations.pausable)[gangs.heads])
             hosts = hosts[np.argsort(-gangs.size[hosts], kind="stable")[: request.servers]]
             places.append(gangs.heads[hosts])
         for servers in places:
             if len(servers):
                 unused[servers] = False
-                end = ends_at(request.time_limit_s, picture.now + GRANTED_S)
+                end = ends_at(request.time_limit_s, snapshot.now + GRANTED_S)
                 arrivals.append(Arrival(spec, servers.tolist(), end))
     return arrivals

@@ -3,11 +3,11 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterator
 
-from wattlease.control.clock import Clock
+from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.power.limits import Limit, lead_s
 from wattlease.control.power.schedule import PARK_HORIZON_S
-from wattlease.ledger.records import Event
+from wattlease.ledger.records import EventRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
 
@@ -20,13 +20,15 @@ CALENDAR_SLIP_S = 0.01
 
 
 class Commitments:
-    def __init__(self, inventory: Inventory, ledger: Ledger, clock: Clock, now: LeaseTime) -> None:
+    def __init__(
+        self, inventory: Inventory, ledger: Ledger, clock: CalendarClock, now: LeaseTime
+    ) -> None:
         self._inventory = inventory
         self._ledger = ledger
         self._clock = clock
         self._lead_s = lead_s(inventory.site.timing, inventory.site.ratings)
         self._offset_s = clock.seconds(0)
-        self._proposed: dict[str, Event] = {}
+        self._proposed: dict[str, EventRecord] = {}
         self._parts: dict[str, list[Limit]] = {}
         self.limits: list[Limit] = []
         """Every part of a window that has not ended, the first due first."""
@@ -56,7 +58,7 @@ class Commitments:
         """Whether jobs are being held back, moved or parked for a live event."""
         return name in self.acting or any(self.has_begun(limit, now) for limit in self.of(name))
 
-    def propose(self, event: Event, now: LeaseTime) -> None:
+    def propose(self, event: EventRecord, now: LeaseTime) -> None:
         """Keep these terms from now on, beside any that the ledger has under the same id."""
         self._proposed[event.request.id] = event
         self._rebuild([event.request.id], now)
@@ -77,7 +79,9 @@ class Commitments:
             self._rebuild(ended, now)
         self._find_near(now)
 
-    def follow_load(self, fallen_w: Callable[[Event], float]) -> Iterator[tuple[Event, float]]:
+    def follow_load(
+        self, fallen_w: Callable[[EventRecord], float]
+    ) -> Iterator[tuple[EventRecord, float]]:
         """Lower each near booked drop's limit by the fall in its load, and yield that fall."""
         for limit in self.near:
             event = self._ledger.open_events.get(limit.id)
@@ -89,7 +93,7 @@ class Commitments:
                 limit.baseline_w = event.baseline_w - fall_w
             yield event, fall_w
 
-    def parts(self, event: Event) -> list[Limit]:
+    def parts(self, event: EventRecord) -> list[Limit]:
         """An event's window on this leader's clock: one limit for each target in it."""
         lease_time, scope = self._clock.lease_time, self._inventory.scope(event.request.hall)
         baseline_w = event.baseline_w - ((event.target_w or 0.0) - event.owed_w)

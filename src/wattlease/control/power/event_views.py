@@ -1,12 +1,12 @@
 """Events as clients see them."""
 
 from wattlease.control.office import Office
-from wattlease.ledger.records import Event
+from wattlease.ledger.records import EventRecord
 from wattlease.model import views
 from wattlease.model.timing import LeaseTime
 
 
-def event_view(event: Event, office: Office, now: LeaseTime) -> views.EventView:
+def event_view(event: EventRecord, office: Office, now: LeaseTime) -> views.EventView:
     accepted = event.target_w is not None
     return views.EventView(
         id=event.request.id,
@@ -35,7 +35,7 @@ def event_view(event: Event, office: Office, now: LeaseTime) -> views.EventView:
     )
 
 
-def _event_state(event: Event, office: Office, now: LeaseTime) -> views.EventState:
+def _event_state(event: EventRecord, office: Office, now: LeaseTime) -> views.EventState:
     if event.target_w is None:
         return "refused"
     if event.cancelled_at is not None:
@@ -47,7 +47,7 @@ def _event_state(event: Event, office: Office, now: LeaseTime) -> views.EventSta
     return "shedding" if office.is_acting(event.request.id, now) else "booked"
 
 
-def _verdict(event: Event) -> views.Verdict:
+def _verdict(event: EventRecord) -> views.Verdict:
     if event.target_w is None or event.end <= event.due:
         return "none"
     if event.missed or event.fell_short:

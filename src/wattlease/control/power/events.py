@@ -5,16 +5,16 @@ from datetime import timedelta
 
 import msgspec
 
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.office import Office, Reply
-from wattlease.control.power.admission import Admission, Firm
+from wattlease.control.power.admission import Admission, FirmOffer
 from wattlease.control.power.amending import amended, is_repeat
 from wattlease.control.power.event_views import event_view
 from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import Limit, levels
 from wattlease.control.power.schedule import NEAR_S, Schedule
 from wattlease.ledger import entries
-from wattlease.ledger.records import Event
+from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.api import MAX_LIVE_EVENTS, MAX_NOTICE_S, EventRequest, ProblemError
 from wattlease.model.timing import LeaseTime
@@ -31,7 +31,7 @@ encode = msgspec.json.Encoder().encode
 class Pending:
     """A new event, or with a revision an amendment. It is refused if `event` has no target."""
 
-    event: Event
+    event: EventRecord
     actor: str
     since: LeaseTime
     replies: list[Reply] = field(default_factory=list)
@@ -50,18 +50,18 @@ class Events:
     def awaiting_servers(self) -> bool:
         return any(not pending.logged for pending in self._pending.values())
 
-    def time_shedding(self, picture: Picture) -> None:
+    def time_shedding(self, snapshot: FleetSnapshot) -> None:
         """Decide which of the events that are within their lead can still wait."""
         for limit in self._commitments.near:
-            if limit.due - self._office.lead_s <= picture.now < limit.start:
-                limit.waits_until = self._office.schedule(picture).waits_until(limit)
+            if limit.due - self._office.lead_s <= snapshot.now < limit.start:
+                limit.waits_until = self._office.schedule(snapshot).waits_until(limit)
 
-    def follow_load(self, picture: Picture) -> None:
+    def follow_load(self, snapshot: FleetSnapshot) -> None:
         """A booked drop is owed from the load at its start, which the log is then told."""
-        office, now = self._office, picture.now
+        office, now = self._office, snapshot.now
         baselines_w: dict[tuple[int, float], float | None] = {}
 
-        def fallen_w(event: Event) -> float:
+        def fallen_w(event: EventRecord) -> float:
             start = office.clock.lease_time(event.start)
             if start > now + NEAR_S and event.request.id not in self._commitments.acting:
                 return 0.0
@@ -89,23 +89,27 @@ class Events:
             self._wait(pending[request.id], reply)
         return True
 
-    def submit(self, request: EventRequest, actor: str, reply: Reply, picture: Picture) -> None:
+    def submit(
+        self, request: EventRequest, actor: str, reply: Reply, snapshot: FleetSnapshot
+    ) -> None:
         if len(self._commitments) >= MAX_LIVE_EVENTS:
             raise ProblemError("over_limit", f"{MAX_LIVE_EVENTS} events are already booked")
         if sum(not pending.logged for pending in self._pending.values()) >= MAX_UNCONFIRMED:
             raise ProblemError("unavailable", f"{MAX_UNCONFIRMED} events are being shed for")
-        event, _ = self.judge(request, actor, picture)
-        self._begin(Pending(event, actor, picture.now, [reply]), picture)
+        event, _ = self.judge(request, actor, snapshot)
+        self._begin(Pending(event, actor, snapshot.now, [reply]), snapshot)
 
-    def judge(self, request: EventRequest, actor: str, picture: Picture) -> tuple[Event, Limit]:
+    def judge(
+        self, request: EventRequest, actor: str, snapshot: FleetSnapshot
+    ) -> tuple[EventRecord, Limit]:
         """The answer that a request would get, and the limit that it asks for."""
-        office, now = self._office, picture.now
+        office, now = self._office, snapshot.now
         scope, calendar = office.inventory.scope(request.hall), office.clock.calendar(now)
         start = request.start or calendar
         # A request that had to wait for a leader was sent no later than its start.
         baseline_w = (request.baseline_mw or 0) * 1e6
-        baseline_w = baseline_w or office.baseline_w(picture, scope, start.timestamp())
-        event = Event(request, start, baseline_w, actor)
+        baseline_w = baseline_w or office.baseline_w(snapshot, scope, start.timestamp())
+        event = EventRecord(request, start, baseline_w, actor)
         if not request.baseline_mw:
             event.baseline_periods = office.history.baseline_periods(scope, start.timestamp())
         self._check_times(event, now)
@@ -113,11 +117,13 @@ class Events:
         if request.baseline_mw or start <= calendar + timedelta(seconds=RECHECK_S):
             event.fallen_w = 0.0
         limit = self._commitments.parts(event)[-1]
-        self._admit(event, limit, picture)
+        self._admit(event, limit, snapshot)
         return event, limit
 
-    def amend(self, request: api.AmendEvent, actor: str, reply: Reply, picture: Picture) -> None:
-        office, now = self._office, picture.now
+    def amend(
+        self, request: api.AmendEvent, actor: str, reply: Reply, snapshot: FleetSnapshot
+    ) -> None:
+        office, now = self._office, snapshot.now
         old, pending = office.ledger.state.events.get(request.id), self._pending.get(request.id)
         if pending and pending.event.revision and is_repeat(request, pending.event):
             self._wait(pending, reply)
@@ -133,14 +139,14 @@ class Events:
         self._check_times(event, now, late=event.due != old.due)
         deeper = event.owed_w < old.owed_w or event.due != old.due
         if deeper:
-            self._admit(event, self._commitments.parts(event)[-1], picture)
+            self._admit(event, self._commitments.parts(event)[-1], snapshot)
         elif event.end > old.end:
-            self._admit_longer(event, picture)
-        self._begin(Pending(event, actor, now, [reply], deeper), picture)
+            self._admit_longer(event, snapshot)
+        self._begin(Pending(event, actor, now, [reply], deeper), snapshot)
 
-    def settle(self, picture: Picture) -> None:
+    def settle(self, snapshot: FleetSnapshot) -> None:
         """Log the acceptances that acknowledgements now cover, and refuse those out of time."""
-        now = picture.now
+        now = snapshot.now
         for pending in list(self._pending.values()):
             if pending.logged:
                 continue
@@ -151,10 +157,12 @@ class Events:
                 self._refuse(event, 0.0, "too few servers confirmed their orders in time")
             elif not self._commitments.has_begun(limit, now):
                 pass
-            elif picture.bound_w(limit.due, limit.scope) > levels(limit, picture).ceiling_w:
-                if now - pending.since < RECHECK_S or self._still_feasible(limit, pending, picture):
+            elif snapshot.bound_w(limit.due, limit.scope) > levels(limit, snapshot).ceiling_w:
+                if now - pending.since < RECHECK_S or self._still_feasible(
+                    limit, pending, snapshot
+                ):
                     continue
-                self._refuse_with_offer(event, limit, picture)
+                self._refuse_with_offer(event, limit, snapshot)
             self._log(pending, now)
 
     def _wait(self, pending: Pending, reply: Reply) -> None:
@@ -164,63 +172,63 @@ class Events:
         parts = self._commitments.of(pending.event.request.id)
         return parts[-1] if parts and parts[-1].revision == pending.event.revision else None
 
-    def _begin(self, pending: Pending, picture: Picture) -> None:
+    def _begin(self, pending: Pending, snapshot: FleetSnapshot) -> None:
         """From here on the terms count, though they are not yet in the log."""
-        event, now = pending.event, picture.now
+        event, now = pending.event, snapshot.now
         self._pending[event.request.id] = pending
         self._commitments.propose(event, now)
-        self.time_shedding(picture)
+        self.time_shedding(snapshot)
         limit = self._asked(pending)
         if not (pending.confirm and limit and self._commitments.has_begun(limit, now)):
             self._log(pending, now)
 
-    def offer(self, event: Event, limit: Limit, picture: Picture) -> Firm:
-        return self.admission(event, limit, self._office.offering(picture)).offer()
+    def offer(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> FirmOffer:
+        return self.admission(event, limit, self._office.offering(snapshot)).offer()
 
-    def admission(self, event: Event, limit: Limit, schedule: Schedule) -> Admission:
+    def admission(self, event: EventRecord, limit: Limit, schedule: Schedule) -> Admission:
         """Beside every other commitment, and the earlier parts of its own window."""
         if event.revision or limit.id in self._pending:
             earlier = [x for x in self._commitments.parts(event)[:-1] if x.end > schedule.now]
             schedule = schedule.of([*(x for x in schedule.limits if x.id != limit.id), *earlier])
         return Admission(schedule, limit, booked=event.fallen_w is None)
 
-    def _fits(self, event: Event, limit: Limit, picture: Picture) -> bool:
-        admission = self.admission(event, limit, self._office.schedule(picture))
+    def _fits(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> bool:
+        admission = self.admission(event, limit, self._office.schedule(snapshot))
         return admission.accepts(drop=event.request.drop_mw is not None)
 
-    def _admit(self, event: Event, limit: Limit, picture: Picture) -> None:
-        now = picture.now
+    def _admit(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> None:
+        now = snapshot.now
         just_elected = now < self._office.fleet.since + LATE_S
         if limit.due <= now:
             self._refuse(event, 0.0, f"the deadline passed {now - limit.due:.1f} s ago")
-        elif fault := picture.unmetered(limit.scope):
+        elif fault := snapshot.unmetered(limit.scope):
             if just_elected:
                 raise ProblemError("unavailable", fault)
             self._refuse(event, 0.0, fault)
-        elif not self._fits(event, limit, picture):
-            if picture.scheduler_silent and just_elected:
+        elif not self._fits(event, limit, snapshot):
+            if snapshot.scheduler_silent and just_elected:
                 raise ProblemError("unavailable", "the scheduler's adapter has not reported yet")
-            self._refuse_with_offer(event, limit, picture)
+            self._refuse_with_offer(event, limit, snapshot)
 
-    def _admit_longer(self, event: Event, picture: Picture) -> None:
+    def _admit_longer(self, event: EventRecord, snapshot: FleetSnapshot) -> None:
         """The target is promised already, so only the added time is in question."""
-        schedule, name = self._office.schedule(picture), event.request.id
+        schedule, name = self._office.schedule(snapshot), event.request.id
         longer = schedule.of(
             [*(x for x in schedule.limits if x.id != name), *self._commitments.parts(event)]
         )
         limit = self._commitments.parts(event)[-1]
-        if fault := picture.unmetered(limit.scope):
+        if fault := snapshot.unmetered(limit.scope):
             self._refuse(event, 0.0, fault)
         elif other := schedule.eroded_in(longer):
             self._refuse(event, 0.0, f"event {other.id!r} needs that time to park or end jobs")
         elif not longer.is_sure(name):
             self._refuse(event, 0.0, "it is at risk as it stands, so it cannot be made longer")
 
-    def _still_feasible(self, limit: Limit, pending: Pending, picture: Picture) -> bool:
-        afresh = replace(limit, due=picture.now + limit.due - pending.since)
-        return self._fits(pending.event, afresh, picture)
+    def _still_feasible(self, limit: Limit, pending: Pending, snapshot: FleetSnapshot) -> bool:
+        afresh = replace(limit, due=snapshot.now + limit.due - pending.since)
+        return self._fits(pending.event, afresh, snapshot)
 
-    def _check_times(self, event: Event, now: LeaseTime, late: bool = True) -> None:
+    def _check_times(self, event: EventRecord, now: LeaseTime, late: bool = True) -> None:
         calendar = self._office.clock.calendar(now)
         if event.start - calendar > timedelta(seconds=MAX_NOTICE_S):
             raise ProblemError("invalid", "start is more than a year away")
@@ -232,13 +240,13 @@ class Events:
         if late and late_s > (OUTAGE_S if just_back else LATE_S):
             raise ProblemError("invalid", f"the deadline passed {late_s:.0f} s ago: check start")
 
-    def _refuse_with_offer(self, event: Event, limit: Limit, picture: Picture) -> None:
-        feasible_w, limited_by = self.offer(event, limit, picture)
-        floor, left_s = watts(limit.baseline_w - feasible_w), limit.due - picture.now
+    def _refuse_with_offer(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> None:
+        feasible_w, limited_by = self.offer(event, limit, snapshot)
+        floor, left_s = watts(limit.baseline_w - feasible_w), limit.due - snapshot.now
         reason = f"within {left_s:.1f} s power is firm down to {floor}: {limited_by}"
         self._refuse(event, feasible_w, reason)
 
-    def _refuse(self, event: Event, feasible_w: float, reason: str) -> None:
+    def _refuse(self, event: EventRecord, feasible_w: float, reason: str) -> None:
         event.target_w, event.feasible_w, event.reason = None, feasible_w, reason
 
     def _log(self, pending: Pending, now: LeaseTime) -> None:
@@ -255,7 +263,7 @@ class Events:
 
         pending.logged = office.append(_entry(event), pending.actor, answer)
 
-    def _answer(self, event: Event, now: LeaseTime) -> bytes:
+    def _answer(self, event: EventRecord, now: LeaseTime) -> bytes:
         office, name = self._office, event.request.id
         logged = office.ledger.state.events.get(name, event)
         view = event_view(logged, office, now)
@@ -269,7 +277,7 @@ class Events:
         return encode(views.Amendment(accepted, feasible_mw, reason, view))
 
 
-def _entry(event: Event) -> entries.Change:
+def _entry(event: EventRecord) -> entries.Change:
     name = event.request.id
     if not event.revision:
         return entries.EventAnswered(event)

@@ -1,4 +1,4 @@
-"""Floors for one picture of the fleet, each worked out once however many commitments need it."""
+"""Floors for one snapshot of the fleet, each worked out once however many commitments need it."""
 
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field, replace
@@ -7,7 +7,7 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import lead_s
 from wattlease.control.power.load import Arrival, Load
@@ -19,8 +19,8 @@ MOST_END_TIMES = 6
 
 
 @dataclass
-class Outlook:
-    picture: Picture
+class FloorCache:
+    snapshot: FleetSnapshot
     rates: Rates
     arrivals: Callable[[int], Sequence[Arrival]]
     """For a scope: the jobs that have been let in, and are not yet in the ledger."""
@@ -37,10 +37,10 @@ class Outlook:
     @cached_property
     def steady_s(self) -> float:
         """The time that a booked event has to shed in: its lead, less two failovers."""
-        site = self.picture.inventory.site
+        site = self.snapshot.inventory.site
         return lead_s(site.timing, site.ratings) - 2 * site.timing.failover_s
 
-    def beside(self, arrivals: Sequence[Arrival], gone: Mask | None = None) -> "Outlook":
+    def beside(self, arrivals: Sequence[Arrival], gone: Mask | None = None) -> "FloorCache":
         return replace(self, arrivals=lambda scope: [*self.arrivals(scope), *arrivals], gone=gone)
 
     def floor(
@@ -56,13 +56,13 @@ class Outlook:
     ) -> Floor:
         """With every job still there. A `gentle` floor pauses none that could be parked."""
         left_s = min(left_s, self.steady_s)
-        reach_s = min(reach_s, self.picture.inventory.site.timing.reach_s)
+        reach_s = min(reach_s, self.snapshot.inventory.site.timing.reach_s)
         key = scope, near, left_s, reach_s, gentle, crowded, held_w is None
         if key not in self._floors:
             load = self._load(scope, near)
             self._floors[key] = Floor(
-                self.picture,
-                load.crowded(self.picture) if crowded else load,
+                self.snapshot,
+                load.crowded(self.snapshot) if crowded else load,
                 scope,
                 self.rates,
                 left_s,
@@ -76,35 +76,35 @@ class Outlook:
         """Without the jobs whose time limits end them before `at`."""
         load = self._load(scope, near)
         if (scope, near) not in self._ends:
-            ending = load.busy & self.picture.inventory.within(scope) & (load.ends_at < NEVER)
+            ending = load.busy & self.snapshot.inventory.within(scope) & (load.ends_at < NEVER)
             self._ends[scope, near] = np.sort(load.ends_at[ending]), [0]
         ends_at, counts = self._ends[scope, near]
         count = int(np.searchsorted(ends_at, at))
         if count not in counts and len(counts) <= MOST_END_TIMES:
             counts.append(count)
             self._floors[scope, near, count] = Floor(
-                self.picture,
+                self.snapshot,
                 load.without(load.ends_at < at),
                 scope,
                 self.rates,
                 self.steady_s,
-                self.picture.inventory.site.timing.reach_s,
+                self.snapshot.inventory.site.timing.reach_s,
             )
         count = max(each for each in counts if each <= count)
         return self._floors[scope, near, count] if count else self.floor(scope, near)
 
     def _load(self, scope: int, near: bool) -> Load:
         if (scope, near) not in self._loads:
-            load = self._present.beside(self.arrivals(scope), self.picture)
+            load = self._present.beside(self.arrivals(scope), self.snapshot)
             if not near:
                 back = [x for x in self._returning if not load.busy[x.servers].any()]
-                load = load.later(self.picture).beside(back, self.picture)
+                load = load.later(self.snapshot).beside(back, self.snapshot)
             self._loads[scope, near] = load
         return self._loads[scope, near]
 
     @cached_property
     def _present(self) -> Load:
-        load = Load.of(self.picture)
+        load = Load.of(self.snapshot)
         return load if self.gone is None else load.without(self.gone)
 
     @cached_property

@@ -11,7 +11,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats, Mask, largest, largest_sum
 from wattlease.control.fleet.descent import Descent, meter_margin_w, swing_margin_w
 from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
 from wattlease.control.power.parking import Parking, Rates
 
@@ -25,7 +25,7 @@ class Floor:
 
     def __init__(
         self,
-        picture: Picture,
+        snapshot: FleetSnapshot,
         load: Load,
         scope: int,
         rates: Rates,
@@ -35,8 +35,8 @@ class Floor:
         spared: Mask | None = None,
         held_w: Floats | float = NEVER,
     ) -> None:
-        inventory, draws, busy = picture.inventory, load.draws, load.busy
-        self._picture, self._load, self._rates = picture, load, rates
+        inventory, draws, busy = snapshot.inventory, load.draws, load.busy
+        self._snapshot, self._load, self._rates = snapshot, load, rates
         self._inside = inside = inventory.within(scope)
         descent = Descent(inventory.site, draws, left_s, reach_s)
         least_cap_w = np.where(load.full_speed, inventory.peak_w, inventory.min_cap_w)
@@ -59,7 +59,7 @@ class Floor:
         lost_w = np.maximum(self._cut_w - self._reached_w, 0) * inside
 
         drop_w, running = (full_w - least_w) * inside, busy & ~pauses & inside
-        cut_off = max(inventory.silent_budget, int(picture.silent.sum()))
+        cut_off = max(inventory.silent_budget, int(snapshot.silent.sum()))
         full_swing_w, least_swing_w = (
             draws.swing_w(cap_w, running) * inside for cap_w in (inventory.peak_w, least_cap_w)
         )
@@ -69,16 +69,16 @@ class Floor:
             "jobs that cannot be paused in time": running_w,
             "paused, idle and switched-off servers": inventory.total(self._reached_w, scope)
             - running_w
-            + picture.idle_error_w(scope),
+            + snapshot.idle_error_w(scope),
             "cover for cut-off servers": max(
-                float(lost_w[picture.silent].sum()), largest_sum(lost_w, inventory.silent_budget)
+                float(lost_w[snapshot.silent].sum()), largest_sum(lost_w, inventory.silent_budget)
             ),
             "cover for failed caps and meter error": descent.margin_w(
                 drop_w * ~pauses, largest(drop_w, cut_off)
             )
             + meter_margin_w(inventory.site.ratings, self._reached_w * inside),
             "cover for jobs' swings": swing_margin_w(load.gangs.sum(swing_w)),
-            "the rest of the site": picture.overhead_w if scope == WHOLE_SITE else 0.0,
+            "the rest of the site": snapshot.overhead_w if scope == WHOLE_SITE else 0.0,
         }
         self.power_w = sum(self._parts.values())
 
@@ -86,7 +86,7 @@ class Floor:
     def parking(self) -> Parking:
         other_w = self.power_w - self._parts["cover for cut-off servers"]
         return Parking(
-            self._picture,
+            self._snapshot,
             self._load,
             self._inside,
             self._rates,

@@ -7,10 +7,10 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.power.limits import Levels, Limit, binding, levels
-from wattlease.control.power.planner import Market, Plan
+from wattlease.control.power.planner import Plan, Planner
 from wattlease.control.power.raising import Raises, wanted_raises
 from wattlease.control.power.ramp import Ramp
 from wattlease.control.power.shedding import Shed
@@ -19,27 +19,27 @@ from wattlease.model.timing import LeaseTime
 REPLANS = 3
 
 
-def _hidden_w(picture: Picture, raises: Raises, scope: int) -> Floats:
+def _hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
     """After each raise: the most that one cap, which no meter has checked yet, could let through.
 
     A paused server does not show that its cap failed. On a small site one is more than the slack.
     """
-    draws, inside = picture.draws, picture.inventory.within(scope)
-    gap_w = np.maximum(draws.high_w - picture.cap_w, 0) * (
-        inside & picture.has_job & ~draws.capless
+    draws, inside = snapshot.draws, snapshot.inventory.within(scope)
+    gap_w = np.maximum(draws.high_w - snapshot.cap_w, 0) * (
+        inside & snapshot.has_job & ~draws.capless
     )
-    unchecked = picture.top_run & ~(picture.running & picture.verified)
-    resumed_w = gap_w[raises.servers] * ~picture.run[raises.servers]
+    unchecked = snapshot.top_run & ~(snapshot.running & snapshot.verified)
+    resumed_w = gap_w[raises.servers] * ~snapshot.run[raises.servers]
     hidden_w: Floats = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
     return hidden_w
 
 
-def _full_swings_w(picture: Picture) -> Floats:
-    draws, gangs = picture.draws, picture.gangs
+def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
+    draws, gangs = snapshot.draws, snapshot.gangs
     return gangs.size * (draws.high_w - draws.low_w)[gangs.heads] / 2
 
 
-class Errand(NamedTuple):
+class ParkingNeeds(NamedTuple):
     """What parking needs of the governor, by server."""
 
     spared: Mask
@@ -67,18 +67,18 @@ class Governor:
         self.doing = "taking over"
 
     def cycle(
-        self, picture: Picture, limits: list[Limit], parking: Errand, may_raise: bool
+        self, snapshot: FleetSnapshot, limits: list[Limit], parking: ParkingNeeds, may_raise: bool
     ) -> None:
-        now, gangs = picture.now, picture.gangs
-        wanted = [levels(limit, picture) for limit in binding(limits, now)]
-        shed = Shed(picture)
+        now, gangs = snapshot.now, snapshot.gangs
+        wanted = [levels(limit, snapshot) for limit in binding(limits, now)]
+        shed = Shed(snapshot)
         if wanted:
-            market = Market(picture, min(each.at for each in wanted), spared=parking.spared)
-            plan, wanted = self._plan(picture, market, wanted)
-            self._probe(picture, plan, shed)
+            planner = Planner(snapshot, min(each.at for each in wanted), spared=parking.spared)
+            plan, wanted = self._plan(snapshot, planner, wanted)
+            self._probe(snapshot, plan, shed)
             for each in wanted:
                 if not shed.caps_can_land(each):
-                    shed.bridge(market, each)
+                    shed.bridge(planner, each)
         else:
             peak_w, nobody = self._inventory.peak_w[gangs.heads], np.zeros(gangs.count, bool)
             plan = Plan(peak_w, nobody, np.ones(gangs.count), np.zeros(self._inventory.halls))
@@ -87,25 +87,25 @@ class Governor:
         ]
         halls = range(self._inventory.halls)
         fine = np.array([hall for hall in halls if any(x.covers(hall) for x in under_aim)], int)
-        raises = wanted_raises(picture, self._fleet, plan, fine, parking.next_up)
+        raises = wanted_raises(snapshot, self._fleet, plan, fine, parking.next_up)
         for each in wanted:
-            self._lower(shed, market, plan, each, wanted, raises)
-        lowered = self._order_lowerings(picture, shed, plan)
+            self._lower(shed, planner, plan, each, wanted, raises)
+        lowered = self._order_lowerings(snapshot, shed, plan)
         raises = raises[~lowered[raises.servers]]
-        self.waiting_w = picture.top_w * (self._fleet.rise_cap_w > 0)
+        self.waiting_w = snapshot.top_w * (self._fleet.rise_cap_w > 0)
         self.waiting_w[raises.servers] = raises.level_w
         self.waiting = bool(len(raises.servers))
-        raises = self._within_limits(raises, picture, shed, wanted)
-        self._ramp.leave_room(_full_swings_w(picture), picture.job_period_s)
-        resuming = (parking.next_up & ~picture.run)[raises.servers]
+        raises = self._within_limits(raises, snapshot, shed, wanted)
+        self._ramp.leave_room(_full_swings_w(snapshot), snapshot.job_period_s)
+        resuming = (parking.next_up & ~snapshot.run)[raises.servers]
         if parking.starved or resuming.any():
             raises = raises[resuming]
         if may_raise and len(raises.servers):
             self._raise(raises, now)
         self._cycled_at = now
 
-    def sure_ramp_w(self, picture: Picture) -> float:
-        return self._ramp.sure_w_per_s(_full_swings_w(picture), picture.job_period_s)
+    def sure_ramp_w(self, snapshot: FleetSnapshot) -> float:
+        return self._ramp.sure_w_per_s(_full_swings_w(snapshot), snapshot.job_period_s)
 
     def aims_w(self, wanted: list[Levels]) -> tuple[Floats, float]:
         """The lowest aim for each hall, and for the site."""
@@ -137,18 +137,20 @@ class Governor:
         return True
 
     def _plan(
-        self, picture: Picture, market: Market, now: list[Levels]
+        self, snapshot: FleetSnapshot, planner: Planner, now: list[Levels]
     ) -> tuple[Plan, list[Levels]]:
         """A job that the plan resumes brings its swing with it, which lowers the aim."""
-        gangs, wanted, swings_w = picture.gangs, now, picture.job_swing_w
+        gangs, wanted, swings_w = snapshot.gangs, now, snapshot.job_swing_w
         for _ in range(REPLANS):
-            plan = market.solve(*self.aims_w(wanted))
-            planned_w = picture.draws.swing_w(gangs.spread(plan.cap_w), gangs.servers(~plan.paused))
+            plan = planner.solve(*self.aims_w(wanted))
+            planned_w = snapshot.draws.swing_w(
+                gangs.spread(plan.cap_w), gangs.servers(~plan.paused)
+            )
             swings_w = np.maximum(swings_w, gangs.sum(planned_w))
             was, wanted = (
                 wanted,
                 [
-                    replace(levels(each.limit, picture, swings_w), ceiling_w=each.ceiling_w)
+                    replace(levels(each.limit, snapshot, swings_w), ceiling_w=each.ceiling_w)
                     for each in now
                 ],
             )
@@ -158,21 +160,21 @@ class Governor:
                 break
         return plan, wanted
 
-    def _probe(self, picture: Picture, plan: Plan, shed: Shed) -> None:
-        unfit = picture.gangs.tally(
-            ~(picture.controlled & picture.measured) | picture.draws.capless
+    def _probe(self, snapshot: FleetSnapshot, plan: Plan, shed: Shed) -> None:
+        unfit = snapshot.gangs.tally(
+            ~(snapshot.controlled & snapshot.measured) | snapshot.draws.capless
         )
-        able = (unfit == 0) & (plan.hall_price[picture.job_hall] > 0) & ~plan.paused
-        able &= ~picture.roster.full_speed[picture.gangs.heads]
-        probes = picture.profiles.probes(picture.roster, able, picture.now)
+        able = (unfit == 0) & (plan.hall_price[snapshot.job_hall] > 0) & ~plan.paused
+        able &= ~snapshot.allocations.full_speed[snapshot.gangs.heads]
+        probes = snapshot.profiles.probes(snapshot.allocations, able, snapshot.now)
         if probes.any():
-            plan.cap_w[probes] = self._inventory.min_cap_w[picture.gangs.heads[probes]]
+            plan.cap_w[probes] = self._inventory.min_cap_w[snapshot.gangs.heads[probes]]
             shed.take(plan, probes)
 
     def _lower(
         self,
         shed: Shed,
-        market: Market,
+        planner: Planner,
         plan: Plan,
         these: Levels,
         wanted: list[Levels],
@@ -195,42 +197,42 @@ class Governor:
                 return
             needed_w = excess_w * 1.1 * 1.5**attempt + these.band_w
             aims_w[these.limit.scope] = shed.settled_w(these) - needed_w
-            deeper = market.solve_caps(aims_w[:WHOLE_SITE], aims_w[WHOLE_SITE], plan.paused)
+            deeper = planner.solve_caps(aims_w[:WHOLE_SITE], aims_w[WHOLE_SITE], plan.paused)
             shed.toward(deeper, these, needed_w, urgent=True)
-        shed.bridge(market, these)
+        shed.bridge(planner, these)
 
-    def _order_lowerings(self, picture: Picture, shed: Shed, plan: Plan) -> Mask:
-        fleet, now, gangs = self._fleet, picture.now, picture.gangs
-        pauses = picture.run & ~shed.run
-        falls = pauses | (shed.cap_w < picture.cap_w)
+    def _order_lowerings(self, snapshot: FleetSnapshot, shed: Shed, plan: Plan) -> Mask:
+        fleet, now, gangs = self._fleet, snapshot.now, snapshot.gangs
+        pauses = snapshot.run & ~shed.run
+        falls = pauses | (shed.cap_w < snapshot.cap_w)
         lowered = np.flatnonzero(falls)
         fleet.order(lowered, shed.cap_w[lowered], shed.run[lowered], now)
         if len(lowered):
             paused = int(pauses.sum())
             self.doing = f"to keep a limit: capped {len(lowered) - paused} servers, paused {paused}"
         # These change no draw now: backstops, and the lowest cap wherever nothing runs.
-        idle = ~picture.has_job | ~shed.run
-        backstop_w = np.maximum(gangs.spread(plan.cap_w), picture.draws.high_w)
+        idle = ~snapshot.has_job | ~shed.run
+        backstop_w = np.maximum(gangs.spread(plan.cap_w), snapshot.draws.high_w)
         bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
         loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
         # An order to pause must not outlast its job, or it would freeze an adopted one.
-        vacated = (picture.roster.number == 0) & ~fleet.run
+        vacated = (snapshot.allocations.number == 0) & ~fleet.run
         quiet = np.flatnonzero(loose | vacated)
         cap_w = np.minimum(bound_w[quiet], shed.cap_w[quiet])
         fleet.order(quiet, cap_w, fleet.run[quiet] | vacated[quiet], now, urgent=False)
         return falls | loose | vacated
 
     def _within_limits(
-        self, raises: Raises, picture: Picture, shed: Shed, wanted: list[Levels]
+        self, raises: Raises, snapshot: FleetSnapshot, shed: Shed, wanted: list[Levels]
     ) -> Raises:
         self._spare_w, self.over = {}, set()
         for each in wanted:
             limit, scope = each.limit, each.limit.scope
-            bound_w = picture.bound_w(each.at, scope)
-            if picture.now >= limit.due:
-                held_w = self._inventory.total(picture.held(picture.now, scope)[0], scope)
-                under_w = each.aim_w - held_w - picture.offset_w(scope)
-                elapsed_s = picture.now - max(self._cycled_at, limit.due)
+            bound_w = snapshot.bound_w(each.at, scope)
+            if snapshot.now >= limit.due:
+                held_w = self._inventory.total(snapshot.held(snapshot.now, scope)[0], scope)
+                under_w = each.aim_w - held_w - snapshot.offset_w(scope)
+                elapsed_s = snapshot.now - max(self._cycled_at, limit.due)
                 limit.credit_j += (under_w - each.owed_w) * elapsed_s
                 if (
                     bound_w > max(each.top_w, each.ceiling_w)
@@ -241,7 +243,7 @@ class Governor:
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
             room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
             inside = self._inventory.within(scope)[raises.servers]
-            safe_w = each.top_w - bound_w - _hidden_w(picture, raises, scope)
+            safe_w = each.top_w - bound_w - _hidden_w(snapshot, raises, scope)
             fits = np.cumsum(raises.level_w * inside) <= np.minimum(room_w, safe_w)
             raises = raises[fits | ~inside]
         return raises

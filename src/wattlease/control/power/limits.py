@@ -6,7 +6,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import LeaseTime, Ratings, Timing
 
@@ -101,15 +101,15 @@ class Levels:
     """A level above this could break the promise."""
 
 
-def levels(limit: Limit, picture: Picture, job_swing_w: Floats | None = None) -> Levels:
+def levels(limit: Limit, snapshot: FleetSnapshot, job_swing_w: Floats | None = None) -> Levels:
     """With jobs swinging as they do now, or by `job_swing_w`."""
-    swings_w = picture.job_swing_w if job_swing_w is None else job_swing_w
+    swings_w = snapshot.job_swing_w if job_swing_w is None else job_swing_w
     scope, hold_s = limit.scope, max(limit.end - limit.due, 1e-3)
-    meter_w = picture.meter_margin_w(picture.draws.level_w(picture.cap_w, picture.run), scope)
-    swing_w = picture.swing_margin_w(swings_w, scope)
+    meter_w = snapshot.meter_margin_w(snapshot.draws.level_w(snapshot.cap_w, snapshot.run), scope)
+    swing_w = snapshot.swing_margin_w(swings_w, scope)
     # A window may be cancelled at any time, so its mean is kept under the target from the start.
-    open_s = max(picture.now - limit.due, 0.0)
-    lasting_w = picture.swing_margin_w(swings_w * (open_s < picture.job_period_s / 2), scope)
+    open_s = max(snapshot.now - limit.due, 0.0)
+    lasting_w = snapshot.swing_margin_w(swings_w * (open_s < snapshot.job_period_s / 2), scope)
     under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
     band_w = max(under_w / 3, meter_w / 2)
     top_w = limit.target_w * (1 + TARGET_SLACK) - swing_w - meter_w
@@ -119,5 +119,5 @@ def levels(limit: Limit, picture: Picture, job_swing_w: Floats | None = None) ->
     ceiling_w = max(aim_w + max((top_w - aim_w) * earned, 2 * band_w), promised_w)
     rise_w = aim_w + float(np.clip(limit.credit_j / REPAY_S, band_w, ceiling_w - aim_w - band_w))
     owed_w = float(np.clip(limit.credit_j / REPAY_S + band_w, aim_w - top_w, 0))
-    at = max(limit.due, picture.now)
+    at = max(limit.due, snapshot.now)
     return Levels(limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w)

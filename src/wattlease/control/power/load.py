@@ -9,7 +9,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.fleet.allocations import Gangs
 from wattlease.control.fleet.descent import Draws
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.traits import Traits, traits_of
 from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime
@@ -45,30 +45,30 @@ class Load:
     checkpoint_gb: Floats
 
     @classmethod
-    def of(cls, picture: Picture) -> "Load":
-        roster, inventory = picture.roster, picture.inventory
-        rest_w = np.where(picture.stays_off, inventory.off_w, inventory.idle_w)
-        traits = {name: getattr(roster, name) for name in Traits._fields}
-        traits["checkpoint_gb"] = roster.checkpoint_gb * ~roster.stopping
-        traits["save_s"] = roster.save_s * ~roster.stopping
+    def of(cls, snapshot: FleetSnapshot) -> "Load":
+        allocations, inventory = snapshot.allocations, snapshot.inventory
+        rest_w = np.where(snapshot.stays_off, inventory.off_w, inventory.idle_w)
+        traits = {name: getattr(allocations, name) for name in Traits._fields}
+        traits["checkpoint_gb"] = allocations.checkpoint_gb * ~allocations.stopping
+        traits["save_s"] = allocations.save_s * ~allocations.stopping
         return cls(
-            gangs=picture.gangs,
-            draws=replace(picture.draws, rest_w=rest_w),
-            busy=picture.has_job | picture.running,
-            sleepable=picture.switchable,
-            paused=picture.has_job & ~picture.run & ~roster.stopping,
-            leaving=roster.leaving | roster.stopping,
-            ends_at=picture.ends_at,
+            gangs=snapshot.gangs,
+            draws=replace(snapshot.draws, rest_w=rest_w),
+            busy=snapshot.has_job | snapshot.running,
+            sleepable=snapshot.switchable,
+            paused=snapshot.has_job & ~snapshot.run & ~allocations.stopping,
+            leaving=allocations.leaving | allocations.stopping,
+            ends_at=snapshot.ends_at,
             **traits,
         )
 
-    def later(self, picture: Picture) -> "Load":
+    def later(self, snapshot: FleetSnapshot) -> "Load":
         """Long after now, when every server is on again and no job is still held back."""
-        inventory = picture.inventory
+        inventory = snapshot.inventory
         return replace(
             self,
             draws=replace(self.draws, rest_w=inventory.idle_w),
-            sleepable=self.sleepable | (picture.roster.asleep & inventory.may_sleep),
+            sleepable=self.sleepable | (snapshot.allocations.asleep & inventory.may_sleep),
             paused=np.zeros(inventory.count, bool),
         )
 
@@ -79,13 +79,13 @@ class Load:
         draws = replace(self.draws, blind=self.draws.blind & ~gone)
         return replace(self, gangs=gangs, draws=draws, busy=self.busy & ~gone)
 
-    def beside(self, arrivals: Iterable[Arrival], picture: Picture) -> "Load":
+    def beside(self, arrivals: Iterable[Arrival], snapshot: FleetSnapshot) -> "Load":
         """With these jobs too. One that shares a server leaves only caps for both."""
-        site, inventory = picture.inventory.site, picture.inventory
+        site, inventory = snapshot.inventory.site, snapshot.inventory
         servers: list[int] = []
         rows: list[tuple[float, ...]] = []
         for spec, its_servers, ends_at in arrivals:
-            span_w = picture.profiles.new_span_w(inventory.workload_index[spec.workload])
+            span_w = snapshot.profiles.new_span_w(inventory.workload_index[spec.workload])
             servers += its_servers
             rows += [(its_servers[0], ends_at, *span_w, *traits_of(spec, site))] * len(its_servers)
         if not servers:
@@ -109,9 +109,9 @@ class Load:
             new[name][tied] = False
         return Load(Gangs(head), draws, **new)
 
-    def crowded(self, picture: Picture) -> "Load":
+    def crowded(self, snapshot: FleetSnapshot) -> "Load":
         """The worst that another scheduler could do unasked: unknown jobs on every server."""
-        inventory = picture.inventory
+        inventory = snapshot.inventory
         nowhere = np.zeros(inventory.count, bool)
         return replace(
             self,

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, largest
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
 
 MOST_LEAVING = 1000
@@ -34,7 +34,7 @@ class Parking:
 
     def __init__(
         self,
-        picture: Picture,
+        snapshot: FleetSnapshot,
         load: Load,
         inside: Mask,
         rates: Rates,
@@ -43,8 +43,8 @@ class Parking:
         cut_w: Floats,
     ) -> None:
         """`other_w` is the floor with nothing parked, less its cover for cut-off servers."""
-        inventory, gangs, heads = picture.inventory, load.gangs, load.gangs.heads
-        self._gangs, self._silent, self._budget = gangs, picture.silent, inventory.silent_budget
+        inventory, gangs, heads = snapshot.inventory, load.gangs, load.gangs.heads
+        self._gangs, self._silent, self._budget = gangs, snapshot.silent, inventory.silent_budget
         sleepable = load.sleepable & inside
         freed_w = np.maximum(reached_w - inventory.off_w, 0) * sleepable
         emptied_w = freed_w * ~load.busy
@@ -56,7 +56,7 @@ class Parking:
         able = load.parkable[heads] & (self._gain_w > 0) & (gangs.tally(load.draws.blind) == 0)
         able &= rates.storage_gb_per_s > 0
 
-        storage_s, delay_s = self._times_s(picture, load, rates)
+        storage_s, delay_s = self._times_s(snapshot, load, rates)
         usual_w = self._threshold_w(self._parked_lost_w * gangs.servers(able))
         firm_w = self._gain_w - self._added_cover_w(usual_w)
         rows = np.flatnonzero(able)
@@ -84,9 +84,9 @@ class Parking:
         return int(np.searchsorted(-self.power_w, -max(target_w, self.power_w[-1])))
 
     @staticmethod
-    def _times_s(picture: Picture, load: Load, rates: Rates) -> tuple[Floats, Floats]:
+    def _times_s(snapshot: FleetSnapshot, load: Load, rates: Rates) -> tuple[Floats, Floats]:
         """For each job: its time at the storage, which adds up, and its own delay, which not."""
-        heads, stores = load.gangs.heads, max(len(picture.inventory.site.stores), 1)
+        heads, stores = load.gangs.heads, max(len(snapshot.inventory.site.stores), 1)
         save_s = load.save_s[heads]
         # A failover makes every job under way begin again. For prompt jobs that is only a few.
         tries = np.where((save_s > PROMPT_S) & ~load.leaving[heads], 2, 1)

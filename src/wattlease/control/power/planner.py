@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.model.timing import LeaseTime
 
 STICKINESS = 0.05
@@ -34,43 +34,47 @@ class Plan:
     """Value a second for each watt; 0 where no limit binds."""
 
 
-class Market:
+class Planner:
     """The jobs, as the planner sees them at `at`, and as if those `gone` had left.
 
     Jobs on `spared` servers must run in order to be parked, so they are the last to be paused.
     """
 
     def __init__(
-        self, picture: Picture, at: LeaseTime, gone: Mask | None = None, spared: Mask | None = None
+        self,
+        snapshot: FleetSnapshot,
+        at: LeaseTime,
+        gone: Mask | None = None,
+        spared: Mask | None = None,
     ) -> None:
-        inventory, roster, gangs = picture.inventory, picture.roster, picture.gangs
-        heads, draws = gangs.heads, picture.draws
+        inventory, allocations, gangs = snapshot.inventory, snapshot.allocations, snapshot.gangs
+        heads, draws = gangs.heads, snapshot.draws
         self._halls = inventory.halls
-        self._hall = picture.job_hall
+        self._hall = snapshot.job_hall
         self._idle_w = inventory.idle_w[heads]
         self._min_cap_w, self._peak_w = inventory.min_cap_w[heads], inventory.peak_w[heads]
-        self._full_speed = roster.full_speed[heads]
+        self._full_speed = allocations.full_speed[heads]
         self._low_w, self._high_w = draws.low_w[heads], draws.high_w[heads]
-        self._span_w = picture.job_want_w - self._idle_w
-        self._slowdown = picture.profiles.slowdown[roster.workload[heads]]
-        self.value = roster.weight[heads] * gangs.size
-        self._least = self._share_at(picture.least_cap_w[heads])
+        self._span_w = snapshot.job_want_w - self._idle_w
+        self._slowdown = snapshot.profiles.slowdown[allocations.workload[heads]]
+        self.value = allocations.weight[heads] * gangs.size
+        self._least = self._share_at(snapshot.least_cap_w[heads])
         # A gang runs at its slowest server's speed, so what a silent one loses, all may give up.
-        lapsing = picture.silent & (picture.lapse_at < at + 2 * inventory.site.timing.renew_s)
+        lapsing = snapshot.silent & (snapshot.lapse_at < at + 2 * inventory.site.timing.renew_s)
         self._most = np.where(
             gangs.tally(lapsing) > 0, self._share_at(inventory.safe_cap_w[heads]), 1.0
         )
-        stalled = gangs.tally(picture.silent & ~picture.top_run) > 0
-        controlled = gangs.size - gangs.tally(picture.has_job & ~picture.controlled)
-        stuck = gangs.tally(picture.controlled & draws.capless)
+        stalled = gangs.tally(snapshot.silent & ~snapshot.top_run) > 0
+        controlled = gangs.size - gangs.tally(snapshot.has_job & ~snapshot.controlled)
+        stuck = gangs.tally(snapshot.controlled & draws.capless)
         if gone is not None:
             controlled[gone] = stuck[gone] = 0
         self._cappable_w = (controlled - stuck) * self._span_w
         self._stuck_w = stuck * self._span_w
-        held_w, _ = picture.held(at, 0)
-        rest_w = np.where(picture.controlled, inventory.idle_w, held_w)
-        self._fixed_w = inventory.by_hall(rest_w) + picture.error_w
-        self._overhead_w = picture.overhead_w
+        held_w, _ = snapshot.held(at, 0)
+        rest_w = np.where(snapshot.controlled, inventory.idle_w, held_w)
+        self._fixed_w = inventory.by_hall(rest_w) + snapshot.error_w
+        self._overhead_w = snapshot.overhead_w
 
         exponent = np.clip(self._slowdown, 0.01, 0.98)
         self._elasticity = 1 / (1 - exponent)
@@ -79,13 +83,13 @@ class Market:
             self.value * share**self._slowdown / (self._cappable_w * share + self._stuck_w + 1e-3)
             for share in (self._least, self._most)
         ]
-        was_paused = gangs.tally(picture.controlled & ~picture.run) > 0
+        was_paused = gangs.tally(snapshot.controlled & ~snapshot.run) > 0
         tie_break = (heads * 0.6180339887 % 1) * 0.01
         self.pause_price = np.log(np.maximum(*worth)) - STICKINESS * was_paused + tie_break
         self.pause_price[stalled] -= LAST_RESORT
-        self.spared = roster.leaving[heads] | (False if spared is None else spared[heads])
+        self.spared = allocations.leaving[heads] | (False if spared is None else spared[heads])
         self.pause_price[self.spared] += LAST_RESORT
-        self.pause_price[~roster.pausable[heads]] = NEVER
+        self.pause_price[~allocations.pausable[heads]] = NEVER
 
     def _share_at(self, cap_w: Floats) -> Floats:
         level_w = (np.minimum(self._low_w, cap_w) + np.minimum(self._high_w, cap_w)) / 2

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan
 from wattlease.model import leases
@@ -32,33 +32,33 @@ class Raises:
 
 
 def wanted_raises(
-    picture: Picture, fleet: Fleet, plan: Plan, fine_halls: Ints, first: Mask
+    snapshot: FleetSnapshot, fleet: Fleet, plan: Plan, fine_halls: Ints, first: Mask
 ) -> Raises:
     """The next step toward the plan for each server that is below it and can be raised.
 
     Paused servers among `first` go before all others.
     """
-    inventory, gangs, draws = picture.inventory, picture.gangs, picture.draws
+    inventory, gangs, draws = snapshot.inventory, snapshot.gangs, snapshot.draws
     goal_w = gangs.spread(plan.cap_w)
-    below = ~picture.run | (goal_w > picture.cap_w + 1)
-    below &= picture.responsive & picture.current & (picture.flags & leases.LEASED != 0)
-    below &= ~gangs.servers(plan.paused) & ~picture.roster.stopping & (fleet.rise_cap_w == 0)
-    launched = (picture.phase >= Phase.READY) & (picture.phase <= Phase.HELD)
-    below &= launched | picture.roster.unregistered
+    below = ~snapshot.run | (goal_w > snapshot.cap_w + 1)
+    below &= snapshot.responsive & snapshot.current & (snapshot.flags & leases.LEASED != 0)
+    below &= ~gangs.servers(plan.paused) & ~snapshot.allocations.stopping & (fleet.rise_cap_w == 0)
+    launched = (snapshot.phase >= Phase.READY) & (snapshot.phase <= Phase.HELD)
+    below &= launched | snapshot.allocations.unregistered
     # Raising a cap that does not work would only hide that it does not.
-    below &= ~(draws.capless & picture.run & (plan.hall_price[inventory.hall] > 0))
+    below &= ~(draws.capless & snapshot.run & (plan.hall_price[inventory.hall] > 0))
     # A job resumed while its cap is still falling would overshoot the level that it is charged.
-    settled = picture.changed_at + picture.ratings.cap_check_s < picture.now
-    below &= picture.run | settled | (picture.phase == Phase.READY)
+    settled = snapshot.changed_at + snapshot.ratings.cap_check_s < snapshot.now
+    below &= snapshot.run | settled | (snapshot.phase == Phase.READY)
     # A gang starts together, so no rank is launched until all have their shards.
-    unready = gangs.tally(~picture.current | (picture.phase < Phase.READY)) > 0
-    below &= ~(gangs.servers(unready) & (picture.phase == Phase.READY))
+    unready = gangs.tally(~snapshot.current | (snapshot.phase < Phase.READY)) > 0
+    below &= ~(gangs.servers(unready) & (snapshot.phase == Phase.READY))
     at = np.flatnonzero(below)
 
-    goal_w, from_w, resumes = goal_w[at], picture.cap_w[at], ~picture.run[at]
+    goal_w, from_w, resumes = goal_w[at], snapshot.cap_w[at], ~snapshot.run[at]
     low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], inventory.idle_w[at]
     most_w = np.minimum(
-        np.where(picture.measured[at], high_w * MISJUDGED, np.inf), inventory.peak_w[at]
+        np.where(snapshot.measured[at], high_w * MISJUDGED, np.inf), inventory.peak_w[at]
     )
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
     above = settled[at] & (from_w >= most_w - 1)
@@ -75,16 +75,16 @@ def wanted_raises(
     slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0) * ~capless
 
     row = gangs.row[at]
-    share = np.maximum((level_w(from_w) - idle_w) / (picture.job_want_w[row] - idle_w), 1e-3)
-    slowdown = picture.profiles.slowdown[picture.roster.workload[at]]
-    worth = picture.roster.weight[at] * share ** (slowdown - 1) / (high_w - idle_w)
+    share = np.maximum((level_w(from_w) - idle_w) / (snapshot.job_want_w[row] - idle_w), 1e-3)
+    slowdown = snapshot.profiles.slowdown[snapshot.allocations.workload[at]]
+    worth = snapshot.allocations.weight[at] * share ** (slowdown - 1) / (high_w - idle_w)
     worth *= np.where(resumes, 1, slowdown) * np.where(first[at] & resumes, 1e6, 1)
     # A gang gains nothing until all its servers have risen, so they go together.
     job_worth = np.zeros(gangs.count)
     np.maximum.at(job_worth, row, worth)
     free = plan.hall_price[inventory.hall[at]] == 0
     large = cap_w - from_w > WORTH_AN_ORDER * high_w
-    fine = np.isin(inventory.hall[at], fine_halls) & picture.rested[at]
+    fine = np.isin(inventory.hall[at], fine_halls) & snapshot.rested[at]
     matters = (from_w < high_w) | (goal_w >= inventory.peak_w[at])
     worthwhile = resumes | large | (matters & (free | fine))
     worthwhile &= resumes | (cap_w > from_w + 1)

@@ -14,7 +14,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
 from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.power.floor_cache import Outlook
+from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import Limit, lead_s, quick_s
 from wattlease.model.leases import Phase
@@ -82,24 +82,28 @@ class Slot(NamedTuple):
 
 class Schedule:
     def __init__(
-        self, outlook: Outlook, limits: Iterable[Limit], acting: Collection[str], busy_s: float
+        self,
+        floor_cache: FloorCache,
+        limits: Iterable[Limit],
+        acting: Collection[str],
+        busy_s: float,
     ) -> None:
         """`busy_s` is how long jobs that are moving or being restored will keep the storage."""
-        self.outlook = outlook
+        self.floor_cache = floor_cache
         self.limits = sorted(limits, key=lambda limit: limit.due)
-        self.now = outlook.picture.now
+        self.now = floor_cache.snapshot.now
         self._acting = acting
         self._busy_s = busy_s
-        site = outlook.picture.inventory.site
+        site = floor_cache.snapshot.inventory.site
         self._site = site
         self.lead_s = lead_s(site.timing, site.ratings)
         self._blockers: dict[Need, list[Limit]] = {}
 
-    def under(self, outlook: Outlook) -> "Schedule":
-        return Schedule(outlook, self.limits, self._acting, self._busy_s)
+    def under(self, floor_cache: FloorCache) -> "Schedule":
+        return Schedule(floor_cache, self.limits, self._acting, self._busy_s)
 
     def of(self, limits: Iterable[Limit]) -> "Schedule":
-        return Schedule(self.outlook, limits, self._acting, self._busy_s)
+        return Schedule(self.floor_cache, limits, self._acting, self._busy_s)
 
     def is_near(self, limit: Limit) -> bool:
         return limit.due - self.now < NEAR_S or limit.id in self._acting
@@ -108,7 +112,7 @@ class Schedule:
         """Shedding is left until its start, or near it, if there are then failovers to spare."""
         timing = self._site.timing
         caps_s = quick_s(timing, self._site.ratings)
-        floor = self.outlook.floor(limit.scope, True, caps_s, gentle=bool(self.needs))
+        floor = self.floor_cache.floor(limit.scope, True, caps_s, gentle=bool(self.needs))
         if floor.power_w > limit.target_w - WAIT_SLACK * limit.baseline_w:
             return LONG_AGO
         return min(limit.start, limit.due - caps_s - 3 * timing.failover_s)
@@ -132,7 +136,7 @@ class Schedule:
             or limit.due - 2 * self.lead_s <= self.now
             or (
                 self.is_near(limit)
-                and self.outlook.floor(limit.scope, False).power_w > limit.target_w
+                and self.floor_cache.floor(limit.scope, False).power_w > limit.target_w
             )
         }
 
@@ -173,9 +177,9 @@ class Schedule:
         for limit, last_end in self.last_ends(extra):
             key = limit.scope, self.is_near(limit)
             if key not in floors_w:
-                floors_w[key] = self.outlook.floor(*key).power_w
+                floors_w[key] = self.floor_cache.floor(*key).power_w
             if floors_w[key] > limit.target_w:
-                floor = self.outlook.floor_after(*key, last_end)
+                floor = self.floor_cache.floor_after(*key, last_end)
                 if floor.power_w > limit.target_w:
                     yield Need(limit, floor, floor.parking.needed(limit.target_w))
 
@@ -241,16 +245,16 @@ class Schedule:
         """Whether it is met with every job that could be parked still running."""
         if limit.due - self.lead_s <= self.now and limit.scope in self._pausing:
             return False
-        floor = self.outlook.floor(limit.scope, self.is_near(limit), gentle=True)
+        floor = self.floor_cache.floor(limit.scope, self.is_near(limit), gentle=True)
         return floor.power_w <= limit.target_w
 
     @cached_property
     def _pausing(self) -> set[int]:
-        picture = self.outlook.picture
-        roster = picture.roster
-        paused = roster.parkable & picture.controlled & ~picture.run & ~roster.stopping
-        paused &= picture.phase >= Phase.RUNNING
-        halls = set(picture.inventory.hall[paused].tolist())
+        snapshot = self.floor_cache.snapshot
+        allocations = snapshot.allocations
+        paused = allocations.parkable & snapshot.controlled & ~snapshot.run & ~allocations.stopping
+        paused &= snapshot.phase >= Phase.RUNNING
+        halls = set(snapshot.inventory.hall[paused].tolist())
         return halls | {WHOLE_SITE} if halls else halls
 
 

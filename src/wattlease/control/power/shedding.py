@@ -6,9 +6,9 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
 from wattlease.control.fleet.descent import Descent
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.limits import Levels, quick_s
-from wattlease.control.power.planner import WORTH_AN_ORDER, Market, Plan
+from wattlease.control.power.planner import WORTH_AN_ORDER, Plan, Planner
 
 LEAST_REACH_S = 0.05
 LONGEST_GRACE_S = 0.2
@@ -19,36 +19,36 @@ ROUNDS = 20
 class Shed:
     """Lowerings under consideration. `cap_w` and `run` start as the orders already given."""
 
-    def __init__(self, picture: Picture) -> None:
-        self._picture = picture
-        self.cap_w = picture.cap_w.copy()
-        self.run = picture.run.copy()
+    def __init__(self, snapshot: FleetSnapshot) -> None:
+        self._snapshot = snapshot
+        self.cap_w = snapshot.cap_w.copy()
+        self.run = snapshot.run.copy()
 
     def level_w(self) -> Floats:
-        return self._picture.draws.level_w(self.cap_w, self.run)
+        return self._snapshot.draws.level_w(self.cap_w, self.run)
 
     def settled_w(self, levels: Levels) -> float:
         """Where the scope comes to rest, with silent servers at their worst."""
-        picture, scope = self._picture, levels.limit.scope
-        held_w, _ = picture.held(levels.at, scope)
-        level_w = np.where(picture.silent, held_w, self.level_w())
-        return picture.inventory.total(level_w, scope) + picture.offset_w(scope)
+        snapshot, scope = self._snapshot, levels.limit.scope
+        held_w, _ = snapshot.held(levels.at, scope)
+        level_w = np.where(snapshot.silent, held_w, self.level_w())
+        return snapshot.inventory.total(level_w, scope) + snapshot.offset_w(scope)
 
     def take(self, plan: Plan, jobs: Mask) -> None:
-        gangs = self._picture.gangs
+        gangs = self._snapshot.gangs
         chosen = gangs.servers(jobs)
         np.minimum(self.cap_w, gangs.spread(plan.cap_w), out=self.cap_w, where=chosen)
         self.run &= ~gangs.servers(jobs & plan.paused)
 
     def toward(self, plan: Plan, levels: Levels, needed_w: float, urgent: bool) -> None:
         """Move just enough jobs to the plan, those furthest above it first."""
-        picture, gangs = self._picture, self._picture.gangs
-        planned_w = picture.draws.level_w(gangs.spread(plan.cap_w), ~gangs.servers(plan.paused))
-        saved_w = gangs.sum(np.maximum(self.level_w() - planned_w, 0) * picture.controlled)
-        saved_w *= picture.jobs_within(levels.limit.scope)
-        share = saved_w / (gangs.size * picture.job_want_w)
+        snapshot, gangs = self._snapshot, self._snapshot.gangs
+        planned_w = snapshot.draws.level_w(gangs.spread(plan.cap_w), ~gangs.servers(plan.paused))
+        saved_w = gangs.sum(np.maximum(self.level_w() - planned_w, 0) * snapshot.controlled)
+        saved_w *= snapshot.jobs_within(levels.limit.scope)
+        share = saved_w / (gangs.size * snapshot.job_want_w)
         if not urgent:
-            restless = gangs.tally(picture.controlled & ~picture.rested) > 0
+            restless = gangs.tally(snapshot.controlled & ~snapshot.rested) > 0
             share[restless & (share < WORTH_AN_ORDER)] = 0
         above = np.flatnonzero(share > 0)
         above = above[np.argsort(-share[above], kind="stable")]
@@ -57,44 +57,44 @@ class Shed:
         self.take(plan, jobs)
 
     def caps_can_land(self, levels: Levels) -> bool:
-        site = self._picture.inventory.site
-        return levels.at - self._picture.now >= quick_s(site.timing, site.ratings)
+        site = self._snapshot.inventory.site
+        return levels.at - self._snapshot.now >= quick_s(site.timing, site.ratings)
 
     def excess_w(self, levels: Levels) -> float:
         return self._worst(levels)[0] - levels.ceiling_w
 
-    def bridge(self, market: Market, levels: Levels) -> None:
+    def bridge(self, planner: Planner, levels: Levels) -> None:
         """Get the worst case under the ceiling by the quickest means, the least harmful first."""
-        picture = self._picture
-        inside = picture.inventory.within(levels.limit.scope)
-        pausable = picture.roster.pausable & inside
-        spared = picture.gangs.servers(market.spared)
+        snapshot = self._snapshot
+        inside = snapshot.inventory.within(levels.limit.scope)
+        pausable = snapshot.allocations.pausable & inside
+        spared = snapshot.gangs.servers(planner.spared)
         descent = self._descent(levels)
-        paused_w = descent.paused_w(picture.inventory.idle_w, picture.roster.pause_s)
-        least_w = picture.draws.level_w(picture.least_cap_w, picture.top_run)
-        capped_w = descent.capped_w(picture.top_w, np.maximum(picture.top_w - least_w, 0))
+        paused_w = descent.paused_w(snapshot.inventory.idle_w, snapshot.allocations.pause_s)
+        least_w = snapshot.draws.level_w(snapshot.least_cap_w, snapshot.top_run)
+        capped_w = descent.capped_w(snapshot.top_w, np.maximum(snapshot.top_w - least_w, 0))
         for servers, lowest_w, lower in (
             (pausable & ~spared, paused_w, self._pause),
             (inside, capped_w, self._cap),
             (pausable & spared, paused_w, self._pause),
         ):
-            if self._lower_cheapest(market, levels, servers, lowest_w, lower):
+            if self._lower_cheapest(planner, levels, servers, lowest_w, lower):
                 return
         # The promise outranks a job's wish for full speed.
         self._pause(inside)
 
     def _lower_cheapest(
         self,
-        market: Market,
+        planner: Planner,
         levels: Levels,
         servers: Mask,
         lowest_w: Floats,
         lower: Callable[[Mask], None],
     ) -> bool:
         """Lower the jobs that are worth least a watt. True if that was enough."""
-        picture, gangs = self._picture, self._picture.gangs
+        snapshot, gangs = self._snapshot, self._snapshot.gangs
         last_w, eagerness = NEVER, 1.0
-        untried = servers & picture.controlled
+        untried = servers & snapshot.controlled
         for _ in range(ROUNDS):
             worst_w, reached_w = self._worst(levels)
             if (excess_w := worst_w - levels.ceiling_w) <= 0:
@@ -106,7 +106,7 @@ class Shed:
             useful = np.flatnonzero(saved_w > 1e-3)
             if not len(useful):
                 break
-            useful = useful[np.argsort((market.value[useful] / saved_w[useful]), kind="stable")]
+            useful = useful[np.argsort((planner.value[useful] / saved_w[useful]), kind="stable")]
             needed_w = (excess_w + levels.band_w) * eagerness
             jobs = np.zeros(gangs.count, bool)
             jobs[useful[: enough(saved_w[useful], needed_w)]] = True
@@ -115,32 +115,34 @@ class Shed:
         return False
 
     def _pause(self, servers: Mask) -> None:
-        self.run &= ~(servers & self._picture.roster.pausable)
-        np.copyto(self.cap_w, self._picture.inventory.min_cap_w, where=servers)
+        self.run &= ~(servers & self._snapshot.allocations.pausable)
+        np.copyto(self.cap_w, self._snapshot.inventory.min_cap_w, where=servers)
 
     def _cap(self, servers: Mask) -> None:
-        np.minimum(self.cap_w, self._picture.least_cap_w, out=self.cap_w, where=servers)
+        np.minimum(self.cap_w, self._snapshot.least_cap_w, out=self.cap_w, where=servers)
 
     def _descent(self, levels: Levels) -> Descent:
-        picture, site = self._picture, self._picture.inventory.site
+        snapshot, site = self._snapshot, self._snapshot.inventory.site
         pause_s = min(site.ratings.pause_settle_s, LONGEST_GRACE_S)
-        left_s = max(levels.at - picture.now, LEAST_REACH_S + pause_s)
-        return Descent(site, picture.draws, left_s, min(site.timing.reach_s, left_s - pause_s))
+        left_s = max(levels.at - snapshot.now, LEAST_REACH_S + pause_s)
+        return Descent(site, snapshot.draws, left_s, min(site.timing.reach_s, left_s - pause_s))
 
     def _worst(self, levels: Levels) -> tuple[float, Floats]:
         """The scope's worst case, and each server's level if its order arrives."""
-        picture, scope, descent = self._picture, levels.limit.scope, self._descent(levels)
-        inventory = picture.inventory
-        held_w, margin_w = picture.held(picture.now + descent.left_s, scope)
-        ordered = picture.responsive & inventory.within(scope)
-        drop_w = np.maximum(picture.top_w - picture.draws.level_w(self.cap_w, picture.top_run), 0)
-        drop_w *= ordered & (held_w >= picture.top_w)
+        snapshot, scope, descent = self._snapshot, levels.limit.scope, self._descent(levels)
+        inventory = snapshot.inventory
+        held_w, margin_w = snapshot.held(snapshot.now + descent.left_s, scope)
+        ordered = snapshot.responsive & inventory.within(scope)
+        drop_w = np.maximum(
+            snapshot.top_w - snapshot.draws.level_w(self.cap_w, snapshot.top_run), 0
+        )
+        drop_w *= ordered & (held_w >= snapshot.top_w)
         capped_w = descent.capped_w(held_w, drop_w)
-        paused_w = descent.paused_w(inventory.idle_w, picture.roster.pause_s)
-        paused = ordered & ~self.run & ~picture.draws.blind & (paused_w < capped_w)
+        paused_w = descent.paused_w(inventory.idle_w, snapshot.allocations.pause_s)
+        paused = ordered & ~self.run & ~snapshot.draws.blind & (paused_w < capped_w)
         reached_w = np.where(paused, paused_w, capped_w)
-        lost_w = (descent.cut_w(held_w, picture.leaseless_w) - reached_w) * ordered
-        may_fall_silent = inventory.silent_budget - int(picture.silent.sum())
+        lost_w = (descent.cut_w(held_w, snapshot.leaseless_w) - reached_w) * ordered
+        may_fall_silent = inventory.silent_budget - int(snapshot.silent.sum())
         margin_w = float(np.hypot(margin_w, descent.margin_w(drop_w * ~paused, drop_w[:0])))
         total_w = inventory.total(reached_w, scope) + largest_sum(lost_w, may_fall_silent)
-        return total_w + margin_w + picture.offset_w(scope), reached_w
+        return total_w + margin_w + snapshot.offset_w(scope), reached_w

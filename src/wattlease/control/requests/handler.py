@@ -17,7 +17,7 @@ from wattlease.control.requests.privacy import visible
 from wattlease.control.requests.status import Reports
 from wattlease.control.requests.traces import Traces
 from wattlease.ledger import entries
-from wattlease.ledger.records import Event
+from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.api import Caller, Problem, ProblemError
 from wattlease.model.timing import LeaseTime
@@ -28,14 +28,14 @@ STATUS_FRESH_S = 0.1
 encode = msgspec.json.Encoder().encode
 
 
-class Desk:
+class RequestHandler:
     def __init__(self, leader: Leader, node: Node, name: str) -> None:
         self._leader = leader
         self._office = leader.office
         self._node = node
         self._name = name
         self._reports = Reports(leader)
-        self._traces = Traces(leader.office, leader.watch)
+        self._traces = Traces(leader.office, leader.power_recorder)
         self._status = -1, 0.0, b""
 
     def handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
@@ -157,7 +157,7 @@ class Desk:
             self._status = self._leader.news, now, encode(status)
         return self._status[2]
 
-    def _event(self, name: str) -> Event:
+    def _event(self, name: str) -> EventRecord:
         if (event := self._office.ledger.state.events.get(name)) is None:
             if name in self._office.commitments:
                 raise ProblemError("unavailable", f"event {name!r} is being decided")

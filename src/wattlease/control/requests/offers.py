@@ -3,13 +3,13 @@
 import numpy as np
 
 from wattlease.control.arrays import NEVER
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.leader import Leader
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.limits import Limit, binding, levels
-from wattlease.control.power.planner import Market
+from wattlease.control.power.planner import Planner
 from wattlease.control.power.schedule import Need
-from wattlease.ledger.records import Event
+from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
@@ -34,41 +34,45 @@ class Offers:
         return offer
 
     def preview(self, request: api.EventRequest, now: LeaseTime) -> views.Preview:
-        events, picture = self._leader.events, self._leader.recent(now)
-        event, limit = events.judge(request, "", picture)
+        events, snapshot = self._leader.events, self._leader.recent(now)
+        event, limit = events.judge(request, "", snapshot)
         feasible_w, reason = event.feasible_w or 0.0, event.reason or ""
         accepted = event.target_w is not None
         if accepted:
-            feasible_w, reason = events.offer(event, limit, picture)
+            feasible_w, reason = events.offer(event, limit, snapshot)
         megawatts = event.baseline_w / 1e6, limit.target_w / 1e6, feasible_w / 1e6
         view = views.Preview(accepted, *megawatts, reason, 0, 0, 0, 0, 0.0)
         if accepted:
-            need = events.admission(event, limit, self._office.schedule(picture)).need()
-            self._cost(view, limit, need, picture)
+            need = events.admission(event, limit, self._office.schedule(snapshot)).need()
+            self._cost(view, limit, need, snapshot)
         return view
 
-    def _offer(self, hall: str | None, picture: Picture) -> views.Offer:
+    def _offer(self, hall: str | None, snapshot: FleetSnapshot) -> views.Offer:
         office = self._office
-        baseline_w = office.baseline_w(picture, office.inventory.scope(hall))
+        baseline_w = office.baseline_w(snapshot, office.inventory.scope(hall))
         offer = views.Offer(hall, baseline_w / 1e6, [])
-        schedule, start = office.offering(picture), office.clock.calendar(picture.now)
+        schedule, start = office.offering(snapshot), office.clock.calendar(snapshot.now)
         for deadline_s in views.OFFER_DEADLINES_S:
             request = api.EventRequest("", deadline_s, offer.hold_s, baseline_w / 1e6, hall=hall)
-            [limit] = office.commitments.parts(Event(request, start, baseline_w, "", target_w=0.0))
+            [limit] = office.commitments.parts(
+                EventRecord(request, start, baseline_w, "", target_w=0.0)
+            )
             firm_w, limited_by = Admission(schedule, limit).offer()
             offer.firm.append(views.Firm(deadline_s, firm_w / 1e6, limited_by))
         return offer
 
-    def _cost(self, view: views.Preview, limit: Limit, need: Need | None, picture: Picture) -> None:
+    def _cost(
+        self, view: views.Preview, limit: Limit, need: Need | None, snapshot: FleetSnapshot
+    ) -> None:
         office = self._office
         others = [x for x in office.commitments.limits if x.due < limit.end and limit.due < x.end]
-        wanted = [levels(each, picture) for each in (limit, *binding(others, NEVER))]
-        moved, parked, freed_w = self._leader.evacuation.foresee(wanted[0], picture, need)
+        wanted = [levels(each, snapshot) for each in (limit, *binding(others, NEVER))]
+        moved, parked, freed_w = self._leader.evacuation.foresee(wanted[0], snapshot, need)
         wanted[0].aim_w += freed_w
-        market = Market(picture, wanted[0].at, gone=moved | parked)
-        plan = market.solve(*office.governor.aims_w(wanted))
+        planner = Planner(snapshot, wanted[0].at, gone=moved | parked)
+        plan = planner.solve(*office.governor.aims_w(wanted))
         speed = np.where(moved, 1.0, np.where(parked, 0.0, plan.speed))
         view.jobs_moved, view.jobs_parked = int(moved.sum()), int(parked.sum())
         view.jobs_paused = int(((speed == 0) & ~parked).sum())
         view.jobs_capped = int(((speed > 0) & (speed < 1)).sum())
-        view.work_lost = float((market.value * (1 - speed)).sum() / max(market.value.sum(), 1e-9))
+        view.work_lost = float((planner.value * (1 - speed)).sum() / max(planner.value.sum(), 1e-9))

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from wattlease import raft
 from wattlease.control import wire
 from wattlease.control.arrays import LONG_AGO, NEVER
-from wattlease.control.clock import Clock
+from wattlease.control.clock import CalendarClock
 from wattlease.control.forwarding import Answers
 from wattlease.control.office import Reply
 from wattlease.control.requests.backlog import ANSWER_BYTES_PER_S, Backlog, Ticket
@@ -30,7 +30,7 @@ MAX_WAITING = 2500
 Handle = Callable[[Request, Caller, Reply, LeaseTime], None]
 
 
-class Route(NamedTuple):
+class LeaderTerm(NamedTuple):
     leader: str
     term: int
 
@@ -43,7 +43,7 @@ class _Waiting:
     arrived_at: LeaseTime
     forwarded: bool
     """It came from another controller, and goes no further."""
-    sent_to: Route | None = None
+    sent_to: LeaderTerm | None = None
     sent_at: LeaseTime = LONG_AGO
     queued_at: LeaseTime = NEVER
     pieces: dict[int, dict[int, bytes]] = field(default_factory=dict)
@@ -58,9 +58,9 @@ class _Waiting:
         return self.handling.lane, self.caller.name
 
 
-class Requests:
+class RequestRouter:
     def __init__(
-        self, node: raft.Node, clock: Clock, send: Callable[[str, object], None], boot: int
+        self, node: raft.Node, clock: CalendarClock, send: Callable[[str, object], None], boot: int
     ) -> None:
         self._node, self._clock, self._send = node, clock, send
         self._boot = self._number = boot
@@ -69,7 +69,7 @@ class Requests:
         self._answers = Answers(boot, send)
         self._sweep_at = LONG_AGO
         self.backlog = Backlog()
-        self.route: Route | None = None
+        self.route: LeaderTerm | None = None
         """Where requests go, if a leader is serving."""
 
     @property
@@ -86,16 +86,16 @@ class Requests:
 
     def receive(self, peer: str, message: wire.Forwarding, now: LeaseTime) -> None:
         match message:
-            case wire.Ask() if self._answers.is_new(peer, message):
+            case wire.ForwardedRequest() if self._answers.is_new(peer, message):
                 caller = Caller(message.actor, message.role)
                 reply = partial(self._answers.give, peer, message)
                 self._admit(_Waiting(message.request, caller, reply, now, forwarded=True), now)
-            case wire.Answer():
+            case wire.ForwardedAnswer():
                 self._finish(message.number, message.problem or message.body)
-            case wire.Piece() if message.number in self._waiting:
+            case wire.AnswerChunk() if message.number in self._waiting:
                 self._assemble(message, now)
 
-    def follow(self, route: Route | None, now: LeaseTime) -> None:
+    def follow(self, route: LeaderTerm | None, now: LeaseTime) -> None:
         self.route = route
         self.backlog.clear()
         self._sweep(now)
@@ -133,7 +133,7 @@ class Requests:
             return
         if route.leader != self._node.name:
             (actor, role), oldest = waiting.caller, next(iter(self._waiting))
-            ask = wire.Ask(number, actor, waiting.request, role, self._boot, oldest)
+            ask = wire.ForwardedRequest(number, actor, waiting.request, role, self._boot, oldest)
             self._send(route.leader, ask)
         elif waiting.sent_to != route:
             self._node.read(number, now)
@@ -160,7 +160,7 @@ class Requests:
         start = self._clock.lease_time(event.start) if event.start else waiting.arrived_at
         return start + event.deadline_s
 
-    def _assemble(self, piece: wire.Piece, now: LeaseTime) -> None:
+    def _assemble(self, piece: wire.AnswerChunk, now: LeaseTime) -> None:
         waiting = self._waiting[piece.number]
         waiting.sent_at = now
         pieces = waiting.pieces.setdefault(piece.boot, {})

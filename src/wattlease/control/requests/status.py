@@ -6,7 +6,7 @@ from msgspec.structs import astuple
 
 from wattlease.control.arrays import NEVER
 from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import Picture
+from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.views import ServerViews
 from wattlease.control.leader import Leader
 from wattlease.control.power.event_views import event_view
@@ -35,9 +35,9 @@ class Reports:
         self._holding = False
 
     def servers(self, now: LeaseTime) -> ServerViews:
-        picture = self._leader.recent(now)
-        if self._servers is None or self._servers.picture is not picture:
-            self._servers = ServerViews(self._office, picture)
+        snapshot = self._leader.recent(now)
+        if self._servers is None or self._servers.snapshot is not snapshot:
+            self._servers = ServerViews(self._office, snapshot)
         return self._servers
 
     def offer(self, hall: str | None, now: LeaseTime) -> views.Offer:
@@ -50,28 +50,28 @@ class Reports:
         office, leader = self._office, self._leader
         inventory, governor, ledger = office.inventory, office.governor, office.ledger
         servers = self.servers(now)
-        picture, site = servers.picture, inventory.site
-        hall_w = inventory.by_hall(picture.estimate_w).tolist()
+        snapshot, site = servers.snapshot, inventory.site
+        hall_w = inventory.by_hall(snapshot.estimate_w).tolist()
         counts = servers.counts(inventory.hall, inventory.halls)
-        single, lost = office.keeper.counts()
+        single, lost = office.copy_manager.counts()
         live = nsmallest(LISTED_EVENTS, ledger.open_events.values(), key=lambda event: event.start)
-        risks, holding = self._forecast(picture)
+        risks, holding = self._forecast(snapshot)
         calm_at = governor.raised_at + site.ratings.cap_settle_s + site.timing.raise_s
         return views.Status(
             site=site.name,
             at=office.clock.calendar(now),
             leader=next(each.name for each in controllers if each.role == "leader"),
             term=leader.term,
-            power_mw=(sum(hall_w) + picture.overhead_w) / 1e6,
-            estimated_mw=float(picture.estimate_w[picture.silent | picture.draws.blind].sum())
+            power_mw=(sum(hall_w) + snapshot.overhead_w) / 1e6,
+            estimated_mw=float(snapshot.estimate_w[snapshot.silent | snapshot.draws.blind].sum())
             / 1e6,
-            baseline_mw=office.baseline_w(picture, WHOLE_SITE) / 1e6,
+            baseline_mw=office.baseline_w(snapshot, WHOLE_SITE) / 1e6,
             target_mw=self._target_mw(WHOLE_SITE, now),
             steady=leader.settled and not governor.waiting and now > calm_at,
             at_risk=bool(risks),
             holding_starts=holding,
             doing=governor.doing,
-            work_share=leader.watch.work_share,
+            work_share=leader.power_recorder.work_share,
             servers=views.ServerCounts(*map(sum, zip(*map(astuple, counts), strict=True))),
             lapses=int(office.fleet.readings["lapses"].sum()),
             halls=[
@@ -80,21 +80,21 @@ class Reports:
             ],
             jobs={state: count for state, count in ledger.job_counts.items() if count},
             stranded_jobs=sum(
-                bool(leader.jobs.stranded_on(x)) for x in office.roster.departing.values()
+                bool(leader.jobs.stranded_on(x)) for x in office.allocations.departing.values()
             ),
             single_copies=single,
             lost_copies=lost,
             controllers=controllers,
             relays=[views.PeerView(x.name, office.grants.up(x, now)) for x in office.grants.links],
-            stores=[views.PeerView(*pair) for pair in office.keeper.up(now).items()],
+            stores=[views.PeerView(*pair) for pair in office.copy_manager.up(now).items()],
             accepted_ids=ledger.accepted_ids(RECENT_IDS),
             events=[
                 event_view(x, office, now) for x in (*live, *ledger.newest_closed(RECENT_EVENTS))
             ],
             risks=risks,
-            unregistered_servers=int(office.roster.unregistered.sum()),
-            scheduler_silent=picture.scheduler_silent,
-            site_meter_fault=picture.meter_fault,
+            unregistered_servers=int(office.allocations.unregistered.sum()),
+            scheduler_silent=snapshot.scheduler_silent,
+            site_meter_fault=snapshot.meter_fault,
         )
 
     def _target_mw(self, scope: int, now: LeaseTime) -> float | None:
@@ -103,18 +103,18 @@ class Reports:
             (x.target_w / 1e6 for x in limits if x.scope == scope and x.due <= now), default=None
         )
 
-    def _forecast(self, picture: Picture) -> tuple[list[views.Risk], bool]:
+    def _forecast(self, snapshot: FleetSnapshot) -> tuple[list[views.Risk], bool]:
         """The commitments that the schedule cannot vouch for, and whether any start needs leave."""
         office, version = self._office, self._office.commitments.version
-        if picture.now - self._forecast_at > FRESH_S or version != self._forecast_version:
-            self._forecast_at, self._forecast_version = picture.now, version
-            slots = office.schedule(picture).slots
+        if snapshot.now - self._forecast_at > FRESH_S or version != self._forecast_version:
+            self._forecast_at, self._forecast_version = snapshot.now, version
+            slots = office.schedule(snapshot).slots
             self._risks = [
                 self._risk(slot.need.limit, _why_unsure(slot))
                 for slot in slots
-                if not slot.holds and slot.need.limit.due - office.lead_s > picture.now
+                if not slot.holds and slot.need.limit.due - office.lead_s > snapshot.now
             ][:LISTED_EVENTS]
-            self._holding = bool(self._leader.scheduler.spans(picture))
+            self._holding = bool(self._leader.scheduler.spans(snapshot))
         over = [
             self._risk(limit, "power may be over its target now")
             for name in sorted(office.governor.over)

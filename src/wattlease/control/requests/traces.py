@@ -2,19 +2,19 @@
 
 from datetime import UTC, datetime, timedelta
 
-from wattlease.control.metering.power_recorder import Watch
+from wattlease.control.metering.power_recorder import PowerRecorder
 from wattlease.control.office import Office
 from wattlease.control.power.event_views import event_view
 from wattlease.ledger.figures import figures_of
-from wattlease.ledger.records import Event, Point
+from wattlease.ledger.records import EventRecord, Point
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
 
 class Traces:
-    def __init__(self, office: Office, watch: Watch) -> None:
+    def __init__(self, office: Office, power_recorder: PowerRecorder) -> None:
         self._office = office
-        self._watch = watch
+        self._power_recorder = power_recorder
 
     def power(self, request: api.GetPower) -> list[views.Sample]:
         scope = self._office.inventory.scope(request.hall)
@@ -28,8 +28,8 @@ class Traces:
             for second in self._office.history.recent(request.seconds)
         ]
 
-    def trace(self, event: Event, now: LeaseTime) -> views.Trace:
-        office, recorder = self._office, self._watch.recorder
+    def trace(self, event: EventRecord, now: LeaseTime) -> views.Trace:
+        office, recorder = self._office, self._power_recorder.recorder
         view, points = event_view(event, office, now), event.points
         if not event.closed:
             points = [*points, *recorder.points(event)]
@@ -51,7 +51,7 @@ class Traces:
             departures=event.departures,
         )
 
-    def _costs(self, event: Event) -> list[views.JobCost]:
+    def _costs(self, event: EventRecord) -> list[views.JobCost]:
         return [
             views.JobCost(job.id, job.spec.servers, job.spec.weight, lost_s)
             for number, lost_s in event.lost_s.items()
@@ -59,7 +59,7 @@ class Traces:
         ]
 
 
-def _sample(event: Event, point: Point) -> views.Sample:
+def _sample(event: EventRecord, point: Point) -> views.Sample:
     return views.Sample(
         event.origin + timedelta(seconds=point.offset_s),
         point.power_w / 1e6,

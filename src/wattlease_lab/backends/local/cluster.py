@@ -22,7 +22,7 @@ from wattlease_lab.backends.local.blueprint import (
     default_agents_per_process,
     on_loopback,
 )
-from wattlease_lab.backends.local.disks import Disks
+from wattlease_lab.backends.local.disks import LocalDisks
 from wattlease_lab.backends.local.launch_orders import Exited
 from wattlease_lab.backends.local.nodes import Nodes
 from wattlease_lab.backends.local.panel import Panel, shared_memory
@@ -57,7 +57,7 @@ class LocalCluster:
         self.reading: plant_orders.Reading | None = None
         self.exits: list[ProcessExit] = []
         self._options = options
-        self._disks = Disks(self.site, self.folders)
+        self._disks = LocalDisks(self.site, self.folders)
         self._failure: ClusterError | None = None
         self._chores: set[asyncio.Task[None]] = set()
 

@@ -18,7 +18,7 @@ from wattlease_lab.plant.files import FILE_NAME
 from wattlease_lab.scenario.genesis import Genesis
 
 
-class Disks:
+class LocalDisks:
     def __init__(self, site: Site, folders: Folders) -> None:
         self._site, self._folders = site, folders
         self._stores = {store.name: folders.disk(store.name) for store in site.stores}

@@ -5,7 +5,7 @@ from msgspec import Struct
 from wattlease_lab.backends.local.blueprint import Unit
 
 
-class Start(Struct, tag=True):
+class StartUnits(Struct, tag=True):
     """Answered by the process ids."""
 
     units: list[Unit]

@@ -18,7 +18,7 @@ from typing import NoReturn
 
 from wattlease.persistence.logdisk import LogDiskError
 from wattlease_lab.backends.local.blueprint import Blueprint, Folders, Unit
-from wattlease_lab.backends.local.launch_orders import Exited, Signal, Start
+from wattlease_lab.backends.local.launch_orders import Exited, Signal, StartUnits
 from wattlease_lab.backends.local.real_jobs import stop_real_jobs
 from wattlease_lab.backends.local.roles import Roles
 from wattlease_lab.driver.pipe import Parent
@@ -39,8 +39,8 @@ class Launcher:
         # The collector would otherwise write to, and so copy, every shared page in every child.
         gc.freeze()
         while True:
-            match self._parent.receive(Start | Signal, _REAP_S):
-                case Start(units):
+            match self._parent.receive(StartUnits | Signal, _REAP_S):
+                case StartUnits(units):
                     self._parent.reply([self._start(unit) for unit in units])
                 case Signal(units, number):
                     self._signal(units, number)

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from wattlease_lab.backends.local.blueprint import Blueprint, Role, Unit
-from wattlease_lab.backends.local.launch_orders import Signal, Start
+from wattlease_lab.backends.local.launch_orders import Signal, StartUnits
 from wattlease_lab.backends.local.panel import Panel
 from wattlease_lab.backends.local.plant_orders import Conditions
 from wattlease_lab.driver.pipe import Helper
@@ -35,7 +35,9 @@ class Nodes:
         self.pids: dict[Unit, int] = {}
 
     async def start(self, units: list[Unit]) -> None:
-        self.pids.update(zip(units, await self._launcher.ask(Start(units), list[int]), strict=True))
+        self.pids.update(
+            zip(units, await self._launcher.ask(StartUnits(units), list[int]), strict=True)
+        )
 
     def close(self) -> None:
         """No longer follow the plant."""

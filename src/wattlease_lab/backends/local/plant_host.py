@@ -16,10 +16,10 @@ from wattlease_lab.backends.local import plant_orders as orders
 from wattlease_lab.backends.local.panel import shared_memory
 from wattlease_lab.driver.pipe import Parent
 from wattlease_lab.driver.shard_survey import holders
-from wattlease_lab.faults.leaseless import LeaseWatch
+from wattlease_lab.faults.leaseless import LeaseMonitor
 from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.plant import Plant
-from wattlease_lab.plant.record import Sample
+from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.scenario.genesis import Genesis
 
 STEP_S = 0.025
@@ -35,7 +35,7 @@ class _Recorder:
         self._encoder = msgspec.json.Encoder()
         print(header, file=self._meter)
 
-    def sample(self, sample: Sample) -> None:
+    def sample(self, sample: MeterSample) -> None:
         print(sample.row(), file=self._meter)
 
     def lines(self, lines: list[object]) -> None:
@@ -52,9 +52,9 @@ class PlantHost:
         self.board_path = shared_memory("board")[1]
         self._zero = clock.now()
         self._plant = self._make_plant(genesis, build)
-        self._parent, self._watch = parent, LeaseWatch(genesis.site)
+        self._parent, self._watch = parent, LeaseMonitor(genesis.site)
         self._conditions = orders.Conditions([], set(), set(), [])
-        self._recent: deque[Sample] = deque(maxlen=round(_LONGEST_LEAD_S / STEP_S))
+        self._recent: deque[MeterSample] = deque(maxlen=round(_LONGEST_LEAD_S / STEP_S))
         self._recorder: _Recorder | None = None
         self._step_at = self._watch_at = self._zero
 
@@ -88,7 +88,7 @@ class PlantHost:
             self._recorder.sample(sample)
             self._recorder.lines(lines)
 
-    def _look(self, sample: Sample) -> list[object]:
+    def _look(self, sample: MeterSample) -> list[object]:
         share = sample.work_rate / sample.work_full if sample.work_full else 1.0
         self._parent.notify(orders.Reading(sample.t_s, sample.site_w, share))
         plant = self._plant

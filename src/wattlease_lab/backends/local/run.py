@@ -13,10 +13,10 @@ from wattlease_lab.backends.local.cluster import LocalCluster, Options, open_clu
 from wattlease_lab.backends.local.usage import Usage, UsageMeter
 from wattlease_lab.checks import Verdict, judge
 from wattlease_lab.checks.baseline import BASELINE_S
-from wattlease_lab.checks.figures import Figures
+from wattlease_lab.checks.figures import DrillFigures
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.driver import reports
-from wattlease_lab.driver.history import Witness
+from wattlease_lab.driver.history import HistoryRecorder
 from wattlease_lab.driver.readers import Readers
 from wattlease_lab.driver.script import Script, terms_of
 from wattlease_lab.scenario.genesis import Genesis
@@ -28,8 +28,8 @@ SETTLE_S = 1.0
 """Steady for this long before time 0, so that the meters' lag has passed too."""
 LOOK_S = 0.25
 
-Watcher = Callable[[LocalCluster, Readers, Witness | None], None]
-"""Called a few times a second. There is no witness before time 0."""
+Watcher = Callable[[LocalCluster, Readers, HistoryRecorder | None], None]
+"""Called a few times a second. There is no recorder before time 0."""
 
 
 class Result(Struct):
@@ -43,7 +43,7 @@ class Result(Struct):
     passed: bool
     promises: dict[int, Verdict]
     findings: list[Finding]
-    figures: Figures | None
+    figures: DrillFigures | None
     usage: Usage | None
     elections: int
     """How many times the status reads showed a new term."""
@@ -65,21 +65,21 @@ class _Drill:
         async with asyncio.TaskGroup() as group:
             looking = group.create_task(self._look(watcher))
             warm_up_s = await self._warm_up()
-            witness = self._readers.witness = Witness(cluster.zero)
-            script = Script(cluster.genesis, cluster, self._readers, witness)
+            recorder = self._readers.recorder = HistoryRecorder(cluster.zero)
+            script = Script(cluster.genesis, cluster, self._readers, recorder)
             await script.play(cluster.profile("grid"), cluster.profile("operator"))
             looking.cancel()
         traces = await reports.fetch_traces(cluster.profile("read"))
-        lines = [*witness.lines, *cluster.exits]
+        lines = [*recorder.lines, *cluster.exits]
         lost, single = await cluster.end_record()
         history = record.merge(record.read_history(self._plant_history), lines)
-        history.append(record.CopiesAudit(witness.now_s(), lost, single))
+        history.append(record.CopiesAudit(recorder.now_s(), lost, single))
         record.write_history(history, self._out)
         self._plant_history.unlink()
         # From the files, so that what is judged is what anyone else can check.
         written = record.read_record(self._out)
         reports.write_reports(
-            written, terms_of(self._scenario), witness.calendar(0), traces, self._out
+            written, terms_of(self._scenario), recorder.calendar(0), traces, self._out
         )
         return self._judge(written, warm_up_s)
 
@@ -104,15 +104,15 @@ class _Drill:
         while True:
             cluster.check_helpers()
             if watcher is not None:
-                watcher(cluster, readers, readers.witness)
-            if readers.witness and readers.status and cluster.now_s() >= sample_at_s:
+                watcher(cluster, readers, readers.recorder)
+            if readers.recorder and readers.status and cluster.now_s() >= sample_at_s:
                 sample_at_s = cluster.now_s() + 1
                 self._lapses.append(readers.status.lapses)
                 pids = dict(cluster.nodes.pids)
                 await asyncio.to_thread(self._meter.sample, cluster.now_s(), pids, readers.leader)
             await asyncio.sleep(LOOK_S)
 
-    def _judge(self, written: record.Record, warm_up_s: float) -> Result:
+    def _judge(self, written: record.DrillRecord, warm_up_s: float) -> Result:
         scenario = self._scenario
         judgement = judge(written, terms_of(scenario))
         return Result(

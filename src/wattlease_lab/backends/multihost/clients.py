@@ -8,7 +8,7 @@ from random import Random
 
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease_lab.backends.local.run import SETTLE_S
-from wattlease_lab.backends.multihost.machine_log import CLIENTS, Closed, Diary, Summary
+from wattlease_lab.backends.multihost.machine_log import CLIENTS, Closed, MachineLog, Summary
 from wattlease_lab.backends.multihost.prepared import TAIL_S, Prepared, zero_of
 from wattlease_lab.backends.multihost.status_poller import compare_clocks
 from wattlease_lab.driver.clients import GridPartner, submit_jobs
@@ -43,39 +43,39 @@ async def run_clients(
         Genesis(prepared.plan.scenario),
         prepared.credentials.cluster_key().cluster_id,
     )
-    diary = Diary(zero_of(start), out, CLIENTS, cluster_id, start)
+    machine_log = MachineLog(zero_of(start), out, CLIENTS, cluster_id, start)
     async with (
         Readers(prepared.site, prepared.profile("read")) as readers,
         AsyncClient(prepared.profile("grid"), timeout_s=inf) as grid,
         AsyncClient(prepared.profile("operator"), timeout_s=inf) as user,
         AsyncClient(prepared.profile("operator")) as operator,
     ):
-        await _warm_up(readers, diary, prepared.plan.lead_s)
-        readers.witness, lapses = diary, _lapses(readers)
-        partner, mover = GridPartner(grid, diary, lambda _: None), _Mover(genesis, operator)
+        await _warm_up(readers, machine_log, prepared.plan.lead_s)
+        readers.recorder, lapses = machine_log, _lapses(readers)
+        partner, mover = GridPartner(grid, machine_log, lambda _: None), _Mover(genesis, operator)
         async with asyncio.TaskGroup() as group:
-            work = [grid.warm(), submit_jobs(user, diary, genesis.arrivals)]
-            work += [compare_clocks(prepared.profile("read"), diary)]
+            work = [grid.warm(), submit_jobs(user, machine_log, genesis.arrivals)]
+            work += [compare_clocks(prepared.profile("read"), machine_log)]
             work += [partner.play(event) for event in genesis.scenario.events]
             work += [mover.play(move_every_s)] if move_every_s else []
             tasks = [group.create_task(each) for each in work]
-            await diary.until(genesis.scenario.duration_s + TAIL_S / 2)
+            await machine_log.until(genesis.scenario.duration_s + TAIL_S / 2)
             for task in tasks:
                 task.cancel()
         elections, lapses = max(len(readers.terms) - 1, 0), _lapses(readers) - lapses
-    diary.write(Summary(diary.now_s(), elections, lapses, mover.asked, mover.refused))
-    diary.write(Closed(diary.now_s()))
+    machine_log.write(Summary(machine_log.now_s(), elections, lapses, mover.asked, mover.refused))
+    machine_log.write(Closed(machine_log.now_s()))
 
 
-async def _warm_up(readers: Readers, diary: Diary, lead_s: float) -> None:
+async def _warm_up(readers: Readers, machine_log: MachineLog, lead_s: float) -> None:
     def check() -> None:
-        if diary.now_s() > 0:
+        if machine_log.now_s() > 0:
             why = readers.last_error if readers.status is None else readers.status.servers
             raise ClusterError(f"the site was not steady by the start: {why}")
 
     await readers.until_steady(lead_s + SETTLE_S, check)
     gc.freeze()
-    await diary.until(0)
+    await machine_log.until(0)
 
 
 def _lapses(readers: Readers) -> int:

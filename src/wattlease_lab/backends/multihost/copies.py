@@ -35,7 +35,7 @@ def _deferred(ack: CheckpointAck) -> Checkpoint:
     return job, number, ranks
 
 
-class DiskWatch:
+class DiskMonitor:
     """A copy counts once its bytes have matched their digest."""
 
     def __init__(self, folder: Path) -> None:

@@ -10,16 +10,16 @@ from msgspec.structs import replace
 
 from wattlease_lab import record
 from wattlease_lab.backends.local.plant_orders import ReadDraws
-from wattlease_lab.backends.multihost.host import Host
-from wattlease_lab.backends.multihost.machine_log import Diary, Injected
-from wattlease_lab.backends.multihost.status_poller import Lookout
+from wattlease_lab.backends.multihost.host import MachineHost
+from wattlease_lab.backends.multihost.machine_log import Injected, MachineLog
+from wattlease_lab.backends.multihost.status_poller import StatusPoller
 from wattlease_lab.faults import victims
-from wattlease_lab.scenario.schema import Fault
+from wattlease_lab.scenario.schema import ScenarioFault
 
 
 class Share:
-    def __init__(self, host: Host, lookout: Lookout, diary: Diary) -> None:
-        self._host, self._lookout, self._diary = host, lookout, diary
+    def __init__(self, host: MachineHost, poller: StatusPoller, machine_log: MachineLog) -> None:
+        self._host, self._poller, self._machine_log = host, poller, machine_log
         self._own = set(host.machine.nodes(host.site))
         self._losses: list[float] = []
 
@@ -33,38 +33,38 @@ class Share:
             await asyncio.to_thread(host.disks.keep, name)
             await host.nodes.release("pause", [name])
 
-    async def inject(self, number: int, fault: Fault) -> None:
+    async def inject(self, number: int, fault: ScenarioFault) -> None:
         """Victims are chosen when the fault, or its event, is due.
 
         Chosen any later, a leader that another machine has just killed would have a successor.
         """
-        scenario, diary = self._host.plan.scenario, self._diary
+        scenario, machine_log = self._host.plan.scenario, self._machine_log
         event = next((event for event in scenario.events if event.id == fault.on_accept), None)
         due_s = event.at_s if event else fault.at_s or 0.0
-        if diary.now_s() > max(due_s, 0.0):
+        if machine_log.now_s() > max(due_s, 0.0):
             return
-        await diary.until(due_s)
+        await machine_log.until(due_s)
         names = await self._victims(fault, Random(f"{scenario.seed} fault {number}"))
         if not names and fault.kind != "loss":
             return
         if event:
-            await self._lookout.until_accepted(event)
-        began_s = diary.now_s()
+            await self._poller.until_accepted(event)
+        began_s = machine_log.now_s()
         await self._begin(fault, names)
-        diary.write(Injected(began_s, number))
+        machine_log.write(Injected(began_s, number))
         if fault.for_s is not None:
-            await diary.until(began_s + fault.for_s)
+            await machine_log.until(began_s + fault.for_s)
             await self._end(fault, names)
 
-    async def _victims(self, fault: Fault, rng: Random) -> list[str]:
+    async def _victims(self, fault: ScenarioFault, rng: Random) -> list[str]:
         if fault.pick == "hottest":
             return await self._hottest(fault, rng)
         by_role = fault.target in ("leader", "follower")
-        leader = await self._lookout.leader() if by_role else None
+        leader = await self._poller.leader() if by_role else None
         names = victims.choose(fault, self._host.site, rng, leader=leader)
         return [name for name in names if name in self._own]
 
-    async def _hottest(self, fault: Fault, rng: Random) -> list[str]:
+    async def _hottest(self, fault: ScenarioFault, rng: Random) -> list[str]:
         """No machine knows another's draws, so each takes its part of the count."""
         site, own = self._host.site, self._host.servers
         total = fault.how_many(len(site.servers))
@@ -74,18 +74,22 @@ class Share:
         draws_w = await self._host.plant.ask(ReadDraws(), list[float])
         return victims.choose(replace(fault, count=count, share=None), site, rng, draws_w=draws_w)
 
-    async def _begin(self, fault: Fault, names: list[str]) -> None:
-        diary = self._diary
-        diary.write(record.Fault(diary.now_s(), fault.kind, fault.target, names, "begin"))
+    async def _begin(self, fault: ScenarioFault, names: list[str]) -> None:
+        machine_log = self._machine_log
+        machine_log.write(
+            record.FaultLine(machine_log.now_s(), fault.kind, fault.target, names, "begin")
+        )
         if fault.kind == "loss":
             self._losses.append(fault.share or 0.0)
             self._host.panel.set_loss(max(self._losses))
         else:
             await self._host.nodes.hold(fault.kind, names)
 
-    async def _end(self, fault: Fault, names: list[str]) -> None:
-        diary, host = self._diary, self._host
-        diary.write(record.Fault(diary.now_s(), fault.kind, fault.target, names, "end"))
+    async def _end(self, fault: ScenarioFault, names: list[str]) -> None:
+        machine_log, host = self._machine_log, self._host
+        machine_log.write(
+            record.FaultLine(machine_log.now_s(), fault.kind, fault.target, names, "end")
+        )
         if fault.kind == "loss":
             self._losses.remove(fault.share or 0.0)
             host.panel.set_loss(max(self._losses, default=None))

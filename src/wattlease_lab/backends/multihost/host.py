@@ -10,13 +10,13 @@ import msgspec
 
 from wattlease_lab.backends.local import plant_orders
 from wattlease_lab.backends.local.blueprint import Unit
-from wattlease_lab.backends.local.disks import Disks
+from wattlease_lab.backends.local.disks import LocalDisks
 from wattlease_lab.backends.local.launch_orders import Exited
 from wattlease_lab.backends.local.nodes import Nodes
 from wattlease_lab.backends.local.panel import Panel, shared_memory
 from wattlease_lab.backends.multihost.blueprint import BuildHalls, MachineBlueprint, MachineFolders
 from wattlease_lab.backends.multihost.layout import Machine
-from wattlease_lab.backends.multihost.machine_log import Diary
+from wattlease_lab.backends.multihost.machine_log import MachineLog
 from wattlease_lab.backends.multihost.prepared import Prepared
 from wattlease_lab.driver.pipe import Helper
 from wattlease_lab.record import ProcessExit
@@ -27,22 +27,29 @@ METER_SUFFIX, PLANT_SUFFIX, DRAWS_SUFFIX = ".meter", ".plant", ".draws"
 Spawn = Callable[[Coroutine[None, None, None]], None]
 
 
-class Host:
+class MachineHost:
     blueprint: MachineBlueprint
     nodes: Nodes
     panel: Panel
     plant: Helper
 
     def __init__(
-        self, prepared: Prepared, machine: Machine, data: Path, diary: Diary, spawn: Spawn
+        self,
+        prepared: Prepared,
+        machine: Machine,
+        data: Path,
+        machine_log: MachineLog,
+        spawn: Spawn,
     ) -> None:
         self.site, self.plan, self.machine = prepared.site, prepared.plan, machine
         self.servers = machine.servers(self.site)
         self.folders = MachineFolders(
-            str(data.resolve()), str(diary.path.parent.resolve()), str(prepared.credentials.folder)
+            str(data.resolve()),
+            str(machine_log.path.parent.resolve()),
+            str(prepared.credentials.folder),
         )
-        self.disks = Disks(self.site, self.folders)
-        self._diary, self._spawn = diary, spawn
+        self.disks = LocalDisks(self.site, self.folders)
+        self._machine_log, self._spawn = machine_log, spawn
 
     async def start(self, stack: AsyncExitStack) -> None:
         scenario, site = self.plan.scenario, self.site
@@ -52,7 +59,7 @@ class Host:
         self.plant = await self._helper(stack, "plant", "plant_host", self._on_plant)
         launcher = await self._helper(stack, "launcher", "launcher", self._on_exit)
         halls = [site.halls[number] for number in self.machine.halls]
-        build = BuildHalls(scenario, self.folders, halls, self._beside_diary(DRAWS_SUFFIX))
+        build = BuildHalls(scenario, self.folders, halls, self._beside_machine_log(DRAWS_SUFFIX))
         self.blueprint = MachineBlueprint(
             site=site,
             folders=self.folders,
@@ -73,14 +80,14 @@ class Host:
 
     async def begin_record(self) -> float:
         """Gives the lease time that the plant takes for 0."""
-        files = self._beside_diary(METER_SUFFIX), self._beside_diary(PLANT_SUFFIX)
+        files = self._beside_machine_log(METER_SUFFIX), self._beside_machine_log(PLANT_SUFFIX)
         return await self.plant.ask(plant_orders.Begin(*files, self.plan.lead_s), float)
 
     async def end_record(self) -> None:
         await self.plant.ask(plant_orders.Finish(), dict[int, tuple[int, int]])
 
-    def _beside_diary(self, suffix: str) -> str:
-        return str(self._diary.path.resolve().with_suffix(suffix))
+    def _beside_machine_log(self, suffix: str) -> str:
+        return str(self._machine_log.path.resolve().with_suffix(suffix))
 
     async def _helper(
         self, stack: AsyncExitStack, name: str, module: str, on_notice: Callable[[bytes], None]
@@ -98,7 +105,7 @@ class Host:
     def _on_exit(self, body: bytes) -> None:
         exited = msgspec.json.decode(body, type=Exited)
         name = self.blueprint.name_of(exited.unit)
-        self._diary.write(ProcessExit(self._diary.now_s(), name, exited.exit_code))
+        self._machine_log.write(ProcessExit(self._machine_log.now_s(), name, exited.exit_code))
         if name in self.blueprint.own_daemons:
             self._spawn(self._restart(name, exited.unit))
 

@@ -47,7 +47,7 @@ class Machine(Struct, frozen=True, forbid_unknown_fields=True):
         return [*self.daemons(site), *(site.servers[n].name for n in self.servers(site))]
 
 
-class Layout(Struct, frozen=True, forbid_unknown_fields=True):
+class MachineLayout(Struct, frozen=True, forbid_unknown_fields=True):
     machines: tuple[Machine, ...]
 
     def named(self, name: str) -> Machine:

@@ -10,11 +10,11 @@ from pathlib import Path
 from wattlease_lab.backends.multihost import copies
 from wattlease_lab.backends.multihost.costs import CostMeter
 from wattlease_lab.backends.multihost.faults import Share
-from wattlease_lab.backends.multihost.host import Host
+from wattlease_lab.backends.multihost.host import MachineHost
 from wattlease_lab.backends.multihost.layout import SpreadError
-from wattlease_lab.backends.multihost.machine_log import Began, Closed, Diary, Logged
+from wattlease_lab.backends.multihost.machine_log import Began, Closed, Logged, MachineLog
 from wattlease_lab.backends.multihost.prepared import TAIL_S, Prepared, zero_of
-from wattlease_lab.backends.multihost.status_poller import Lookout, compare_clocks
+from wattlease_lab.backends.multihost.status_poller import StatusPoller, compare_clocks
 from wattlease_lab.driver import logged
 from wattlease_lab.driver.pipe import ClusterError
 
@@ -27,16 +27,16 @@ class _Part:
     def __init__(self, prepared: Prepared, name: str, data: Path, out: Path, start: float) -> None:
         machine, self._zero = prepared.plan.layout.named(name), zero_of(start)
         cluster_id = prepared.credentials.cluster_key().cluster_id
-        self._diary = Diary(self._zero, out / name, name, cluster_id, start)
-        self._host = Host(prepared, machine, data, self._diary, self._spawn)
+        self._machine_log = MachineLog(self._zero, out / name, name, cluster_id, start)
+        self._host = MachineHost(prepared, machine, data, self._machine_log, self._spawn)
         self._profile = prepared.profile("read")
-        self._lookout = Lookout(prepared.site, machine, self._profile)
+        self._poller = StatusPoller(prepared.site, machine, self._profile)
         self._costs = CostMeter()
         self._tasks: list[asyncio.Task[None]] = []
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
-        async with AsyncExitStack() as stack, aclosing(self._lookout):
+        async with AsyncExitStack() as stack, aclosing(self._poller):
             try:
                 await self._host.start(stack)
                 playing = asyncio.create_task(self._play())
@@ -47,7 +47,7 @@ class _Part:
                     task.cancel()
                 self._failure.cancel()
                 await asyncio.gather(*self._tasks, return_exceptions=True)
-        self._diary.write(Closed(self._diary.now_s()))
+        self._machine_log.write(Closed(self._machine_log.now_s()))
 
     def _spawn(self, work: Coroutine[None, None, None]) -> None:
         self._tasks.append(task := asyncio.create_task(work))
@@ -58,58 +58,60 @@ class _Part:
             self._failure.set_exception(error)
 
     async def _play(self) -> None:
-        host, diary, scenario = self._host, self._diary, self._host.plan.scenario
-        share = Share(host, self._lookout, diary)
+        host, machine_log, scenario = self._host, self._machine_log, self._host.plan.scenario
+        share = Share(host, self._poller, machine_log)
         for number in host.machine.stores:
             self._spawn(self._watch_disk(host.site.stores[number].name))
-        if diary.now_s() < -READY_S:
+        if machine_log.now_s() < -READY_S:
             await self._get_ready(share)
         elif host.servers:
             raise ClusterError("this machine's halls were not up in time: agree on a later start")
         for number, fault in enumerate(scenario.faults):
             self._spawn(share.inject(number, fault))
-        await diary.until(0)
+        await machine_log.until(0)
         if host.servers:
-            diary.write(Began(await host.begin_record() - self._zero))
+            machine_log.write(Began(await host.begin_record() - self._zero))
         await self._count_costs(scenario.duration_s)
-        await diary.until(scenario.duration_s + TAIL_S)
+        await machine_log.until(scenario.duration_s + TAIL_S)
         await host.end_record()
         for number in host.machine.controllers:
             disk = host.folders.disk(host.site.controllers[number].name)
-            diary.write(Logged(diary.now_s(), await asyncio.to_thread(logged.in_log, disk)))
+            machine_log.write(
+                Logged(machine_log.now_s(), await asyncio.to_thread(logged.in_log, disk))
+            )
 
     async def _get_ready(self, share: Share) -> None:
         # A full collection of a large site's objects would make a fault late.
         gc.freeze()
-        await self._diary.until(-READY_S)
-        self._spawn(compare_clocks(self._profile, self._diary))
+        await self._machine_log.until(-READY_S)
+        self._spawn(compare_clocks(self._profile, self._machine_log))
         await share.keep_disks()
 
     async def _watch_disk(self, store: str) -> None:
-        watch = copies.DiskWatch(self._host.folders.disk(store))
+        watch = copies.DiskMonitor(self._host.folders.disk(store))
         while True:
-            listed = await asyncio.to_thread(watch.look, self._diary.now_s())
+            listed = await asyncio.to_thread(watch.look, self._machine_log.now_s())
             if listed.added or listed.removed or listed.since_s is None:
-                self._diary.write(listed)
+                self._machine_log.write(listed)
             await asyncio.sleep(copies.LOOK_S)
 
     async def _count_costs(self, until_s: float) -> None:
         """Agents are counted only at both ends, as there can be thousands."""
         await self._count_cost(agents=True)
-        while self._diary.now_s() + 2 * COSTS_S < until_s:
+        while self._machine_log.now_s() + 2 * COSTS_S < until_s:
             await asyncio.sleep(COSTS_S)
             await self._count_cost(agents=False)
-        await self._diary.until(until_s)
+        await self._machine_log.until(until_s)
         await self._count_cost(agents=True)
 
     async def _count_cost(self, *, agents: bool) -> None:
         host = self._host
         daemons = {host.blueprint.daemons[name] for name in host.blueprint.own_daemons}
         pids = {unit: pid for unit, pid in host.nodes.pids.items() if agents or unit in daemons}
-        leader = host.blueprint.daemons.get(await self._lookout.leader() or "")
-        spent = await asyncio.to_thread(self._costs.sample, self._diary.now_s(), pids, leader)
+        leader = host.blueprint.daemons.get(await self._poller.leader() or "")
+        spent = await asyncio.to_thread(self._costs.sample, self._machine_log.now_s(), pids, leader)
         if spent is not None:
-            self._diary.write(spent)
+            self._machine_log.write(spent)
 
 
 async def run_machine(

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from wattlease_lab import record
 from wattlease_lab.backends.multihost.layout import SpreadError
-from wattlease_lab.driver.history import Witness
+from wattlease_lab.driver.history import HistoryRecorder
 
 CLIENTS = "@clients"
 """No machine can have this name."""
@@ -20,22 +20,22 @@ Key = tuple[int, int, int]
 """A shard: its job, its checkpoint's number and its rank."""
 
 
-class _Entry(Struct, tag_field="type"):
+class _LogLine(Struct, tag_field="type"):
     t_s: float
 
 
-class Opened(_Entry, tag="opened"):
+class Opened(_LogLine, tag="opened"):
     format: Literal[1]
     writer: str
     cluster_id: str
     start: float
 
 
-class Began(_Entry, tag="began"):
+class Began(_LogLine, tag="began"):
     """The machine's plant counts its time from here."""
 
 
-class Listed(_Entry, tag="listed"):
+class Listed(_LogLine, tag="listed"):
     """How the intact copies on the machine's store have changed since the look at `since_s`."""
 
     since_s: float | None
@@ -44,13 +44,13 @@ class Listed(_Entry, tag="listed"):
     removed: list[Key]
 
 
-class Logged(_Entry, tag="logged"):
+class Logged(_LogLine, tag="logged"):
     """By job number: the newest checkpoint in one controller's log, as the drill ends."""
 
     numbers: dict[int, int]
 
 
-class Spent(_Entry, tag="spent"):
+class Spent(_LogLine, tag="spent"):
     """What the machine's processes have used since the last such line."""
 
     span_s: float
@@ -60,19 +60,19 @@ class Spent(_Entry, tag="spent"):
     machine_mb: float
 
 
-class Skew(_Entry, tag="skew"):
+class Skew(_LogLine, tag="skew"):
     """The most by which the machine's calendar is ahead of the leader's."""
 
     ahead_s: float
 
 
-class Injected(_Entry, tag="injected"):
+class Injected(_LogLine, tag="injected"):
     """This machine has begun its share of the scenario's fault with this number."""
 
     number: int
 
 
-class Summary(_Entry, tag="summary"):
+class Summary(_LogLine, tag="summary"):
     """The clients' last line."""
 
     elections: int
@@ -81,15 +81,15 @@ class Summary(_Entry, tag="summary"):
     moves_refused: int
 
 
-class Closed(_Entry, tag="closed"):
+class Closed(_LogLine, tag="closed"):
     pass
 
 
 Entry = record.Line | Opened | Began | Listed | Logged | Spent | Skew | Injected | Summary | Closed
 
 
-class Diary(Witness):
-    """A witness whose lines outlive a kill."""
+class MachineLog(HistoryRecorder):
+    """A recorder whose lines outlive a kill."""
 
     def __init__(self, zero: float, folder: Path, writer: str, cluster_id: str, start: float):
         super().__init__(zero)
@@ -102,49 +102,53 @@ class Diary(Witness):
             file.write(msgspec.json.encode(line) + b"\n")
 
 
-class Life(Struct):
-    """One diary, read back."""
+class MachineRun(Struct):
+    """One machine log, read back."""
 
     path: Path
     opened: Opened
     entries: list[Any]
 
 
-def read_lives(folders: Iterable[Path], cluster_id: str) -> list[Life]:
-    """This cluster's diaries under these folders, oldest first. Of two copies, the longer.
+def read_machine_runs(folders: Iterable[Path], cluster_id: str) -> list[MachineRun]:
+    """This cluster's machine logs under these folders, oldest first. Of two copies, the longer.
 
     Their times are brought to the clients' clock.
     """
     paths = [path for folder in folders for path in folder.rglob(f"*{SUFFIX}")]
     longest = {path.name: path for path in sorted(paths, key=lambda path: path.stat().st_size)}
-    lives = [life for life in map(_read, longest.values()) if life.opened.cluster_id == cluster_id]
-    if not lives:
+    machine_runs = [
+        machine_run
+        for machine_run in map(_read, longest.values())
+        if machine_run.opened.cluster_id == cluster_id
+    ]
+    if not machine_runs:
         raise SpreadError("none of these folders has a record of the prepared drill")
-    if len({life.opened.start for life in lives}) > 1:
+    if len({machine_run.opened.start for machine_run in machine_runs}) > 1:
         raise SpreadError("the machines were given different start times")
-    lives.sort(key=lambda life: life.opened.t_s)
-    _to_clients_clock(lives)
-    return lives
+    machine_runs.sort(key=lambda machine_run: machine_run.opened.t_s)
+    _to_clients_clock(machine_runs)
+    return machine_runs
 
 
-def _to_clients_clock(lives: list[Life]) -> None:
+def _to_clients_clock(machine_runs: list[MachineRun]) -> None:
     """Calendars differ by more than the time from a second copy to its acknowledgement."""
     ahead_s = {
-        life.opened.writer: entry.ahead_s
-        for life in lives
-        for entry in life.entries
+        machine_run.opened.writer: entry.ahead_s
+        for machine_run in machine_runs
+        for entry in machine_run.entries
         if isinstance(entry, Skew)
     }
     clients_s = ahead_s.get(CLIENTS, 0.0)
-    for life in lives:
-        by_s = ahead_s.get(life.opened.writer, clients_s) - clients_s
-        for entry in life.entries:
+    for machine_run in machine_runs:
+        by_s = ahead_s.get(machine_run.opened.writer, clients_s) - clients_s
+        for entry in machine_run.entries:
             entry.t_s -= by_s
             if isinstance(entry, Listed) and entry.since_s is not None:
                 entry.since_s -= by_s
 
 
-def _read(path: Path) -> Life:
+def _read(path: Path) -> MachineRun:
     # A kill can cut the last line short.
     whole = path.read_bytes().rpartition(b"\n")[0]
     try:
@@ -153,4 +157,4 @@ def _read(path: Path) -> Life:
         raise SpreadError(f"{path}: {error}") from error
     if not entries or not isinstance(entries[0], Opened):
         raise SpreadError(f"{path} does not begin as a record does")
-    return Life(path, entries[0], entries[1:])
+    return MachineRun(path, entries[0], entries[1:])

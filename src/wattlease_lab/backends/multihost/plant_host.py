@@ -9,7 +9,7 @@ from wattlease_lab.backends.multihost import copies, draws
 from wattlease_lab.backends.multihost.blueprint import BuildHalls
 from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.plant import Plant
-from wattlease_lab.plant.record import Sample
+from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.scenario.genesis import Genesis
 
 
@@ -22,7 +22,7 @@ class HallsHost(plant_host.PlantHost):
         board = Board.create(shape, self._zero, Path(self.board_path))
         return Plant(board, hardware, genesis.running, copies.defer, self._zero, order.halls)
 
-    def _look(self, sample: Sample) -> list[object]:
+    def _look(self, sample: MeterSample) -> list[object]:
         if self._recorder is not None and self._own is not None:
             draws.append(self._draws_file, sample.t_s, self._plant, self._own)
         return []

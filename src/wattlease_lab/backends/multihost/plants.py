@@ -12,17 +12,22 @@ from wattlease_lab import record
 from wattlease_lab.backends.multihost import draws
 from wattlease_lab.backends.multihost.host import DRAWS_SUFFIX, METER_SUFFIX, PLANT_SUFFIX
 from wattlease_lab.backends.multihost.layout import Machine, SpreadError
-from wattlease_lab.backends.multihost.machine_log import Began, Life
+from wattlease_lab.backends.multihost.machine_log import Began, MachineRun
 from wattlease_lab.backends.multihost.outside import DOWN_KINDS
-from wattlease_lab.faults.leaseless import LeaseWatch
-from wattlease_lab.plant.record import Sample, merge_samples
+from wattlease_lab.faults.leaseless import LeaseMonitor
+from wattlease_lab.plant.record import MeterSample, merge_samples
 
 _DOWN_KINDS = {"kill", "pause", "cut", "wipe", "rollback", "crash", *DOWN_KINDS}
 
 
 class PlantRecord:
-    def __init__(self, machine: Machine, lives: Iterable[Life]) -> None:
-        began = [(life, each) for life in lives for each in life.entries if isinstance(each, Began)]
+    def __init__(self, machine: Machine, machine_runs: Iterable[MachineRun]) -> None:
+        began = [
+            (machine_run, each)
+            for machine_run in machine_runs
+            for each in machine_run.entries
+            if isinstance(each, Began)
+        ]
         if not began:
             raise SpreadError(f"there is no record of the halls on {machine.name}")
         self.machine, self._path, self._late_s = machine, began[0][0].path, began[0][1].t_s
@@ -32,13 +37,13 @@ class PlantRecord:
         # Jobs that already run are listed at 0, however late this plant was told of it.
         self.lines = [replace(line, t_s=line.t_s and line.t_s + self._late_s) for line in own]
 
-    def samples(self) -> list[Sample]:
+    def samples(self) -> list[MeterSample]:
         sums = len(record.METER_COLUMNS)
-        return [msgspec.convert(_named(row, sums), Sample) for row in self.meter.rows.tolist()]
+        return [msgspec.convert(_named(row, sums), MeterSample) for row in self.meter.rows.tolist()]
 
-    def lease_audits(self, site: Site, faults: Sequence[record.Fault]) -> Iterator[record.Line]:
+    def lease_audits(self, site: Site, faults: Sequence[record.FaultLine]) -> Iterator[record.Line]:
         """`faults` are every machine's, in order."""
-        watch, own = LeaseWatch(site), self.machine.servers(site)
+        watch, own = LeaseMonitor(site), self.machine.servers(site)
         due = deque(fault for fault in faults if fault.kind in _DOWN_KINDS)
         down: Counter[str] = Counter()
         every = np.zeros((3, len(site.servers)))
@@ -56,10 +61,12 @@ class PlantRecord:
 
 def _named(row: list[float], sums: int) -> dict[str, object]:
     counts = [int(value) for value in row[4:sums]]
-    return dict(zip(Sample.__struct_fields__, [*row[:4], *counts, row[sums:]], strict=True))
+    return dict(zip(MeterSample.__struct_fields__, [*row[:4], *counts, row[sums:]], strict=True))
 
 
-def site_meter(plants: Sequence[PlantRecord], end_s: float) -> record.Meter:
+def site_meter(plants: Sequence[PlantRecord], end_s: float) -> record.MeterTrace:
     lines = [msgspec.to_builtins(line) for plant in plants for line in plant.lines]
     samples = merge_samples([plant.samples() for plant in plants], lines)
-    return record.Meter.from_rows([sample.values() for sample in samples if sample.t_s <= end_s])
+    return record.MeterTrace.from_rows(
+        [sample.values() for sample in samples if sample.t_s <= end_s]
+    )

@@ -16,7 +16,7 @@ from wattlease.persistence.genesis import create_logs
 from wattlease.security import credentials
 from wattlease.security.profile import Profile
 from wattlease.system import clock
-from wattlease_lab.backends.multihost.layout import Layout, Machine, SpreadError
+from wattlease_lab.backends.multihost.layout import Machine, MachineLayout, SpreadError
 from wattlease_lab.checks.baseline import BASELINE_S
 from wattlease_lab.driver.shard_seeder import Seeder
 from wattlease_lab.plant.files import FILE_NAME
@@ -30,10 +30,10 @@ TAIL_S = 2.0
 """Machines run on for this long, so that none has stopped while another's record still counts."""
 
 
-class Plan(Struct, frozen=True):
+class DrillPlan(Struct, frozen=True):
     format: Literal[1]
     scenario: Scenario
-    layout: Layout
+    layout: MachineLayout
     agents_per_process: int
     made_at: datetime
 
@@ -49,7 +49,7 @@ class Prepared:
         self.folder = folder.resolve()
         self.credentials = credentials.Credentials(self.folder / CREDENTIALS_FOLDER)
         try:
-            self.plan = msgspec.json.decode((folder / PLAN_FILE).read_bytes(), type=Plan)
+            self.plan = msgspec.json.decode((folder / PLAN_FILE).read_bytes(), type=DrillPlan)
         except (OSError, msgspec.DecodeError) as error:
             raise SpreadError(f"{folder} is not a prepared folder: {error}") from error
 
@@ -77,13 +77,15 @@ class Prepared:
         create_logs(site, cluster_id, {name: disks / name for name in controllers}, encode(state))
 
 
-def prepare(scenario: Scenario, layout: Layout, agents_per_process: int, folder: Path) -> None:
+def prepare(
+    scenario: Scenario, layout: MachineLayout, agents_per_process: int, folder: Path
+) -> None:
     site = layout.place(site_of(scenario))
     if folder.exists() and any(folder.iterdir()):
         raise SpreadError(f"{folder} is not empty")
     credentials.create(site, folder / CREDENTIALS_FOLDER, servers=False)
     (folder / SITE_FILE).write_text(sitefile.dumps(site), encoding="utf-8")
-    plan = Plan(1, scenario, layout, agents_per_process, datetime.now(UTC))
+    plan = DrillPlan(1, scenario, layout, agents_per_process, datetime.now(UTC))
     (folder / PLAN_FILE).write_bytes(msgspec.json.encode(plan))
 
 

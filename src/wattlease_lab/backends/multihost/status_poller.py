@@ -5,13 +5,13 @@ import time
 from contextlib import suppress
 
 from wattlease.client.asynchronous import ApiError, AsyncClient
-from wattlease.client.link import Link, Message
+from wattlease.client.link import HttpLink, Message
 from wattlease.model.site import Site
 from wattlease.security.profile import Profile
 from wattlease_lab.backends.multihost.layout import Machine
-from wattlease_lab.backends.multihost.machine_log import Diary, Skew
+from wattlease_lab.backends.multihost.machine_log import MachineLog, Skew
 from wattlease_lab.checks.findings import offer_id
-from wattlease_lab.scenario.schema import Event
+from wattlease_lab.scenario.schema import ScenarioEvent
 
 ASK_S = 0.5
 POLL_S = 0.02
@@ -19,11 +19,11 @@ CLOCK_READS = 50
 _WHOAMI = Message("GET", "/v1/whoami")
 
 
-class Lookout:
+class StatusPoller:
     def __init__(self, site: Site, machine: Machine, profile: Profile) -> None:
         self._name_of: dict[str | None, str] = {node.api: node.name for node in site.controllers}
         self._own = [site.controllers[number].api for number in machine.controllers]
-        self._link = Link(profile)
+        self._link = HttpLink(profile)
         self._client = AsyncClient(profile, timeout_s=ASK_S)
 
     async def aclose(self) -> None:
@@ -38,7 +38,7 @@ class Lookout:
                     return self._name_of[answer.leader]
         return None
 
-    async def until_accepted(self, event: Event) -> None:
+    async def until_accepted(self, event: ScenarioEvent) -> None:
         """Never returns if the event, and its offer, are refused."""
         for event_id in (event.id, *([offer_id(event.id)] if event.take_offer else [])):
             if await self._result(event_id) == "accepted":
@@ -52,7 +52,7 @@ class Lookout:
             await asyncio.sleep(POLL_S)
 
 
-async def compare_clocks(profile: Profile, diary: Diary) -> None:
+async def compare_clocks(profile: Profile, machine_log: MachineLog) -> None:
     """A status is a little old, so the freshest of many bounds this calendar's lead."""
     ages_s = []
     async with AsyncClient(profile, timeout_s=ASK_S) as client:
@@ -62,4 +62,4 @@ async def compare_clocks(profile: Profile, diary: Diary) -> None:
                 ages_s.append(time.time() - at.timestamp())
             await asyncio.sleep(POLL_S)
     if ages_s:
-        diary.write(Skew(diary.now_s(), min(ages_s)))
+        machine_log.write(Skew(machine_log.now_s(), min(ages_s)))

@@ -21,7 +21,7 @@ from wattlease_lab.backends.multihost.machine_log import (
     Skew,
     Spent,
     Summary,
-    read_lives,
+    read_machine_runs,
 )
 from wattlease_lab.backends.multihost.outside import Outside
 from wattlease_lab.backends.multihost.plants import PlantRecord, site_meter
@@ -52,21 +52,39 @@ class _Merge:
     def __init__(self, prepared: Prepared, folders: Sequence[Path], outside: Outside) -> None:
         self._plan, self._site, self._outside = prepared.plan, prepared.site, outside
         self._machines = prepared.plan.layout.machines
-        self._lives = read_lives(folders, prepared.credentials.cluster_key().cluster_id)
+        self._machine_runs = read_machine_runs(
+            folders, prepared.credentials.cluster_key().cluster_id
+        )
         self._end_s = self._plan.scenario.duration_s + TAIL_S / 2
         self._plants = [
-            PlantRecord(each, (life for life in self._lives if life.opened.writer == each.name))
+            PlantRecord(
+                each,
+                (
+                    machine_run
+                    for machine_run in self._machine_runs
+                    if machine_run.opened.writer == each.name
+                ),
+            )
             for each in self._machines
             if each.halls
         ]
 
     def entries(self, kind: type[Kind], writer: str | None = None) -> list[Kind]:
-        lives = (life for life in self._lives if writer in (None, life.opened.writer))
-        return [entry for life in lives for entry in life.entries if isinstance(entry, kind)]
+        machine_runs = (
+            machine_run
+            for machine_run in self._machine_runs
+            if writer in (None, machine_run.opened.writer)
+        )
+        return [
+            entry
+            for machine_run in machine_runs
+            for entry in machine_run.entries
+            if isinstance(entry, kind)
+        ]
 
-    def whole_record(self) -> record.Record:
+    def whole_record(self) -> record.DrillRecord:
         seen = record.merge(self._witnessed(), *(plant.lines for plant in self._plants))
-        faults = [line for line in seen if isinstance(line, record.Fault)]
+        faults = [line for line in seen if isinstance(line, record.FaultLine)]
         holdings = Holdings({each.name: self.entries(Listed, each.name) for each in self._machines})
         first = self._first_checkpoints()
         logs = [line.numbers for line in self.entries(Logged)]
@@ -77,7 +95,7 @@ class _Merge:
             (holdings.audit(first, seen, committed, t_s) for t_s in self._audit_times_s()),
         )
         kept = [line for line in history if line.t_s <= self._end_s]
-        return record.Record(site_meter(self._plants, self._end_s), kept)
+        return record.DrillRecord(site_meter(self._plants, self._end_s), kept)
 
     def _witnessed(self) -> Iterator[record.Line]:
         layout, site = self._plan.layout, self._site
@@ -116,7 +134,7 @@ class _Merge:
             if number not in injected and (event is None or {event, offer_id(event)} & accepted):
                 yield Finding("incomplete", f"no machine injected faults[{number}]")
 
-    def result(self, written: record.Record) -> Result:
+    def result(self, written: record.DrillRecord) -> Result:
         scenario = self._plan.scenario
         judgement = judge(written, terms_of(scenario))
         findings = [*judgement.findings, *self.gaps(), *self.missed_faults()]
@@ -134,14 +152,14 @@ class _Merge:
             usage=costs.total(self.entries(Spent)),
             elections=summary.elections,
             lapses=summary.lapses,
-            warm_up_s=-self._lives[0].opened.t_s,
+            warm_up_s=-self._machine_runs[0].opened.t_s,
         )
 
     def machine_figures(self, name: str) -> MachineFigures:
         spent = self.entries(Spent, name)
         span_s = sum(line.span_s for line in spent)
         return MachineFigures(
-            sum(life.opened.writer == name for life in self._lives),
+            sum(machine_run.opened.writer == name for machine_run in self._machine_runs),
             sum(line.cpu_s["machine"] for line in spent) / span_s if spent else None,
             max((line.machine_mb for line in spent), default=None),
             min((line.ahead_s for line in self.entries(Skew, name)), default=None),

@@ -8,7 +8,7 @@ import msgspec
 from wattlease.model import api
 from wattlease.model.api import Outcome, Problem, Request
 from wattlease.model.views import JobView, Page, Status
-from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
 from wattlease_lab.backends.simulated.grid import Grid, view_of
 from wattlease_lab.backends.simulated.network import LATENCY_S
@@ -22,7 +22,7 @@ DRAIN_S = 15.0
 
 
 class Clients:
-    def __init__(self, cluster: Cluster, on_accept: Callable[[str], None]) -> None:
+    def __init__(self, cluster: SimCluster, on_accept: Callable[[str], None]) -> None:
         self._cluster, self._world = cluster, cluster.world
         self._rng = cluster.world.rng("clients")
         self.grid = Grid(cluster, self.ask, on_accept)

@@ -10,12 +10,12 @@ from wattlease_lab.backends.simulated.network import Network
 from wattlease_lab.backends.simulated.oracles import LogOracle
 from wattlease_lab.backends.simulated.parts import Parts
 from wattlease_lab.backends.simulated.relays import RelayProcess
-from wattlease_lab.backends.simulated.servers import Server
+from wattlease_lab.backends.simulated.servers import SimServer
 from wattlease_lab.backends.simulated.storage import Storage
 from wattlease_lab.backends.simulated.world import World
 from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.plant import Plant
-from wattlease_lab.plant.record import Sample
+from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.record import Line, parse_line
 from wattlease_lab.scenario.genesis import Genesis
 
@@ -25,7 +25,7 @@ ORACLE_STEPS = 2
 FAILED_CAPS = 2
 
 
-class Cluster:
+class SimCluster:
     def __init__(self, world: World, genesis: Genesis, parts: Parts, forgiving: bool) -> None:
         """With `forgiving`, an acknowledgement also counts the copies that a fault destroyed."""
         self.world, self.genesis, self.parts = world, genesis, parts
@@ -45,11 +45,11 @@ class Cluster:
         self.controllers = [ControllerProcess(self, each.name, disk.copy()) for each in members]
         self.relays = [RelayProcess(self, index) for index in range(len(site.relays))]
         self.stores = list(storage.stores.values())
-        self.servers = [Server(self, index) for index in range(len(site.servers))]
+        self.servers = [SimServer(self, index) for index in range(len(site.servers))]
         self.agents = [server.agent for server in self.servers]
         daemons = [*self.controllers, *self.relays, *self.stores]
         self.network.processes = {each.name: each for each in (*daemons, *self.agents)}
-        self.samples: list[Sample] = []
+        self.samples: list[MeterSample] = []
         self.overhead_w = 0.0
         """What the site draws beside its servers. No sample includes it."""
         self.history: list[Line] = []

@@ -8,7 +8,7 @@ from wattlease.model.views import EventView
 from wattlease_lab.record import EventSent
 
 
-class Span(NamedTuple):
+class CommitmentSpan(NamedTuple):
     from_s: float
     to_s: float
     target_mw: float
@@ -54,10 +54,10 @@ class Commitment:
         """So little load was left that only the stated target is owed, and an honest verdict."""
         return self.fallen_mw > 0 and self.targets[0][1] - self.fallen_mw < self.floor_mw
 
-    def spans(self) -> list[Span]:
+    def spans(self) -> list[CommitmentSpan]:
         until_s = [*(since_s for since_s, _ in self.targets[1:]), inf]
         spans = (
-            Span(max(since_s, self.due_s), min(to_s, self.end_s), target_mw)
+            CommitmentSpan(max(since_s, self.due_s), min(to_s, self.end_s), target_mw)
             for (since_s, target_mw), to_s in zip(self.targets, until_s, strict=True)
         )
         return [span for span in spans if span.from_s < span.to_s]

@@ -10,15 +10,15 @@ import msgspec
 
 from wattlease.control.host import Health
 from wattlease.control.requests.handler import REQUEST_CRASHED
-from wattlease.control.wire import Answer, ToController
+from wattlease.control.wire import ForwardedAnswer, ToController
 from wattlease.model.api import Outcome, Request
 from wattlease.raft import Stored, Write
 from wattlease.raft.messages import Accepted, Append, Rejected
-from wattlease_lab.backends.simulated.world import Clock, Process
+from wattlease_lab.backends.simulated.world import DriftingClock, SimProcess
 from wattlease_lab.plant.switches import press_switch, read_switch
 
 if TYPE_CHECKING:
-    from wattlease_lab.backends.simulated.cluster import Cluster
+    from wattlease_lab.backends.simulated.cluster import SimCluster
 
 SYNC_S = (0.001, 0.008)
 SWITCH_S = (0.005, 0.1)
@@ -26,12 +26,12 @@ SWITCH_S = (0.005, 0.1)
 _decode = msgspec.msgpack.Decoder(ToController).decode
 
 
-class ControllerProcess(Process):
+class ControllerProcess(SimProcess):
     has_switches = True
 
-    def __init__(self, cluster: "Cluster", name: str, disk: Stored) -> None:
+    def __init__(self, cluster: "SimCluster", name: str, disk: Stored) -> None:
         world, rng = cluster.world, cluster.world.rng(name)
-        super().__init__(world, name, Clock(world, cluster.site.timing.drift, rng), rng)
+        super().__init__(world, name, DriftingClock(world, cluster.site.timing.drift, rng), rng)
         self._cluster = cluster
         self._unsynced: deque[Write] = deque()
         self.disk = disk
@@ -106,7 +106,7 @@ class ControllerProcess(Process):
             self.compute(cost_s)
 
     def send(self, to: str, message: object) -> None:
-        if isinstance(message, Answer):
+        if isinstance(message, ForwardedAnswer):
             self._make(message.body)
         if isinstance(message, Append):
             self._cluster.log_oracle.leads(self.name, message.head.term, self.world.now)

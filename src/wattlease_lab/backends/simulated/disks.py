@@ -3,21 +3,21 @@
 from wattlease.model.jobs import ShardKey
 from wattlease.raft import Stored
 from wattlease.store.memory import MemoryDisk
-from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
 from wattlease_lab.backends.simulated.storage import CORRUPT, StoreProcess
-from wattlease_lab.backends.simulated.world import Process
+from wattlease_lab.backends.simulated.world import SimProcess
 
 Image = Stored | MemoryDisk
 
 
-class Disks:
+class DiskFaults:
     """With `careful`, it keeps to what the promises assume, and leaves other damage undone.
 
     They assume one bad controller's disk at a time, and that a shard's last copy survives.
     """
 
-    def __init__(self, cluster: Cluster, careful: bool) -> None:
+    def __init__(self, cluster: SimCluster, careful: bool) -> None:
         self._cluster, self._careful = cluster, careful
         self._unrepaired: ControllerProcess | None = None
         self._at_zero = {each.name: self.image(each) for each in cluster.controllers}
@@ -26,14 +26,14 @@ class Disks:
     def image(self, process: ControllerProcess | StoreProcess) -> Image:
         return process.disk.clone() if isinstance(process, StoreProcess) else process.disk.copy()
 
-    def wipe(self, process: Process) -> None:
+    def wipe(self, process: SimProcess) -> None:
         self.replace(process, MemoryDisk() if isinstance(process, StoreProcess) else Stored())
 
-    def roll_back(self, process: Process) -> None:
+    def roll_back(self, process: SimProcess) -> None:
         if process.name in self._at_zero:
             self.replace(process, self._at_zero[process.name])
 
-    def replace(self, process: Process, image: Image) -> None:
+    def replace(self, process: SimProcess, image: Image) -> None:
         """The process is dead. Relays and agents keep nothing on a disk."""
         if isinstance(process, ControllerProcess) and isinstance(image, Stored):
             other = self._unrepaired

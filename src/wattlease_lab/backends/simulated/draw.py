@@ -7,12 +7,19 @@ from typing import get_args
 from msgspec.structs import replace
 
 from wattlease.model.site import SILENT_SHARE
-from wattlease_lab.backends.simulated.plan import Mishap, MishapKind, Order, Plan
+from wattlease_lab.backends.simulated.plan import Order, SimFault, SimFaultKind, SimPlan
 from wattlease_lab.backends.simulated.sites import busy_mw, draw_site
 from wattlease_lab.backends.simulated.variations import DAY_S, VARIATIONS, end_s
 from wattlease_lab.backends.simulated.zombies import ZOMBIE_S
 from wattlease_lab.checks.baseline import BASELINE_S
-from wattlease_lab.scenario.schema import Event, Fault, FaultKind, Scenario, Target, check
+from wattlease_lab.scenario.schema import (
+    FaultKind,
+    Scenario,
+    ScenarioEvent,
+    ScenarioFault,
+    Target,
+    check,
+)
 
 MONTH_S = 30 * 86_400
 MONTH_EVENTS = 40
@@ -24,7 +31,7 @@ _CROWDING = (0.4, 1.0, 2.0)
 ROLLING_S = 40.0
 
 
-def draw_calm(seed: int, rng: Random, servers: int, without: Collection[str] = ()) -> Plan:
+def draw_calm(seed: int, rng: Random, servers: int, without: Collection[str] = ()) -> SimPlan:
     """A site, its jobs and its events, with a few variations and no faults."""
     span_s = rng.uniform(20, 50)
     scenario = draw_site(seed, rng, servers, span_s)
@@ -34,7 +41,7 @@ def draw_calm(seed: int, rng: Random, servers: int, without: Collection[str] = (
         )
         for number in range(rng.choice((1, 1, 2, 3)))
     )
-    plan = Plan(replace(scenario, events=events), "budget")
+    plan = SimPlan(replace(scenario, events=events), "budget")
     crowding = rng.choice(_CROWDING)
     for vary, share in VARIATIONS.items():
         # Each has its own chance, so that leaving one out of a replay keeps the others.
@@ -44,7 +51,7 @@ def draw_calm(seed: int, rng: Random, servers: int, without: Collection[str] = (
     return plan
 
 
-def draw_plan(seed: int, without: Collection[str] = ()) -> Plan:
+def draw_plan(seed: int, without: Collection[str] = ()) -> SimPlan:
     """Three in five stay inside the fault budget, and so must meet every target."""
     rng = Random(f"{seed} plan")
     wild = rng.random() < 0.4
@@ -56,24 +63,29 @@ def draw_plan(seed: int, without: Collection[str] = ()) -> Plan:
     orders = tuple(_orders(rng, 0, span_s, rng.choice((0, 1, 3, 6))))
     if wild:
         faults = tuple(_wild_fault(rng, events, span_s) for _ in range(rng.randint(0, 5)))
-        mishaps = tuple(_mishaps(rng, events, orders, span_s))
+        sim_faults = tuple(_sim_faults(rng, events, orders, span_s))
     elif rng.random() < 0.15:
-        faults, mishaps = (), (Mishap("rolling", events[0].at_s - rng.uniform(0, 5), ROLLING_S),)
+        faults, sim_faults = (
+            (),
+            (SimFault("rolling", events[0].at_s - rng.uniform(0, 5), ROLLING_S),),
+        )
     elif rng.random() < 0.15:
-        faults, mishaps = (), ()
+        faults, sim_faults = (), ()
     else:
         event = rng.choice((events[0], rng.choice(events)))
         spend = rng.choice((_budgeted_faults, whole_budget))
-        faults, mishaps = tuple(spend(rng, scenario, event)), ()
-    plan = replace(plan, scenario=replace(scenario, faults=faults), mishaps=mishaps, orders=orders)
+        faults, sim_faults = tuple(spend(rng, scenario, event)), ()
+    plan = replace(
+        plan, scenario=replace(scenario, faults=faults), sim_faults=sim_faults, orders=orders
+    )
     return finish(replace(plan, standard="wild" if wild else "budget"))
 
 
-def draw_month(seed: int) -> Plan:
+def draw_month(seed: int) -> SimPlan:
     """Forty events on one site, each under the budgeted faults, with the quiet between skipped."""
     rng = Random(f"{seed} month")
     scenario = draw_site(seed, rng, 40, span_s=6000)
-    events, faults, orders, ends_s = [], list[Fault](), list[Order](), [0.0]
+    events, faults, orders, ends_s = [], list[ScenarioFault](), list[Order](), [0.0]
     for number in range(MONTH_EVENTS):
         event = _event(rng, scenario, f"e{number}", ends_s[-1] + 40, hold_s=rng.uniform(30, 180))
         events.append(event)
@@ -82,10 +94,10 @@ def draw_month(seed: int) -> Plan:
         ends_s.append(end_s(event) + _RECOVERY_S)
     skips = tuple((at_s, (MONTH_S - ends_s[-1]) / MONTH_EVENTS) for at_s in ends_s[1:])
     scenario = replace(scenario, events=tuple(events), faults=tuple(faults))
-    return finish(Plan(scenario, "budget", orders=tuple(orders), skips=skips))
+    return finish(SimPlan(scenario, "budget", orders=tuple(orders), skips=skips))
 
 
-def finish(plan: Plan) -> Plan:
+def finish(plan: SimPlan) -> SimPlan:
     """Make it last until everything planned is over."""
     scenario = plan.scenario
     at_s = {event.id: event.at_s for event in scenario.events}
@@ -96,7 +108,10 @@ def finish(plan: Plan) -> Plan:
         *(flood.at_s + flood.for_s for flood in plan.floods),
         *(job.arrive_s or 0 for job in scenario.jobs),
         *((f.at_s or at_s.get(f.on_accept or "", 0)) + (f.for_s or 0) for f in scenario.faults),
-        *(each.at_s + each.for_s + 2 * ZOMBIE_S * (each.kind == "zombie") for each in plan.mishaps),
+        *(
+            each.at_s + each.for_s + 2 * ZOMBIE_S * (each.kind == "zombie")
+            for each in plan.sim_faults
+        ),
         *(order.at_s for order in plan.orders),
         *(skip[0] for skip in plan.skips),
     )
@@ -105,13 +120,13 @@ def finish(plan: Plan) -> Plan:
     return replace(plan, scenario=scenario)
 
 
-def _event(rng: Random, scenario: Scenario, name: str, at_s: float, hold_s: float) -> Event:
+def _event(rng: Random, scenario: Scenario, name: str, at_s: float, hold_s: float) -> ScenarioEvent:
     halls = scenario.site.halls
     hall = rng.randrange(halls) if halls > 1 and rng.random() < 0.3 else None
     scope_mw = busy_mw(scenario) / (1 if hall is None else halls)
     drop_mw = scope_mw * rng.choice((0.05, 0.15, 0.3, 0.5, 0.95, 0.95))
     as_limit = rng.random() < 0.25
-    event = Event(
+    event = ScenarioEvent(
         name,
         at_s,
         deadline_s=rng.choice((1, 2, 5, 10, 10, 20, 45)),
@@ -134,7 +149,7 @@ def _orders(
         yield rng.choice(orders + [Order("cancel", at_s)] * cancels)
 
 
-def _timed(rng: Random, event: Event, fault: Fault) -> Fault:
+def _timed(rng: Random, event: ScenarioEvent, fault: ScenarioFault) -> ScenarioFault:
     """At the moments when a fault hurts an event most."""
     due_s = event.at_s + event.notice_s + event.deadline_s
     at_s = rng.choice(
@@ -149,21 +164,23 @@ def _timed(rng: Random, event: Event, fault: Fault) -> Fault:
     return replace(fault, at_s=at_s, on_accept=event.id if at_s is None else None)
 
 
-def _budgeted_faults(rng: Random, scenario: Scenario, event: Event) -> Iterator[Fault]:
+def _budgeted_faults(
+    rng: Random, scenario: Scenario, event: ScenarioEvent
+) -> Iterator[ScenarioFault]:
     """Any of the budget's faults, each at its own time."""
     for fault in _budget(rng, scenario):
         if rng.random() < 0.7:
             yield _timed(rng, event, fault)
 
 
-def whole_budget(rng: Random, scenario: Scenario, event: Event) -> Iterator[Fault]:
+def whole_budget(rng: Random, scenario: Scenario, event: ScenarioEvent) -> Iterator[ScenarioFault]:
     """All of them as the event is accepted. Only the leader comes back before it ends."""
     for fault in _budget(rng, scenario):
         for_s = fault.for_s if fault.target == "leader" else end_s(event) - event.at_s + _RESTART_S
         yield replace(fault, at_s=None, on_accept=event.id, for_s=for_s)
 
 
-def _budget(rng: Random, scenario: Scenario) -> Iterator[Fault]:
+def _budget(rng: Random, scenario: Scenario) -> Iterator[ScenarioFault]:
     """The leader, a relay, a store and 5% of the servers."""
     silent = int(scenario.servers * SILENT_SHARE)
     kinds: dict[Target, tuple[FaultKind, ...]] = {
@@ -173,14 +190,16 @@ def _budget(rng: Random, scenario: Scenario) -> Iterator[Fault]:
         "agent": ("cut", "cut", "kill", "pause"),
     }
     for target, possible in kinds.items():
-        fault = Fault(rng.choice(possible), target, at_s=0, for_s=rng.uniform(_RESTART_S, 25))
+        fault = ScenarioFault(
+            rng.choice(possible), target, at_s=0, for_s=rng.uniform(_RESTART_S, 25)
+        )
         if target == "agent":
             pick = rng.choice(("hottest", "hottest", "random", "racks", "hall"))
             fault = replace(fault, count=silent, pick=pick)
         yield fault
 
 
-def _wild_fault(rng: Random, events: tuple[Event, ...], span_s: float) -> Fault:
+def _wild_fault(rng: Random, events: tuple[ScenarioEvent, ...], span_s: float) -> ScenarioFault:
     target: Target = rng.choice(
         ("leader", "leader", "follower", "controller", "relay", "store", "agent", "agent")
     )
@@ -188,18 +207,22 @@ def _wild_fault(rng: Random, events: tuple[Event, ...], span_s: float) -> Fault:
     kinds += ["crash"] if target == "agent" else [] if target == "relay" else ["wipe", "rollback"]
     share = None if target == "leader" else rng.choice((None, None, 0.5, 1.0))
     for_s = rng.choice((rng.uniform(0, 1), rng.uniform(1, 6), rng.uniform(5, 20)))
-    fault = Fault(rng.choice(kinds), target, rng.uniform(0, span_s), share=share, for_s=for_s)
+    fault = ScenarioFault(
+        rng.choice(kinds), target, rng.uniform(0, span_s), share=share, for_s=for_s
+    )
     return _timed(rng, rng.choice(events), fault) if rng.random() < 0.5 else fault
 
 
-def _mishaps(
-    rng: Random, events: tuple[Event, ...], orders: tuple[Order, ...], span_s: float
-) -> Iterator[Mishap]:
+def _sim_faults(
+    rng: Random, events: tuple[ScenarioEvent, ...], orders: tuple[Order, ...], span_s: float
+) -> Iterator[SimFault]:
     """Each run has only a few kinds, so that those few meet each other often."""
-    kinds: list[MishapKind] = rng.sample(get_args(MishapKind), rng.randint(1, 5))
+    kinds: list[SimFaultKind] = rng.sample(get_args(SimFaultKind), rng.randint(1, 5))
     moments_s = [*(event.at_s for event in events), *(order.at_s for order in orders)]
     moments_s += map(end_s, events)
     for _ in range(rng.randint(1, 9)):
         near_s = max(0.0, rng.choice(moments_s) - rng.uniform(0, 1))
         at_s = rng.choice((near_s, rng.uniform(0, span_s)))
-        yield Mishap(rng.choice(kinds), at_s, rng.choice((rng.uniform(0.2, 3), rng.uniform(3, 15))))
+        yield SimFault(
+            rng.choice(kinds), at_s, rng.choice((rng.uniform(0.2, 3), rng.uniform(3, 15)))
+        )

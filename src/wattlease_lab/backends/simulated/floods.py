@@ -5,7 +5,7 @@ from functools import partial
 from wattlease.model import api
 from wattlease.model.api import Outcome, Problem, Request
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
 from wattlease_lab.backends.simulated.plan import Flood
 
@@ -23,7 +23,7 @@ def cost_s(answer: bytes) -> float:
     return sum(seconds for mark, seconds in COSTS_S.items() if mark in answer)
 
 
-def begin(cluster: Cluster, clients: Clients, flood: Flood) -> None:
+def begin(cluster: SimCluster, clients: Clients, flood: Flood) -> None:
     world = cluster.world
 
     def read(controller: ControllerProcess) -> None:

@@ -12,14 +12,14 @@ from msgspec.structs import replace
 from wattlease.model import api
 from wattlease.model.api import Outcome, Problem, Request
 from wattlease.model.views import Amendment, EventView, JobView, Offer, Page, Preview
-from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.offers import Quote, RefusedOffer
 from wattlease_lab.backends.simulated.plan import Amend, EventOptions, Resubmit
 from wattlease_lab.backends.simulated.world import ViolationError
 from wattlease_lab.checks.findings import offer_id
-from wattlease_lab.record import EventAnswer, EventCancelled, EventSent
-from wattlease_lab.scenario.schema import Event
+from wattlease_lab.record import EventAnswer, EventCancelSent, EventSent
+from wattlease_lab.scenario.schema import ScenarioEvent
 
 View = TypeVar("View")
 Ask = Callable[[Request, Callable[[Outcome], None]], None]
@@ -31,10 +31,10 @@ LEAST_NOTICE_S = 0.5
 
 
 @dataclass
-class Dealing:
+class Negotiation:
     """One event of the scenario, with every request that is made for it."""
 
-    event: Event
+    event: ScenarioEvent
     options: EventOptions
     start: datetime
     offers_left: int
@@ -45,7 +45,7 @@ class Dealing:
 
 
 class Grid:
-    def __init__(self, cluster: Cluster, ask: Ask, on_accept: Callable[[str], None]) -> None:
+    def __init__(self, cluster: SimCluster, ask: Ask, on_accept: Callable[[str], None]) -> None:
         self._cluster, self._world, self._ask = cluster, cluster.world, ask
         self._rng = cluster.world.rng("grid")
         self._on_accept = on_accept
@@ -56,9 +56,9 @@ class Grid:
         self.turned_down: dict[str, Problem] = {}
         """Events that got an error in place of an answer."""
 
-    def begin(self, event: Event, options: EventOptions = PLAIN) -> None:
+    def begin(self, event: ScenarioEvent, options: EventOptions = PLAIN) -> None:
         start, offers = self._world.calendar(event.notice_s), event.take_offer + options.retakes
-        dealing = Dealing(event, options, start, offers, list(options.amendments))
+        negotiation = Negotiation(event, options, start, offers, list(options.amendments))
         request = api.EventRequest(
             event.id,
             event.deadline_s,
@@ -70,11 +70,11 @@ class Grid:
             options.baseline_mw,
         )
         if options.quote == "refusal":
-            self._submit(dealing, request)
+            self._submit(negotiation, request)
             return
         previews = options.quote == "preview"
         question = api.PreviewEvent(request) if previews else api.GetOffer(request.hall)
-        self._ask(question, partial(self._quoted, dealing, request, self._world.t_s))
+        self._ask(question, partial(self._quoted, negotiation, request, self._world.t_s))
 
     def read_verdicts(self) -> bool:
         """Ask after each event that is over and has no verdict yet. False if there is none."""
@@ -89,37 +89,39 @@ class Grid:
         return bool(unjudged)
 
     def _quoted(
-        self, dealing: Dealing, request: api.EventRequest, asked_s: float, outcome: Outcome
+        self, negotiation: Negotiation, request: api.EventRequest, asked_s: float, outcome: Outcome
     ) -> None:
         if isinstance(outcome, Problem):
             self._turn_down(request.id, outcome)
             return
-        if dealing.options.quote == "preview":
+        if negotiation.options.quote == "preview":
             offer_mw = view_of(outcome, Preview).feasible_mw
         else:
             firm = view_of(outcome, Offer).firm
             offer_mw = next(x.firm_mw for x in firm if x.deadline_s == request.deadline_s)
-        self._take(dealing, request, Quote(dealing.options.quote, asked_s, offer_mw))
+        self._take(negotiation, request, Quote(negotiation.options.quote, asked_s, offer_mw))
 
-    def _take(self, dealing: Dealing, request: api.EventRequest, quote: Quote) -> None:
+    def _take(self, negotiation: Negotiation, request: api.EventRequest, quote: Quote) -> None:
         if quote.offer_mw <= 0:
             return
-        dealing.offers_left -= 1
-        start = self._world.calendar(dealing.event.notice_s)
-        if dealing.options.keeps_start:
-            start = max(dealing.start, self._world.calendar())
+        negotiation.offers_left -= 1
+        start = self._world.calendar(negotiation.event.notice_s)
+        if negotiation.options.keeps_start:
+            start = max(negotiation.start, self._world.calendar())
         taken = replace(request, drop_mw=quote.offer_mw, limit_mw=None, start=start)
-        self._submit(dealing, taken, quote)
+        self._submit(negotiation, taken, quote)
 
     def _submit(
-        self, dealing: Dealing, request: api.EventRequest, quote: Quote | None = None
+        self, negotiation: Negotiation, request: api.EventRequest, quote: Quote | None = None
     ) -> None:
         t_s, now = self._world.t_s, self._world.calendar()
         start_s = t_s + ((request.start or now) - now).total_seconds()
-        terms = request.deadline_s, request.hold_s, dealing.event.hall
+        terms = request.deadline_s, request.hold_s, negotiation.event.hall
         sent = EventSent(t_s, request.id, start_s, *terms, request.drop_mw, request.limit_mw)
         self._cluster.record(sent)
-        self._ask(api.SubmitEvent(request), partial(self._answered, dealing, request, sent, quote))
+        self._ask(
+            api.SubmitEvent(request), partial(self._answered, negotiation, request, sent, quote)
+        )
 
     def _turn_down(self, name: str, problem: Problem) -> None:
         self._world.note("client", "turned down", id=name, problem=problem)
@@ -127,7 +129,7 @@ class Grid:
 
     def _answered(
         self,
-        dealing: Dealing,
+        negotiation: Negotiation,
         request: api.EventRequest,
         sent: EventSent,
         quote: Quote | None,
@@ -139,31 +141,31 @@ class Grid:
         view, t_s = view_of(outcome, EventView), self._world.t_s
         figures = view.baseline_mw, view.target_mw, view.feasible_mw, view.reason
         self._cluster.record(answer := EventAnswer(t_s, view.id, view.result, *figures))
-        if view.result == "refused" or not dealing.options.amendments:
+        if view.result == "refused" or not negotiation.options.amendments:
             again = api.SubmitEvent(request), partial(_check_same, view)
             self._world.after(self._rng.uniform(1, 30), self._ask, *again)
         if view.result == "accepted":
-            self._accepted(dealing, Commitment.of(sent, view))
+            self._accepted(negotiation, Commitment.of(sent, view))
             return
         if quote:
             self.refused_offers.append(RefusedOffer(quote, sent, answer))
-        if dealing.offers_left and not dealing.resubmitted:
+        if negotiation.offers_left and not negotiation.resubmitted:
             offer = Quote("refusal", sent.t_s, view.feasible_mw or 0.0)
-            self._take(dealing, replace(request, id=offer_id(request.id)), offer)
+            self._take(negotiation, replace(request, id=offer_id(request.id)), offer)
 
-    def _accepted(self, dealing: Dealing, commitment: Commitment) -> None:
-        world, event, resubmit = self._world, dealing.event, dealing.options.resubmit
+    def _accepted(self, negotiation: Negotiation, commitment: Commitment) -> None:
+        world, event, resubmit = self._world, negotiation.event, negotiation.options.resubmit
         self.commitments.append(commitment)
         self.acceptances_s.append((commitment.sent.t_s, world.t_s))
         world.at(commitment.start_s, self._note_floor, commitment)
         if event.cancel_s is not None:
             world.at(event.cancel_s, self._cancel, commitment, lambda: None)
-        if not dealing.resubmitted:
+        if not negotiation.resubmitted:
             self._on_accept(event.id)
-            self._amend_next(dealing, commitment)
-        if resubmit and dealing.resubmitted < resubmit.times:
+            self._amend_next(negotiation, commitment)
+        if resubmit and negotiation.resubmitted < resubmit.times:
             at_s = max(resubmit.at_s, world.t_s + self._rng.uniform(*RESUBMIT_EVERY_S))
-            then = partial(self._resubmit, dealing, commitment, resubmit)
+            then = partial(self._resubmit, negotiation, commitment, resubmit)
             world.at(at_s, self._ask, api.ListJobs(limit=1, state="queued"), then)
 
     def _note_floor(self, commitment: Commitment) -> None:
@@ -179,36 +181,36 @@ class Grid:
 
         if t_s < commitment.cancelled_s:
             commitment.cancelled_s = t_s
-            self._cluster.record(EventCancelled(t_s, name))
+            self._cluster.record(EventCancelSent(t_s, name))
             self._ask(api.CancelEvent(name), answered)
 
     def _resubmit(
-        self, dealing: Dealing, commitment: Commitment, plan: Resubmit, queue: Outcome
+        self, negotiation: Negotiation, commitment: Commitment, plan: Resubmit, queue: Outcome
     ) -> None:
         """Once a waiting job has started, the booking is left to stand."""
 
         def submit() -> None:
-            dealing.resubmitted += 1
+            negotiation.resubmitted += 1
             request = replace(
                 commitment.answer.request,
-                id=f"{dealing.event.id}-again{dealing.resubmitted}",
+                id=f"{negotiation.event.id}-again{negotiation.resubmitted}",
                 drop_mw=None,
                 limit_mw=commitment.answer.target_mw,
                 baseline_mw=None,
-                start=max(dealing.start, self._world.calendar()),
+                start=max(negotiation.start, self._world.calendar()),
             )
-            self._submit(dealing, request)
+            self._submit(negotiation, request)
 
-        waited, dealing.waiting = dealing.waiting, view_of(queue, Page[JobView]).total
-        if dealing.waiting >= waited and self._world.t_s < commitment.start_s:
+        waited, negotiation.waiting = negotiation.waiting, view_of(queue, Page[JobView]).total
+        if negotiation.waiting >= waited and self._world.t_s < commitment.start_s:
             self._cancel(commitment, partial(self._world.after, plan.gap_s, submit))
 
-    def _amend_next(self, dealing: Dealing, commitment: Commitment) -> None:
-        if dealing.amendments:
-            amend = dealing.amendments.pop(0)
-            self._world.at(amend.at_s, self._amend, dealing, commitment, amend)
+    def _amend_next(self, negotiation: Negotiation, commitment: Commitment) -> None:
+        if negotiation.amendments:
+            amend = negotiation.amendments.pop(0)
+            self._world.at(amend.at_s, self._amend, negotiation, commitment, amend)
 
-    def _amend(self, dealing: Dealing, commitment: Commitment, amend: Amend) -> None:
+    def _amend(self, negotiation: Negotiation, commitment: Commitment, amend: Amend) -> None:
         t_s, first = self._world.t_s, commitment.answer
         if t_s >= commitment.end_s:
             return
@@ -228,11 +230,11 @@ class Grid:
             deadline_s=amend.deadline_s,
         )
         self._world.note("client", repr(request))
-        self._ask(request, partial(self._amended, dealing, commitment, request, t_s))
+        self._ask(request, partial(self._amended, negotiation, commitment, request, t_s))
 
     def _amended(
         self,
-        dealing: Dealing,
+        negotiation: Negotiation,
         commitment: Commitment,
         request: api.AmendEvent,
         sent_s: float,
@@ -244,7 +246,7 @@ class Grid:
         if isinstance(answer, Amendment) and answer.accepted:
             self.acceptances_s.append((sent_s, self._world.t_s))
             self._apply(commitment, request, sent_s)
-        self._amend_next(dealing, commitment)
+        self._amend_next(negotiation, commitment)
 
     def _apply(self, commitment: Commitment, request: api.AmendEvent, sent_s: float) -> None:
         t_s = self._world.t_s

@@ -5,10 +5,10 @@ from collections.abc import Iterator
 
 from wattlease.model.views import JobView
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.cluster import SimCluster
 
 
-def copies(cluster: Cluster, clients: Clients) -> list[int]:
+def copies(cluster: SimCluster, clients: Clients) -> list[int]:
     """For each unfinished job's newest acknowledged checkpoint: its least-copied shard's copies."""
     # The one that a job heard of is deleted once a newer one is in the log, heard of or not.
     logged = _logged_checkpoints(cluster)
@@ -19,7 +19,7 @@ def copies(cluster: Cluster, clients: Clients) -> list[int]:
     ]
 
 
-def _logged_checkpoints(cluster: Cluster) -> Counter[int]:
+def _logged_checkpoints(cluster: SimCluster) -> Counter[int]:
     """By job: the number of the newest that any controller has seen committed."""
     newest = Counter[int]()
     for controller in cluster.controllers:
@@ -28,7 +28,7 @@ def _logged_checkpoints(cluster: Cluster) -> Counter[int]:
     return newest
 
 
-def ailments(cluster: Cluster, clients: Clients, jobs: list[JobView]) -> Iterator[str]:
+def ailments(cluster: SimCluster, clients: Clients, jobs: list[JobView]) -> Iterator[str]:
     """Nothing, once there is a leader, every server is leased and every job runs on two copies."""
     status = clients.status
     if cluster.leader() is None or status is None:
@@ -52,7 +52,7 @@ def ailments(cluster: Cluster, clients: Clients, jobs: list[JobView]) -> Iterato
         yield f"{short} checkpoints have fewer than two copies"
 
 
-def _job_ailments(cluster: Cluster, jobs: list[JobView]) -> Iterator[str]:
+def _job_ailments(cluster: SimCluster, jobs: list[JobView]) -> Iterator[str]:
     site = cluster.site
     ranks = {server.name: server.agent.hardware.scan() for server in cluster.servers}
     busy = cluster.plant.unregistered()

@@ -5,17 +5,21 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from wattlease_lab.backends.simulated import allowances, offers, windows
-from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.grid import Grid
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.checks import Judgement, judge
-from wattlease_lab.checks.findings import Finding, Terms
+from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.driver.script import terms_of
-from wattlease_lab.record import EventSent, Fault, InstanceStop, Record
+from wattlease_lab.record import DrillRecord, EventSent, FaultLine, InstanceStop
 
 
 def judge_run(
-    plan: Plan, record: Record, cluster: Cluster, grid: Grid, disowned: list[InstanceStop]
+    plan: SimPlan,
+    record: DrillRecord,
+    cluster: SimCluster,
+    grid: Grid,
+    disowned: list[InstanceStop],
 ) -> Judgement:
     if plan.standard == "drill":
         return judge(record, terms_of(plan.scenario))
@@ -32,30 +36,34 @@ def judge_run(
 
 
 def _with_allowances(
-    plan: Plan, record: Record, grid: Grid, disowned: list[InstanceStop]
-) -> tuple[Record, Terms]:
+    plan: SimPlan, record: DrillRecord, grid: Grid, disowned: list[InstanceStop]
+) -> tuple[DrillRecord, CheckTerms]:
     terms = terms_of(plan.scenario)
     *history, audit = record.history
     if plan.standard == "wild":
         history = allowances.without_late(history, set(grid.turned_down))
     history = allowances.with_disowned(history, disowned)
     history = allowances.as_limits(history, (x for x in grid.commitments if x.fixed))
-    windows.note_falls(Record(record.meter, history), grid.commitments, terms)
+    windows.note_falls(DrillRecord(record.meter, history), grid.commitments, terms)
     history = allowances.as_limits(history, (x for x in grid.commitments if x.out_of_reach))
     # The client knows of more offers than the record shows, so `offers` checks them all.
     sent = {line.id for line in history if isinstance(line, EventSent)}
     expected = tuple(replace(x, take_offer=False) for x in terms.events if x.id in sent)
-    return Record(record.meter, [*history, audit]), replace(terms, reads_per_s=0.0, events=expected)
+    return DrillRecord(record.meter, [*history, audit]), replace(
+        terms, reads_per_s=0.0, events=expected
+    )
 
 
-def _check_errors(plan: Plan, grid: Grid) -> Iterator[Finding]:
+def _check_errors(plan: SimPlan, grid: Grid) -> Iterator[Finding]:
     if plan.standard == "budget":
         for name, problem in grid.turned_down.items():
             yield Finding("incomplete", f"{name} got an error: {problem.message}")
 
 
-def _check_elections(plan: Plan, record: Record, elected_s: list[float]) -> Iterator[Finding]:
-    spared = all(fault.target in ("agent", "store") for fault in record.lines(Fault))
+def _check_elections(
+    plan: SimPlan, record: DrillRecord, elected_s: list[float]
+) -> Iterator[Finding]:
+    spared = all(fault.target in ("agent", "store") for fault in record.lines(FaultLine))
     elections = sum(at_s > 0 for at_s in elected_s)
-    if plan.floods and spared and not plan.mishaps and elections:
+    if plan.floods and spared and not plan.sim_faults and elections:
         yield Finding("process", f"{elections} elections, with no fault but a flood of reads")

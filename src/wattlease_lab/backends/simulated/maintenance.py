@@ -2,9 +2,9 @@
 
 from wattlease.model import api
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.cluster import Cluster
-from wattlease_lab.backends.simulated.disks import Disks
-from wattlease_lab.backends.simulated.faults import Faults
+from wattlease_lab.backends.simulated.cluster import SimCluster
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.scenario.schema import Target
 
 DAEMON_TURN_S = 2.5
@@ -12,7 +12,9 @@ RESTART_S = 0.5
 
 
 class Maintenance:
-    def __init__(self, cluster: Cluster, faults: Faults, disks: Disks, clients: Clients) -> None:
+    def __init__(
+        self, cluster: SimCluster, faults: ScenarioFaults, disks: DiskFaults, clients: Clients
+    ) -> None:
         self._cluster, self._world = cluster, cluster.world
         self._faults, self._disks, self._clients = faults, disks, clients
         self._rng = cluster.world.rng("maintenance")

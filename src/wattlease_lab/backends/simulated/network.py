@@ -5,14 +5,14 @@ from collections import Counter
 import msgspec
 from msgspec import Struct
 
-from wattlease_lab.backends.simulated.world import Process, World
+from wattlease_lab.backends.simulated.world import SimProcess, World
 
 LATENCY_S = (0.0001, 0.001)
 
 _encode = msgspec.msgpack.Encoder().encode
 
 
-class Weather(Struct, frozen=True):
+class NetworkConditions(Struct, frozen=True):
     """What happens to each message, on any link or on those of `node`."""
 
     loss: float = 0.0
@@ -35,8 +35,8 @@ class Network:
     def __init__(self, world: World) -> None:
         self._world = world
         self._rng = world.rng("network")
-        self.processes: dict[str, Process] = {}
-        self.weather: list[Weather] = []
+        self.processes: dict[str, SimProcess] = {}
+        self.conditions: list[NetworkConditions] = []
         self.cut: Counter[str] = Counter()
         self.blocked: Counter[tuple[str, str]] = Counter()
         """By sender and receiver."""
@@ -51,7 +51,7 @@ class Network:
         both_ways = self.open(one, other) and self.open(other, one)
         return both_ways and self.processes[other].responsive
 
-    def send(self, sender: Process, receiver: str, message: object) -> None:
+    def send(self, sender: SimProcess, receiver: str, message: object) -> None:
         sender.effect()
         data = _encode(message)
         if self.open(sender.name, receiver) and receiver in self.processes:
@@ -63,17 +63,17 @@ class Network:
         """One for each copy that arrives."""
         chance = self._rng.random
         delays_s = [self._rng.uniform(*LATENCY_S)]
-        for weather in self.weather:
-            spared = weather.receivers is not None and receiver not in weather.receivers
-            if spared or weather.node not in (None, sender, receiver):
+        for conditions in self.conditions:
+            spared = conditions.receivers is not None and receiver not in conditions.receivers
+            if spared or conditions.node not in (None, sender, receiver):
                 continue
-            if chance() < weather.repeat:
+            if chance() < conditions.repeat:
                 delays_s *= 2
             delays_s = [
-                max(delay_s, weather.held_until - self._world.now + delay_s)
-                + chance() * weather.delay_s
-                + (chance() * weather.straggle_s if chance() < weather.straggle else 0.0)
+                max(delay_s, conditions.held_until - self._world.now + delay_s)
+                + chance() * conditions.delay_s
+                + (chance() * conditions.straggle_s if chance() < conditions.straggle else 0.0)
                 for delay_s in delays_s
-                if chance() >= weather.loss
+                if chance() >= conditions.loss
             ]
         return delays_s

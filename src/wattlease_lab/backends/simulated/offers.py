@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from wattlease.model.site import Site
 from wattlease_lab.checks.findings import Finding
-from wattlease_lab.record import EventAnswer, EventSent, Meter
+from wattlease_lab.record import EventAnswer, EventSent, MeterTrace
 
 
 class Quote(NamedTuple):
@@ -24,7 +24,7 @@ def check(
     refused: Iterable[RefusedOffer],
     acceptances_s: list[tuple[float, float]],
     elected_s: list[float],
-    meter: Meter,
+    meter: MeterTrace,
     site: Site,
 ) -> Iterator[Finding]:
     """`acceptances_s`: when each accepted request was sent, and when it was answered."""
@@ -44,7 +44,7 @@ def check(
 
 
 def _lost_to_failover(
-    refused: RefusedOffer, elected_s: list[float], meter: Meter, site: Site
+    refused: RefusedOffer, elected_s: list[float], meter: MeterTrace, site: Site
 ) -> bool:
     """A new leader had no time to reach every server, and to pause jobs if none had been."""
     quote, sent, answer = refused

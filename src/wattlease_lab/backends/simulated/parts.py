@@ -5,17 +5,17 @@ from msgspec import Struct
 from wattlease.agent.core import Agent
 from wattlease.agent.guard import Guard
 from wattlease.control.replica import Replica
-from wattlease.relay.core import Relay
-from wattlease.store.core import Store
+from wattlease.relay.core import RelayCore
+from wattlease.store.core import StoreCore
 from wattlease_lab.backends.simulated.shipper import SimShipper
 
 
 class Parts(Struct, frozen=True):
     replica: type[Replica] = Replica
-    relay: type[Relay] = Relay
+    relay: type[RelayCore] = RelayCore
     agent: type[Agent] = Agent
     guard: type[Guard] = Guard
-    store: type[Store] = Store
+    store: type[StoreCore] = StoreCore
     shipper: type[SimShipper] = SimShipper
 
 

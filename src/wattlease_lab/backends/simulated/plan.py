@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from wattlease_lab.scenario.schema import Scenario, ScenarioError, check
 
-MishapKind = Literal[
+SimFaultKind = Literal[
     "weather",
     "bad_link",
     "stall",
@@ -33,10 +33,10 @@ MishapKind = Literal[
 ]
 
 
-class Mishap(Struct, frozen=True):
+class SimFault(Struct, frozen=True):
     """A fault that a scenario file cannot name. Its details are drawn as it begins."""
 
-    kind: MishapKind
+    kind: SimFaultKind
     at_s: float
     for_s: float
 
@@ -88,7 +88,7 @@ MeterFault = Literal["one_phase", "frozen", "silent"]
 FloodRequest = Literal["jobs", "nodes", "preview"]
 
 
-class SiteMeter(Struct, frozen=True):
+class SiteMeterPlan(Struct, frozen=True):
     overhead_mw: float = 0.0
     """Cooling and the like, which only this meter sees."""
     fault: MeterFault | None = None
@@ -105,29 +105,29 @@ class Flood(Struct, frozen=True):
     request: FloodRequest = "jobs"
 
 
-class Plan(Struct, frozen=True):
+class SimPlan(Struct, frozen=True):
     scenario: Scenario
     standard: Literal["drill", "budget", "wild"] = "drill"
     """`drill`: judged as a drill is. The others must also heal; `wild` may miss a target."""
-    mishaps: tuple[Mishap, ...] = ()
+    sim_faults: tuple[SimFault, ...] = msgspec.field(default=(), name="mishaps")
     orders: tuple[Order, ...] = ()
     skips: tuple[tuple[float, float], ...] = ()
     """When every calendar jumps ahead, and by how many seconds."""
     options: dict[str, EventOptions] = {}
     """By event id."""
-    site_meter: SiteMeter | None = None
+    site_meter: SiteMeterPlan | None = None
     floods: tuple[Flood, ...] = ()
     kinds: tuple[str, ...] = ()
     """The names of the variations that were drawn, for whoever reads a failure."""
 
 
-def reseeded(plan: Plan, seed: int) -> Plan:
+def reseeded(plan: SimPlan, seed: int) -> SimPlan:
     return replace(plan, scenario=replace(plan.scenario, seed=seed))
 
 
-def load_plan(path: Path) -> Plan:
+def load_plan(path: Path) -> SimPlan:
     try:
-        plan = msgspec.json.decode(path.read_bytes(), type=Plan)
+        plan = msgspec.json.decode(path.read_bytes(), type=SimPlan)
         check(plan.scenario)
     except OSError as error:
         raise ScenarioError(f"{path}: {error.strerror}") from error

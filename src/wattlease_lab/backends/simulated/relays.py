@@ -6,20 +6,20 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from wattlease.model.leases import Grant, Report
-from wattlease_lab.backends.simulated.world import Clock, Process
+from wattlease_lab.backends.simulated.world import DriftingClock, SimProcess
 
 if TYPE_CHECKING:
-    from wattlease_lab.backends.simulated.cluster import Cluster
+    from wattlease_lab.backends.simulated.cluster import SimCluster
 
 _decode_report = msgspec.msgpack.Decoder(Report).decode
 _decode_grant = msgspec.msgpack.Decoder(Grant).decode
 
 
-class RelayProcess(Process):
-    def __init__(self, cluster: "Cluster", index: int) -> None:
+class RelayProcess(SimProcess):
+    def __init__(self, cluster: "SimCluster", index: int) -> None:
         world, site = cluster.world, cluster.site
         rng = world.rng(name := site.relays[index].name)
-        super().__init__(world, name, Clock(world, site.timing.drift, rng), rng)
+        super().__init__(world, name, DriftingClock(world, site.timing.drift, rng), rng)
         self._cluster, self._index = cluster, index
 
     def start(self) -> None:

@@ -10,21 +10,21 @@ from wattlease.model.api import SubmitJob
 from wattlease_lab import record as lines
 from wattlease_lab.backends.simulated import floods, healing
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
-from wattlease_lab.backends.simulated.disks import Disks
-from wattlease_lab.backends.simulated.faults import Faults
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.grid import PLAIN
 from wattlease_lab.backends.simulated.judging import judge_run
 from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
-from wattlease_lab.backends.simulated.plan import Plan
-from wattlease_lab.backends.simulated.sim_faults import Mishaps
+from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.backends.simulated.sim_faults import SimFaults
 from wattlease_lab.backends.simulated.site_meter import SimSiteMeter
 from wattlease_lab.backends.simulated.world import Trace, ViolationError, World
 from wattlease_lab.checks.baseline import BASELINE_S
-from wattlease_lab.checks.figures import Figures
+from wattlease_lab.checks.figures import DrillFigures
 from wattlease_lab.checks.findings import Finding, Rule
-from wattlease_lab.record import Meter, Record
+from wattlease_lab.record import DrillRecord, MeterTrace
 from wattlease_lab.scenario.genesis import Genesis
 
 WARM_UP_S = 300
@@ -47,22 +47,26 @@ class Outcome(Struct):
     kinds: tuple[str, ...]
     violations: list[Finding]
     misses: list[Finding]
-    figures: Figures | None
+    figures: DrillFigures | None
     simulated_s: float
     fingerprint: str
     """Of the record. A replay of the same seed on the same release has the same one."""
 
 
 class Run:
-    def __init__(self, plan: Plan, parts: Parts = PRODUCTION, trace: Trace | None = None) -> None:
+    def __init__(
+        self, plan: SimPlan, parts: Parts = PRODUCTION, trace: Trace | None = None
+    ) -> None:
         self._plan, self._scenario = plan, plan.scenario
         self.world = World(plan.scenario.seed, trace)
-        self.cluster = Cluster(self.world, Genesis(plan.scenario), parts, plan.standard != "drill")
+        self.cluster = SimCluster(
+            self.world, Genesis(plan.scenario), parts, plan.standard != "drill"
+        )
         self._clients = Clients(self.cluster, self._on_accept)
         if plan.site_meter:
             SimSiteMeter(self.cluster, plan.site_meter)
         self._disowned: list[lines.InstanceStop] = []
-        self.record = Record(Meter.from_rows([]), [])
+        self.record = DrillRecord(MeterTrace.from_rows([]), [])
 
     @property
     def commitments(self) -> list[Commitment]:
@@ -99,10 +103,10 @@ class Run:
 
     def _schedule(self) -> None:
         plan, cluster, clients, at = self._plan, self.cluster, self._clients, self.world.at
-        disks = Disks(cluster, careful=plan.standard != "drill")
-        self._faults = Faults(cluster, disks)
-        mishaps = Mishaps(cluster, self._faults, disks, clients)
-        self._disowned = mishaps.zombies.disowned
+        disks = DiskFaults(cluster, careful=plan.standard != "drill")
+        self._faults = ScenarioFaults(cluster, disks)
+        sim_faults = SimFaults(cluster, self._faults, disks, clients)
+        self._disowned = sim_faults.zombies.disowned
         for event in self._scenario.events:
             at(event.at_s, clients.grid.begin, event, plan.options.get(event.id, PLAIN))
         for flood in plan.floods:
@@ -112,8 +116,8 @@ class Run:
         for fault in self._scenario.faults:
             if fault.at_s is not None:
                 at(fault.at_s, self._faults.inject, fault)
-        for mishap in plan.mishaps:
-            at(mishap.at_s, mishaps.begin, mishap)
+        for sim_fault in plan.sim_faults:
+            at(sim_fault.at_s, sim_faults.begin, sim_fault)
         for order in plan.orders:
             at(order.at_s, clients.give, order)
         for at_s, by_s in plan.skips:
@@ -153,9 +157,9 @@ class Run:
         cluster, plan = self.cluster, self._plan
         counts = healing.copies(cluster, self._clients)
         audit = lines.CopiesAudit(self.world.t_s, counts.count(0), counts.count(1))
-        meter = Meter.from_rows([sample.values() for sample in cluster.samples])
+        meter = MeterTrace.from_rows([sample.values() for sample in cluster.samples])
         meter.power_w()[:] += cluster.overhead_w
-        self.record = Record(meter, [*lines.merge(cluster.history), audit])
+        self.record = DrillRecord(meter, [*lines.merge(cluster.history), audit])
         judgement = judge_run(plan, self.record, cluster, self._clients.grid, self._disowned)
         findings = judgement.findings
         if stopped_by:

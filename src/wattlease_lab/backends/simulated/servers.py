@@ -11,24 +11,24 @@ from wattlease.model.leases import Lease, Report
 from wattlease.model.tasks import Start
 from wattlease_lab.backends.simulated.oracles import LeaseOracle
 from wattlease_lab.backends.simulated.shipper import SimTransfer
-from wattlease_lab.backends.simulated.world import Clock, Process, ViolationError
+from wattlease_lab.backends.simulated.world import DriftingClock, SimProcess, ViolationError
 from wattlease_lab.plant.files import MemoryFiles
 from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.plant.shipper import PlantShipper
 
 if TYPE_CHECKING:
-    from wattlease_lab.backends.simulated.cluster import Cluster
+    from wattlease_lab.backends.simulated.cluster import SimCluster
 
 _decode = msgspec.msgpack.Decoder(Lease).decode
 
 
-class Server:
-    def __init__(self, cluster: "Cluster", index: int) -> None:
+class SimServer:
+    def __init__(self, cluster: "SimCluster", index: int) -> None:
         world, site = cluster.world, cluster.site
         self.cluster, self.index, self.name = cluster, index, site.servers[index].name
         self.kind = site.type_named[site.servers[index].type]
         self.rng = world.rng(self.name)
-        self.clock = Clock(world, site.timing.drift, self.rng)
+        self.clock = DriftingClock(world, site.timing.drift, self.rng)
         self.files = MemoryFiles()
         self.oracle = LeaseOracle(world, site, self.name, self.kind, cluster.log_oracle)
         self.agent = AgentProcess(self)
@@ -51,7 +51,7 @@ class Server:
 class WatchedServer(PlantServer):
     """Each command is an effect that a kill can come before, and the oracle sees it."""
 
-    def __init__(self, server: Server, process: Process) -> None:
+    def __init__(self, server: SimServer, process: SimProcess) -> None:
         cluster = server.cluster
         super().__init__(cluster.board, server.index, cluster.world.clock, server.rng, server.files)
         self._process, self._oracle, self._server = process, server.oracle, server
@@ -105,8 +105,8 @@ class WatchedServer(PlantServer):
         super().stop(why)
 
 
-class AgentProcess(Process):
-    def __init__(self, server: Server) -> None:
+class AgentProcess(SimProcess):
+    def __init__(self, server: SimServer) -> None:
         super().__init__(server.cluster.world, server.name, server.clock, server.rng)
         self._server = server
         self.hardware = WatchedServer(server, self)
@@ -150,8 +150,8 @@ class AgentProcess(Process):
         self._server.oracle.reported(report)
 
 
-class GuardProcess(Process):
-    def __init__(self, server: Server) -> None:
+class GuardProcess(SimProcess):
+    def __init__(self, server: SimServer) -> None:
         super().__init__(server.cluster.world, f"{server.name} guard", server.clock, server.rng)
         self._server = server
 

@@ -5,7 +5,7 @@ from functools import partial
 
 from wattlease.model.jobs import Shard, ShardKey
 from wattlease_lab.backends.simulated.storage import TIMEOUT_S, Storage, StoreProcess, digest_of
-from wattlease_lab.backends.simulated.world import Process
+from wattlease_lab.backends.simulated.world import SimProcess
 from wattlease_lab.plant.files import MemoryFiles
 
 ROUND_TRIP_S = 0.002
@@ -14,7 +14,7 @@ ROUND_TRIP_S = 0.002
 class SimShipper:
     copies = 2
 
-    def __init__(self, agent: Process, files: MemoryFiles, storage: Storage) -> None:
+    def __init__(self, agent: SimProcess, files: MemoryFiles, storage: Storage) -> None:
         self.agent, self.files, self.storage = agent, files, storage
         self.uploads = 0
         """Those under way."""

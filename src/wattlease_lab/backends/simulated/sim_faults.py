@@ -8,15 +8,15 @@ import msgspec
 
 from wattlease.ledger import entries
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.cluster import Cluster
+from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
-from wattlease_lab.backends.simulated.disks import Disks
-from wattlease_lab.backends.simulated.faults import Faults
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.maintenance import Maintenance
-from wattlease_lab.backends.simulated.network import Weather
-from wattlease_lab.backends.simulated.plan import Mishap, MishapKind
+from wattlease_lab.backends.simulated.network import NetworkConditions
+from wattlease_lab.backends.simulated.plan import SimFault, SimFaultKind
 from wattlease_lab.backends.simulated.storage import StoreProcess
-from wattlease_lab.backends.simulated.world import Process
+from wattlease_lab.backends.simulated.world import SimProcess
 from wattlease_lab.backends.simulated.zombies import Zombies
 from wattlease_lab.scenario.schema import Target
 
@@ -24,19 +24,21 @@ _RESTART_S = 0.05
 _decode = msgspec.msgpack.Decoder(entries.Record).decode
 
 
-class Mishaps:
+class SimFaults:
     """Each method begins one kind, and sees to its end `for_s` later."""
 
-    def __init__(self, cluster: Cluster, faults: Faults, disks: Disks, clients: Clients) -> None:
+    def __init__(
+        self, cluster: SimCluster, faults: ScenarioFaults, disks: DiskFaults, clients: Clients
+    ) -> None:
         self._cluster, self._world, self._network = cluster, cluster.world, cluster.network
         self._faults, self._disks = faults, disks
         self._rng = cluster.world.rng("mishaps")
         self._operator = Maintenance(cluster, faults, disks, clients)
         self.zombies = Zombies(cluster, faults, clients)
 
-    def begin(self, mishap: Mishap) -> None:
-        kinds: dict[MishapKind, Callable[[float], None]] = {
-            "weather": self._weather,
+    def begin(self, sim_fault: SimFault) -> None:
+        kinds: dict[SimFaultKind, Callable[[float], None]] = {
+            "weather": self._conditions,
             "bad_link": self._bad_link,
             "stall": self._stall,
             "flap": self._flap,
@@ -57,16 +59,16 @@ class Mishaps:
             "reseat": self._operator.reseat,
             "rolling": self._operator.restart_everything,
         }
-        self._world.note("mishap", mishap.kind, for_s=round(mishap.for_s, 3))
-        kinds[mishap.kind](mishap.for_s)
+        self._world.note("mishap", sim_fault.kind, for_s=round(sim_fault.for_s, 3))
+        kinds[sim_fault.kind](sim_fault.for_s)
 
     def _some_controller(self) -> ControllerProcess:
         leader, other = self._cluster.leader(), self._rng.choice(self._cluster.controllers)
         return leader if leader and self._rng.random() < 0.6 else other
 
-    def _some_node(self) -> tuple[Target, Process]:
+    def _some_node(self) -> tuple[Target, SimProcess]:
         cluster, choice = self._cluster, self._rng.choice
-        nodes: list[tuple[Target, Process]] = [
+        nodes: list[tuple[Target, SimProcess]] = [
             ("controller", self._some_controller()),
             ("relay", choice(cluster.relays)),
             ("store", choice(cluster.stores)),
@@ -74,9 +76,9 @@ class Mishaps:
         ]
         return choice(nodes)
 
-    def _weather(self, for_s: float, node: str | None = None) -> None:
+    def _conditions(self, for_s: float, node: str | None = None) -> None:
         choice = self._rng.choice
-        weather = Weather(
+        conditions = NetworkConditions(
             loss=choice((0, 0.02, 0.1, 0.3, 0.6)),
             delay_s=choice((0, 0.01, 0.05, 0.3, 2)),
             repeat=choice((0, 0.05, 0.5)),
@@ -84,21 +86,21 @@ class Mishaps:
             straggle_s=choice((0.5, 3, 12)),
             node=node,
         )
-        self._world.note("mishap", repr(weather))
-        self._brew(weather, for_s)
+        self._world.note("mishap", repr(conditions))
+        self._brew(conditions, for_s)
 
-    def _brew(self, weather: Weather, for_s: float) -> None:
-        self._network.weather.append(weather)
-        self._world.after(for_s, self._network.weather.remove, weather)
+    def _brew(self, conditions: NetworkConditions, for_s: float) -> None:
+        self._network.conditions.append(conditions)
+        self._world.after(for_s, self._network.conditions.remove, conditions)
 
     def _bad_link(self, for_s: float) -> None:
-        self._weather(for_s, self._some_node()[1].name)
+        self._conditions(for_s, self._some_node()[1].name)
 
     def _stall(self, for_s: float) -> None:
         share = self._rng.choice((0.1, 0.3, 1))
         names = frozenset(name for name in self._network.processes if self._rng.random() < share)
         self._world.note("mishap", "held back from", names=sorted(names))
-        self._brew(Weather(receivers=names, held_until=self._world.now + for_s), for_s)
+        self._brew(NetworkConditions(receivers=names, held_until=self._world.now + for_s), for_s)
 
     def _flap(self, for_s: float) -> None:
         """Agents restart over and over, faster than the leader can learn of it."""
@@ -163,7 +165,7 @@ class Mishaps:
         target, process = self._some_node()
         self._arm(target, process, self._rng.randrange(40), for_s)
 
-    def _arm(self, target: Target, process: Process, effects: int, for_s: float) -> None:
+    def _arm(self, target: Target, process: SimProcess, effects: int, for_s: float) -> None:
         """Kill it between two effects, if it has that many in the next few seconds."""
         process.arm(effects, lambda: self._faults.strike("kill", target, [process.name], for_s))
         self._world.after(for_s, process.disarm)

@@ -4,9 +4,9 @@ from math import inf
 
 from msgspec.structs import replace
 
-from wattlease_lab.backends.simulated.cluster import STEP_S, Cluster
+from wattlease_lab.backends.simulated.cluster import STEP_S, SimCluster
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
-from wattlease_lab.backends.simulated.plan import SiteMeter
+from wattlease_lab.backends.simulated.plan import SiteMeterPlan
 
 POLL_S = 1.0
 LAG_STEPS = round(0.5 / STEP_S)
@@ -15,7 +15,7 @@ PHASES = 3
 
 
 class SimSiteMeter:
-    def __init__(self, cluster: Cluster, plan: SiteMeter) -> None:
+    def __init__(self, cluster: SimCluster, plan: SiteMeterPlan) -> None:
         """Fit it before any controller has started."""
         self._cluster, self._world, self._plan = cluster, cluster.world, plan
         self._rng = cluster.world.rng("site meter")

@@ -6,7 +6,14 @@ from random import Random
 from msgspec.structs import replace
 
 from wattlease_lab.scenario.placement import spread
-from wattlease_lab.scenario.schema import JobGroup, Layout, Physics, Profile, Scenario, ServerGroup
+from wattlease_lab.scenario.schema import (
+    JobGroup,
+    JobProfile,
+    PhysicsSettings,
+    Scenario,
+    ServerGroup,
+    SiteLayout,
+)
 
 _GPU = ServerGroup("gpu", 1, idle_w=1150, min_cap_w=4650, peak_w=7400, checkpoint_w=350)
 _CPU = ServerGroup("cpu", 1, idle_w=300, min_cap_w=930, peak_w=1500, checkpoint_w=90)
@@ -29,7 +36,7 @@ def draw_site(seed: int, rng: Random, servers: int, span_s: float) -> Scenario:
         seed=seed,
         duration_s=span_s,
         server_types=kinds,
-        physics=Physics(
+        physics=PhysicsSettings(
             cap_settle_s=rng.choice((2.0, 2.0, 1.0)),
             pause_settle_s=rng.choice((0.2, 0.2, 0.5)),
             cap_fail_rate=rng.choice((0.0, 0.03, 0.03)),
@@ -38,7 +45,7 @@ def draw_site(seed: int, rng: Random, servers: int, span_s: float) -> Scenario:
         workloads=workloads,
         jobs=jobs,
     )
-    layout = Layout(
+    layout = SiteLayout(
         halls=halls,
         rack_size=2,
         controllers=rng.choice((3, 3, 5)),
@@ -82,11 +89,11 @@ def draw_ramp_mw_per_s(rng: Random, scenario: Scenario) -> float:
     return (swing_w + start_w * rng.choice((1.5, 2.5, 5))) / 1e6
 
 
-def _profile(rng: Random, kind: ServerGroup, number: int, wrong: bool) -> Profile:
+def _profile(rng: Random, kind: ServerGroup, number: int, wrong: bool) -> JobProfile:
     def busy_w() -> float:
         return kind.min_cap_w + (kind.peak_w - kind.min_cap_w) * rng.uniform(0.15, 0.85)
 
-    return Profile(
+    return JobProfile(
         name=f"{kind.name}-{number}",
         server_type=kind.name,
         busy_w=busy_w(),

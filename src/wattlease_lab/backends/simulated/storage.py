@@ -7,13 +7,13 @@ from math import inf
 
 import msgspec
 
-from wattlease.model.copies import Fetch, Sync, ToStore
+from wattlease.model.copies import FetchShard, Sync, ToStore
 from wattlease.model.jobs import Shard, ShardKey
 from wattlease.model.site import Site
-from wattlease.store.core import Copy, Refusal, Store
+from wattlease.store.core import Copy, Refusal, StoreCore
 from wattlease.store.memory import MemoryDisk
 from wattlease_lab.backends.simulated.network import Network
-from wattlease_lab.backends.simulated.world import Clock, Process, ViolationError, World
+from wattlease_lab.backends.simulated.world import DriftingClock, SimProcess, ViolationError, World
 
 CORRUPT = b""
 SCRUB_S = 15.0
@@ -31,7 +31,7 @@ class Storage:
     """All the stores, as someone who can read every disk sees them."""
 
     def __init__(
-        self, world: World, network: Network, site: Site, core: type[Store], byte_scale: float
+        self, world: World, network: Network, site: Site, core: type[StoreCore], byte_scale: float
     ) -> None:
         self.network, self.core = network, core
         self.bytes_per_s = site.storage_gb_per_s * 1e9 * byte_scale / len(site.stores)
@@ -69,10 +69,10 @@ class Storage:
         )
 
 
-class StoreProcess(Process):
+class StoreProcess(SimProcess):
     def __init__(self, world: World, name: str, storage: Storage, site: Site) -> None:
         rng = world.rng(name)
-        super().__init__(world, name, Clock(world, site.timing.drift, rng), rng)
+        super().__init__(world, name, DriftingClock(world, site.timing.drift, rng), rng)
         self._storage = storage
         self._queue: deque[tuple[float, Callable[[], bool], Callable[[], None]]] = deque()
         self._told: dict[int, int] = {}
@@ -140,10 +140,10 @@ class StoreProcess(Process):
             self.read(copy)
         self.later(SCRUB_S, self._scrub)
 
-    def _fetch(self, order: Fetch) -> None:
+    def _fetch(self, order: FetchShard) -> None:
         self.spend(order.size / 2, lambda: True, lambda: self._copy(order, list(order.sources)))
 
-    def _copy(self, order: Fetch, sources: list[str]) -> None:
+    def _copy(self, order: FetchShard, sources: list[str]) -> None:
         if not sources or self.disk.full:
             self.core.fetched(order, durable=False)
             return

@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec import Struct
 
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Outcome, Run
 
 
@@ -36,11 +36,11 @@ class Totals(Struct):
             self.moved_or_parked += figures.stops.get("moved", 0) + figures.stops.get("parked", 0)
 
 
-def _play(draw: Callable[[int], Plan], seed: int) -> Outcome:
+def _play(draw: Callable[[int], SimPlan], seed: int) -> Outcome:
     return Run(draw(seed)).play()
 
 
-def sweep(draw: Callable[[int], Plan], seeds: range, jobs: int) -> Iterator[Outcome]:
+def sweep(draw: Callable[[int], SimPlan], seeds: range, jobs: int) -> Iterator[Outcome]:
     """In the order of the seeds."""
     pool = ProcessPoolExecutor(jobs)
     try:

@@ -13,12 +13,18 @@ from wattlease_lab.backends.simulated.plan import (
     Flood,
     FloodRequest,
     MeterFault,
-    Plan,
     Resubmit,
-    SiteMeter,
+    SimPlan,
+    SiteMeterPlan,
 )
 from wattlease_lab.backends.simulated.sites import busy_mw, draw_ramp_mw_per_s
-from wattlease_lab.scenario.schema import Event, JobGroup, Physics, Profile, Scenario
+from wattlease_lab.scenario.schema import (
+    JobGroup,
+    JobProfile,
+    PhysicsSettings,
+    Scenario,
+    ScenarioEvent,
+)
 
 DAY_S = 86_400
 TOO_MUCH = 0.99
@@ -27,58 +33,58 @@ FIRST_EVENT_SHARE = 0.75
 """Most variations pick the first event, so that several of them pile up on one."""
 
 
-def end_s(event: Event) -> float:
+def end_s(event: ScenarioEvent) -> float:
     asked_s = event.at_s + event.notice_s + event.deadline_s + event.hold_s
     return asked_s if event.cancel_s is None else min(asked_s, event.cancel_s)
 
 
-def scope_mw(plan: Plan, hall: int | None) -> float:
+def scope_mw(plan: SimPlan, hall: int | None) -> float:
     return busy_mw(plan.scenario) / (1 if hall is None else plan.scenario.site.halls)
 
 
-def _pick(rng: Random, plan: Plan) -> Event:
+def _pick(rng: Random, plan: SimPlan) -> ScenarioEvent:
     events = plan.scenario.events
     return events[0] if rng.random() < FIRST_EVENT_SHARE else rng.choice(events)
 
 
-def _swap(plan: Plan, old: Event, *new: Event) -> Plan:
+def _swap(plan: SimPlan, old: ScenarioEvent, *new: ScenarioEvent) -> SimPlan:
     events = (x for event in plan.scenario.events for x in (new if event is old else (event,)))
     return replace(plan, scenario=replace(plan.scenario, events=tuple(events)))
 
 
-def _with_jobs(plan: Plan, jobs: Iterable[JobGroup]) -> Plan:
+def _with_jobs(plan: SimPlan, jobs: Iterable[JobGroup]) -> SimPlan:
     return replace(plan, scenario=replace(plan.scenario, jobs=tuple(jobs)))
 
 
-def _with_options(plan: Plan, event: Event, **changes: object) -> Plan:
+def _with_options(plan: SimPlan, event: ScenarioEvent, **changes: object) -> SimPlan:
     options = replace(plan.options.get(event.id, EventOptions()), **changes)
     return replace(plan, options=plan.options | {event.id: options})
 
 
-def _dropping(plan: Plan, event: Event, share: float) -> Event:
+def _dropping(plan: SimPlan, event: ScenarioEvent, share: float) -> ScenarioEvent:
     return replace(event, drop_mw=share * scope_mw(plan, event.hall), limit_mw=None, cancel_s=None)
 
 
-def _delayed(event: Event, by_s: float) -> Event:
+def _delayed(event: ScenarioEvent, by_s: float) -> ScenarioEvent:
     cancel_s = None if event.cancel_s is None else event.cancel_s + by_s
     return replace(event, at_s=event.at_s + by_s, cancel_s=cancel_s)
 
 
-def _scaled(event: Event, by: float) -> Event:
+def _scaled(event: ScenarioEvent, by: float) -> ScenarioEvent:
     drop_mw, limit_mw = (mw and mw * by for mw in (event.drop_mw, event.limit_mw))
     return replace(event, drop_mw=drop_mw, limit_mw=limit_mw)
 
 
 def _some_running(
-    rng: Random, plan: Plan, share: float, change: Callable[[JobGroup], JobGroup]
-) -> Plan:
+    rng: Random, plan: SimPlan, share: float, change: Callable[[JobGroup], JobGroup]
+) -> SimPlan:
     jobs = plan.scenario.jobs
     return _with_jobs(
         plan, (change(x) if x.arrive_s is None and rng.random() < share else x for x in jobs)
     )
 
 
-def uniform(rng: Random, plan: Plan) -> Plan:
+def uniform(rng: Random, plan: SimPlan) -> SimPlan:
     """Every server runs a pausable job of its own, which leaves an offer the least cover."""
     scenario, gb = plan.scenario, rng.choice((5, 20))
     kind = replace(scenario.server_types[0], count=scenario.servers)
@@ -87,13 +93,13 @@ def uniform(rng: Random, plan: Plan) -> Plan:
     scenario = replace(scenario, server_types=(kind,), workloads=workloads, jobs=tuple(jobs))
     halls = rng.randint(scenario.site.halls, 3)
     site = replace(scenario.site, halls=halls, ramp_mw_per_s=draw_ramp_mw_per_s(rng, scenario))
-    physics = replace(scenario.physics, cap_stuck_share=Physics().cap_stuck_share)
+    physics = replace(scenario.physics, cap_stuck_share=PhysicsSettings().cap_stuck_share)
     resized = busy_mw(scenario) / busy_mw(plan.scenario)
     events = tuple(_scaled(event, resized) for event in scenario.events)
     return replace(plan, scenario=replace(scenario, site=site, physics=physics, events=events))
 
 
-def parking(rng: Random, plan: Plan) -> Plan:
+def parking(rng: Random, plan: SimPlan) -> SimPlan:
     """A deadline long enough to park jobs, and storage that may not save them all in time."""
     jobs = [replace(job, checkpoint_every_s=rng.choice((300, 1800))) for job in plan.scenario.jobs]
     deadline_s = rng.choice((rng.uniform(30, 50), rng.uniform(50, 130)))
@@ -106,7 +112,7 @@ def parking(rng: Random, plan: Plan) -> Plan:
     return _swap(plan, event, _dropping(plan, long, rng.choice((0.8, TOO_MUCH, TOO_MUCH))))
 
 
-def tight_ramp(rng: Random, plan: Plan) -> Plan:
+def tight_ramp(rng: Random, plan: SimPlan) -> SimPlan:
     """About one server may come back in a second. Where no cap fails, that is less power."""
     scenario, physics, share = plan.scenario, plan.scenario.physics, rng.uniform(1.1, 1.5)
     if rng.random() < 0.5:
@@ -117,7 +123,7 @@ def tight_ramp(rng: Random, plan: Plan) -> Plan:
     return replace(plan, scenario=replace(scenario, site=site, physics=physics, workloads=steady))
 
 
-def steps(rng: Random, plan: Plan) -> Plan:
+def steps(rng: Random, plan: SimPlan) -> SimPlan:
     """Jobs that checkpoint, and mostly also pause, only at safe points."""
     share, longest_s = rng.choice((0.2, 0.5, 1.0)), rng.choice((1, 5, 30, 120, 120))
 
@@ -130,12 +136,12 @@ def steps(rng: Random, plan: Plan) -> Plan:
     )
 
 
-def slow_swing(rng: Random, plan: Plan) -> Plan:
+def slow_swing(rng: Random, plan: SimPlan) -> SimPlan:
     """A large gang with a deep swing, truly declared, that is slower than any baseline."""
     scenario, kind = plan.scenario, plan.scenario.server_types[0]
     swing, period_s = rng.uniform(0.15, 0.4), rng.uniform(40, 150)
     busy_w = rng.uniform(1.2 * kind.idle_w / (1 - swing), kind.peak_w / (1 + swing))
-    phased = Profile("phased", kind.name, busy_w, 0.5, swing, period_s)
+    phased = JobProfile("phased", kind.name, busy_w, 0.5, swing, period_s)
     nodes = max(1, kind.count // scenario.site.halls // 2)
     weight, pausable = rng.choice((1, 50)), rng.random() < 0.5
     gang = JobGroup(phased.name, 1, nodes, weight, pausable, checkpoint_gb=5 * nodes)
@@ -159,10 +165,10 @@ def _without_servers(scenario: Scenario, server_type: str, servers: int) -> Iter
             yield job
 
 
-def after_event(rng: Random, plan: Plan) -> Plan:
+def after_event(rng: Random, plan: SimPlan) -> SimPlan:
     """An event comes just after a deep one is cancelled or ends, while jobs are still paused."""
     event, deadline_s, hold_s = _pick(rng, plan), rng.choice((2, 10)), rng.uniform(1, 5)
-    deep = Event("before", event.at_s, deadline_s, hold_s, drop_mw=1.0, take_offer=True)
+    deep = ScenarioEvent("before", event.at_s, deadline_s, hold_s, drop_mw=1.0, take_offer=True)
     deep = _dropping(plan, deep, TOO_MUCH)
     if rng.random() < 0.7:
         deep = replace(deep, hold_s=600, cancel_s=end_s(deep))
@@ -170,7 +176,7 @@ def after_event(rng: Random, plan: Plan) -> Plan:
     return _swap(plan, event, _delayed(event, deadline_s + hold_s + gap_s), deep)
 
 
-def falling_load(rng: Random, plan: Plan) -> Plan:
+def falling_load(rng: Random, plan: SimPlan) -> SimPlan:
     """Jobs finish between a drop's booking and its start."""
     event = _pick(rng, plan)
     booked = _dropping(plan, replace(event, notice_s=rng.uniform(35, 50)), rng.uniform(0.05, 0.4))
@@ -182,7 +188,7 @@ def falling_load(rng: Random, plan: Plan) -> Plan:
     )
 
 
-def resubmission(rng: Random, plan: Plan) -> Plan:
+def resubmission(rng: Random, plan: SimPlan) -> SimPlan:
     """Jobs arrive behind a tight booking, which is cancelled and made again while they wait."""
     event, pausable_share = _pick(rng, plan), rng.choice((0.0, 0.5))
 
@@ -199,13 +205,13 @@ def resubmission(rng: Random, plan: Plan) -> Plan:
     return _with_options(plan, event, resubmit=again)
 
 
-def unregistered(rng: Random, plan: Plan) -> Plan:
+def unregistered(rng: Random, plan: SimPlan) -> SimPlan:
     """Busy servers that have no job in the ledger, as when a scheduler's adapter is down."""
     share = rng.choice((0.1, 0.4, 1.0))
     return _some_running(rng, plan, share, lambda job: replace(job, registered=False))
 
 
-def quotes(rng: Random, plan: Plan) -> Plan:
+def quotes(rng: Random, plan: SimPlan) -> SimPlan:
     """A preview's offer, or the standing one, is taken."""
     event = _pick(rng, plan)
     if event.notice_s or rng.random() < 0.5:
@@ -215,7 +221,7 @@ def quotes(rng: Random, plan: Plan) -> Plan:
     return _with_options(plan, event, quote="standing")
 
 
-def grid_baseline(rng: Random, plan: Plan) -> Plan:
+def grid_baseline(rng: Random, plan: SimPlan) -> SimPlan:
     """The grid gives its own baseline, which is above or below the load."""
     event = _pick(rng, plan)
     if plan.options.get(event.id, EventOptions()).quote == "standing":
@@ -226,7 +232,7 @@ def grid_baseline(rng: Random, plan: Plan) -> Plan:
     return _with_options(plan, event, baseline_mw=baseline_mw)
 
 
-def amendments(rng: Random, plan: Plan) -> Plan:
+def amendments(rng: Random, plan: SimPlan) -> SimPlan:
     """An event is made deeper, easier, longer, shorter, earlier or later."""
     event = _pick(rng, plan)
     due_s = event.at_s + event.notice_s + event.deadline_s
@@ -248,7 +254,7 @@ def amendments(rng: Random, plan: Plan) -> Plan:
     return _with_options(plan, event, amendments=tuple(map(amend, sorted(times_s))))
 
 
-def equal_deadlines(rng: Random, plan: Plan) -> Plan:
+def equal_deadlines(rng: Random, plan: SimPlan) -> SimPlan:
     """Every hall is asked for all that it offers, with one start and one deadline."""
     event, halls = _pick(rng, plan), range(plan.scenario.site.halls)
     shared = replace(event, notice_s=max(event.notice_s, rng.uniform(0.5, 2)))
@@ -263,16 +269,16 @@ def equal_deadlines(rng: Random, plan: Plan) -> Plan:
     return _with_options(plan, each[0], resubmit=resubmit)
 
 
-def site_meter(rng: Random, plan: Plan) -> Plan:
+def site_meter(rng: Random, plan: SimPlan) -> SimPlan:
     """A site meter, good or wrong, with or without load that only it sees."""
     overhead_mw = busy_mw(plan.scenario) * rng.choice((0.0, rng.uniform(0.05, 0.3)))
     event = _pick(rng, plan)
     fails_s = rng.choice((None, rng.uniform(0, event.at_s), rng.uniform(event.at_s, end_s(event))))
     fault = rng.choice((None, None, *get_args(MeterFault)))
-    return replace(plan, site_meter=SiteMeter(overhead_mw, fault, fails_s))
+    return replace(plan, site_meter=SiteMeterPlan(overhead_mw, fault, fails_s))
 
 
-def flood(rng: Random, plan: Plan) -> Plan:
+def flood(rng: Random, plan: SimPlan) -> SimPlan:
     """Readers keep every controller busy as an event is requested or falls due."""
     event = _pick(rng, plan)
     moment_s = event.at_s + rng.choice((0, event.notice_s + event.deadline_s))
@@ -281,11 +287,11 @@ def flood(rng: Random, plan: Plan) -> Plan:
     return replace(plan, floods=(Flood(moment_s - lead_s, lead_s + rng.uniform(1, 6), *readers),))
 
 
-def far_booking(rng: Random, plan: Plan) -> Plan:
+def far_booking(rng: Random, plan: SimPlan) -> SimPlan:
     """An event is booked for weeks ahead, and stands until the others are over."""
     events = plan.scenario.events
     at_s = rng.uniform(min(event.at_s for event in events) - 1, events[0].at_s + 5)
-    far = Event(
+    far = ScenarioEvent(
         "far",
         at_s,
         deadline_s=rng.choice((2, 10, 600)),
@@ -298,7 +304,7 @@ def far_booking(rng: Random, plan: Plan) -> Plan:
     return replace(plan, scenario=replace(plan.scenario, events=(*events, far)))
 
 
-VARIATIONS: dict[Callable[[Random, Plan], Plan], float] = {
+VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     uniform: 0.4,
     parking: 0.3,
     tight_ramp: 0.25,

@@ -10,22 +10,22 @@ from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import Ratings
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.checks import booked
-from wattlease_lab.checks.findings import Finding, Terms
-from wattlease_lab.record import Floats, Meter, Record
+from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.record import DrillRecord, Floats, MeterTrace
 
 LEAST_TARGET_W = 1.0
 VISIBLE_S = 2.5
 """Servers report once a second, from meters that lag: a shorter excess can go unseen."""
 
 
-def note_falls(record: Record, commitments: list[Commitment], terms: Terms) -> None:
+def note_falls(record: DrillRecord, commitments: list[Commitment], terms: CheckTerms) -> None:
     """Only a drop from the controller's own baseline, as first booked, follows the load."""
     fallen_mw = {each.sent.id: each.fallen_mw for each in booked.under(record, terms)}
     for each in commitments:
         each.fallen_mw = 0.0 if each.fixed else fallen_mw.get(each.sent.id, 0.0)
 
 
-def check(meter: Meter, commitments: list[Commitment], ratings: Ratings) -> Iterator[Finding]:
+def check(meter: MeterTrace, commitments: list[Commitment], ratings: Ratings) -> Iterator[Finding]:
     error = ratings.meter_bias + 2 * ratings.meter_noise
     for each in commitments:
         yield from _check_baseline(each)
@@ -42,7 +42,7 @@ def _check_baseline(commitment: Commitment) -> Iterator[Finding]:
         yield Finding("target", f"{answer.id}: the answer's baseline is {stated}")
 
 
-def _loads(meter: Meter, commitment: Commitment, fallen_mw: float) -> tuple[Floats, Floats]:
+def _loads(meter: MeterTrace, commitment: Commitment, fallen_mw: float) -> tuple[Floats, Floats]:
     """The samples of the window: their times, and power as a share of the target then."""
     parts = [
         (meter.between(from_s, to_s), max((target_mw - fallen_mw) * 1e6, LEAST_TARGET_W))
@@ -53,7 +53,7 @@ def _loads(meter: Meter, commitment: Commitment, fallen_mw: float) -> tuple[Floa
     return np.concatenate([[], *times_s]), np.concatenate([[], *shares])
 
 
-def _check_amended(meter: Meter, commitment: Commitment) -> Iterator[Finding]:
+def _check_amended(meter: MeterTrace, commitment: Commitment) -> Iterator[Finding]:
     t_s, share = _loads(meter, commitment, 0.0)
     name, what = commitment.sent.id, "its amended target"
     if share.max(initial=0) > 1 + TARGET_SLACK:
@@ -63,7 +63,7 @@ def _check_amended(meter: Meter, commitment: Commitment) -> Iterator[Finding]:
         yield Finding("delivery", f"{name}: mean power was {share.mean() - 1:.2%} over {what}")
 
 
-def _check_last_view(meter: Meter, commitment: Commitment, error: float) -> Iterator[Finding]:
+def _check_last_view(meter: MeterTrace, commitment: Commitment, error: float) -> Iterator[Finding]:
     """A verdict rests on meters, so it is wrong only where the truth is beyond their error."""
     view = commitment.last_view
     if view is None:
@@ -80,7 +80,9 @@ def _check_last_view(meter: Meter, commitment: Commitment, error: float) -> Iter
         yield Finding("reads", f'{view.id}: the verdict is "missed", and the window was kept')
 
 
-def _clearly_kept(meter: Meter, commitment: Commitment, fallen_mw: float, error: float) -> bool:
+def _clearly_kept(
+    meter: MeterTrace, commitment: Commitment, fallen_mw: float, error: float
+) -> bool:
     _, share = _loads(meter, commitment, max(fallen_mw, commitment.fallen_mw))
     return bool(share.max(initial=0) * (1 + error) <= 1 + TARGET_SLACK)
 

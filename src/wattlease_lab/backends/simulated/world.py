@@ -83,7 +83,7 @@ class World:
             self._trace(f"{when} {who}: {what}{details}")
 
 
-class Clock:
+class DriftingClock:
     """One machine's lease clock. Any two differ in rate by no more than `drift`."""
 
     def __init__(self, world: World, drift: float, rng: Random) -> None:
@@ -102,10 +102,10 @@ class Clock:
         return (reading - self._offset) / self._rate
 
 
-class Process:
+class SimProcess:
     """Runs one core. It can be frozen, and killed at any moment or between two effects."""
 
-    def __init__(self, world: World, name: str, clock: Clock, rng: Random) -> None:
+    def __init__(self, world: World, name: str, clock: DriftingClock, rng: Random) -> None:
         self.world, self.name, self.clock, self.rng = world, name, clock, rng
         self.life = 0
         self.alive = False

@@ -2,9 +2,9 @@
 
 from wattlease.model import api
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.cluster import Cluster
-from wattlease_lab.backends.simulated.faults import Faults
-from wattlease_lab.backends.simulated.servers import Server
+from wattlease_lab.backends.simulated.cluster import SimCluster
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
+from wattlease_lab.backends.simulated.servers import SimServer
 from wattlease_lab.plant.hardware import WORK_VARIABLE
 from wattlease_lab.record import InstanceStop
 from wattlease_lab.scenario.schema import FaultKind
@@ -14,7 +14,7 @@ _LOOK_S = 0.05
 
 
 class Zombies:
-    def __init__(self, cluster: Cluster, faults: Faults, clients: Clients) -> None:
+    def __init__(self, cluster: SimCluster, faults: ScenarioFaults, clients: Clients) -> None:
         self._cluster, self._world = cluster, cluster.world
         self._faults, self._clients = faults, clients
         self._rng = cluster.world.rng("zombies")
@@ -37,13 +37,13 @@ class Zombies:
         self._faults.strike(kind, "agent", [server.name], silent_s)
         self._world.after(silent_s / 2, self._declare_dead, server, silent_s)
 
-    def _endless(self, server: Server) -> bool:
+    def _endless(self, server: SimServer) -> bool:
         rank, running = server.agent.hardware.scan(), self._cluster.genesis.running
         if rank is None or rank.job > len(running):
             return False
         return rank.pausable and WORK_VARIABLE not in running[rank.job - 1].spec.env
 
-    def _declare_dead(self, server: Server, for_s: float) -> None:
+    def _declare_dead(self, server: SimServer, for_s: float) -> None:
         rank = server.agent.hardware.scan()
         if rank is None or not self._endless(server):
             return

@@ -8,7 +8,7 @@ from wattlease import raft
 from wattlease.ledger.state import encode
 from wattlease.persistence import backups, logdisk
 from wattlease_lab.backends.local.blueprint import Folders, on_loopback
-from wattlease_lab.backends.local.disks import Disks
+from wattlease_lab.backends.local.disks import LocalDisks
 from wattlease_lab.backends.local.sandbox import small_scenario
 from wattlease_lab.scenario.genesis import Genesis
 
@@ -17,8 +17,8 @@ NEWEST = {job.number: (1, len(job.servers)) for job in GENESIS.running}
 
 
 @pytest.fixture
-def disks(tmp_path: Path) -> Disks:
-    disks = Disks(on_loopback(GENESIS.site), Folders(str(tmp_path), str(tmp_path)))
+def disks(tmp_path: Path) -> LocalDisks:
+    disks = LocalDisks(on_loopback(GENESIS.site), Folders(str(tmp_path), str(tmp_path)))
     disks.create(GENESIS)
     return disks
 

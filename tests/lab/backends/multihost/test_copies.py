@@ -4,7 +4,7 @@ from pathlib import Path
 
 from wattlease.model.jobs import ShardKey
 from wattlease.shards import layout
-from wattlease_lab.backends.multihost.copies import DiskWatch, Holdings, defer
+from wattlease_lab.backends.multihost.copies import DiskMonitor, Holdings, defer
 from wattlease_lab.backends.multihost.machine_log import Listed
 from wattlease_lab.driver.shard_seeder import Seeder
 from wattlease_lab.record import CheckpointAck, InstanceStop
@@ -61,7 +61,7 @@ def test_a_watch_lists_only_intact_copies_and_sees_them_go(tmp_path: Path) -> No
         for key, shard in zip(keys, shards, strict=True)
     )
     torn.write_bytes(b"")
-    watch = DiskWatch(tmp_path)
+    watch = DiskMonitor(tmp_path)
     assert watch.look(1) == Listed(1, None, RANKS[:1], [])
     good.unlink()
     assert watch.look(2) == Listed(2, 1, [], RANKS[:1])

@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from wattlease_lab.backends.multihost.layout import Layout, Machine, SpreadError, read_toml
-from wattlease_lab.backends.multihost.outside import Outage, Outside
+from wattlease_lab.backends.multihost.layout import Machine, MachineLayout, SpreadError, read_toml
+from wattlease_lab.backends.multihost.outside import MachineOutage, Outside
 from wattlease_lab.backends.multihost.prepared import Prepared, prepare
 from wattlease_lab.record import ProcessExit
 from wattlease_lab.scenario.genesis import site_of
@@ -17,7 +17,7 @@ SITE = site_of(SCENARIO)
 A = Machine("a", "a.example", controllers=(0, 1), stores=(0,), halls=(0, 1))
 B = Machine("b", "b.example", 9000, controllers=(2,), relays=(0,), stores=(1,))
 C = Machine("c", "c.example", relays=(1,), stores=(2,), halls=(2,))
-LAYOUT = Layout((A, B, C))
+LAYOUT = MachineLayout((A, B, C))
 
 
 def test_the_site_file_has_each_machines_addresses(tmp_path: Path) -> None:
@@ -50,18 +50,20 @@ def test_a_bad_layout_is_refused_and_writes_nothing(
     machines: tuple[Machine, ...], cause: str, tmp_path: Path
 ) -> None:
     with pytest.raises(SpreadError, match=cause):
-        prepare(SCENARIO, Layout(machines), 1, tmp_path)
+        prepare(SCENARIO, MachineLayout(machines), 1, tmp_path)
     assert not list(tmp_path.iterdir())
 
 
 def test_an_unknown_key_is_named(tmp_path: Path) -> None:
     (tmp_path / "m.toml").write_text('machines = [{ name = "a", host = "a", hall = [0] }]')
     with pytest.raises(SpreadError, match="hall"):
-        read_toml(tmp_path / "m.toml", Layout)
+        read_toml(tmp_path / "m.toml", MachineLayout)
 
 
 def test_only_a_full_disk_under_a_controller_explains_an_exit() -> None:
-    outside = Outside((Outage("full_disk", ("b",), 10, 20), Outage("slow_disk", ("a",), 10, 20)))
+    outside = Outside(
+        (MachineOutage("full_disk", ("b",), 10, 20), MachineOutage("slow_disk", ("a",), 10, 20))
+    )
     exits = [("controller-2", 15), ("controller-2", 25), ("store-1", 15), ("controller-0", 15)]
     explained = [outside.explains(ProcessExit(t_s, name, 1), LAYOUT, SITE) for name, t_s in exits]
     assert explained == [True, False, False, False]

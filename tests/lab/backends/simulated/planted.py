@@ -6,14 +6,14 @@ from wattlease.control.power.ramp import Ramp
 from wattlease.control.replica import Replica
 from wattlease.ledger.entries import JobStopped, JobStopping
 from wattlease.raft import Node
-from wattlease.store.core import Store
+from wattlease.store.core import StoreCore
 from wattlease_lab.backends.simulated.parts import Parts
 from wattlease_lab.backends.simulated.shipper import SimShipper
 
 FIRST_TERM = 2
 
 
-class TrustingStore(Store):
+class TrustingStore(StoreCore):
     def is_stale(self, job, token):
         return False
 
@@ -25,7 +25,7 @@ class OneCopyShipper(SimShipper):
 class OneCopyLeader(Leader):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.office.keeper.vouches = lambda *_: True
+        self.office.copy_manager.vouches = lambda *_: True
 
 
 class ReceiptTimedAgent(Agent):
@@ -53,7 +53,7 @@ class RestartingLeader(Leader):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        for job in list(self.office.roster.departing.values()):
+        for job in list(self.office.allocations.departing.values()):
             if job.why == "moved":
                 stopping = JobStopping(job.number, job.token, "moved", "queued")
                 for change in (stopping, JobStopped(job.number, job.token)):
@@ -66,8 +66,8 @@ class BoundlessRamp(Ramp):
 
 
 class BoundlessSuccessor(Leader):
-    def make_ramp(self, roster, now):
-        return (Ramp if self.term == FIRST_TERM else BoundlessRamp)(roster.inventory.site, now)
+    def make_ramp(self, allocations, now):
+        return (Ramp if self.term == FIRST_TERM else BoundlessRamp)(allocations.inventory.site, now)
 
 
 def replica(**parts):

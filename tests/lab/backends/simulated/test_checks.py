@@ -14,9 +14,9 @@ from wattlease_lab.backends.simulated import healing, offers, windows
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.offers import Quote, RefusedOffer
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.record import EventAnswer, EventSent, Meter
+from wattlease_lab.record import EventAnswer, EventSent, MeterTrace
 from wattlease_lab.scenario.genesis import site_of
 
 BASELINE_MW, DROP_MW = 10.0, 4.0
@@ -43,7 +43,7 @@ def meter(*steps):
     levels = [(0, BASELINE_MW), *steps]
     times_s = (step / 20 for step in range(800))
     power = ((t_s, 1e6 * [mw for at_s, mw in levels if at_s <= t_s][-1]) for t_s in times_s)
-    return Meter.from_rows([(t_s, w, 1, 1, 0, 0, 0, w) for t_s, w in power])
+    return MeterTrace.from_rows([(t_s, w, 1, 1, 0, 0, 0, w) for t_s, w in power])
 
 
 @pytest.mark.parametrize(
@@ -109,7 +109,7 @@ def test_an_amended_target_applies_on_time_and_no_sooner(target_mw, steps, broke
 
 
 def test_an_unacknowledged_checkpoint_does_not_stand_in_for_a_lost_one():
-    run = Run(Plan(site(2)))
+    run = Run(SimPlan(site(2)))
     run.world.run_for(5)
     storage, clients = run.cluster.storage, Clients(run.cluster, lambda _: None)
     for store in storage.stores.values():

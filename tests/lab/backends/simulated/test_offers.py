@@ -10,7 +10,7 @@ from wattlease_lab.backends.simulated.draw import draw_calm, finish, whole_budge
 from wattlease_lab.backends.simulated.plan import EventOptions
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.backends.simulated.variations import DAY_S, end_s, scope_mw
-from wattlease_lab.scenario.schema import Event
+from wattlease_lab.scenario.schema import ScenarioEvent
 
 SERVERS = 20
 STATES = ("mid-event", "ramping back", "booked", "job arriving")
@@ -41,7 +41,7 @@ def probed(seed, state, source, deadline_s, scope):
     plan = draw_calm(seed, rng, SERVERS, LEFT_OUT)
     scenario, at_s = plan.scenario, moment_s(rng, plan.scenario, state)
     hall = rng.randrange(scenario.site.halls) if scope == "hall" else None
-    probe = Event(
+    probe = ScenarioEvent(
         "probe",
         at_s,
         deadline_s or rng.choice((1, 3, 10, 40, 70)),

@@ -7,27 +7,30 @@ from msgspec.structs import replace
 
 from tests.lab.backends.simulated.planted import BUGS
 from wattlease_lab.backends.simulated.draw import draw_plan
-from wattlease_lab.backends.simulated.plan import Mishap, Order, Plan
+from wattlease_lab.backends.simulated.plan import Order, SimFault, SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.backends.simulated.sites import busy_mw, draw_site
-from wattlease_lab.scenario.schema import Event, Fault
+from wattlease_lab.scenario.schema import ScenarioEvent, ScenarioFault
 
 SEEDS = range(1, 21)
 EVENT_S, END_S = 10, 16
 
 
 def leader_killed(at_s):
-    return (Fault("kill", "leader", at_s=at_s, for_s=3),)
+    return (ScenarioFault("kill", "leader", at_s=at_s, for_s=3),)
 
 
 # For each bug: the rules that may catch it, and the faults that give it its chance.
 CHANCES = {
-    "no token check": ({"instances"}, {"mishaps": (Mishap("zombie", 0, 10),) * 2}),
+    "no token check": ({"instances"}, {"sim_faults": (SimFault("zombie", 0, 10),) * 2}),
     "acknowledging one copy": ({"copies"}, {"standard": "drill"}),
-    "a lease timed from receipt": ({"lease"}, {"mishaps": (Mishap("stall", 2, 6),)}),
-    "a raise without compare-and-set": ({"lease"}, {"mishaps": (Mishap("flap", END_S, 3),)}),
-    "voting before catching up": ({"reads"}, {"mishaps": (Mishap("amnesia", EVENT_S - 2, 8),)}),
-    "a read without a quorum": ({"reads"}, {"mishaps": (Mishap("doze", EVENT_S - 1, 9),)}),
+    "a lease timed from receipt": ({"lease"}, {"sim_faults": (SimFault("stall", 2, 6),)}),
+    "a raise without compare-and-set": ({"lease"}, {"sim_faults": (SimFault("flap", END_S, 3),)}),
+    "voting before catching up": (
+        {"reads"},
+        {"sim_faults": (SimFault("amnesia", EVENT_S - 2, 8),)},
+    ),
+    "a read without a quorum": ({"reads"}, {"sim_faults": (SimFault("doze", EVENT_S - 1, 9),)}),
     "a move started again after failover": (
         {"progress", "instances"},
         {"orders": (Order("move", 3),) * 3, "faults": leader_killed(3.1)},
@@ -39,8 +42,10 @@ CHANCES = {
 def aimed_plan(seed, faults=(), standard="wild", **rest):
     """Twelve servers, which drop as far as they can for a few seconds."""
     site = draw_site(seed, Random(seed), 12, span_s=20)
-    event = Event("e", EVENT_S, deadline_s=3, hold_s=3, drop_mw=busy_mw(site), take_offer=True)
-    return Plan(replace(site, events=(event,), faults=faults), standard, **rest)
+    event = ScenarioEvent(
+        "e", EVENT_S, deadline_s=3, hold_s=3, drop_mw=busy_mw(site), take_offer=True
+    )
+    return SimPlan(replace(site, events=(event,), faults=faults), standard, **rest)
 
 
 def first_catch(bug, plans):

@@ -12,14 +12,14 @@ from wattlease_lab.backends.simulated.plan import (
     Amend,
     EventOptions,
     Flood,
-    Plan,
     Resubmit,
-    SiteMeter,
+    SimPlan,
+    SiteMeterPlan,
 )
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.backends.simulated.variations import DAY_S
 from wattlease_lab.record import InstanceStart
-from wattlease_lab.scenario.schema import Event, Fault, JobGroup, Profile
+from wattlease_lab.scenario.schema import JobGroup, JobProfile, ScenarioEvent, ScenarioFault
 
 SEEDS = (1, 2, 3)
 
@@ -27,7 +27,7 @@ SEEDS = (1, 2, 3)
 @pytest.mark.parametrize("reads", ["jobs", "nodes", "preview"])
 def test_a_flood_of_reads_delays_no_event_and_causes_no_election(reads):
     booked = offer("booked", 10, deadline_s=2, hold_s=5, notice_s=18)
-    urgent = Event("urgent", 14, deadline_s=1, hold_s=1, drop_mw=0.02, expect="accept")
+    urgent = ScenarioEvent("urgent", 14, deadline_s=1, hold_s=1, drop_mw=0.02, expect="accept")
     figures = play(site(events=(booked, urgent)), floods=(Flood(11, 25, 100, reads),))
     assert accepted(figures)["booked-offer"] > 0.5
 
@@ -73,7 +73,7 @@ def test_a_parking_offer_just_after_a_cancel_waits_for_the_ramp():
 @pytest.mark.parametrize("at_s", [45, 105])
 def test_a_slow_swing_does_not_break_a_hold(at_s, pausable):
     """One of the two times, half a period apart, is late in the gang's low phase."""
-    phased = Profile("phased", "gpu", busy_w=3300, slowdown=0.5, swing=0.35, swing_period_s=120)
+    phased = JobProfile("phased", "gpu", busy_w=3300, slowdown=0.5, swing=0.35, swing_period_s=120)
     jobs = JobGroup("work", 14), JobGroup("phased", 1, nodes=6, weight=50, pausable=pausable)
     event = offer("e", at_s, deadline_s=10, hold_s=50)
     if pausable:
@@ -83,14 +83,16 @@ def test_a_slow_swing_does_not_break_a_hold(at_s, pausable):
 
 @pytest.mark.parametrize("notice_s", [0, 15, 60])
 def test_busy_servers_with_no_job_are_only_capped(notice_s):
-    half = Event("e", 10, 10, 5, drop_mw=0.06, notice_s=notice_s, expect="refuse", take_offer=True)
+    half = ScenarioEvent(
+        "e", 10, 10, 5, drop_mw=0.06, notice_s=notice_s, expect="refuse", take_offer=True
+    )
     figures = play(site(jobs=(JobGroup("work", 20, registered=False),), events=(half,)))
     assert accepted(figures)["e-offer"] > 0.1
 
 
 def test_a_parking_event_leaves_room_for_small_events_before_it():
     def small(name, at_s, **amount):
-        return Event(name, at_s, deadline_s=10, hold_s=120, **amount, take_offer=True)
+        return ScenarioEvent(name, at_s, deadline_s=10, hold_s=120, **amount, take_offer=True)
 
     events = (
         offer("park", 10, deadline_s=90, hold_s=5),
@@ -105,9 +107,9 @@ def test_a_parking_event_leaves_room_for_small_events_before_it():
 
 def test_a_booking_weeks_away_does_not_keep_a_crashed_gang_queued():
     far = offer("far", 10, deadline_s=10, hold_s=1800, notice_s=20 * DAY_S, cancel_s=60)
-    crash = Fault("crash", "agent", at_s=12, pick="hottest", for_s=1)
+    crash = ScenarioFault("crash", "agent", at_s=12, pick="hottest", for_s=1)
     scenario = site(24, jobs=(JobGroup("work", 5, nodes=4),), events=(far,), faults=(crash,))
-    run = Run(finish(Plan(scenario, "budget")))
+    run = Run(finish(SimPlan(scenario, "budget")))
     outcome = run.play()
     assert outcome.violations == []
     assert "far-offer" in accepted(outcome.figures)
@@ -118,19 +120,19 @@ def test_a_booking_weeks_away_does_not_keep_a_crashed_gang_queued():
 
 def test_a_booked_drop_counts_from_the_load_at_its_start():
     jobs = JobGroup("work", 14), JobGroup("work", 6, work_s=12)
-    booked = Event("e", 10, 10, hold_s=10, drop_mw=0.025, notice_s=40, expect="accept")
+    booked = ScenarioEvent("e", 10, 10, hold_s=10, drop_mw=0.025, notice_s=40, expect="accept")
     (event,) = play(site(jobs=jobs, events=(booked,))).events
     assert event.fallen_mw > booked.drop_mw
 
 
 def test_a_drop_with_no_load_left_to_take_it_from_is_not_called_kept():
-    booked = Event("e", 10, 10, hold_s=10, drop_mw=0.05, notice_s=25, expect="accept")
+    booked = ScenarioEvent("e", 10, 10, hold_s=10, drop_mw=0.05, notice_s=25, expect="accept")
     play(site(jobs=(JobGroup("work", 20, work_s=12),), events=(booked,)))
 
 
 def test_a_drop_from_the_grids_baseline_ignores_the_load():
     jobs = JobGroup("work", 14), JobGroup("work", 6, work_s=12)
-    booked = Event("e", 10, 10, hold_s=10, drop_mw=0.03, notice_s=40, expect="accept")
+    booked = ScenarioEvent("e", 10, 10, hold_s=10, drop_mw=0.03, notice_s=40, expect="accept")
     options = {"e": EventOptions(baseline_mw=0.13)}
     (event,) = play(site(jobs=jobs, events=(booked,)), options=options).events
     assert event.target_mw == pytest.approx(0.1)
@@ -140,19 +142,25 @@ def test_a_drop_from_the_grids_baseline_ignores_the_load():
 @pytest.mark.parametrize("cancel_s", [17, 22, 27])
 def test_a_window_that_is_cancelled_early_has_still_delivered(cancel_s):
     """The three times meet the swing in different phases."""
-    swinging = Profile("swinging", "gpu", busy_w=4000, slowdown=0.5, swing=0.1, swing_period_s=16)
+    swinging = JobProfile(
+        "swinging", "gpu", busy_w=4000, slowdown=0.5, swing=0.1, swing_period_s=16
+    )
     jobs = JobGroup("work", 16), JobGroup("swinging", 1, nodes=4, pausable=False)
-    event = Event("e", cancel_s - 7, 5, 600, drop_mw=0.015, cancel_s=cancel_s, expect="accept")
+    event = ScenarioEvent(
+        "e", cancel_s - 7, 5, 600, drop_mw=0.015, cancel_s=cancel_s, expect="accept"
+    )
     play(site(workloads=(WORK, swinging), jobs=jobs, events=(event,)))
 
 
 def test_a_site_meter_that_reads_a_third_is_not_believed():
-    limit = Event("e", 10, deadline_s=5, hold_s=10, limit_mw=0.08)
-    play(site(events=(limit,)), site_meter=SiteMeter(fault="one_phase"))
+    limit = ScenarioEvent("e", 10, deadline_s=5, hold_s=10, limit_mw=0.08)
+    play(site(events=(limit,)), site_meter=SiteMeterPlan(fault="one_phase"))
 
 
 def test_load_that_only_the_site_meter_sees_is_counted():
-    figures = play(site(events=(offer("e", 10, 10, 10),)), site_meter=SiteMeter(overhead_mw=0.03))
+    figures = play(
+        site(events=(offer("e", 10, 10, 10),)), site_meter=SiteMeterPlan(overhead_mw=0.03)
+    )
     assert accepted(figures)["e-offer"] > 0.5
 
 
@@ -166,9 +174,9 @@ def test_load_that_only_the_site_meter_sees_is_counted():
     ids=["deeper", "longer", "sooner"],
 )
 def test_an_amended_event_is_kept_through_a_failover(amend):
-    event = Event("e", 10, 5, hold_s=10, drop_mw=0.02, notice_s=5, expect="accept")
-    faults = Fault("kill", "leader", at_s=amend.at_s + 1, for_s=3), cut(amend.at_s + 1, 20)
+    event = ScenarioEvent("e", 10, 5, hold_s=10, drop_mw=0.02, notice_s=5, expect="accept")
+    faults = ScenarioFault("kill", "leader", at_s=amend.at_s + 1, for_s=3), cut(amend.at_s + 1, 20)
     options = {"e": EventOptions(amendments=(amend,))}
-    run = Run(finish(Plan(site(events=(event,), faults=faults), "budget", options=options)))
+    run = Run(finish(SimPlan(site(events=(event,), faults=faults), "budget", options=options)))
     assert run.play().violations == []
     assert [each.revision for each in run.commitments] == [1]

@@ -6,12 +6,12 @@ from msgspec.structs import replace
 from tests.lab.backends.simulated.sites import WORK, accepted, cut, offer, play, site
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.draw import finish
-from wattlease_lab.backends.simulated.plan import Plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.scenario.schema import Event, Fault, JobGroup, Physics
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings, ScenarioEvent, ScenarioFault
 
 SEEDS = (1, 2, 3)
-SURE_CAPS = Physics(cap_fail_rate=0, cap_stuck_share=0)
+SURE_CAPS = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0)
 seeds = pytest.mark.parametrize("seed", SEEDS)
 
 
@@ -20,7 +20,7 @@ def stuck(share):
 
 
 def drop(drop_mw, deadline_s, hold_s=4, name="e", at_s=10, **terms):
-    return Event(name, at_s, deadline_s, hold_s, drop_mw, expect="accept", **terms)
+    return ScenarioEvent(name, at_s, deadline_s, hold_s, drop_mw, expect="accept", **terms)
 
 
 def drawing(busy_w):
@@ -56,7 +56,7 @@ def test_parking_some_jobs_does_not_lead_to_parking_them_all(seed):
 @seeds
 def test_an_agent_that_restarts_while_its_gang_is_launched_does_not_stop_the_gang(seed):
     jobs = (JobGroup("work", 1, nodes=8, pausable=False, arrive_s=1),)
-    restart = Fault("kill", "agent", at_s=3, share=1, for_s=0.1)
+    restart = ScenarioFault("kill", "agent", at_s=3, share=1, for_s=0.1)
     scenario = site(8, seed, {"ramp_mw_per_s": 0.008}, jobs=jobs, faults=(restart,))
     assert play(scenario, "wild").stops == {}
 
@@ -64,7 +64,7 @@ def test_an_agent_that_restarts_while_its_gang_is_launched_does_not_stop_the_gan
 @seeds
 def test_a_rank_that_crashes_before_the_next_is_launched_is_no_second_instance(seed):
     jobs = (JobGroup("work", 1, nodes=2, arrive_s=1),)
-    crash = Fault("crash", "agent", at_s=2, pick="hottest", for_s=1)
+    crash = ScenarioFault("crash", "agent", at_s=2, pick="hottest", for_s=1)
     scenario = site(2, seed, {"ramp_mw_per_s": 0.005}, jobs=jobs, faults=(crash,))
     assert play(scenario, "wild").stops["crashed"]
 
@@ -78,8 +78,8 @@ def test_a_bridge_is_not_resumed_while_its_caps_are_still_falling(seed):
 @seeds
 def test_a_successor_counts_on_what_was_already_shed(seed):
     """The leader is lost as it writes its acceptance, and a pause takes longer than is left."""
-    scenario = site(20, seed, physics=Physics(pause_settle_s=1.5), events=(drop(0.08, 2),))
-    run, lost = Run(finish(Plan(scenario, "budget"))), []
+    scenario = site(20, seed, physics=PhysicsSettings(pause_settle_s=1.5), events=(drop(0.08, 2),))
+    run, lost = Run(finish(SimPlan(scenario, "budget"))), []
     network = run.cluster.network
 
     def lose_leader(entry):
@@ -96,7 +96,7 @@ def test_a_successor_counts_on_what_was_already_shed(seed):
 
 @seeds
 def test_the_loss_of_a_relay_does_not_make_its_servers_count_as_silent(seed):
-    run = Run(Plan(site(60, seed)))
+    run = Run(SimPlan(site(60, seed)))
     clients, silent = Clients(run.cluster, lambda _: None), []
     clients.read_status(0.02)
     run.world.run_for(10)
@@ -133,7 +133,7 @@ def test_lifting_caps_from_a_measured_peak_is_charged_to_the_ramp(seed):
 
 @seeds
 def test_the_guard_retries_a_cap_that_a_dead_agent_left_unchecked(seed):
-    lost = Fault("cut", "controller", at_s=1, share=1, for_s=15)
-    dead = Fault("kill", "agent", at_s=7.5, share=1, for_s=8)
+    lost = ScenarioFault("cut", "controller", at_s=1, share=1, for_s=15)
+    dead = ScenarioFault("kill", "agent", at_s=7.5, share=1, for_s=8)
     physics = replace(SURE_CAPS, cap_fail_rate=0.3)
     play(site(20, seed, physics=physics, faults=(lost, dead)), "wild")

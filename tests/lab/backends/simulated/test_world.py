@@ -5,16 +5,16 @@ from math import inf
 import msgspec
 import pytest
 
-from wattlease_lab.backends.simulated.network import Network, Weather
-from wattlease_lab.backends.simulated.world import Clock, Process, ViolationError, World
+from wattlease_lab.backends.simulated.network import Network, NetworkConditions
+from wattlease_lab.backends.simulated.world import DriftingClock, SimProcess, ViolationError, World
 
 
-class Echo(Process):
+class Echo(SimProcess):
     wake_at = inf
 
     def __init__(self, world, network, name):
         rng = world.rng(name)
-        super().__init__(world, name, Clock(world, 0.001, rng), rng)
+        super().__init__(world, name, DriftingClock(world, 0.001, rng), rng)
         self.heard = []
         network.processes[name] = self
         self.revive()
@@ -46,7 +46,9 @@ class Pair:
 
 def test_bad_weather_loses_repeats_and_reorders():
     pair = Pair()
-    pair.network.weather.append(Weather(loss=0.2, repeat=0.5, straggle=0.2, straggle_s=5))
+    pair.network.conditions.append(
+        NetworkConditions(loss=0.2, repeat=0.5, straggle=0.2, straggle_s=5)
+    )
     pair.say(pair.a, pair.b, 200)
     heard = pair.b.heard
     assert len(set(heard)) < 200 < len(heard)
@@ -90,7 +92,7 @@ def test_a_timer_that_is_always_due_is_a_violation():
 
 def test_clocks_use_the_whole_drift_allowance_and_no_more():
     world = World(1)
-    clocks = [Clock(world, 0.001, world.rng(str(number))) for number in range(50)]
+    clocks = [DriftingClock(world, 0.001, world.rng(str(number))) for number in range(50)]
     before = [clock.read() for clock in clocks]
     world.run_for(1000)
     passed_s = [clock.read() - began for clock, began in zip(clocks, before, strict=True)]
