@@ -87,7 +87,7 @@ def loaded_by(*modules):
 def test_the_agent_and_guard_import_nothing_heavy():
     heavy = {"numpy", "typer", "rich", "aiohttp", "httpx", "asyncio"}
     assert not loaded_by("wattlease.daemons.agent", "wattlease.shards.shipper") & heavy
-    assert not loaded_by("wattlease.daemons.guard") & {*heavy, "cryptography"}
+    assert not loaded_by("wattlease.daemons.guard") & {*heavy, "cryptography", "hashlib"}
 
 
 def test_an_agent_refuses_an_unsafe_timing_budget(cluster):

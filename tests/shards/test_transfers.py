@@ -24,6 +24,7 @@ from wattlease.shards.server import RETRIES, ShardServer
 from wattlease.shards.shipper import StoreShipper
 from wattlease.shards.throttle import Throttle
 from wattlease.system.logs import Log
+from wattlease.transport.frames import MAGIC
 from wattlease_lab.driver import shard_survey
 from wattlease_lab.driver.shard_seeder import Seeder
 
@@ -316,19 +317,34 @@ def test_one_servers_key_cannot_speak_for_another(cluster):
 
 
 def test_a_recorded_session_is_of_no_use(cluster):
-    class Recorder(wire.Channel):
-        def write(self, data):
+    class Recorder(socket.socket):
+        def sendall(self, data):
             recorded.append(data)
-            super().write(data)
+            super().sendall(data)
 
-    recorded, address = [], cluster.listeners["a"].getsockname()
-    channel = Recorder(socket.create_connection(address), cluster.keys, None)
-    channel.greet("a", wire.Put(KEY, 1, 1))
-    assert channel.expect(wire.Ready) == wire.Ready()
-    channel.close()
-    with socket.create_connection(address, 30) as replay, replay.makefile("rb") as answers:
+    recorded, address, digest = [], cluster.listeners["a"].getsockname(), blake3(b"x").digest()
+    connection = Recorder()
+    connection.connect(address)
+    with contextlib.closing(wire.Channel(connection, cluster.keys, None)) as channel:
+        channel.greet("a", wire.Put(KEY, 1, 1))
+        channel.expect(wire.Ready)
+        channel.write(b"x")
+        channel.send(wire.ShardDigest(digest))
+        channel.expect(wire.Receipt)
+    syncs = []
+    cluster.disks["a"].before_sync = lambda: syncs.append(1)
+    with socket.create_connection(address, 30) as replay, contextlib.suppress(ConnectionError):
         replay.sendall(b"".join(recorded))
-        assert len(answers.read()) == 16, "the store's nonce, and then it hangs up"
+        while replay.recv(4096):
+            pass
+    assert syncs == [], "it hangs up, and writes nothing"
+
+
+def test_a_store_may_not_put_a_shard(cluster):
+    with contextlib.closing(cluster.dial(cluster.key.issue(cluster.site, "store", "b"))) as channel:
+        channel.greet("a", wire.Put(KEY, 1, 1))
+        with pytest.raises(ConnectionError):
+            channel.expect(wire.Ready)
 
 
 def test_bytes_changed_on_the_way_are_not_kept(cluster):
@@ -344,7 +360,7 @@ def test_bytes_changed_on_the_way_are_not_kept(cluster):
 
 
 @pytest.mark.parametrize(
-    "junk", [b"GET / HTTP/1.1\r\n", wire.VERSION + b"\xff\xff", wire.VERSION + b"\0\2\xc1\xc1"]
+    "junk", [b"GET / HTTP/1.1\r\n", MAGIC + b"\xff\xff", MAGIC + b"\0\2\xc1\xc1"]
 )
 def test_junk_and_oversized_requests_do_not_stop_a_store(cluster, junk):
     with socket.create_connection(cluster.listeners["a"].getsockname()) as connection:

@@ -66,6 +66,14 @@ async def test_a_role_that_is_not_expected_cannot_connect():
 
 
 @on_loop
+async def test_dialling_a_peer_for_which_there_is_no_key_is_counted_and_stops_nothing():
+    async with linked() as (controller, _, address):
+        controller.dial({Peer("relay", "r0"): address, Peer("agent", "n0"): address})
+        await until(lambda: controller.drops["unknown_sender"] > 1)
+        assert controller.connected("r0")
+
+
+@on_loop
 async def test_an_idle_link_stays_up():
     async with linked() as (controller, _, _):
         for _ in range(10 * (SILENT_BEATS + 3)):

@@ -1,7 +1,6 @@
 """A site, as every daemon sees it once the site file has been read."""
 
 from functools import cached_property
-from hashlib import blake2s
 from typing import Any
 
 from msgspec import Struct, field
@@ -105,6 +104,8 @@ class Site(Struct, frozen=True, dict=True):
     @cached_property
     def digest(self) -> bytes:
         """Differs between two sites that would number their servers or relays differently."""
+        from hashlib import blake2s  # It loads 4 MB of OpenSSL, for which the guard has no use.
+
         names = [server.name for server in self.servers] + [relay.name for relay in self.relays]
         return blake2s("\n".join(names).encode(), digest_size=8).digest()
 

@@ -170,15 +170,15 @@ class ShardServer:
 
     def _serve(self, channel: Channel) -> None:
         try:
-            hello, request = channel.welcome()
+            role, request = channel.welcome()
             self._unproven.pop(channel, None)
             try:
-                if isinstance(request, Put) and hello.role == "agent":
+                if isinstance(request, Put) and role == "agent":
                     self._put(channel, request)
                 elif isinstance(request, Get):
-                    self._get(channel, request, restoring=hello.role == "agent")
+                    self._get(channel, request, restoring=role == "agent")
                 else:
-                    raise WireError(f"a {hello.role} may not send {type(request).__name__}")
+                    raise WireError(f"a {role} may not send {type(request).__name__}")
             except StoreRefusedError as refusal:
                 if refusal.reason == "stale":
                     self._log("stale_token", peer=channel.peer, request=request)

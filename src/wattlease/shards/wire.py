@@ -1,42 +1,32 @@
-"""One connection to a store: a handshake, signed messages, and a shard's raw bytes.
-
-Both ends put a fresh nonce into the session's key, so a recorded session is of no use. A shard's
-bytes are not signed themselves: their digest is.
-"""
+"""One connection to a store. Each message is a frame, and a shard's bytes are many."""
 
 import contextlib
-import hmac
 import math
-import os
 import socket
-import struct
 import threading
 import time
+from collections import deque
 from collections.abc import Iterator
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
 
 from wattlease.model.jobs import ShardKey
-from wattlease.security.keys import Keyring, derive
-from wattlease.shards.pack import CHUNK_BYTES
+from wattlease.security.keys import Keyring, Node, Role
 from wattlease.system import addresses, clock
+from wattlease.transport.frames import Session
 from wattlease.transport.gate import Gate
 
-VERSION = b"WLSTORE1"
 MAX_SHARD_BYTES = 1 << 42
 HANDSHAKE_S = 3.0
 CLIENT_PATIENCE_S = 10.0
 STORE_PATIENCE_S = 30.0
 """Longer than the client's, which may be held up by its other store."""
 
-_NONCE_BYTES = 16
-_TAG_BYTES = 32
-_MAX_FRAME_BYTES = 1024
-_LENGTH = struct.Struct("!H")
+FRAME_BYTES = 256 << 10
+
 _RETRANSMIT_S = 0.05
-_READ_AHEAD_BYTES = 4096
 
 _Size = Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
 
@@ -82,20 +72,13 @@ class Wait(_StoreMessage, frozen=True):
     """The store is still at work."""
 
 
-class ChannelHello(Struct, frozen=True, array_like=True):
-    role: Literal["agent", "store"]
-    name: str
-    generation: int
-    nonce: bytes
-
-
 Message = Put | Get | Ready | ShardDigest | Receipt | Refused | Wait
 _Expected = TypeVar("_Expected", bound=_StoreMessage)
 _messages = msgspec.msgpack.Decoder[Message](Message)
 
 
 class WireError(OSError):
-    """The peer is not who it says, or broke the protocol."""
+    """The peer broke the protocol."""
 
 
 class StoreRefusedError(OSError):
@@ -115,9 +98,8 @@ class Channel:
         self._keys = keys
         self._gate = gate
         self._patience_s = HANDSHAKE_S
-        self._send_key = self._receive_key = b""
-        self._sent = self._received = 0
-        self._unread = b""
+        self._session = self._new_session(None)
+        self._frames: deque[bytes] = deque()
         self._busy = threading.Lock()
 
     @classmethod
@@ -126,39 +108,20 @@ class Channel:
 
     def greet(self, store: str, request: Put | Get) -> None:
         """The client's half of the handshake, and its request."""
-        self.peer = store
-        keys, generation = self._keys, self._keys.current
-        pair = keys.pair("store", store, generation)
-        if pair is None:
-            raise WireError(f"this node has no key for {store}")
-        hello = msgspec.msgpack.encode((keys.role, keys.name, generation, os.urandom(_NONCE_BYTES)))
-        self.write(VERSION + _LENGTH.pack(len(hello)) + hello)
-        self._send_key, self._receive_key = _session_keys(pair, hello, self.read(_NONCE_BYTES))
+        self.peer, self._session = store, self._new_session(("store", store))
+        self._shake_hands()
         self._patience_s = CLIENT_PATIENCE_S
         self.send(request)
 
-    def welcome(self) -> tuple[ChannelHello, Message]:
-        """The store's half. The first signed message is what proves who the client is."""
-        if self.read(len(VERSION)) != VERSION:
-            raise WireError("the peer speaks another protocol or version")
-        raw = self._frame()
-        try:
-            hello = msgspec.msgpack.decode(raw, type=ChannelHello)
-        except ValueError as error:
-            raise WireError(f"garbled hello: {error}") from error
-        pair = self._keys.pair(hello.role, hello.name, hello.generation)
-        if pair is None:
-            raise WireError("the peer names a key that this store does not have")
-        self.peer, nonce = hello.name, os.urandom(_NONCE_BYTES)
-        self._receive_key, self._send_key = _session_keys(pair, raw, nonce)
-        self.write(nonce)
+    def welcome(self) -> tuple[Role, Message]:
+        """The store's half. It gives the role that the client has proved, and its request."""
+        role, _ = self._shake_hands()
         request = self._message()
         self._patience_s = STORE_PATIENCE_S
-        return hello, request
+        return role, request
 
     def send(self, message: Message) -> None:
-        with self._busy:
-            self.write(self._signed(message))
+        self.write(msgspec.msgpack.encode(message))
 
     def keepalive(self) -> None:
         """Send `Wait` if that takes no waiting, and notice a client that has left."""
@@ -166,7 +129,7 @@ class Channel:
             return
         try:
             with self._busy:
-                self._socket.sendall(self._signed(Wait()))
+                self._socket.sendall(self._session.seal(msgspec.msgpack.encode(Wait())))
         except OSError:
             self.broken = True
 
@@ -180,26 +143,20 @@ class Channel:
         return message
 
     def write(self, data: bytes) -> None:
-        deadline = clock.now() + self._patience_s
-        if self._gate is not None:
-            while (delay_s := self._gate.send(self._keys.name, self.peer)) is None:
-                self._retransmit(deadline)
-            if delay_s:
-                time.sleep(delay_s)
-        self._allow(self._patience_s)
-        self._socket.sendall(data)
+        with self._busy:
+            self._await_gate()
+            for at in range(0, len(data), FRAME_BYTES):
+                self._transmit(self._session.seal(data[at : at + FRAME_BYTES]))
 
     def read(self, count: int) -> bytes:
-        """One deadline covers all the bytes, so a trickle cannot hold a thread."""
-        deadline, parts = clock.now() + self._patience_s, []
-        while count:
-            parts.append(self._some(count, deadline))
-            count -= len(parts[-1])
-        return b"".join(parts)
+        return b"".join(self.stream(count))
 
     def stream(self, size: int) -> Iterator[bytes]:
         while size:
-            chunk = self._some(min(size, CHUNK_BYTES), clock.now() + self._patience_s)
+            chunk = self._frame()
+            if len(chunk) > size:
+                self._frames.appendleft(chunk[size:])
+                chunk = chunk[:size]
             size -= len(chunk)
             yield chunk
 
@@ -216,14 +173,48 @@ class Channel:
         if not math.isclose(self._socket.gettimeout() or 0.0, timeout_s, rel_tol=0.02):
             self._socket.settimeout(timeout_s)
 
-    def _some(self, count: int, deadline: float) -> bytes:
-        data = self._unread or self._receive(max(count, _READ_AHEAD_BYTES), deadline)
-        self._unread = data[count:]
-        return data[:count]
+    def _new_session(self, peer: Node | None) -> Session:
+        return Session(self._keys, peer, max_frame_bytes=FRAME_BYTES)
 
-    def _receive(self, count: int, deadline: float) -> bytes:
-        self._allow(max(deadline - clock.now(), 0.001))
-        data = self._socket.recv(count)
+    def _shake_hands(self) -> Node:
+        deadline, session = clock.now() + HANDSHAKE_S, self._session
+        while not (session.proven and session.peer):
+            if outgoing := session.handshake_bytes():
+                self._await_gate()
+                self._transmit(outgoing)
+            self._feed(deadline)
+        return session.peer
+
+    def _frame(self) -> bytes:
+        """One deadline covers a whole frame, so a trickle cannot hold a thread."""
+        deadline = clock.now() + self._patience_s
+        while not self._frames:
+            self._feed(deadline)
+        return self._frames.popleft()
+
+    def _feed(self, deadline: float) -> None:
+        self._frames.extend(filter(None, self._session.feed(self._receive(deadline))))
+        if self._session.peer is not None:
+            _, self.peer = self._session.peer
+
+    def _transmit(self, data: bytes) -> None:
+        self._allow(self._patience_s)
+        self._socket.sendall(data)
+
+    def _await_gate(self) -> None:
+        if self._gate is None:
+            return
+        deadline = clock.now() + self._patience_s
+        while (delay_s := self._gate.send(self._keys.name, self.peer)) is None:
+            self._retransmit(deadline)
+        if delay_s:
+            time.sleep(delay_s)
+
+    def _receive(self, deadline: float) -> bytes:
+        if (left_s := deadline - clock.now()) <= 0:
+            raise TimeoutError("timed out")
+        self._allow(left_s)
+        data = self._socket.recv(FRAME_BYTES)
         if not data:
             raise ConnectionError("the connection was closed")
         while self._gate and self.peer and not self._gate.receive(self._keys.name, self.peer):
@@ -236,29 +227,8 @@ class Channel:
             raise TimeoutError("timed out")
         time.sleep(_RETRANSMIT_S)
 
-    def _signed(self, message: Message) -> bytes:
-        body = msgspec.msgpack.encode(message)
-        self._sent += 1
-        frame = derive(self._send_key, str(self._sent), body) + body
-        return _LENGTH.pack(len(frame)) + frame
-
-    def _frame(self) -> bytes:
-        (length,) = _LENGTH.unpack(self.read(_LENGTH.size))
-        if length > _MAX_FRAME_BYTES:
-            raise WireError(f"a message of {length} bytes is too long")
-        return self.read(length)
-
     def _message(self) -> Message:
-        frame = self._frame()
-        tag, body = frame[:_TAG_BYTES], frame[_TAG_BYTES:]
-        self._received += 1
-        if not hmac.compare_digest(tag, derive(self._receive_key, str(self._received), body)):
-            raise WireError("a message has the wrong signature: a wrong key, or a replay")
         try:
-            return _messages.decode(body)
-        except ValueError as error:
+            return _messages.decode(self._frame())
+        except (ValueError, RecursionError) as error:
             raise WireError(f"garbled message: {error}") from error
-
-
-def _session_keys(pair: bytes, hello: bytes, nonce: bytes) -> tuple[bytes, bytes]:
-    return derive(pair, "to store", hello, nonce), derive(pair, "from store", hello, nonce)

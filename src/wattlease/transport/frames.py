@@ -1,38 +1,36 @@
-"""The bytes of a TCP link, with no I/O.
+"""The bytes of every TCP connection between nodes, with no I/O.
 
-Each end sends a hello with a fresh nonce, and both derive one key for each direction from their
-pair key and the two hellos. Then come frames:
+    the dialler's hello, in the clear:   "WLT" | length (2) | msgpack
+    TLS 1.3, and frames inside it:       body's length (4) | body
 
-    body's length (4) | body | MAC (16)
-
-The MAC covers the frame's number in its direction too, so a frame counts only once, in its place,
-on its own connection. Each end's first frame is empty, and proves that it holds the pair key.
+The hello only says which pair key to use; TLS proves that both ends hold it. Its ALPN extension
+picks the highest version that both read, so nobody in between can force a lower one.
+Each end's first frame is empty, and shows that it has accepted the other.
 """
 
 import struct
-from collections.abc import Iterator
-from hashlib import blake2b
+from collections.abc import Collection, Iterator
 from hmac import compare_digest
-from typing import Annotated
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from wattlease.security.keys import Generation, Keyring, Node, Role, derive
+from wattlease.transport.tls import TlsError, Tunnel
 
-MAGIC = b"WLK"
-VERSION = 2
-"""Of the frames, and of every message that travels in them."""
-NONCE_BYTES = 16
-MAC_BYTES = 16
-MAX_HELLO_BYTES = 400
+MAGIC = b"WLT"
+VERSIONS = (3,)
+"""Those that this release reads: of the frames, and of every message that travels in them."""
+MAX_HELLO_BYTES = 1024
+MAX_HANDSHAKE_BYTES = 16 << 10
+"""All that an end takes from a peer that has not proved who it is."""
 MAX_FRAME_BYTES = 16 << 20
 
-_HELLO_PREFIX = struct.Struct("!3sBH")
+_HELLO_PREFIX = struct.Struct("!3sH")
 _LENGTH = struct.Struct("!I")
 
 
-class LinkError(Exception):
+class LinkError(OSError):
     """The connection must be closed. `kind` is one word, for counting."""
 
     def __init__(self, kind: str, detail: str) -> None:
@@ -41,103 +39,149 @@ class LinkError(Exception):
 
 
 class Hello(Struct, frozen=True, array_like=True):
+    """No version covers it, so a later release may only add fields at its end."""
+
     role: Role
     name: str
+    listener: str
     generation: Generation
-    nonce: Annotated[bytes, Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
+    key_id: bytes
+    """Lets a listener turn a stranger away for the price of a hash, and not of a handshake."""
 
 
 class Session:
     """One end of one connection. The dialler names its `peer`; the listener learns it."""
 
-    def __init__(self, keys: Keyring, nonce: bytes, peer: Node | None = None) -> None:
+    def __init__(
+        self,
+        keys: Keyring,
+        peer: Node | None = None,
+        versions: Collection[int] = VERSIONS,
+        max_frame_bytes: int = MAX_FRAME_BYTES,
+    ) -> None:
         self.peer = peer
+        """Only a claim, until it is `proven`."""
         self.generation = keys.current
-        self.proven = False
-        self._keys, self._nonce = keys, nonce
-        self._buffer = bytearray()
-        self._out_key = self._in_key = b""
-        self._sent = self._received = 0
-        self._outgoing = b"" if peer is None else self._hello()
+        self.version: int | None = None
+        self._keys, self._max_frame_bytes = keys, max_frame_bytes
+        self._versions = {b"wattlease/%d" % each: each for each in sorted(versions, reverse=True)}
+        self._tunnel: Tunnel | None = None
+        self._hello = b""
+        self._handshake_size = 0
+        self._parts: list[bytes] = []
+        self._missing, self._in_body = _LENGTH.size, False
+
+    @property
+    def proven(self) -> bool:
+        return self.version is not None
 
     def handshake_bytes(self) -> bytes:
-        """What the handshake needs sent now. Ask on connecting, and after each `feed`."""
-        outgoing, self._outgoing = self._outgoing, b""
-        return outgoing
+        """What the handshake needs sent now. Ask on connecting, and after each `feed`.
+
+        The first call may raise `LinkError`. The costly work waits for it, as most dials of a
+        dead peer never get that far.
+        """
+        if self._tunnel is not None:
+            return self._tunnel.take_outgoing()
+        return b"" if self.peer is None else self._dial(self.peer)
 
     def seal(self, body: bytes) -> bytes:
-        self._sent += 1
-        return b"".join((_LENGTH.pack(len(body)), body, _mac(self._out_key, self._sent, body)))
+        if self._tunnel is None or not self.proven:
+            raise LinkError("unproven", "nothing may be sent before the handshake ends")
+        self._tunnel.write(_LENGTH.pack(len(body)) + body)
+        return self._tunnel.take_outgoing()
 
     def feed(self, data: bytes) -> Iterator[bytes]:
         """Yield the body of each frame that `data` completes. May raise `LinkError`."""
-        self._buffer += data
-        if self._in_key or self._read_hello():
-            while (body := self._read_frame()) is not None:
-                yield body
-
-    def _hello(self) -> bytes:
-        hello = Hello(self._keys.role, self._keys.name, self.generation, self._nonce)
-        body = msgspec.msgpack.encode(hello)
-        return _HELLO_PREFIX.pack(MAGIC, VERSION, len(body)) + body
-
-    def _read_hello(self) -> bool:
-        if len(self._buffer) < _HELLO_PREFIX.size:
-            return False
-        magic, version, length = _HELLO_PREFIX.unpack_from(self._buffer)
-        if magic != MAGIC or length > MAX_HELLO_BYTES:
-            raise LinkError("garbled", "this is not a wattlease link")
-        if version != VERSION:
-            detail = f"the peer speaks link version {version}, and this release speaks {VERSION}"
-            raise LinkError("other_version", detail)
-        end = _HELLO_PREFIX.size + length
-        if len(self._buffer) < end:
-            return False
-        raw = bytes(self._buffer[:end])
-        del self._buffer[:end]
+        if self._tunnel is None:
+            data = self._read_hello(data)
+        if (tunnel := self._tunnel) is None:
+            return
         try:
-            hello = msgspec.msgpack.decode(raw[_HELLO_PREFIX.size :], type=Hello)
-        except ValueError as error:
+            tunnel.feed(data)
+            if self.proven or self._shake_hands(tunnel, len(data)):
+                while (body := self._read_frame(tunnel)) is not None:
+                    yield body
+        except TlsError as error:
+            detail = f"TLS refused bytes that are changed, replayed or under another key: {error}"
+            raise LinkError("bad_mac", detail) from error
+
+    def _dial(self, peer: Node) -> bytes:
+        keys, pair = self._keys, self._pair_key(peer)
+        hello = Hello(keys.role, keys.name, peer[1], self.generation, _key_id(pair))
+        body = msgspec.msgpack.encode(hello)
+        self._tunnel = Tunnel(pair, listening=False, protocols=tuple(self._versions))
+        self._tunnel.shake_hands()
+        return _HELLO_PREFIX.pack(MAGIC, len(body)) + body + self._tunnel.take_outgoing()
+
+    def _read_hello(self, data: bytes) -> bytes:
+        """Returns the bytes that follow it."""
+        self._hello += data
+        if len(self._hello) < _HELLO_PREFIX.size:
+            return b""
+        magic, length = _HELLO_PREFIX.unpack_from(self._hello)
+        if magic != MAGIC or length > MAX_HELLO_BYTES:
+            raise LinkError("garbled", "this is not wattlease, or a release that has no TLS")
+        end = _HELLO_PREFIX.size + length
+        if len(self._hello) < end:
+            return b""
+        body, rest, self._hello = self._hello[_HELLO_PREFIX.size : end], self._hello[end:], b""
+        try:
+            hello = msgspec.msgpack.decode(body, type=Hello)
+        except (ValueError, RecursionError) as error:
             raise LinkError("garbled", f"a bad hello: {error}") from error
-        self._agree_keys(hello, raw)
+        self._answer(hello)
+        return rest
+
+    def _answer(self, hello: Hello) -> None:
+        who = f"{hello.role} {hello.name!r}"
+        if hello.listener != self._keys.name:
+            raise LinkError("wrong_peer", f"{who} expects {hello.listener!r} at this address")
+        peer, self.generation = (hello.role, hello.name), hello.generation
+        pair = self._pair_key(peer)
+        if not compare_digest(hello.key_id, _key_id(pair)):
+            raise LinkError("bad_mac", f"{who} has another node's or another cluster's key")
+        self.peer = peer
+        self._tunnel = Tunnel(pair, listening=True, protocols=tuple(self._versions))
+
+    def _pair_key(self, peer: Node) -> bytes:
+        pair = self._keys.pair(*peer, self.generation)
+        if pair is None:
+            detail = f"no key of generation {self.generation} for {peer[0]} {peer[1]!r}"
+            raise LinkError("unknown_sender", detail)
+        return pair
+
+    def _shake_hands(self, tunnel: Tunnel, fed_bytes: int) -> bool:
+        self._handshake_size += fed_bytes
+        if not tunnel.shake_hands():
+            if self._handshake_size > MAX_HANDSHAKE_BYTES:
+                raise LinkError("oversized", "the handshake is too long")
+            return False
+        self.version = self._versions.get(tunnel.protocol)
+        if self.version is None:
+            ours = ", ".join(map(str, self._versions.values()))
+            raise LinkError("other_version", f"the peer reads none of these link versions: {ours}")
+        tunnel.write(_LENGTH.pack(0))
         return True
 
-    def _agree_keys(self, hello: Hello, theirs: bytes) -> None:
-        listening = self.peer is None
-        if listening:
-            self.peer, self.generation = (hello.role, hello.name), hello.generation
-        elif (self.peer, self.generation) != ((hello.role, hello.name), hello.generation):
-            raise LinkError("wrong_peer", f"{hello.role} {hello.name!r} answered at this address")
-        pair = self._keys.pair(hello.role, hello.name, hello.generation)
-        if pair is None:
-            who = f"{hello.role} {hello.name!r}"
-            raise LinkError("unknown_sender", f"no key of generation {hello.generation} for {who}")
-        ours = self._hello()
-        self._out_key = derive(pair, "link", ours, theirs)
-        self._in_key = derive(pair, "link", theirs, ours)
-        self._outgoing += (ours if listening else b"") + self.seal(b"")
-
-    def _read_frame(self) -> bytes | None:
-        buffer = self._buffer
-        if len(buffer) < _LENGTH.size:
-            return None
-        (length,) = _LENGTH.unpack_from(buffer)
-        # Nobody may make this end buffer anything before proving who they are.
-        limit = MAX_FRAME_BYTES if self.proven else 0
-        if length > limit:
-            raise LinkError("oversized", f"a frame of {length} bytes is over the limit of {limit}")
-        end = _LENGTH.size + length
-        if len(buffer) < end + MAC_BYTES:
-            return None
-        body = bytes(memoryview(buffer)[_LENGTH.size : end])
-        self._received += 1
-        mac = _mac(self._in_key, self._received, body)
-        if not compare_digest(mac, buffer[end : end + MAC_BYTES]):
-            raise LinkError("bad_mac", "a frame is forged, replayed or from another cluster")
-        del buffer[: end + MAC_BYTES]
-        self.proven = True
-        return body
+    def _read_frame(self, tunnel: Tunnel) -> bytes | None:
+        """Read a length and then a body, as far as the bytes go."""
+        while self._missing:
+            if not (part := tunnel.read(self._missing)):
+                return None
+            self._parts.append(part)
+            self._missing -= len(part)
+        whole, self._parts = b"".join(self._parts), []
+        if self._in_body:
+            self._missing, self._in_body = _LENGTH.size, False
+            return whole
+        (length,) = _LENGTH.unpack(whole)
+        if length > self._max_frame_bytes:
+            detail = f"a frame of {length} bytes is over the limit of {self._max_frame_bytes}"
+            raise LinkError("oversized", detail)
+        self._missing, self._in_body = length, True
+        return self._read_frame(tunnel)
 
 
-def _mac(key: bytes, number: int, body: bytes) -> bytes:
-    return blake2b(body, digest_size=MAC_BYTES, key=key, salt=number.to_bytes(16)).digest()
+def _key_id(pair: bytes) -> bytes:
+    return derive(pair, "key id")

@@ -5,7 +5,6 @@ a silent connection up, and dials afresh at a steady pace.
 """
 
 import asyncio
-import os
 from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, cast
@@ -16,7 +15,7 @@ from wattlease.security.keys import Keyring, Role
 from wattlease.system import addresses
 from wattlease.system.logs import Log
 from wattlease.system.service import start_task, stop_daemon
-from wattlease.transport.frames import MAX_FRAME_BYTES, NONCE_BYTES, LinkError, Session
+from wattlease.transport.frames import MAX_FRAME_BYTES, LinkError, Session
 from wattlease.transport.gate import Gate
 
 BEAT_S = 0.2
@@ -128,6 +127,8 @@ class Links:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 await self._loop.create_connection(lambda: connection, host, port)
             await connection.wants_successor.wait()
+            if not connection.session.proven:
+                raise ConnectionError("no handshake: if the peer refused it, its log says why")
         except (OSError, UnicodeError) as error:
             self._log.rarely("dial_failed", host=host, port=port, why=str(error) or "timed out")
         finally:
@@ -193,7 +194,7 @@ class Links:
 
 class _Connection(asyncio.Protocol):
     def __init__(self, links: Links, peer: Peer | None) -> None:
-        self.session = Session(links._keys, os.urandom(NONCE_BYTES), peer)
+        self.session = Session(links._keys, peer)
         self.dialled = peer is not None
         self.name: str | None = None
         """The peer's, from when it has proved it until the connection ends."""
@@ -208,7 +209,10 @@ class _Connection(asyncio.Protocol):
         # asyncio and uvloop both set TCP_NODELAY on every connection.
         self._transport = cast(asyncio.Transport, transport)
         self._links._unproven[self] = None
-        self._shake_hands()
+        try:
+            self._shake_hands()
+        except LinkError as error:
+            self._refuse(error)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
@@ -218,10 +222,7 @@ class _Connection(asyncio.Protocol):
         try:
             self._read(data)
         except LinkError as error:
-            self._links.drops[error.kind] += 1
-            source = self._transport and self._transport.get_extra_info("peername")
-            self._links._log.rarely("link_refused", source=source, why=str(error))
-            self.abort()
+            self._refuse(error)
 
     def send(self, body: bytes) -> bool:
         transport = self._transport
@@ -239,6 +240,12 @@ class _Connection(asyncio.Protocol):
             transport.abort()
         self._links._forget(self)
         self.wants_successor.set()
+
+    def _refuse(self, error: LinkError) -> None:
+        self._links.drops[error.kind] += 1
+        source = self._transport and self._transport.get_extra_info("peername")
+        self._links._log.rarely("link_refused", source=source, why=str(error))
+        self.abort()
 
     def _read(self, data: bytes) -> None:
         links, session = self._links, self.session
