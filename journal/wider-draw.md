@@ -17,8 +17,8 @@ Each draw was run against the old controller.
 
 | draw | runs | found | what was missing |
 | --- | --- | --- | --- |
-| fifteen variations, each with a fixed chance | 1,100 | floods, unregistered load, and one run each with a slow swing and with step jobs | Most offers had cover to spare. It is for gangs and unpausable jobs, and for faults that the run drew only in part. |
-| plus `uniform` sites, the whole budget spent at once, and chances scaled by 0.4, 1 or 2 for each run | 2,000 | step jobs often | Storage was rarely slow enough for halls to compete. A swing spread over small jobs averages out. |
+| fifteen variations, each with a fixed chance | 1,102 | floods, unregistered load, and one run each with a slow swing and with step jobs | Most offers had cover to spare. It is for gangs and unpausable jobs, and for faults that the run drew only in part. |
+| plus `uniform` sites, the whole budget spent at once, and chances scaled by 0.4, 1 or 2 for each run | 2,000 | also step jobs often, and one run with a resubmission | Storage was rarely slow enough for halls to compete. A swing spread over small jobs averages out. |
 | plus storage scaled to the deadline, one large swinging gang, and up to 40 resubmissions | below | six | |
 
 Two wrong guesses. A client that resubmits a fixed number of times hides the race with job starts:
