@@ -1,6 +1,6 @@
 # What the simulator found
 
-Each test is in `tests/sim/test_regressions.py`. The seeds are of the first draw, and name nothing in
+Each test is in `tests/lab/backends/simulated/test_regressions.py`. The seeds are of the first draw, and name nothing in
 today's.
 
 Most of these tests once replayed their seed. Seeds 2294, 5002 and 200587 were then found to pass with
@@ -45,7 +45,7 @@ In 202563 and 209374 another event was accepted between the offer and its taking
 time to park jobs. In 207408 the leader was lost before it had promised, and its successor had 0.2 s
 to hear from servers whose relay was dead. Each refusal is what promise 2 requires.
 
-`sim/offers.py` now excuses these two cases. My first rule for the second was any fault on a
+`backends/simulated/offers.py` now excuses these two cases. My first rule for the second was any fault on a
 controller, with less than a pause and 0.1 s left at the answer. Replaying the old plans showed that it
 also excused two real bugs: 6051, whose successor had 0.5 s and nothing left to shed, and 200162, which
 ran out of time by itself ten seconds after a failover. The rule now needs an election after the
@@ -54,4 +54,4 @@ shows that nothing had been shed. It passes the three plans above, and fails 605
 200295 with their fixes removed.
 
 Seed 300319, an event that was cancelled 4.8 s into a 23 s window and delivered 99.6%, is now
-`test_a_window_that_is_cancelled_early_has_still_delivered` in `tests/sim/test_promises.py`.
+`test_a_window_that_is_cancelled_early_has_still_delivered` in `tests/lab/backends/simulated/test_promises.py`.

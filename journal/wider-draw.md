@@ -6,10 +6,10 @@ jobs that paused at once, and clients that asked once and cost nothing.
 
 ## The design
 
-A run is a plain plan plus a few of sixteen variations (`sim/variations.py`). Each variation changes one
+A run is a plain plan plus a few of sixteen variations (`backends/simulated/variations.py`). Each variation changes one
 thing about any plan, and draws from a random stream of its own. So they combine without being written
 in pairs, and `--without NAME` shrinks a failure without changing the rest. Scripts of the seven would
-have been quicker to write and could find nothing else; they are in `tests/sim/test_promises.py`.
+have been quicker to write and could find nothing else; they are in `tests/lab/backends/simulated/test_promises.py`.
 
 ## What did not work at first
 
@@ -28,7 +28,7 @@ still pending and so went unchecked. It now waits.
 
 ## Against the old controller
 
-The method: the source of 53c26d2, with `sim/`, `plant/`, the drill's checkers, its scenario and record,
+The method: the source of 53c26d2, with the simulator, the plant, the drill's checkers, its scenario and record,
 and the request and view types laid over it. `amendments` and `grid_baseline` were left out, since it
 has neither.
 
@@ -58,4 +58,4 @@ The draw also found what nobody had aimed at. In 13 of the third pass's runs the
 each had a large gang with a slow swing. The ramp kept four standard deviations clear for swings, which
 is less than one step of a gang whose period is over 32 s.
 
-On the old controller, 11 of the 56 cases in `tests/sim/test_offers.py` fail.
+On the old controller, 11 of the 56 cases in `tests/lab/backends/simulated/test_offers.py` fail.
