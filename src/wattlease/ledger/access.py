@@ -1,0 +1,160 @@
+"""Who may use the API and who may enrol: the records, the entries, and applying them."""
+
+from collections.abc import Collection
+from datetime import datetime, timedelta
+
+from msgspec import Struct
+
+from wattlease.model.access import ID_DIGITS, Identity, Role, TokenChanges
+
+REPEAT_GRACE = timedelta(hours=1)
+"""For this long past its token's expiry, a node whose answer was lost may still ask again."""
+
+Deed = tuple[str, str]
+"""An action and its subject, for the audit record."""
+
+
+class TokenRecord(Struct, gc=False):
+    name: str
+    role: Role
+    created_at: datetime
+    created_by: str
+
+
+class EnrolmentRecord(Struct, gc=False):
+    expires_at: datetime
+    created_by: str
+    claims: dict[str, str] = {}
+    """By node: the hash of the secret with which it enrolled, or nothing until it has."""
+    revoked: bool = False
+
+
+class AccessEntry(Struct, frozen=True, tag=True):
+    pass
+
+
+class TokenCreated(AccessEntry, frozen=True):
+    sha256: str
+    identity: Identity
+
+
+class TokensRevoked(AccessEntry, frozen=True):
+    hashes: tuple[str, ...]
+
+
+class TokensAdopted(AccessEntry, frozen=True):
+    changes: TokenChanges
+
+
+class EnrolmentOpened(AccessEntry, frozen=True):
+    """A later one for the same token only adds names."""
+
+    sha256: str
+    names: tuple[str, ...]
+    expires_at: datetime
+
+
+class EnrolmentRevoked(AccessEntry, frozen=True):
+    sha256: str
+
+
+class NodeEnrolled(AccessEntry, frozen=True):
+    sha256: str
+    name: str
+    claim: str
+
+
+AccessChange = (
+    TokenCreated | TokensRevoked | TokensAdopted | EnrolmentOpened | EnrolmentRevoked | NodeEnrolled
+)
+
+
+class Access(Struct):
+    """All by hash."""
+
+    tokens: dict[str, TokenRecord] = {}
+    revoked: dict[str, datetime] = {}
+    """Kept for ever, so that no file and no late request can bring one back."""
+    enrolments: dict[str, EnrolmentRecord] = {}
+    has_first_tokens: bool = False
+
+    def named(self, name: str) -> tuple[str, ...]:
+        """Usually one. A file can add a token under a name that is in use."""
+        return tuple(sha256 for sha256, token in self.tokens.items() if token.name == name)
+
+    def has_seen(self, sha256: str) -> bool:
+        return sha256 in self.tokens or sha256 in self.revoked
+
+    def has_operator(self, besides: Collection[str]) -> bool:
+        return any(it.role == "operator" and key not in besides for key, it in self.tokens.items())
+
+    def news_in(self, file: TokenChanges) -> TokenChanges | None:
+        """What adopting a tokens file would change."""
+        first = {} if self.has_first_tokens else file.first
+        added = {key: who for key, who in file.added.items() if not self.has_seen(key)}
+        revoked = tuple(key for key in file.revoked if key not in self.revoked)
+        return TokenChanges(first, added, revoked) if first or added or revoked else None
+
+    def apply(self, change: AccessChange, at: datetime, actor: str) -> list[Deed]:
+        match change:
+            case TokenCreated() if not self.named(change.identity.name):
+                return self._add({change.sha256: change.identity}, at, actor)
+            case TokensRevoked() if self.has_operator(besides=change.hashes):
+                return self._revoke(change.hashes, at)
+            case TokensAdopted() if news := self.news_in(change.changes):
+                self.has_first_tokens |= bool(news.first)
+                deeds = self._revoke(news.revoked, at)
+                return deeds + self._add(news.first | news.added, at, actor)
+            case EnrolmentOpened():
+                return self._open(change, at, actor)
+            case EnrolmentRevoked():
+                return self._revoke_enrolment(change.sha256)
+            case NodeEnrolled():
+                return self._enrol(change, at)
+        return []
+
+    def _add(self, identities: dict[str, Identity], at: datetime, actor: str) -> list[Deed]:
+        new = {key: who for key, who in identities.items() if not self.has_seen(key)}
+        self.tokens |= {key: TokenRecord(who.name, who.role, at, actor) for key, who in new.items()}
+        return [(f"{who.role} token created", who.name) for who in new.values()]
+
+    def _revoke(self, hashes: tuple[str, ...], at: datetime) -> list[Deed]:
+        """The enrolment tokens that one made go with it, or a thief would keep a way in."""
+        names = [self.tokens.pop(key).name for key in hashes if key in self.tokens]
+        self.revoked = dict.fromkeys(hashes, at) | self.revoked
+        deeds = [("token revoked", name) for name in names]
+        for sha256, enrolment in self.enrolments.items():
+            if enrolment.created_by in names:
+                deeds += self._revoke_enrolment(sha256)
+        return deeds
+
+    def _open(self, opened: EnrolmentOpened, at: datetime, actor: str) -> list[Deed]:
+        self._forget_enrolments(at)
+        is_new = opened.sha256 not in self.enrolments
+        record = EnrolmentRecord(opened.expires_at, actor)
+        claims = self.enrolments.setdefault(opened.sha256, record).claims
+        claims.update((name, claims.get(name, "")) for name in opened.names)
+        return [("enrolment token created", opened.sha256[:ID_DIGITS])] if is_new else []
+
+    def _forget_enrolments(self, at: datetime) -> None:
+        """Oldest first, and only up to one that is still good, so that this costs little."""
+        while oldest := next(iter(self.enrolments), None):
+            if at < self.enrolments[oldest].expires_at + REPEAT_GRACE:
+                return
+            del self.enrolments[oldest]
+
+    def _revoke_enrolment(self, sha256: str) -> list[Deed]:
+        enrolment = self.enrolments.get(sha256)
+        if enrolment is None or enrolment.revoked:
+            return []
+        enrolment.revoked = True
+        return [("enrolment token revoked", sha256[:ID_DIGITS])]
+
+    def _enrol(self, enrolled: NodeEnrolled, at: datetime) -> list[Deed]:
+        enrolment = self.enrolments.get(enrolled.sha256)
+        if enrolment is None or enrolment.revoked or at >= enrolment.expires_at:
+            return []
+        if enrolment.claims.get(enrolled.name) != "":
+            return []
+        enrolment.claims[enrolled.name] = enrolled.claim
+        return [("node enrolled", enrolled.name)]
