@@ -1,9 +1,10 @@
-"""An agent's way to the stores. A transfer has a thread of its own; an idle shipper has none."""
+"""An agent's way to the stores. A transfer has threads of its own; an idle shipper has none."""
 
 import contextlib
 import random
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import islice
 
 from blake3 import blake3
@@ -69,7 +70,8 @@ class StoreTransfer:
     def _run(self, work: Callable[[], None]) -> None:
         try:
             work()
-        except (OSError, pack.PackError, _GivenUpError) as error:
+        except (OSError, RuntimeError, pack.PackError, _GivenUpError) as error:
+            # A RuntimeError is a thread that could not be started.
             self.error = "; ".join([str(error), *self._failures])
             if not self._cancelled:
                 Log(self._shipper.keys.name)("transfer_failed", key=self._key, error=self.error)
@@ -126,7 +128,7 @@ class _Upload(StoreTransfer):
             channels = list(islice(willing, COPIES - len(boots)))
             if len(boots) + len(channels) < COPIES:
                 raise _GivenUpError("fewer than two stores would take the shard")
-            digest = self._send(pack.pack(folder, extent), channels)
+            digest, channels = self._send(pack.pack(folder, extent), channels)
             for channel in channels:
                 with self._trying(channel.peer):
                     boots[channel.peer] = channel.expect(Receipt).boot
@@ -144,27 +146,36 @@ class _Upload(StoreTransfer):
             if channel is not None:
                 yield channel
 
-    def _send(self, chunks: Iterator[bytes], channels: list[Channel]) -> bytes:
-        """Send one stream to all the channels, and take those that fail off the list."""
-        sent = blake3()
-        for chunk in chunks:
-            sent.update(chunk)
-            self._send_each(chunk, channels)
-            if not channels:
-                break
-        self._send_each(ShardDigest(sent.digest()), channels)
-        return sent.digest()
+    def _send(
+        self, chunks: Iterator[bytes], channels: list[Channel]
+    ) -> tuple[bytes, list[Channel]]:
+        """Send one stream to all the channels. Gives its digest, and those that took it whole.
 
-    def _send_each(self, item: bytes | ShardDigest, channels: list[Channel]) -> None:
+        Each copy is encrypted on a thread of its own, while this one reads the next chunk.
+        """
+        sent = blake3()
+        with ThreadPoolExecutor(COPIES) as pool:
+            writes: dict[Channel, Future[None]] = {}
+            for chunk in chunks:
+                sent.update(chunk)
+                if not (channels := self._written(channels, writes)):
+                    break
+                writes = {channel: pool.submit(channel.write, chunk) for channel in channels}
+            channels, end = self._written(channels, writes), ShardDigest(sent.digest())
+            writes = {channel: pool.submit(channel.send, end) for channel in channels}
+            return end.digest, self._written(channels, writes)
+
+    def _written(
+        self, channels: list[Channel], writes: dict[Channel, Future[None]]
+    ) -> list[Channel]:
+        """Wait for the writes, and give the channels that have not failed."""
         working = []
         for channel in channels:
             with self._trying(channel.peer):
-                if isinstance(item, ShardDigest):
-                    channel.send(item)
-                else:
-                    channel.write(item)
+                if channel in writes:
+                    writes[channel].result()
                 working.append(channel)
-        channels[:] = working
+        return working
 
 
 class _Reader:

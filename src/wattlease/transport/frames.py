@@ -89,7 +89,7 @@ class Session:
         if self._tunnel is None or not self.proven:
             raise LinkError("unproven", "nothing may be sent before the handshake ends")
         self._tunnel.write(_LENGTH.pack(len(body)) + body)
-        return self._tunnel.take_outgoing()
+        return self._tunnel.take_outgoing(len(body))
 
     def feed(self, data: bytes) -> Iterator[bytes]:
         """Yield the body of each frame that `data` completes. May raise `LinkError`."""

@@ -4,7 +4,6 @@ Neither `ssl` before Python 3.13 nor pyOpenSSL takes a pre-shared key. So each e
 Ed25519 keys from the pair key: it signs the handshake with one, and requires the other of its peer.
 """
 
-from collections.abc import Iterator
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import cache, partial
@@ -19,7 +18,7 @@ from wattlease.security.keys import derive
 
 RECORD_BYTES = 1 << 14
 
-_READ_BYTES = 1 << 16
+_MODE_ENABLE_PARTIAL_WRITE = 1
 _SUBJECT = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "wattlease")])
 _ANY_DATE = datetime(2000, 1, 1, tzinfo=UTC)
 
@@ -71,14 +70,14 @@ class Tunnel:
     def write(self, plaintext: bytes) -> None:
         self._tls.sendall(plaintext)
 
-    def take_outgoing(self) -> bytes:
-        return b"".join(self._outgoing())
-
-    def _outgoing(self) -> Iterator[bytes]:
+    def take_outgoing(self, plaintext_bytes: int = 0) -> bytes:
+        """Told how much was written, it takes all in one piece and saves a copy."""
+        size, parts = 2 * plaintext_bytes + RECORD_BYTES, []
         with suppress(SSL.WantReadError):
-            while len(part := self._tls.bio_read(_READ_BYTES)) == _READ_BYTES:
-                yield part
-            yield part
+            parts.append(self._tls.bio_read(size))
+            while len(parts[-1]) == size:
+                parts.append(self._tls.bio_read(size))
+        return b"".join(parts)
 
 
 @cache
@@ -93,6 +92,8 @@ def _context(protocols: tuple[bytes, ...]) -> SSL.Context:
     # A resumed session would skip the check of the peer's key.
     context.set_options(SSL.OP_NO_TICKET)
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    # One call for each record would make the threads of an upload queue for the interpreter.
+    context.clear_mode(_MODE_ENABLE_PARTIAL_WRITE)
     context.set_alpn_protos(list(protocols))
     context.set_alpn_select_callback(choose)
     return context
