@@ -195,7 +195,7 @@ class Draft:
         with disk.noting_failure():
             self.file, self._path = tempfile.mkstemp(dir=disk.drafts)
 
-    def write(self, chunk: bytes) -> None:
+    def write(self, chunk: bytes | memoryview) -> None:
         self._hash.update(chunk)
         self._size += len(chunk)
         left = memoryview(chunk)

@@ -19,12 +19,11 @@ from wattlease.transport.frames import Session
 from wattlease.transport.gate import Gate
 
 MAX_SHARD_BYTES = 1 << 42
+FRAME_BYTES = 256 << 10
 HANDSHAKE_S = 3.0
 CLIENT_PATIENCE_S = 10.0
 STORE_PATIENCE_S = 30.0
 """Longer than the client's, which may be held up by its other store."""
-
-FRAME_BYTES = 256 << 10
 
 _RETRANSMIT_S = 0.05
 
@@ -99,7 +98,7 @@ class Channel:
         self._gate = gate
         self._patience_s = HANDSHAKE_S
         self._session = self._new_session(None)
-        self._frames: deque[bytes] = deque()
+        self._frames: deque[memoryview] = deque()
         self._busy = threading.Lock()
 
     @classmethod
@@ -151,7 +150,7 @@ class Channel:
     def read(self, count: int) -> bytes:
         return b"".join(self.stream(count))
 
-    def stream(self, size: int) -> Iterator[bytes]:
+    def stream(self, size: int) -> Iterator[memoryview]:
         while size:
             chunk = self._frame()
             if len(chunk) > size:
@@ -185,7 +184,7 @@ class Channel:
             self._feed(deadline)
         return session.peer
 
-    def _frame(self) -> bytes:
+    def _frame(self) -> memoryview:
         """One deadline covers a whole frame, so a trickle cannot hold a thread."""
         deadline = clock.now() + self._patience_s
         while not self._frames:
@@ -193,7 +192,8 @@ class Channel:
         return self._frames.popleft()
 
     def _feed(self, deadline: float) -> None:
-        self._frames.extend(filter(None, self._session.feed(self._receive(deadline))))
+        bodies = self._session.feed(self._receive(deadline))
+        self._frames.extend(memoryview(body) for body in bodies if body)
         if self._session.peer is not None:
             _, self.peer = self._session.peer
 
