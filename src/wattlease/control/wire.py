@@ -20,6 +20,8 @@ class ForwardedRequest(Struct, frozen=True, array_like=True, tag="c.ask"):
     """Random for each start of the sender."""
     oldest: int = 0
     """The sender waits for no request with a lower number."""
+    token: str = ""
+    """The hash of the client's token."""
 
 
 class ForwardedAnswer(Struct, frozen=True, array_like=True, tag="c.answer"):
@@ -42,6 +44,7 @@ class ClockSample(Struct, frozen=True, array_like=True, tag="c.chime"):
     """The sender's calendar, in seconds since 1970."""
 
     calendar_s: float
+    build: int = 0
 
 
 Forwarding = ForwardedRequest | ForwardedAnswer | AnswerChunk

@@ -17,6 +17,7 @@ JobState = Literal[
     "queued", "running", "leaving", "stopping", "parked", "done", "failed", "cancelled"
 ]
 ServerState = Literal["leased", "capped", "paused", "off", "silent", "stuck"]
+DaemonRole = Literal["controller", "relay", "store", "agent"]
 Verdict = Literal["none", "pending", "kept", "missed", "unknown"]
 
 
@@ -231,6 +232,28 @@ class Risk(Struct):
     why: str
 
 
+class DaemonGroup(Struct):
+    """The daemons of one role that run one release, or that are silent."""
+
+    role: DaemonRole
+    release: str | None
+    """None if they are silent."""
+    formats: list[int]
+    count: int
+    names: list[str]
+    """The first 10."""
+    holds_back: bool = False
+    """The format in use cannot be raised until these are upgraded, heard from or withdrawn."""
+
+
+class Versions(Struct):
+    format: int
+    """The one in use."""
+    newest_format: int
+    """The newest that any daemon reads. If it is higher, an upgrade is under way."""
+    daemons: list[DaemonGroup]
+
+
 class Status(Struct):
     site: str
     at: datetime
@@ -273,6 +296,7 @@ class Status(Struct):
     """The site has another scheduler, and its adapter is not reporting."""
     site_meter_fault: str | None = None
     """Why the site's meter is not believed, if it has one."""
+    versions: Versions | None = None
 
 
 class CheckpointView(Struct):

@@ -1,0 +1,79 @@
+"""Which release each daemon runs, and when all of them read a later format."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Ints
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.state import Fleet
+from wattlease.model.formats import Build
+from wattlease.model.timing import LeaseTime
+from wattlease.model.views import DaemonGroup, DaemonRole, Versions
+from wattlease.raft import Node
+
+NAMED = 10
+SILENT = 0
+WITHDRAWN = -1
+"""A silent server that is out of service. Both stand in place of a packed `Build`."""
+
+
+class Upgrades:
+    """Lives for one term, and counts only fresh word: a silent daemon may be being rolled back."""
+
+    def __init__(self, node: Node, allocations: Allocations, fleet: Fleet) -> None:
+        self._node, self._allocations, self._fleet = node, allocations, fleet
+        self._heard: dict[str, tuple[int, LeaseTime]] = {}
+
+    def hear(self, name: str, build: int, now: LeaseTime) -> None:
+        """From a controller, relay or store. An agent's build is in its readings."""
+        self._heard[name] = build, now
+
+    def readable(self, now: LeaseTime) -> int:
+        """The newest format that every daemon reads; 0 if any is silent."""
+        return min(
+            Build.unpack(build).newest
+            for _, _, builds in self._roles(now)
+            for build in np.unique(builds).tolist()
+            if build != WITHDRAWN
+        )
+
+    def versions(self, now: LeaseTime) -> Versions:
+        in_use = self._allocations.ledger.state.format
+        groups = [group for role in self._roles(now) for group in _groups(*role)]
+        newest = max([in_use, *(each for group in groups for each in group.formats)])
+        for group in groups:
+            group.holds_back = newest > in_use >= max(group.formats, default=0)
+        return Versions(in_use, newest, groups)
+
+    def _roles(self, now: LeaseTime) -> Iterator[tuple[DaemonRole, Sequence[str], Ints]]:
+        inventory = self._allocations.inventory
+        site = inventory.site
+        since = now - site.timing.lease_s
+        peers: dict[DaemonRole, list[str]] = {
+            "controller": [member.name for member in self._node.contacts],
+            "relay": [relay.name for relay in site.relays],
+            "store": [store.name for store in site.stores],
+        }
+        for role, names in peers.items():
+            heard = [self._heard.get(name, (SILENT, LONG_AGO)) for name in names]
+            yield role, names, np.array([build * (at > since) for build, at in heard], np.int64)
+        yield "agent", inventory.names, self._agents(since)
+
+    def _agents(self, since: LeaseTime) -> Ints:
+        readings, index_of = self._fleet.readings, self._allocations.inventory.site.index_of
+        builds = np.where(readings["heard"] > since, SILENT, SILENT)
+        for name in index_of.keys() & self._allocations.ledger.state.service:
+            builds[index_of[name]] = builds[index_of[name]] or WITHDRAWN
+        return builds
+
+
+def _groups(role: DaemonRole, names: Sequence[str], builds: Ints) -> Iterator[DaemonGroup]:
+    for code in np.unique(builds[builds != WITHDRAWN]).tolist():
+        build, members = Build.unpack(code), np.flatnonzero(builds == code)
+        named = [names[index] for index in members[:NAMED].tolist()]
+        if code == SILENT:
+            yield DaemonGroup(role, None, [], len(members), named)
+        else:
+            formats = list(range(build.oldest, build.newest + 1))
+            yield DaemonGroup(role, build.version, formats, len(members), named)
