@@ -207,7 +207,7 @@ class Leader:
         self._governed_at = now
         office.grants.flush(now)
         acting = [limit for name in commitments.acting for limit in commitments.of(name)]
-        if self.power_recorder.hold(begun + acting, snapshot):
+        if self.power_recorder.hold(acting, snapshot):
             self._tell_followers()
         if office.governor.doing.split()[0] != doing.split()[0]:
             office.host.log("governing", doing=office.governor.doing)
@@ -254,6 +254,9 @@ class Leader:
 
     def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
         for job in jobs:
+            self.power_recorder.job_changed(
+                job, self._estimator.profiles, isinstance(change, entries.JobPlaced)
+            )
             self.office.copy_manager.changed(job, now)
             if job.state == "stopping":
                 self._instances.stop(job, now)
@@ -296,10 +299,10 @@ class Leader:
         self._instances.tick(snapshot)
         limited = bool(self.office.commitments.begun(now))
         self._checkpoints.tick(snapshot, limited, self.evacuation.parking)
-        self._placement.tick(snapshot, storage_taken=self.evacuation.parking)
         if now - self._evacuated_at >= EVACUATE_S:
             self._evacuated_at = now
             self.evacuation.tick(snapshot, self._checkpoints.resting(now))
+        self._placement.tick(snapshot, self.evacuation.parking, self.evacuation.staying_parked)
         self.sleep.tick(snapshot, self.evacuation.sleepy, self.may_raise(now))
         self.sample(snapshot)
         self.office.grants.flush(now)

@@ -110,7 +110,8 @@ class Capacity:
         if not returning:
             floor_cache = replace(floor_cache, returning=list)
             schedule = schedule.under(floor_cache)
-        return schedule.eroded_in(schedule.under(floor_cache.beside(arrivals, gone)))
+        restoring_gb = 0.0 if returning else sum(x.spec.checkpoint_gb for x in arrivals)
+        return schedule.eroded_in(schedule.under(floor_cache.beside(arrivals, gone), restoring_gb))
 
     def type_of(self, workload: str) -> int:
         inventory = self._office.inventory

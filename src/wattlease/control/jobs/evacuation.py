@@ -1,11 +1,11 @@
 """Choosing jobs to checkpoint and then move or park, and servers to switch off."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import replace
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, fitting
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.capacity import Capacity
@@ -47,6 +47,10 @@ class Evacuation:
         self._leaving = 0
         self.sleepy: Mask = np.zeros(office.inventory.count, bool)
         """The servers to switch off whenever they are empty."""
+        self._slept_for: dict[str, Mask] = {}
+        self._parked_for: dict[int, str] = {}
+        """By job: the event for whose sake it was parked, where no promise needed that."""
+        self._took_over = False
         self._spared, self._next_up = np.zeros((2, office.inventory.count), bool)
 
     @property
@@ -77,6 +81,7 @@ class Evacuation:
         office = self._office
         self.sleepy[:] = self._next_up[:] = False
         drained = office.allocations.withdrawn & office.allocations.movable
+        self._keep_savings(snapshot)
         if not office.commitments.near and not drained.any():
             return
         allocations, gangs, schedule = office.allocations, snapshot.gangs, office.schedule(snapshot)
@@ -111,6 +116,42 @@ class Evacuation:
                 self._save_work(limit, snapshot, capacity, able & snapshot.jobs_within(limit.scope))
         for job in self._jobs(snapshot, np.flatnonzero(able & (gangs.tally(drained) > 0))):
             self._move(job, capacity, list(range(office.inventory.halls)))
+
+    @property
+    def staying_parked(self) -> Collection[int]:
+        return self._parked_for.keys()
+
+    def _keep_savings(self, snapshot: FleetSnapshot) -> None:
+        """What was parked or switched off to save throughput stays so until its event is over."""
+        office, interrupted = self._office, self._office.allocations.interrupted
+        if not self._took_over:
+            self._took_over = True
+            soon = [x for x in office.commitments.near if x.due - snapshot.now <= EARLIEST_S]
+            for limit in _tightest(x for x in soon if x.target_w < x.baseline_w):
+                self._adopt_savings(limit)
+        self._slept_for = {x: y for x, y in self._slept_for.items() if x in self._acting}
+        self._parked_for = {x: y for x, y in self._parked_for.items() if y in self._acting}
+        for servers in self._slept_for.values():
+            self.sleepy |= servers
+        if self._slept_for:
+            self.sleepy &= ~self._homes(
+                x for x in interrupted.values() if x.number not in self._parked_for
+            )
+
+    def _adopt_savings(self, limit: Limit) -> None:
+        """The last leader may have made some, and to undo them would take a boot."""
+        allocations, inside = self._office.allocations, self._office.inventory.within(limit.scope)
+        if (allocations.asleep & ~allocations.waking & inside).any():
+            self._acting.add(limit.id)
+            self._slept_for[limit.id] = inside
+            parked = (job for job in allocations.interrupted.values() if job.state == "parked")
+            self._parked_for |= {job.number: limit.id for job in parked}
+
+    def _homes(self, jobs: Iterable[JobRecord]) -> Mask:
+        index_of = self._office.inventory.site.index_of
+        homes = np.zeros(self._office.inventory.count, bool)
+        homes[[index_of[x] for job in jobs for x in job.servers if x in index_of]] = True
+        return homes
 
     def _park_as_promised(
         self, need: Need, snapshot: FleetSnapshot, able: Mask, leaving: Mask
@@ -156,6 +197,7 @@ class Evacuation:
         for job in self._jobs(snapshot, rows):
             if self._has_room(job) and capacity.has_storage_for(job):
                 self._acting.add(limit.id)
+                self._parked_for[job.number] = limit.id
                 self._leave(job, "parked")
 
     def _move(self, job: JobRecord, capacity: Capacity, halls: list[int]) -> bool:
@@ -196,9 +238,9 @@ class Evacuation:
     ) -> None:
         wanted = levels(limit, snapshot)
         moves, parks, sleepy = self._worthwhile(wanted, snapshot, able)
-        self.sleepy |= sleepy
         if (sleepy & ~snapshot.has_job).any():
             self._acting.add(limit.id)
+            self._slept_for[limit.id] = sleepy | self._slept_for.get(limit.id, False)
         if self._moves(wanted, snapshot, capacity, moves, sleepy, logged=True):
             self._acting.add(limit.id)
         elif len(parks) and not (len(moves) and self._office.allocations.departing):
@@ -274,6 +316,7 @@ class Evacuation:
         level_w = snapshot.draws.level_w(inventory.peak_w, staying)
         full_w = inventory.total(np.where(sleepy & ~staying, inventory.off_w, level_w), scope)
         excess_w = full_w + snapshot.offset_w(scope) - wanted.aim_w
+        spare_w = inventory.total(level_w, scope) - self._booked_load_w(wanted.limit, snapshot)
         limited = {scope, *(limit.scope for limit in capacity.near)}
         halls = [hall for hall in range(inventory.halls) if hall not in limited]
         busy_w, moved = self._busy_w(snapshot) + snapshot.gangs.sum(self._sleep_w() * sleepy), []
@@ -281,16 +324,23 @@ class Evacuation:
             if excess_w <= 0:
                 break
             # Caps shed a remainder for less than moving a much larger job would overshoot by.
-            if busy_w[row] > excess_w + 4 * wanted.band_w:
+            if busy_w[row] > min(excess_w + 4 * wanted.band_w, spare_w):
                 continue
             if (
                 self._move(job, capacity, halls)
                 if logged
                 else capacity.promise(job, halls) is not None
             ):
-                excess_w -= busy_w[row]
+                excess_w, spare_w = excess_w - busy_w[row], spare_w - busy_w[row]
                 moved.append(row)
         return moved
+
+    def _booked_load_w(self, limit: Limit, snapshot: FleetSnapshot) -> float:
+        """The load that a hall must keep for other booked drops: moved jobs do not return."""
+        schedule = self._office.schedule(snapshot)
+        others = (x for x in schedule.limits if x.scope == limit.scope and x.id != limit.id)
+        drop_w = max((x.baseline_w - x.target_w for x in others if x.floating), default=-NEVER)
+        return drop_w + schedule.floor_cache.floor(limit.scope, False).power_w
 
     def _few(self, limit: Limit, snapshot: FleetSnapshot, rows: Ints) -> Ints:
         """Once shedding has begun, only other jobs giving way lets a paused one checkpoint."""

@@ -1,6 +1,6 @@
 """Giving servers to waiting jobs: those that have run before go first, the rest in order."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from itertools import islice
 from math import log2
@@ -69,14 +69,14 @@ class Placement:
         self._kept_since: dict[int, tuple[int, LeaseTime]] = {}
         """By type of server: the job for which free ones are kept, and since when."""
 
-    def tick(self, snapshot: FleetSnapshot, storage_taken: bool) -> None:
+    def tick(self, snapshot: FleetSnapshot, storage_taken: bool, staying: Collection[int]) -> None:
         office, now = self._office, snapshot.now
         # Free servers are only known once the last round is in the ledger.
         if office.arrivals.placing:
             return
         for job in islice(office.allocations.adopting.values(), MOST_A_ROUND):
             self._adopt(job)
-        batch = self._choose(snapshot, storage_taken) if office.allocations.waiting else []
+        batch = self._choose(snapshot, storage_taken, staying) if office.allocations.waiting else []
         ready = office.arrivals.announce({job.number: arrival for job, arrival in batch}, now)
         if ready:
             self._batch = min(self._batch * BATCH_STEP, MOST_A_ROUND)
@@ -85,7 +85,7 @@ class Placement:
                 self._place(job, arrival, now)
 
     def _choose(
-        self, snapshot: FleetSnapshot, storage_taken: bool
+        self, snapshot: FleetSnapshot, storage_taken: bool, staying: Collection[int]
     ) -> list[tuple[JobRecord, Arrival]]:
         """The next jobs that have servers, if every commitment can bear them all."""
         office, now = self._office, snapshot.now
@@ -97,7 +97,7 @@ class Placement:
             return []
         restoring_until = NEVER if storage_taken else self._restoring_until
         back = sorted(
-            office.allocations.interrupted.values(),
+            (job for job in office.allocations.interrupted.values() if job.number not in staying),
             key=lambda job: (job.hall is None, _gb_per_value(job)),
         )
         batch = list(islice(self._returns(back, capacity, restoring_until, now), self._batch))

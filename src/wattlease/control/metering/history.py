@@ -65,6 +65,7 @@ class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     held: list[bool]
     meter: MeterTrust = MeterTrust()
     contact: Contact | None = None
+    shift_w: list[float] = []
 
 
 class History:
@@ -76,6 +77,8 @@ class History:
         self.meter = MeterTrust()
         self.contact: Contact | None = None
         self._free = [deque[Span](maxlen=KEPT_SPANS) for _ in range(halls + 1)]
+        self._shift_w = np.zeros(halls + 1)
+        """By scope: what jobs have added since it was last free, less what ended ones drew."""
         self._last: tuple[float, Floats] | None = None
         self._part: list[Second] = []
         self._term = 0
@@ -89,6 +92,16 @@ class History:
             BASELINE_S - spans_s.sum()
         )  # What came before is taken to be like the oldest.
         return float((spans_s * power_w).sum() / BASELINE_S)
+
+    def load_w(self, scope: int, at_s: float = NEVER) -> float | None:
+        """What it would draw at a calendar time if no event held it down; None if unknown."""
+        if not self.baseline_periods(scope, at_s):
+            return None
+        return (self.baseline_w(scope, at_s) or 0.0) + float(self._shift_w[scope])
+
+    def shift(self, hall: int, by_w: float) -> None:
+        """A job has started or ended, which the meters do not show while its hall is held down."""
+        self._shift_w[[hall, -1]] += by_w * ~self._is_free()[[hall, -1]]
 
     def baseline_periods(self, scope: int, before_s: float = NEVER) -> list[Period]:
         """Which seconds those are, oldest first: more than one run if an event lies between."""
@@ -123,6 +136,8 @@ class History:
         mean_w = power_w if span_s == BASELINE_S else (last_w + power_w) / 2
         for scope in np.flatnonzero(self._is_free()):
             self._free[scope].append((calendar_s, span_s, float(mean_w[scope])))
+        # New free seconds take the place of those that the shift counts from.
+        self._shift_w[self._is_free()] *= max(1 - span_s / BASELINE_S, 0)
         whole = bool(self._part) and int(calendar_s) != int(self._part[0].calendar_s)
         if whole:
             self.seconds.append(_mean(self._part))
@@ -152,7 +167,8 @@ class History:
         self._term = term
         free = [_last(each, NEVER) for each in self._free]
         seconds = self.recent(REPEATED_SECONDS)
-        return BaselineSync(term, seconds, free, self.held.tolist(), self.meter, self.contact)
+        held, shift_w = self.held.tolist(), self._shift_w.tolist()
+        return BaselineSync(term, seconds, free, held, self.meter, self.contact, shift_w)
 
     def follow(self, baseline_sync: BaselineSync) -> None:
         if baseline_sync.term < self._term or len(baseline_sync.held) != len(self.held):
@@ -164,6 +180,7 @@ class History:
             baseline_sync.meter,
             baseline_sync.contact,
         )
+        self._shift_w[:] = baseline_sync.shift_w or 0.0
         for second in baseline_sync.seconds:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
                 self.seconds.append(second)

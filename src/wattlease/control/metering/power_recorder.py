@@ -3,12 +3,14 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO
+from wattlease.control.fleet.profiles import Profiles
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.sampling import Sampler
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.metering.trace_recorder import MAX_RECOVERY_S, TraceRecorder
 from wattlease.control.office import Office
 from wattlease.control.power.limits import Limit
+from wattlease.ledger.records import JobRecord
 from wattlease.model.timing import LeaseTime
 
 RECOVERED = 0.001
@@ -33,11 +35,12 @@ class PowerRecorder:
         self.recorder = TraceRecorder(office, now)
         self.work_share = office.history.work_share
 
-    def hold(self, limits: list[Limit], snapshot: FleetSnapshot) -> bool:
+    def hold(self, acting: list[Limit], snapshot: FleetSnapshot) -> bool:
         """Mark the halls that are held down or coming back. True if one has just become so."""
         office, now = self._office, snapshot.now
         inventory, history = office.inventory, office.history
-        limited = np.array([any(x.covers(hall) for x in limits) for hall in range(inventory.halls)])
+        limited = np.array([any(x.covers(hall) for x in acting) for hall in range(inventory.halls)])
+        limited |= office.governor.holding
         begins = bool((limited & ~history.held).any())
         if limited.any() or history.held.any():
             if limited.any():
@@ -54,6 +57,19 @@ class PowerRecorder:
                 history.held & unsettled & (now - self._limited_at < MAX_RECOVERY_S)
             )
         return begins
+
+    def job_changed(self, job: JobRecord, profiles: Profiles, placed: bool) -> None:
+        """Follow the load through the jobs that begin and end. Parking and moving are our doing."""
+        inventory, spec = self._office.inventory, job.spec
+        begins = placed and not job.restarts and job.why == "done"
+        server = inventory.site.index_of.get(job.servers[0]) if job.token else None
+        workload = inventory.workload_index.get(spec.workload)
+        if (begins or job.finished) and server is not None and workload is not None:
+            busy_w = (
+                min(profiles.busy_w[workload], inventory.peak_w[server]) - inventory.idle_w[server]
+            )
+            by_w = spec.servers * float(busy_w) * (1 if begins else -1)
+            self._office.history.shift(int(inventory.hall[server]), by_w)
 
     def sample(self, snapshot: FleetSnapshot) -> bool:
         """True if that completes a second."""

@@ -39,7 +39,8 @@ class Sampler:
         least_w, most_w = self._bounds(snapshot)
         awake = ~snapshot.off & ~office.allocations.asleep
         fresh = office.fleet.readings["heard"] > now - FRESH_RENEWALS * self._timing.renew_s
-        unread = self._by_scope(fresh & awake) < LEAST_READ * self._by_scope(awake)
+        off = office.allocations.confirmed_off
+        unread = self._by_scope((fresh & awake) | off) < LEAST_READ * self._by_scope(awake | off)
         if not unread[-1]:
             self._note_contact(power_w, awake)
         elif office.fleet.readings["heard"].max() == LONG_AGO:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats
+from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.metering.history import BASELINE_S
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import Limit
@@ -26,16 +26,24 @@ class FirmOffer(NamedTuple):
 
 
 class Admission:
-    """For one request. A drop that is `booked` is owed from the load at its start."""
+    """For one request. A booked drop is owed from the load at its start, which is now `load_w`."""
 
-    def __init__(self, schedule: Schedule, asked: Limit, booked: bool = False) -> None:
+    def __init__(self, schedule: Schedule, asked: Limit, load_w: float | None = None) -> None:
         self._schedule = schedule
         self._floor_cache = schedule.floor_cache
         self._snapshot = snapshot = schedule.floor_cache.snapshot
         self._site = snapshot.inventory.site
         self._asked = asked
         self._left_s = asked.due - snapshot.now
-        self._wander_w = self._baseline_swing_w() if booked else 0.0
+        timing = self._site.timing
+        quickest_s = min(self._left_s, timing.reach_s + self._site.ratings.pause_settle_s)
+        self._sure_s = max(self._left_s - timing.failover_s, quickest_s)
+        self._fall_w = self._wander_w = 0.0
+        if asked.floating:
+            self._fall_w = max(
+                asked.baseline_w - (load_w or asked.baseline_w) + self._ending_w(), 0.0
+            )
+            self._wander_w = self._baseline_swing_w()
 
     def accepts(self, drop: bool) -> bool:
         snapshot, asked, left_s = self._snapshot, self._asked, self._left_s
@@ -43,8 +51,11 @@ class Admission:
         # An urgent event forbids raising from now on, so what is already shed stays shed.
         urgent = left_s <= self._schedule.lead_s and not snapshot.scheduler_silent
         held_w = snapshot.held(asked.due, asked.scope)[0] if urgent else None
-        target_w = asked.target_w - self._wander_w * drop
-        return not self._objection(replace(asked, target_w=target_w), left_s, reach_s, 0.0, held_w)
+        target_w = asked.target_w - (self._fall_w + self._wander_w) * drop
+        draft = replace(asked, target_w=target_w)
+        # More time never hurts, but the cover for a few caps that may fail can grow with it.
+        times_s = (left_s, reach_s), (self._sure_s, self._site.timing.reach_s)
+        return any(not self._objection(draft, *each, 0.0, held_w) for each in times_s)
 
     def need(self) -> Need | None:
         """What would be parked for it."""
@@ -58,8 +69,7 @@ class Admission:
         snapshot, asked, timing = self._snapshot, self._asked, self._site.timing
         if fault := snapshot.unmetered(asked.scope):
             return FirmOffer(0.0, fault)
-        quickest_s = min(self._left_s, timing.reach_s + self._site.ratings.pause_settle_s)
-        sure_s = max(self._left_s - timing.failover_s, quickest_s)
+        sure_s = self._sure_s
         after_s = OFFER_FAILOVERS * timing.failover_s
 
         def objection(target_w: float) -> str:
@@ -77,7 +87,7 @@ class Admission:
             deepest = bisect_left(levels_w, True, key=lambda level_w: not objection(level_w))
             target_w = (*levels_w, target_w)[deepest]
         swing_w = snapshot.swing_margin_w(snapshot.job_swing_w, asked.scope)
-        slack_w = OFFER_SLACK * asked.baseline_w + swing_w / 4 + 1.1 * self._wander_w
+        slack_w = OFFER_SLACK * asked.baseline_w + swing_w / 4 + 1.1 * self._wander_w + self._fall_w
         causes = [why, self._unheard, floor.limited_by(target_w)]
         drop_w = max(asked.baseline_w - target_w - slack_w, 0.0)
         return FirmOffer(drop_w, "; ".join(filter(None, causes)))
@@ -92,7 +102,7 @@ class Admission:
     ) -> Floor:
         return self._floor_cache.floor(
             self._asked.scope,
-            self._schedule.is_near(self._asked),
+            self._left_s < NEAR_S,
             left_s,
             reach_s,
             gentle=gentle,
@@ -161,6 +171,15 @@ class Admission:
     def _affected(self, needs: list[Need]) -> list[Need]:
         since, until = self._span
         return [need for need in needs if since <= need.limit.due <= until]
+
+    def _ending_w(self) -> float:
+        """The load that time limits end before the start. Further off, new jobs replace it."""
+        snapshot, inventory = self._snapshot, self._snapshot.inventory
+        if snapshot.allocations.waiting or self._left_s >= NEAR_S:
+            return 0.0
+        ending = (snapshot.allocations.ends_s < NEVER) & (snapshot.ends_at < self._asked.start)
+        busy_w = snapshot.draws.level_w(inventory.peak_w, ending) - inventory.idle_w
+        return inventory.total(busy_w * ending, self._asked.scope)
 
     def _baseline_swing_w(self) -> float:
         """How far swings alone can lower one baseline from another."""

@@ -100,7 +100,7 @@ def _at_worst(requests: list[ReserveStart], snapshot: FleetSnapshot, scope: int)
     for request in requests:
         kind = inventory.site.workload_named[request.workload].server_type
         fits = unused & (inventory.type == inventory.type_index[kind])
-        spec = JobSpec(request.workload, pause=request.pause)
+        spec = JobSpec(request.workload, pause=request.pause, external="granted")
         places = [np.flatnonzero(fits & ~snapshot.has_job)[: request.servers]]
         if request.shares:
             hosts = np.flatnonzero((fits & allocations.pausable)[gangs.heads])

@@ -1,12 +1,12 @@
 """The limits that the ledger's events, and acceptances in the making, put on this leader."""
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.power.limits import Limit, lead_s
-from wattlease.control.power.schedule import PARK_HORIZON_S
+from wattlease.control.power.schedule import NEAR_S, PARK_HORIZON_S
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
@@ -15,6 +15,7 @@ EARLY_S = 0.06
 """A meter that samples 20 times a second must see the target met by the deadline."""
 LINGER_S = 0.25
 """A limit is kept this long past its window, for the difference between calendars."""
+POSTPONED_S = 1.0
 CALENDAR_SLIP_S = 0.01
 """Limits are worked out afresh once the calendar has moved this far against the lease clock."""
 
@@ -79,19 +80,17 @@ class Commitments:
             self._rebuild(ended, now)
         self._find_near(now)
 
-    def follow_load(
-        self, fallen_w: Callable[[EventRecord], float]
-    ) -> Iterator[tuple[EventRecord, float]]:
-        """Lower each near booked drop's limit by the fall in its load, and yield that fall."""
-        for limit in self.near:
-            event = self._ledger.open_events.get(limit.id)
-            if event is None or event.fallen_w is not None or event.target_w is None:
-                continue
-            fall_w = fallen_w(event)
-            if event.request.drop_mw and limit.revision == event.revision:
-                limit.target_w = event.target_w - fall_w
-                limit.baseline_w = event.baseline_w - fall_w
-            yield event, fall_w
+    def unstarted(self, now: LeaseTime) -> Iterator[tuple[EventRecord, Limit]]:
+        """The bookings that start soon, or have, whose load at the start is not yet in the log."""
+        for limit in self.limits:
+            if limit.floating and (limit.start < now + NEAR_S or limit.id in self.acting):
+                event = self._ledger.open_events.get(limit.id)
+                if event and event.revision == limit.revision:
+                    yield event, limit
+
+    def follow_fall(self, event: EventRecord, limit: Limit, fall_w: float) -> None:
+        if event.request.drop_mw:
+            limit.target_w, limit.baseline_w = event.owed_w - fall_w, event.baseline_w - fall_w
 
     def parts(self, event: EventRecord) -> list[Limit]:
         """An event's window on this leader's clock: one limit for each target in it."""
@@ -107,6 +106,7 @@ class Commitments:
                 lease_time(event.start if since == event.due else event.due),
                 lease_time(since) - EARLY_S,
                 lease_time(until) + LINGER_S,
+                floating=event.fallen_w is None,
             )
             for since, until, owed_w in event.spans()
         ]
@@ -122,7 +122,7 @@ class Commitments:
                     new += self._carried_on(self.parts(event), old, now)
             if new := [limit for limit in new if now < limit.end]:
                 self._parts[name] = new
-            else:
+            if not new or (old and new[0].due > max(old[0].due + POSTPONED_S, now + self._lead_s)):
                 self.acting.discard(name)
         self.limits = sorted(
             (x for each in self._parts.values() for x in each), key=lambda x: x.due

@@ -8,11 +8,11 @@ import msgspec
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.office import Office, Reply
 from wattlease.control.power.admission import Admission, FirmOffer
-from wattlease.control.power.amending import amended, is_repeat
+from wattlease.control.power.amending import amended, asks_more, is_repeat
 from wattlease.control.power.event_views import event_view
 from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import Limit, levels
-from wattlease.control.power.schedule import NEAR_S, Schedule
+from wattlease.control.power.schedule import Schedule
 from wattlease.ledger import entries
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
@@ -59,21 +59,15 @@ class Events:
     def follow_load(self, snapshot: FleetSnapshot) -> None:
         """A booked drop is owed from the load at its start, which the log is then told."""
         office, now = self._office, snapshot.now
-        baselines_w: dict[tuple[int, float], float | None] = {}
-
-        def fallen_w(event: EventRecord) -> float:
-            start = office.clock.lease_time(event.start)
-            if start > now + NEAR_S and event.request.id not in self._commitments.acting:
-                return 0.0
-            key = office.inventory.scope(event.request.hall), office.clock.seconds(min(start, now))
-            if key not in baselines_w:
-                baselines_w[key] = office.history.baseline_w(*key)
-            return max(event.baseline_w - (baselines_w[key] or event.baseline_w), 0.0)
-
-        for event, fall_w in self._commitments.follow_load(fallen_w):
-            name = event.request.id
-            if office.clock.lease_time(event.start) <= now and name not in self._pending:
-                office.decide(("rebase", name), entries.EventRebased(name, fall_w))
+        loads_w: dict[tuple[int, float], float | None] = {}
+        for event, limit in self._commitments.unstarted(now):
+            key = limit.scope, office.clock.seconds(min(limit.start, now))
+            if key not in loads_w:
+                loads_w[key] = office.history.load_w(*key)
+            fall_w = max(event.baseline_w - (loads_w[key] or event.baseline_w), 0.0)
+            self._commitments.follow_fall(event, limit, fall_w)
+            if limit.start <= now and limit.id not in self._pending:
+                office.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
 
     def answer_again(self, request: EventRequest, reply: Reply, now: LeaseTime) -> bool:
         """Deal with an id that is already known. False if it is new."""
@@ -124,21 +118,21 @@ class Events:
         self, request: api.AmendEvent, actor: str, reply: Reply, snapshot: FleetSnapshot
     ) -> None:
         office, now = self._office, snapshot.now
+        calendar = office.clock.calendar(now)
         old, pending = office.ledger.state.events.get(request.id), self._pending.get(request.id)
-        if pending and pending.event.revision and is_repeat(request, pending.event):
+        if pending and pending.event.revision and is_repeat(request, pending.event, calendar):
             self._wait(pending, reply)
             return
         if pending:
             raise ProblemError("unavailable", f"event {request.id!r} is being decided")
         if old is None:
             raise ProblemError("not_found", f"there is no event {request.id!r}")
-        if is_repeat(request, old):
+        if is_repeat(request, old, calendar):
             reply(encode(views.Amendment(True, None, None, event_view(old, office, now))))
             return
-        event = amended(old, request, office.clock.calendar(now))
+        event = amended(old, request, calendar)
         self._check_times(event, now, late=event.due != old.due)
-        deeper = event.owed_w < old.owed_w or event.due != old.due
-        if deeper:
+        if deeper := asks_more(old, event):
             self._admit(event, self._commitments.parts(event)[-1], snapshot)
         elif event.end > old.end:
             self._admit_longer(event, snapshot)
@@ -190,7 +184,8 @@ class Events:
         if event.revision or limit.id in self._pending:
             earlier = [x for x in self._commitments.parts(event)[:-1] if x.end > schedule.now]
             schedule = schedule.of([*(x for x in schedule.limits if x.id != limit.id), *earlier])
-        return Admission(schedule, limit, booked=event.fallen_w is None)
+        load_w = self._office.history.load_w(limit.scope) if limit.floating else None
+        return Admission(schedule, limit, load_w)
 
     def _fits(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> bool:
         admission = self.admission(event, limit, self._office.schedule(snapshot))

@@ -76,15 +76,14 @@ class FloorCache:
         """Without the jobs whose time limits end them before `at`."""
         load = self._load(scope, near)
         if (scope, near) not in self._ends:
-            ending = load.busy & self.snapshot.inventory.within(scope) & (load.ends_at < NEVER)
-            self._ends[scope, near] = np.sort(load.ends_at[ending]), [0]
+            self._ends[scope, near] = load.changes_at(), [0]
         ends_at, counts = self._ends[scope, near]
         count = int(np.searchsorted(ends_at, at))
         if count not in counts and len(counts) <= MOST_END_TIMES:
             counts.append(count)
             self._floors[scope, near, count] = Floor(
                 self.snapshot,
-                load.without(load.ends_at < at),
+                load.after(at),
                 scope,
                 self.rates,
                 self.steady_s,
@@ -98,7 +97,7 @@ class FloorCache:
             load = self._present.beside(self.arrivals(scope), self.snapshot)
             if not near:
                 back = [x for x in self._returning if not load.busy[x.servers].any()]
-                load = load.later(self.snapshot).beside(back, self.snapshot)
+                load = load.beside(back, self.snapshot).later(self.snapshot)
             self._loads[scope, near] = load
         return self._loads[scope, near]
 

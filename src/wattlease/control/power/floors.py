@@ -40,10 +40,7 @@ class Floor:
         self._inside = inside = inventory.within(scope)
         descent = Descent(inventory.site, draws, left_s, reach_s)
         least_cap_w = np.where(load.full_speed, inventory.peak_w, inventory.min_cap_w)
-        full_w, least_w, safe_w = (
-            draws.level_w(cap_w, busy)
-            for cap_w in (inventory.peak_w, least_cap_w, inventory.safe_cap_w)
-        )
+        full_w, least_w = (draws.level_w(cap_w, busy) for cap_w in (inventory.peak_w, least_cap_w))
         capped_w = descent.capped_w(full_w, full_w - least_w)
         paused_w = descent.paused_w(draws.rest_w, load.pause_s)
         pauses = busy & load.pausable & ~draws.blind & (paused_w < capped_w)
@@ -51,9 +48,10 @@ class Floor:
             pauses &= ~spared
         self._reached_w = np.minimum(np.where(pauses, paused_w, capped_w), held_w)
         # A few servers' swings do not average out, so a silent one counts at its job's peak.
+        could_run = busy | load.lingering
         peak_w, safe_peak_w = (
-            level_w + draws.swing_w(cap_w, busy) * pauses
-            for level_w, cap_w in ((full_w, inventory.peak_w), (safe_w, inventory.safe_cap_w))
+            draws.level_w(cap_w, could_run) + draws.swing_w(cap_w, pauses | load.lingering)
+            for cap_w in (inventory.peak_w, inventory.safe_cap_w)
         )
         self._cut_w = np.minimum(descent.cut_w(peak_w, safe_peak_w), held_w)
         lost_w = np.maximum(self._cut_w - self._reached_w, 0) * inside

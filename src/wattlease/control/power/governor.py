@@ -64,6 +64,8 @@ class Governor:
         self.raised_at = now
         self.over: set[str] = set()
         """The events that may be over their targets, inside their windows."""
+        self.holding: Mask = np.zeros(inventory.halls, bool)
+        """The halls in which a limit is taking power from jobs."""
         self.doing = "taking over"
 
     def cycle(
@@ -91,6 +93,10 @@ class Governor:
         for each in wanted:
             self._lower(shed, planner, plan, each, wanted, raises)
         lowered = self._order_lowerings(snapshot, shed, plan)
+        taken = (snapshot.run & ~shed.run) | (
+            shed.cap_w < np.minimum(snapshot.cap_w, snapshot.draws.high_w)
+        )
+        self.holding = (plan.hall_price > 0) | (self._inventory.by_hall(taken) > 0)
         raises = raises[~lowered[raises.servers]]
         self.waiting_w = snapshot.top_w * (self._fleet.rise_cap_w > 0)
         self.waiting_w[raises.servers] = raises.level_w

@@ -41,6 +41,8 @@ class Limit:
     start: LeaseTime
     due: LeaseTime
     end: LeaseTime
+    floating: bool = False
+    """It was booked ahead, and a drop in it will follow the load until its start."""
     waits_until: LeaseTime = LONG_AGO
     """It is within its lead, but to shed before this is needless."""
     credit_j: float = 0.0

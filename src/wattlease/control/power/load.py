@@ -14,6 +14,11 @@ from wattlease.control.fleet.traits import Traits, traits_of
 from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime
 
+ENDING_S = 90.0
+"""A job is gone this long after its time limit: schedulers warn, kill and clean up."""
+LINGER_S = 3600.0
+"""A cut-off server may keep its job past its limit for this long. The alarm rings meanwhile."""
+
 
 class Arrival(NamedTuple):
     """A job that is not yet in the ledger on these servers, and counts as if it were."""
@@ -34,7 +39,11 @@ class Load:
     """It can be switched off once it is empty."""
     paused: Mask
     leaving: Mask
+    lingering: Mask
+    """Its job will have been told to stop, and will have unless a server of its is silent."""
     ends_at: Floats
+    native: Mask
+    """It is the leader that ends its job then, which takes an order."""
     weight: Floats
     full_speed: Mask
     pausable: Mask
@@ -58,7 +67,9 @@ class Load:
             sleepable=snapshot.switchable,
             paused=snapshot.has_job & ~snapshot.run & ~allocations.stopping,
             leaving=allocations.leaving | allocations.stopping,
-            ends_at=snapshot.ends_at,
+            lingering=np.zeros(inventory.count, bool),
+            ends_at=np.where(snapshot.ends_at + ENDING_S < snapshot.now, NEVER, snapshot.ends_at),
+            native=allocations.ends_s < NEVER,
             **traits,
         )
 
@@ -72,12 +83,28 @@ class Load:
             paused=np.zeros(inventory.count, bool),
         )
 
+    def after(self, at: LeaseTime) -> "Load":
+        """With the jobs ended whose time limits end them before `at`."""
+        load = self.without(self.ends_at < at)
+        return replace(load, lingering=load.lingering & (self.ends_at + LINGER_S >= at))
+
+    def changes_at(self) -> Floats:
+        """The times, in order, at which `after` gives something new."""
+        ending = self.busy & (self.ends_at < NEVER)
+        return np.sort(
+            np.append(self.ends_at[ending], self.ends_at[ending & self.native] + LINGER_S)
+        )
+
     def without(self, gone: Mask) -> "Load":
         """With the jobs ended all of whose servers are among these."""
         gone = self.gangs.servers(self.gangs.tally(gone) == self.gangs.size)
-        gangs = Gangs(np.where(gone, -1, self.gangs.head))
-        draws = replace(self.draws, blind=self.draws.blind & ~gone)
-        return replace(self, gangs=gangs, draws=draws, busy=self.busy & ~gone)
+        return replace(
+            self,
+            draws=replace(self.draws, blind=self.draws.blind & ~gone),
+            busy=self.busy & ~gone,
+            lingering=self.lingering | (gone & self.native),
+            parkable=self.parkable & ~gone,
+        )
 
     def beside(self, arrivals: Iterable[Arrival], snapshot: FleetSnapshot) -> "Load":
         """With these jobs too. One that shares a server leaves only caps for both."""
@@ -87,11 +114,13 @@ class Load:
         for spec, its_servers, ends_at in arrivals:
             span_w = snapshot.profiles.new_span_w(inventory.workload_index[spec.workload])
             servers += its_servers
-            rows += [(its_servers[0], ends_at, *span_w, *traits_of(spec, site))] * len(its_servers)
+            rows += [
+                (its_servers[0], ends_at, not spec.external, *span_w, *traits_of(spec, site))
+            ] * len(its_servers)
         if not servers:
             return self
         at: Ints = np.array(servers)
-        heads, ends_at_s, low_w, high_w, *traits = np.array(rows).T
+        heads, ends_at_s, native, low_w, high_w, *traits = np.array(rows).T
         new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
         head, draws = self.gangs.head.copy(), self.draws
         draws = replace(draws, low_w=draws.low_w.copy(), high_w=draws.high_w.copy())
@@ -102,7 +131,9 @@ class Load:
         for draw_w, values in ((draws.low_w, low_w), (draws.high_w, high_w)):
             values = np.clip(values, inventory.idle_w[at] + 1, inventory.peak_w[at])
             draw_w[at] = np.where(shared, inventory.peak_w[at], values)
-        new["busy"][at], new["paused"][at], new["leaving"][at] = True, False, False
+        # It has yet to be launched, which takes the ramp as a resume does.
+        new["busy"][at], new["paused"][at], new["leaving"][at] = True, True, False
+        new["native"][at], new["lingering"][at] = native, False
         new["ends_at"][at] = np.maximum(ends_at_s, np.where(shared, self.ends_at[at], -NEVER))
         tied = np.isin(head, head[at[shared]]) & (head >= 0)
         for name in ("pausable", "movable", "parkable"):

@@ -49,9 +49,13 @@ class Parking:
         freed_w = np.maximum(reached_w - inventory.off_w, 0) * sleepable
         emptied_w = freed_w * ~load.busy
         self._lost_w = np.maximum(cut_w - reached_w + emptied_w, 0) * inside
-        self._gain_w = gangs.sum(freed_w)
+        # One silent server keeps a gang that is told to stop on all its servers.
+        self._lost_w[heads] += (
+            gangs.sum(emptied_w * load.lingering) - (emptied_w * load.lingering)[heads]
+        )
+        self._gain_w = gangs.sum(freed_w * load.busy)
         # One silent server keeps its whole gang from parking, so a gang's gain is mostly not firm.
-        self._spoiled_w = self._gain_w - freed_w[heads]
+        self._spoiled_w = self._gain_w - (freed_w * load.busy)[heads]
         self._parked_lost_w = self._lost_w + freed_w * load.busy
         able = load.parkable[heads] & (self._gain_w > 0) & (gangs.tally(load.draws.blind) == 0)
         able &= rates.storage_gb_per_s > 0

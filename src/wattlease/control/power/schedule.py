@@ -17,6 +17,7 @@ from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import Limit, lead_s, quick_s
+from wattlease.control.power.load import ENDING_S
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
@@ -27,8 +28,6 @@ PARK_HORIZON_S = 3600.0
 PARK_FINISH_S = 20.0
 """The time to stop a job and power its servers off, through a failover."""
 SPARE_S = 30.0
-ENDING_S = 90.0
-"""A job is gone this long after its time limit: schedulers warn, kill and clean up."""
 RECOVERY_S = 60.0
 """How long jobs are taken to be held back after a window."""
 WAIT_SLACK = 0.003
@@ -99,8 +98,9 @@ class Schedule:
         self.lead_s = lead_s(site.timing, site.ratings)
         self._blockers: dict[Need, list[Limit]] = {}
 
-    def under(self, floor_cache: FloorCache) -> "Schedule":
-        return Schedule(floor_cache, self.limits, self._acting, self._busy_s)
+    def under(self, floor_cache: FloorCache, restoring_gb: float = 0.0) -> "Schedule":
+        busy_s = self._busy_s + restoring_gb / self._site.storage_gb_per_s
+        return Schedule(floor_cache, self.limits, self._acting, busy_s)
 
     def of(self, limits: Iterable[Limit]) -> "Schedule":
         return Schedule(self.floor_cache, limits, self._acting, self._busy_s)
@@ -132,12 +132,8 @@ class Schedule:
         return {
             limit.scope
             for limit in takewhile(lambda x: x.due < self.now + PARK_HORIZON_S, self.limits)
-            if limit.id in self._acting
-            or limit.due - 2 * self.lead_s <= self.now
-            or (
-                self.is_near(limit)
-                and self.floor_cache.floor(limit.scope, False).power_w > limit.target_w
-            )
+            if self.is_near(limit)
+            and self.floor_cache.floor(limit.scope, False).power_w > limit.target_w
         }
 
     @cached_property
