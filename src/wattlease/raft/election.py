@@ -136,9 +136,9 @@ class Election:
         self._pre_vote_granted[name] = max(asked_at, self._pre_vote_granted.get(name, -inf))
         oldest = local.now - 2 * local.election_s
         if local.is_quorum([name for name, at in self._pre_vote_granted.items() if at >= oldest]):
-            self._stand()
+            self.stand()
 
-    def _stand(self) -> None:
+    def stand(self) -> None:
         local = self._local
         if local.term >= MAX_TERM:
             raise OverflowError("every term has been used")

@@ -160,6 +160,13 @@ class Node(SafetyRules):
         self._step_down()
         self._election.deadline = now + RESIGNED_ELECTIONS * self._local.election_s
 
+    def stand_again(self, now: float) -> None:
+        """End this term and stand for the next at once. Its followers do not wait to vote."""
+        self._leading(now)
+        self._step_down()
+        self._election.stand()
+        self._settle()
+
     def written(self, write_id: int, now: float) -> None:
         """Every write up to this one is durable."""
         self._local.now = now
@@ -265,7 +272,7 @@ class Node(SafetyRules):
             local.send(sender, messages.Notice(local.head))
             return False
         if isinstance(message, messages.PreVote | messages.RequestVote) and (
-            self._leader or self._election.loyal
+            self._leader or (self._election.loyal and sender != self._election.leader)
         ):
             return False
         if head.term > local.term:
