@@ -45,7 +45,7 @@ def test_a_written_site_reads_back_the_same(tmp_path):
 def test_a_server_keeps_only_its_own_part():
     whole = sitefile.load(EXAMPLES / "site.toml")
     part = sitefile.load_for_server(EXAMPLES / "site.toml", "cpu7200")
-    assert part.servers == whole.servers[-1:]
+    assert part.servers == (replace(whole.servers[-1], relays=("relay12", "relay01")),)
     assert part.relays_of(0) == whole.relays_of(11_999) == ("relay12", "relay01")
 
 

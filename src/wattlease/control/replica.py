@@ -72,6 +72,11 @@ class Replica:
         return self._allocations.ledger
 
     @property
+    def site(self) -> Site:
+        """Another object after each change to the inventory."""
+        return self._inventory.site
+
+    @property
     def members(self) -> tuple[raft.Member, ...]:
         return tuple(self.node.contacts)
 
@@ -136,8 +141,11 @@ class Replica:
         self, request: Request, actor: str, reply: Reply, now: LeaseTime, role: Role = "read"
     ) -> None:
         """`role` decides only what the answer shows."""
+        self.take(request, Caller(actor, role), reply, now)
+
+    def take(self, request: Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         self._now = now
-        self._requests.take(request, Caller(actor, role), reply, now)
+        self._requests.take(request, caller, reply, now)
         self._advance(now)
 
     def written(self, write_id: int, now: LeaseTime) -> None:

@@ -4,6 +4,7 @@ from datetime import datetime
 
 from msgspec import Struct
 
+from wattlease.ledger.access import AccessChange
 from wattlease.ledger.records import EventRecord, Point, Service, Sleep, StartLoad, Step
 from wattlease.model.api import EventRequest
 from wattlease.model.copies import Relocation
@@ -160,6 +161,7 @@ Change = (
     | SleepChanged
     | ServiceChanged
     | Noted
+    | AccessChange
 )
 
 

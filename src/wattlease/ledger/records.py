@@ -3,8 +3,9 @@
 from datetime import datetime, timedelta
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
+from wattlease.ledger.access import Access
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.views import AuditLine, Departures, Figures, JobState, Period
@@ -182,3 +183,4 @@ class State(Struct):
     audit: list[AuditLine] = []
     finished_jobs: list[int] = []
     """The numbers of the finished jobs that are still kept, in the order in which they ended."""
+    access: Access = field(default_factory=Access)

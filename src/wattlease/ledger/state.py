@@ -10,6 +10,7 @@ from math import inf
 import msgspec
 
 from wattlease.ledger import entries
+from wattlease.ledger.access import AccessEntry
 from wattlease.ledger.records import FORMAT, EventRecord, JobRecord, State
 from wattlease.ledger.traces import add_points, drop_trace
 from wattlease.model.copies import Relocation
@@ -126,6 +127,9 @@ class Ledger:
                 self._service(change, record)
             case entries.Noted():
                 self._audit(record, change.action, change.subject)
+            case AccessEntry():
+                for action, subject in self.state.access.apply(change, record.at, record.actor):
+                    self._audit(record, action, subject)
             case _:
                 job = self.state.jobs.get(change.job)
                 if job is not None and self._step(job, change, record):

@@ -3,7 +3,7 @@
 from functools import cached_property
 from typing import Any
 
-from msgspec import Struct, field
+from msgspec import Struct, field, structs
 
 from wattlease.model.timing import Ratings, Timing
 
@@ -42,11 +42,14 @@ class Workload(Struct, frozen=True, forbid_unknown_fields=True):
 
 class Server(Struct, frozen=True, gc=False):
     name: str
+    """Its identity, in keys, jobs and the log. Its row may change."""
     type: str
     hall: str
     rack: str
     host: str
     """Where the other ranks of a gang reach it."""
+    relays: tuple[str, str] | None = None
+    """Its first and its second. If they are not given, its row decides."""
 
 
 class Controller(Struct, frozen=True, forbid_unknown_fields=True):
@@ -125,5 +128,15 @@ class Site(Struct, frozen=True, dict=True):
         return [*self.group(relay), *self.group(relay - 1)]
 
     def relays_of(self, server: int) -> tuple[str, str]:
+        if (named := self.servers[server].relays) is not None:
+            return named
         first = server * len(self.relays) // len(self.servers)
         return self.relays[first].name, self.relays[(first + 1) % len(self.relays)].name
+
+    def part_for(self, name: str) -> "Site":
+        """The site as one server needs it: with no other server, and only its own two relays."""
+        index = self.index_of[name]
+        server = structs.replace(self.servers[index], relays=self.relays_of(index))
+        relay_named = {relay.name: relay for relay in self.relays}
+        relays = tuple(relay_named[relay] for relay in self.relays_of(index))
+        return structs.replace(self, servers=(server,), relays=relays)

@@ -12,14 +12,14 @@ _READING = np.dtype(READING_FIELDS)
 
 class DigestValidator:
     def __init__(self, site: Site) -> None:
-        self._site = site
+        self.site = site
         self._groups = {
             relay.name: (site.group(index), site.group(index - 1))
             for index, relay in enumerate(site.relays)
         }
 
     def covers(self, relay: str, digest: Digest) -> bool:
-        if digest.site != self._site.digest:
+        if digest.site != self.site.digest:
             return True  # The leader ignores it, and says why.
         groups = self._groups.get(relay)
         if groups is None or len(digest.readings) % _READING.itemsize:

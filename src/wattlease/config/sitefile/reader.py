@@ -49,14 +49,10 @@ def load(path: Path, checks: Mapping[str, SectionCheck] | None = None) -> Site:
 
 
 def load_for_server(path: Path, name: str) -> Site:
-    """The site as one server needs it: with no other server, and only its own two relays."""
     site = load(path)
-    index = site.index_of.get(name)
-    if index is None:
+    if name not in site.index_of:
         raise SiteFileError(path, None, f"there is no server named {name!r}")
-    relay_named = {relay.name: relay for relay in site.relays}
-    relays = tuple(relay_named[relay] for relay in site.relays_of(index))
-    return structs.replace(site, servers=(site.servers[index],), relays=relays)
+    return site.part_for(name)
 
 
 def _read_top(document: Document) -> _Top:

@@ -23,6 +23,7 @@ class Block(Struct, frozen=True):
     rack_size: Annotated[int, Meta(ge=1)] = 20
     """Without `rack`, each run of this many servers is a rack, named after its first."""
     hosts: str | None = None
+    relays: tuple[str, str] | None = None
 
 
 class BlockError(ValueError):
@@ -66,7 +67,7 @@ class ServerCollector:
         except ValueError as error:
             raise BlockError(key, str(error)) from error
         rows = zip(names, racks, addresses, strict=True)
-        return [Server(name, kind, hall, rack, host) for name, rack, host in rows]
+        return [Server(name, kind, hall, rack, host, block.relays) for name, rack, host in rows]
 
     def _type(self, name: str) -> str:
         if name not in self._types:

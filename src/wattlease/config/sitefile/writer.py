@@ -31,10 +31,11 @@ def _table(entry: Struct) -> dict[str, Any]:
     return {key: value for key, value in structs.asdict(entry).items() if value is not None}
 
 
-def _racks(site: Site) -> Iterator[dict[str, str]]:
-    for (kind, hall, rack), run in groupby(site.servers, lambda s: (s.type, s.hall, s.rack)):
+def _racks(site: Site) -> Iterator[dict[str, object]]:
+    runs = groupby(site.servers, lambda s: (s.type, s.hall, s.rack, s.relays))
+    for (kind, hall, rack, relays), run in runs:
         names, hosts = zip(*((server.name, server.host) for server in run), strict=True)
         table = {"names": ",".join(names), "type": kind, "hall": hall, "rack": rack}
         if hosts != names:
             table["hosts"] = hosts[0] if len(set(hosts)) == 1 else ",".join(hosts)
-        yield table
+        yield {**table, "relays": relays} if relays else {**table}
