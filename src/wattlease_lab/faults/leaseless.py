@@ -18,10 +18,8 @@ def out_of_reach(site: Site, down: Collection[str]) -> NDArray[np.bool_]:
     up = sum(controller.name not in down for controller in site.controllers)
     lost = np.full(len(site.servers), up <= len(site.controllers) // 2)
     lost[[site.index_of[name] for name in down if name in site.index_of]] = True
-    for index, relay in enumerate(site.relays):
-        if relay.name in down and site.relays[(index + 1) % len(site.relays)].name in down:
-            group = site.group(index)
-            lost[group.start : group.stop] = True
+    if sum(relay.name in down for relay in site.relays) > 1:
+        lost |= [all(relay in down for relay in site.relays_of(n)) for n in range(len(lost))]
     return lost
 
 

@@ -23,7 +23,7 @@ LAYOUT = MachineLayout((A, B, C))
 def test_the_site_file_has_each_machines_addresses(tmp_path: Path) -> None:
     prepare(SCENARIO, LAYOUT, 1, tmp_path)
     site = Prepared(tmp_path).site
-    assert site.digest == SITE.digest
+    assert site.index_of == SITE.index_of
     assert (site.controllers[2].api, site.stores[1].address) == ("b.example:9000", "b.example:9003")
     assert {site.servers[n].host for n in A.servers(site)} == {"a.example"}
     assert [len(machine.servers(site)) for machine in LAYOUT.machines] == [64, 0, 32]
