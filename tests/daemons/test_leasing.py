@@ -20,6 +20,7 @@ from wattlease.system.loop import Loop
 from wattlease.system.service import start_task
 from wattlease.transport.datagrams import agent_codec
 from wattlease.transport.links import Links, Peer
+from wattlease_lab.faults.network import behind
 
 QUICK = Timing(lease_s=1.2, spread_s=0.1, renew_s=0.2, relay_s=0.05, guard_s=0.1)
 
@@ -50,7 +51,7 @@ class World:
         self.site = replace(small_site(servers=4, relays=2), timing=QUICK)
         self.keys, self.gate, self.loop = keyrings(self.site), Switch(), Loop()
         self.agents, self.guards = (
-            Agents(self.loop, self.site, self.gate),
+            Agents(self.loop, self.site, behind(self.gate, self.loop.call_later).endpoint),
             Guards(self.loop, self.site),
         )
         self.servers = {server.name: IdleServer() for server in self.site.servers}

@@ -27,6 +27,7 @@ from wattlease.system.logs import Log
 from wattlease.transport.frames import MAGIC
 from wattlease_lab.driver import shard_survey
 from wattlease_lab.driver.shard_seeder import Seeder
+from wattlease_lab.faults.network import behind
 
 NAMES = ("a", "b", "c")
 KEY, NEXT = ShardKey(1, 1, 0), ShardKey(1, 2, 0)
@@ -119,7 +120,7 @@ class Cluster:
             path.write_bytes(damaged.get(how, data[:-1]))
 
     def dial(self, keys=None):
-        return wire.Channel.dial(self.site.stores[0].address, keys or self.keys, None)
+        return wire.dial(self.site.stores[0].address, keys or self.keys)
 
 
 def finished(transfer):
@@ -325,7 +326,7 @@ def test_a_recorded_session_is_of_no_use(cluster):
     recorded, address, digest = [], cluster.listeners["a"].getsockname(), blake3(b"x").digest()
     connection = Recorder()
     connection.connect(address)
-    with contextlib.closing(wire.Channel(connection, cluster.keys, None)) as channel:
+    with contextlib.closing(wire.Channel(connection, cluster.keys)) as channel:
         channel.greet("a", wire.Put(KEY, 1, 1))
         channel.expect(wire.Ready)
         channel.write(b"x")
@@ -391,7 +392,7 @@ def test_a_cut_store_is_passed_over(cluster):
         def receive(self, node, peer):
             return peer != "a"
 
-    shipper = StoreShipper(cluster.site, cluster.keys, Cut())
+    shipper = StoreShipper(cluster.site, cluster.keys, behind(Cut()).channel)
     assert cluster.upload(shipper=shipper).shard.stores == ("b", "c")
 
 

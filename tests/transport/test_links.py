@@ -9,23 +9,25 @@ from wattlease.security.keys import ClusterKey, Keyring
 from wattlease.system import addresses
 from wattlease.system.logs import Log
 from wattlease.transport.links import BEAT_S, MAX_UNPROVEN, SILENT_BEATS, Links, Peer
+from wattlease_lab.faults.network import behind
 
 SITE = small_site()
 RINGS = keyrings(SITE)
 DIGEST = Digest(b"site", 1, 1, 0.0, 0.0, 0, b"", [])
 
 
-class End(Links):
-    def __init__(self, keys, accepts, gate=None):
-        self.got = []
-        super().__init__(keys, accepts, lambda *both: self.got.append(both), Log(keys.name), gate)
+def end(keys, accepts, gate=None):
+    got, kind = [], behind(gate).links if gate else Links
+    links = kind(keys, accepts, lambda *both: got.append(both), Log(keys.name))
+    links.got = got
+    return links
 
 
 @asynccontextmanager
 async def linked(gate=None, relay_keys=RINGS["r0"], controller_keys=RINGS["c0"]):
     (address,) = free_addresses(1)
-    relay = End(relay_keys, {"controller": Grant}, gate)
-    with closing(relay), closing(End(controller_keys, {"relay": Digest})) as controller:
+    relay = end(relay_keys, {"controller": Grant}, gate)
+    with closing(relay), closing(end(controller_keys, {"relay": Digest})) as controller:
         await relay.listen(address)
         controller.dial({Peer("relay", "r0"): address})
         await until(lambda: controller.connected("r0") and relay.connected("c0"))
@@ -57,7 +59,7 @@ async def test_a_message_that_its_senders_role_may_not_send_is_dropped():
 @on_loop
 async def test_a_role_that_is_not_expected_cannot_connect():
     (address,) = free_addresses(1)
-    controller, store = End(RINGS["c0"], {"relay": Digest}), End(RINGS["s0"], {"controller": Grant})
+    controller, store = end(RINGS["c0"], {"relay": Digest}), end(RINGS["s0"], {"controller": Grant})
     with closing(controller), closing(store):
         await controller.listen(address)
         store.dial({Peer("controller", "c0"): address})
@@ -114,7 +116,7 @@ async def test_a_restarted_peer_is_found_again():
         await until(lambda: not controller.connected("r0"))
         controller.send("r0", Grant(1))
         assert controller.drops["not_connected"] == 1
-        with closing(End(RINGS["r0"], {"controller": Grant})) as reborn:
+        with closing(end(RINGS["r0"], {"controller": Grant})) as reborn:
             await reborn.listen(address)
             await until(lambda: reborn.connected("c0"))
 
@@ -156,7 +158,7 @@ async def test_a_link_stays_up_through_a_rotation_and_the_old_keys_stop_working(
 
     write_keys()
     rings = Keyring.load(tmp_path / "r0"), Keyring.load(tmp_path / "c0")
-    stale = End(Keyring.load(tmp_path / "c0"), {"relay": Digest})
+    stale = end(Keyring.load(tmp_path / "c0"), {"relay": Digest})
     async with linked(None, *rings) as (controller, relay, address):
         for _ in range(3):
             cluster = cluster.rotated()

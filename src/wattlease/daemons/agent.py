@@ -12,14 +12,13 @@ from wattlease.security.keys import Keyring
 from wattlease.system import addresses, clock
 from wattlease.system.addresses import SocketAddress
 from wattlease.system.loop import Alarm, Loop
-from wattlease.transport.datagrams import Endpoint, agent_codec
-from wattlease.transport.gate import Gate
+from wattlease.transport.datagrams import Endpoint, OpenEndpoint, agent_codec
 
 
 class Agents:
-    def __init__(self, loop: Loop, site: Site, gate: Gate | None = None) -> None:
+    def __init__(self, loop: Loop, site: Site, open_endpoint: OpenEndpoint = Endpoint) -> None:
         self.drops: Counter[str] = Counter()
-        self.loop, self.site, self.gate = loop, site, gate
+        self.loop, self.site, self.open_endpoint = loop, site, open_endpoint
         # Session ids must never repeat, even in forked processes, so there is no seed.
         self.rng = SystemRandom()
         address_of = {relay.name: relay.address for relay in site.relays}
@@ -65,9 +64,7 @@ class _Hosted:
         bound = socket.socket(host.resolve(relays[0])[0], socket.SOCK_DGRAM)
         bound.bind((bind_host or "", 0))
         codec = agent_codec(keys, list(relays))
-        self.endpoint = Endpoint(
-            keys.name, bound, codec, host.drops, host.gate, self._loop.call_later
-        )
+        self.endpoint: Endpoint[Lease] = host.open_endpoint(bound, codec, host.drops)
         self._alarm = Alarm(self._loop, self._tick)
         kind = site.type_named[site.servers[index].type]
         self._core = Agent(

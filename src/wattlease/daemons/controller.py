@@ -19,6 +19,7 @@ from wattlease.api.server import serve
 from wattlease.control.host import Health
 from wattlease.control.replica import Replica
 from wattlease.control.wire import ToController
+from wattlease.daemons.network import DIRECT, Network
 from wattlease.daemons.switching import SwitchPool
 from wattlease.model.api import Outcome, Problem, Request
 from wattlease.model.copies import FromStore
@@ -37,8 +38,7 @@ from wattlease.system import clock
 from wattlease.system.files import CredentialError, read_private
 from wattlease.system.logs import Log
 from wattlease.system.service import Ticker, run_service, start_task, stop_daemon
-from wattlease.transport.gate import Gate
-from wattlease.transport.links import Links, Peer
+from wattlease.transport.links import Peer
 
 MEMBERS_S = 0.25
 THREAD_TURN_S = 0.0005
@@ -60,11 +60,11 @@ class ControllerDaemon:
         disk: LogDisk,
         tokens: Tokens,
         switches: Switches | None = None,
-        gate: Gate | None = None,
+        network: Network = DIRECT,
     ) -> None:
         self.site, self.name, self.tokens, self.log = site, keys.name, tokens, Log(keys.name)
         stored = disk.load()
-        self.links = Links(keys, _ACCEPTS, self._deliver, self.log, gate, self._link_closed)
+        self.links = network.links(keys, _ACCEPTS, self._deliver, self.log, self._link_closed)
         self._writer = LogWriter(disk, self._written)
         self._switch_pool = SwitchPool(switches, self._switch_read, self.log)
         self.has_switches = switches is not None
@@ -192,7 +192,7 @@ def run_controller(
     *,
     switches: Switches | None = None,
     services: Sequence[Service] = (),
-    gate: Gate | None = None,
+    network: Network = DIRECT,
 ) -> None:
     """Serve as the controller that `keys` names, with its log in `folder`, until SIGTERM."""
     log, tokens = Log(keys.name), Tokens.load(node_folder / TOKENS_FILE)
@@ -208,7 +208,7 @@ def run_controller(
         _load_certificate(tls, node_folder / TLS_FILE)
 
     async def main(stop: asyncio.Event) -> None:
-        with closing(ControllerDaemon(site, keys, disk, tokens, switches, gate)) as controller:
+        with closing(ControllerDaemon(site, keys, disk, tokens, switches, network)) as controller:
             await controller.links.listen(own.address)
             api = await serve(controller, own.api, tls)
             tasks = [start_task(service(controller)) for service in services]

@@ -6,6 +6,7 @@ import math
 import socket
 from random import SystemRandom
 
+from wattlease.daemons.network import DIRECT, Network
 from wattlease.model.leases import Digest, Grant, Lease, Report
 from wattlease.model.site import Site
 from wattlease.relay.core import RelayCore
@@ -15,8 +16,6 @@ from wattlease.system.addresses import SocketAddress
 from wattlease.system.logs import Log
 from wattlease.system.service import Ticker, run_service
 from wattlease.transport.datagrams import Endpoint, relay_codec
-from wattlease.transport.gate import Gate
-from wattlease.transport.links import Links
 
 SOCKET_BUFFER_BYTES = 8 << 20
 READ_BATCH = 256
@@ -26,16 +25,15 @@ GATHER_S = 0.05
 
 
 class RelayDaemon:
-    def __init__(self, site: Site, keys: Keyring, log: Log, gate: Gate | None = None) -> None:
+    def __init__(self, site: Site, keys: Keyring, log: Log, network: Network = DIRECT) -> None:
         self._site = site
         index = [relay.name for relay in site.relays].index(keys.name)
         self._address = site.relays[index].address
         self._index_of = {site.servers[server].name: server for server in site.served_by(index)}
         self.sources: dict[int, SocketAddress] = {}
         codec = relay_codec(keys, list(self._index_of))
-        self.links = Links(keys, {"controller": Grant}, self._on_grant, log, gate)
-        later = asyncio.get_running_loop().call_later
-        self.endpoint = Endpoint(keys.name, self._bind(), codec, self.links.drops, gate, later)
+        self.links = network.links(keys, {"controller": Grant}, self._on_grant, log)
+        self.endpoint: Endpoint[Report] = network.endpoint(self._bind(), codec, self.links.drops)
         self._core = RelayCore(
             site, index, self._to_agent, self._to_controller, SystemRandom(), clock.now()
         )
@@ -93,7 +91,7 @@ class RelayDaemon:
         self.links.send(controller, digest)
 
 
-def run_relay(site: Site, keys: Keyring, gate: Gate | None = None) -> None:
+def run_relay(site: Site, keys: Keyring, network: Network = DIRECT) -> None:
     """Serve as the relay that `keys` names, until SIGTERM."""
     log = Log(keys.name)
     daemons: list[RelayDaemon] = []
@@ -104,7 +102,7 @@ def run_relay(site: Site, keys: Keyring, gate: Gate | None = None) -> None:
             daemon.endpoint.codec.rekey()
 
     async def main(stop: asyncio.Event) -> None:
-        daemon = RelayDaemon(site, keys, log, gate)
+        daemon = RelayDaemon(site, keys, log, network)
         daemons.append(daemon)
         await daemon.start()
         gc.freeze()

@@ -6,6 +6,7 @@ import threading
 from pathlib import Path
 
 from wattlease.config import sitefile
+from wattlease.daemons.network import DIRECT, Network
 from wattlease.model.copies import FromStore, ToStore
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
@@ -15,15 +16,14 @@ from wattlease.shards.server import ShardServer
 from wattlease.shards.throttle import Throttle
 from wattlease.system.logs import Log
 from wattlease.system.service import run_service
-from wattlease.transport.gate import Gate
-from wattlease.transport.links import Links, Peer
+from wattlease.transport.links import Peer
 
 
 def run_store(
     site: Site,
     keys: Keyring,
     folder: Path,
-    gate: Gate | None = None,
+    network: Network = DIRECT,
     throttle: Throttle | None = None,
 ) -> None:
     """Serve until SIGTERM. Nothing needs saving then: a stop is no different from a crash."""
@@ -40,10 +40,8 @@ def run_store(
             if not stop.is_set():
                 loop.call_soon_threadsafe(links.send, controller, message)
 
-        server = ShardServer(site, keys, disk, send, gate, throttle)
-        links = Links(
-            keys, accepts={"controller": ToStore}, deliver=server.receive, log=log, gate=gate
-        )
+        server = ShardServer(site, keys, disk, send, network.channel, throttle)
+        links = network.links(keys, {"controller": ToStore}, server.receive, log)
         server.listen()
         links.dial({Peer("controller", each.name): each.address for each in site.controllers})
         stopped = threading.Event()

@@ -18,6 +18,7 @@ from wattlease.shards.throttle import READ_SHARE, WRITE_SHARE, Throttle
 from wattlease.shards.wire import (
     Channel,
     Get,
+    OpenChannel,
     Put,
     Ready,
     Receipt,
@@ -25,11 +26,11 @@ from wattlease.shards.wire import (
     ShardDigest,
     StoreRefusedError,
     WireError,
+    dial,
 )
 from wattlease.store.core import Copy, StoreCore
 from wattlease.system import addresses
 from wattlease.system.logs import Log
-from wattlease.transport.gate import Gate
 
 KEEPALIVE_S = 1.0
 RETRIES = 5
@@ -54,13 +55,13 @@ class ShardServer:
         keys: Keyring,
         disk: ShardDisk,
         send: Callable[[str, FromStore], None],
-        gate: Gate | None = None,
+        open_channel: OpenChannel = Channel,
         throttle: Throttle | None = None,
     ) -> None:
         self._addresses = {store.name: store.address for store in site.stores}
         self._keys = keys
         self._disk = disk
-        self._gate = gate
+        self._open_channel = open_channel
         self._throttle = throttle
         self._log = Log(keys.name)
         self._lock = threading.Lock()
@@ -128,7 +129,7 @@ class ShardServer:
             if len(self._channels) >= self.max_connections and not self._evict_stranger():
                 connection.close()
                 continue
-            channel = Channel(connection, self._keys, self._gate)
+            channel = self._open_channel(connection, self._keys)
             self._channels.add(channel)
             self._unproven[channel] = None
             try:
@@ -283,7 +284,7 @@ class ShardServer:
 
     def _fetch_from(self, source: str, order: FetchShard) -> bool:
         try:
-            channel = Channel.dial(self._addresses[source], self._keys, self._gate)
+            channel = dial(self._addresses[source], self._keys, self._open_channel)
             with contextlib.closing(channel):
                 channel.greet(source, Get(order.key, 0, order.size, order.digest))
                 channel.expect(Ready)

@@ -17,14 +17,15 @@ from wattlease.shards.wire import (
     MAX_SHARD_BYTES,
     Channel,
     Get,
+    OpenChannel,
     Put,
     Ready,
     Receipt,
     ShardDigest,
     StoreRefusedError,
+    dial,
 )
 from wattlease.system.logs import Log
-from wattlease.transport.gate import Gate
 
 COPIES = 2
 
@@ -100,7 +101,7 @@ class StoreTransfer:
         shipper = self._shipper
         if store not in shipper.addresses:
             raise OSError("it is not in the site file")
-        channel = Channel.dial(shipper.addresses[store], shipper.keys, shipper.gate)
+        channel = dial(shipper.addresses[store], shipper.keys, shipper.open_channel)
         self._channels.append(channel)
         self._check_wanted()
         channel.greet(store, request)
@@ -239,12 +240,12 @@ class StoreShipper:
         self,
         site: Site,
         keys: Keyring,
-        gate: Gate | None = None,
+        open_channel: OpenChannel = Channel,
         on_stale: Callable[[ShardKey, int], None] | None = None,
     ) -> None:
         self.addresses = {store.name: store.address for store in site.stores}
         self.keys = keys
-        self.gate = gate
+        self.open_channel = open_channel
         self.on_stale = on_stale
         self._transfers: list[StoreTransfer] = []
         self._last_download: StoreTransfer | None = None

@@ -4,9 +4,8 @@ import contextlib
 import math
 import socket
 import threading
-import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -16,7 +15,6 @@ from wattlease.model.jobs import ShardKey
 from wattlease.security.keys import Keyring, Node, Role
 from wattlease.system import addresses, clock
 from wattlease.transport.frames import Session
-from wattlease.transport.gate import Gate
 
 MAX_SHARD_BYTES = 1 << 42
 FRAME_BYTES = 256 << 10
@@ -25,7 +23,6 @@ CLIENT_PATIENCE_S = 10.0
 STORE_PATIENCE_S = 30.0
 """Longer than the client's, which may be held up by its other store."""
 
-_RETRANSMIT_S = 0.05
 
 _Size = Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
 
@@ -89,21 +86,16 @@ class StoreRefusedError(OSError):
 class Channel:
     """Every call may raise `OSError`. Only `keepalive` and `abort` are for other threads."""
 
-    def __init__(self, connection: socket.socket, keys: Keyring, gate: Gate | None) -> None:
+    def __init__(self, connection: socket.socket, keys: Keyring) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.peer = ""
         self.broken = False
         self._socket = connection
         self._keys = keys
-        self._gate = gate
         self._patience_s = HANDSHAKE_S
         self._session = self._new_session(None)
         self._frames: deque[memoryview] = deque()
         self._busy = threading.Lock()
-
-    @classmethod
-    def dial(cls, address: str, keys: Keyring, gate: Gate | None) -> "Channel":
-        return cls(socket.create_connection(addresses.split(address), HANDSHAKE_S), keys, gate)
 
     def greet(self, store: str, request: Put | Get) -> None:
         """The client's half of the handshake, and its request."""
@@ -124,8 +116,6 @@ class Channel:
 
     def keepalive(self) -> None:
         """Send `Wait` if that takes no waiting, and notice a client that has left."""
-        if self._gate is not None and self._gate.send(self._keys.name, self.peer) is None:
-            return
         try:
             with self._busy:
                 self._socket.sendall(self._session.seal(msgspec.msgpack.encode(Wait())))
@@ -143,7 +133,6 @@ class Channel:
 
     def write(self, data: bytes) -> None:
         with self._busy:
-            self._await_gate()
             for at in range(0, len(data), FRAME_BYTES):
                 self._transmit(self._session.seal(data[at : at + FRAME_BYTES]))
 
@@ -179,7 +168,6 @@ class Channel:
         deadline, session = clock.now() + HANDSHAKE_S, self._session
         while not (session.proven and session.peer):
             if outgoing := session.handshake_bytes():
-                self._await_gate()
                 self._transmit(outgoing)
             self._feed(deadline)
         return session.peer
@@ -201,15 +189,6 @@ class Channel:
         self._allow(self._patience_s)
         self._socket.sendall(data)
 
-    def _await_gate(self) -> None:
-        if self._gate is None:
-            return
-        deadline = clock.now() + self._patience_s
-        while (delay_s := self._gate.send(self._keys.name, self.peer)) is None:
-            self._retransmit(deadline)
-        if delay_s:
-            time.sleep(delay_s)
-
     def _receive(self, deadline: float) -> bytes:
         if (left_s := deadline - clock.now()) <= 0:
             raise TimeoutError("timed out")
@@ -217,18 +196,17 @@ class Channel:
         data = self._socket.recv(FRAME_BYTES)
         if not data:
             raise ConnectionError("the connection was closed")
-        while self._gate and self.peer and not self._gate.receive(self._keys.name, self.peer):
-            self._retransmit(deadline)
         return data
-
-    def _retransmit(self, deadline: float) -> None:
-        """What TCP would do about a packet that the gate lost."""
-        if self.broken or clock.now() > deadline:
-            raise TimeoutError("timed out")
-        time.sleep(_RETRANSMIT_S)
 
     def _message(self) -> Message:
         try:
             return _messages.decode(self._frame())
         except (ValueError, RecursionError) as error:
             raise WireError(f"garbled message: {error}") from error
+
+
+OpenChannel = Callable[[socket.socket, Keyring], Channel]
+
+
+def dial(address: str, keys: Keyring, open_channel: OpenChannel = Channel) -> Channel:
+    return open_channel(socket.create_connection(addresses.split(address), HANDSHAKE_S), keys)

@@ -14,7 +14,7 @@ import socket
 import struct
 from collections import Counter
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -23,8 +23,6 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 from wattlease.model.leases import Lease, Report
 from wattlease.security.keys import Keyring, Role, derive
 from wattlease.system.addresses import SocketAddress
-from wattlease.system.clock import Later
-from wattlease.transport.gate import Gate
 
 VERSION = 3
 NONCE_BYTES = 12
@@ -60,6 +58,10 @@ class Codec(Generic[Inbound]):
         self._keys, self._peers = keys, peers
         self._decode: Callable[[bytes], Inbound] = decoder.decode
         self.rekey()
+
+    @property
+    def name(self) -> str:
+        return self._keys.name
 
     def rekey(self) -> None:
         """Work out every key ahead, but keep no ciphers: each would take 1.3 kB."""
@@ -118,37 +120,23 @@ def relay_codec(keys: Keyring, servers: list[str]) -> Codec[Report]:
 class Endpoint(Generic[Inbound]):
     """A non-blocking socket that carries only authentic messages, and counts the rest."""
 
-    __slots__ = ("_gate", "_later", "_name", "codec", "drops", "socket")
+    __slots__ = ("codec", "drops", "socket")
 
-    def __init__(
-        self,
-        name: str,
-        bound: socket.socket,
-        codec: Codec[Inbound],
-        drops: Counter[str],
-        gate: Gate | None,
-        later: Later,
-    ) -> None:
+    def __init__(self, bound: socket.socket, codec: Codec[Inbound], drops: Counter[str]) -> None:
         bound.setblocking(False)
         self.socket, self.drops = bound, drops
         self.codec: Codec[Inbound] = codec
-        self._name, self._gate, self._later = name, gate, later
 
     def send(self, peer: str, address: SocketAddress, message: Report | Lease) -> None:
-        delay_s = 0.0 if self._gate is None else self._gate.send(self._name, peer)
-        if delay_s is None:
-            return
         datagram = self.codec.seal(peer, message)
         if datagram is None:
             self.drops["no_key"] += 1
-        elif delay_s:
-            self._later(delay_s, lambda: self._transmit(datagram, address))
         else:
             self._transmit(datagram, address)
 
     def drain(self, handle: Callable[[str, Inbound, SocketAddress], None], most: int) -> int:
         """Read up to `most` datagrams, lest a flood starve the timers, and say how many."""
-        receive, open_, gate = self.socket.recvfrom, self.codec.open, self._gate
+        receive, open_ = self.socket.recvfrom, self.codec.open
         for count in range(most):
             try:
                 datagram, source = receive(MAX_DATAGRAM_BYTES)
@@ -157,7 +145,7 @@ class Endpoint(Generic[Inbound]):
             opened = open_(datagram)
             if isinstance(opened, str):
                 self.drops[opened] += 1
-            elif gate is None or gate.receive(self._name, opened[0]):
+            else:
                 handle(opened[0], opened[1], source)
         return most
 
@@ -166,3 +154,6 @@ class Endpoint(Generic[Inbound]):
             self.socket.sendto(datagram, address)
         except OSError:
             self.drops["unsent"] += 1
+
+
+OpenEndpoint = Callable[..., Endpoint[Any]]

@@ -16,7 +16,6 @@ from wattlease.system import addresses
 from wattlease.system.logs import Log
 from wattlease.system.service import start_task, stop_daemon
 from wattlease.transport.frames import MAX_FRAME_BYTES, LinkError, Session
-from wattlease.transport.gate import Gate
 
 BEAT_S = 0.2
 SILENT_BEATS = 4
@@ -44,16 +43,15 @@ class Links:
         accepts: Mapping[Role, Any],
         deliver: Callable[[str, Any], None],
         log: Log,
-        gate: Gate | None = None,
         closed: Callable[[str], None] = lambda _: None,
     ) -> None:
         self.drops: Counter[str] = Counter()
         self._closed = closed
-        self._keys, self._deliver, self._log, self._gate = keys, deliver, log, gate
+        self._keys, self._deliver, self._log = keys, deliver, log
         self._decoders = {role: msgspec.msgpack.Decoder(kind) for role, kind in accepts.items()}
         self._loop = asyncio.get_running_loop()
-        self._unproven: dict[_Connection, None] = {}
-        self._proven: dict[str, list[_Connection]] = {}
+        self._unproven: dict[Connection, None] = {}
+        self._proven: dict[str, list[Connection]] = {}
         self._diallers: dict[tuple[Peer, str], asyncio.Task[None]] = {}
         self._server: asyncio.Server | None = None
         self._timer = self._loop.call_later(BEAT_S, self._beat)
@@ -76,10 +74,8 @@ class Links:
         """Never blocks or raises for the network's sake. The message may be lost."""
         if name not in self._proven:
             self.drops["not_connected"] += 1
-        elif (delay_s := self._delay_s(name)) == 0:
+        else:
             self._send_now(name, _encode(message))
-        elif delay_s is not None:
-            self._loop.call_later(delay_s, self._send_now, name, _encode(message))
 
     def close(self) -> None:
         self._timer.cancel()
@@ -89,14 +85,8 @@ class Links:
         for connection in self._connections():
             connection.abort()
 
-    def _connections(self) -> list["_Connection"]:
+    def _connections(self) -> list["Connection"]:
         return [*self._unproven, *(each for same in self._proven.values() for each in same)]
-
-    def _delay_s(self, name: str) -> float | None:
-        return 0.0 if self._gate is None else self._gate.send(self._keys.name, name)
-
-    def _lets_in(self, name: str) -> bool:
-        return self._gate is None or self._gate.receive(self._keys.name, name)
 
     def _send_now(self, name: str, body: bytes) -> None:
         # The newest connection is the one least likely to lead to a peer's earlier life.
@@ -104,11 +94,11 @@ class Links:
         if not connections or not connections[-1].send(body):
             self.drops["unsent"] += 1
 
-    def _accept(self) -> "_Connection":
+    def _accept(self) -> "Connection":
         if len(self._unproven) >= MAX_UNPROVEN:
             self.drops["crowded"] += 1
             next(iter(self._unproven)).abort()
-        return _Connection(self, None)
+        return Connection(self, None)
 
     async def _keep_dialling(self, peer: Peer, address: str) -> None:
         try:
@@ -118,11 +108,11 @@ class Links:
             self._log("dial_failed", peer=peer.name, why=str(error))
             return
         while True:
-            if self._delay_s(peer.name) is not None:
-                await self._dial_once(_Connection(self, peer), host, port)
+            await self._dial_once(peer, host, port)
             await asyncio.sleep(REDIAL_S)
 
-    async def _dial_once(self, connection: "_Connection", host: str, port: int) -> None:
+    async def _dial_once(self, peer: Peer, host: str, port: int) -> None:
+        connection = Connection(self, peer)
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 await self._loop.create_connection(lambda: connection, host, port)
@@ -144,13 +134,20 @@ class Links:
             if connection.silent_beats > SILENT_BEATS or retired:
                 connection.abort()
             elif connection.name is not None:
-                if connection.idle and self._delay_s(connection.name) is not None:
-                    connection.send(b"")
-                connection.idle = True
+                self._keep_alive(connection)
                 if connection.session.generation != self._keys.current:
                     connection.wants_successor.set()
 
-    def _admit(self, connection: "_Connection", peer: Peer) -> None:
+    def _keep_alive(self, connection: "Connection") -> None:
+        if connection.idle:
+            connection.send(b"")
+        connection.idle = True
+
+    def _heard(self, connection: "Connection") -> None:
+        """Any bytes show life, since a large frame may take long to arrive whole."""
+        connection.silent_beats = 0
+
+    def _admit(self, connection: "Connection", peer: Peer) -> None:
         if peer.role not in self._decoders:
             raise LinkError("wrong_role", f"{peer.role} {peer.name!r} may not connect here")
         self._unproven.pop(connection, None)
@@ -163,7 +160,7 @@ class Links:
             if older.dialled == connection.dialled:
                 older.abort()
 
-    def _forget(self, connection: "_Connection") -> None:
+    def _forget(self, connection: "Connection") -> None:
         self._unproven.pop(connection, None)
         name, connection.name = connection.name, None
         if name is not None:
@@ -173,7 +170,7 @@ class Links:
                 self._log("link_down", peer=name)
                 self._closed(name)
 
-    def _on_frame(self, connection: "_Connection", peer: Peer, body: bytes) -> None:
+    def _on_frame(self, connection: "Connection", peer: Peer, body: bytes) -> None:
         if connection.name is None:
             self._admit(connection, peer)
         if not body:
@@ -192,7 +189,7 @@ class Links:
             stop_daemon(error)
 
 
-class _Connection(asyncio.Protocol):
+class Connection(asyncio.Protocol):
     def __init__(self, links: Links, peer: Peer | None) -> None:
         self.session = Session(links._keys, peer)
         self.dialled = peer is not None
@@ -249,21 +246,14 @@ class _Connection(asyncio.Protocol):
 
     def _read(self, data: bytes) -> None:
         links, session = self._links, self.session
-        # Any bytes show life, since a large frame may take long to arrive whole.
-        alive = session.proven
         for body in session.feed(data):
             self._shake_hands()
             if session.peer is None or self._transport is None:
                 return
-            peer = Peer(*session.peer)
-            alive = links._lets_in(peer.name)
-            if alive:
-                links._on_frame(self, peer, body)
-            elif self.name is None:
-                self.abort()
+            links._on_frame(self, Peer(*session.peer), body)
         self._shake_hands()
-        if alive:
-            self.silent_beats = 0
+        if self.name is not None:
+            links._heard(self)
 
     def _shake_hands(self) -> None:
         outgoing = self.session.handshake_bytes()

@@ -15,6 +15,7 @@ from wattlease.system.loop import Loop
 from wattlease_lab.backends.local.blueprint import Blueprint, Unit
 from wattlease_lab.backends.local.panel import PANEL_POLL_S, Panel
 from wattlease_lab.backends.local.real_jobs import MirroredRunner, jobs_folder
+from wattlease_lab.faults.network import behind
 from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.files import DiskFiles
 from wattlease_lab.plant.server import PlantServer
@@ -94,7 +95,8 @@ class GuardPack(Pack):
 class AgentPack(Pack):
     def __init__(self, blueprint: Blueprint, unit: Unit, board: Board, panel: Panel) -> None:
         super().__init__(blueprint, unit, board, panel)
-        self._agents = Agents(self._loop, self._site, panel)
+        self._network = behind(panel, self._loop.call_later)
+        self._agents = Agents(self._loop, self._site, self._network.endpoint)
         self._cluster_key = blueprint.folders.credentials.cluster_key()
         self._shippers: dict[int, StoreShipper] = {}
         self._frozen: set[int] = set()
@@ -109,7 +111,7 @@ class AgentPack(Pack):
     def _start(self, server: int) -> None:
         hardware, runner = self._open(server)
         keys = self._cluster_key.issue(self._site, "agent", self._name(server))
-        self._shippers[server] = StoreShipper(self._site, keys, self._panel)
+        self._shippers[server] = StoreShipper(self._site, keys, self._network.channel)
         shipper = PlantShipper(
             self._shippers[server], hardware, lambda sent: cast(StoreTransfer, sent).fenced
         )

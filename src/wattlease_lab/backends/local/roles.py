@@ -12,6 +12,7 @@ from wattlease.system import clock
 from wattlease_lab.backends.local.blueprint import Blueprint, Unit
 from wattlease_lab.backends.local.packs import AgentPack, GuardPack
 from wattlease_lab.backends.local.panel import Panel
+from wattlease_lab.faults.network import behind
 from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.switches import PlantSwitches
 
@@ -40,7 +41,7 @@ class Roles:
             self._run_daemon(unit)
 
     def _run_daemon(self, unit: Unit) -> None:
-        blueprint, gate = self._blueprint, self._panel
+        blueprint, network = self._blueprint, behind(self._panel)
         site, name = blueprint.site, blueprint.name_of(unit)
         secrets, disk = (
             blueprint.folders.credentials.node_folder(name),
@@ -49,9 +50,9 @@ class Roles:
         keys = Keyring.load(secrets / NODE_KEY_FILE)
         if unit.role == "controller":
             switches = PlantSwitches(self._board, site.index_of, clock.now)
-            run_controller(site, keys, disk, secrets, switches=switches, gate=gate)
+            run_controller(site, keys, disk, secrets, switches=switches, network=network)
         elif unit.role == "relay":
-            run_relay(site, keys, gate)
+            run_relay(site, keys, network)
         else:
             throttle = Throttle(site.storage_gb_per_s / len(site.stores), blueprint.byte_scale)
-            run_store(site, keys, disk, gate, throttle)
+            run_store(site, keys, disk, network, throttle)

@@ -1,0 +1,21 @@
+"""What a daemon opens its connections with.
+
+A program that embeds the daemons may give subclasses of its own, to mark their packets for a
+switch's priority queue, for example.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from wattlease.shards.wire import Channel, OpenChannel
+from wattlease.transport.datagrams import Endpoint, OpenEndpoint
+from wattlease.transport.links import Links
+
+
+class Network(NamedTuple):
+    links: Callable[..., Links] = Links
+    endpoint: OpenEndpoint = Endpoint
+    channel: OpenChannel = Channel
+
+
+DIRECT = Network()
