@@ -12,6 +12,7 @@ from wattlease.control.fleet.estimator import Estimator
 from wattlease.control.fleet.grants import Grants
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
+from wattlease.control.fleet.upgrades import Upgrades
 from wattlease.control.host import Host
 from wattlease.control.jobs.checkpoints import Checkpoints
 from wattlease.control.jobs.evacuation import Evacuation
@@ -75,6 +76,7 @@ class Leader:
         self._timing = inventory.site.timing
         self.term = node.term
         fleet = Fleet(inventory, node.term, now)
+        self.upgrades = Upgrades(node, allocations, fleet)
         grants = Grants(inventory, fleet, host.send, self._vouched_at, now)
         governor = Governor(inventory, fleet, self.make_ramp(allocations, now), now)
         copy_manager = CopyManager(

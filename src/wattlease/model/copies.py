@@ -30,6 +30,8 @@ class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):
     ended: tuple[int, ...] = ()
     span: tuple[int, int] | None = None
     """Every job from the first number to the last that is not in `fences` has ended."""
+    format: int = 0
+    """The one in use."""
 
 
 class FetchShard(Struct, frozen=True, array_like=True, tag="s.fetch"):
@@ -48,6 +50,7 @@ class Synced(Struct, frozen=True, array_like=True, tag="s.synced"):
     missing: tuple[ShardKey, ...]
     """The expected shards that it lacks, and some of those that it has found corrupt."""
     has_room: bool
+    build: int = 0
 
 
 class Fetched(Struct, frozen=True, array_like=True, tag="s.fetched"):

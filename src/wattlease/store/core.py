@@ -6,6 +6,7 @@ from typing import Literal, Protocol
 
 from wattlease.model.copies import Fence, Fetched, FetchShard, FromStore, Sync, Synced, ToStore
 from wattlease.model.jobs import ShardKey
+from wattlease.model.release import THIS
 
 ENDED_KEPT = 100_000
 """A write for a job that ended longer ago is admitted, and deleted by the next audit."""
@@ -32,6 +33,8 @@ class Disk(Protocol):
 
 class StoreCore:
     """Its host moves the bytes: it makes a copy durable first, and then calls `commit`."""
+
+    release = THIS
 
     def __init__(
         self,
@@ -131,6 +134,7 @@ class StoreCore:
             self._spoiled.pop((key, digest), None)
 
     def _sync(self, sync: Sync) -> Synced:
+        self.release.require(sync.format)
         for fence in sync.fences:
             self._raise_fence(fence)
         for job in (*sync.ended, *self._left_out(sync)):
@@ -143,7 +147,8 @@ class StoreCore:
             if not self.holds(key := ShardKey(fence.job, fence.number, rank), digest)
         ]
         missing += self._next_spoiled()
-        return Synced(sync.term, sync.request, self.boot, tuple(missing), self._disk.has_room())
+        has_room, build = self._disk.has_room(), self.release.build
+        return Synced(sync.term, sync.request, self.boot, tuple(missing), has_room, build)
 
     def _raise_fence(self, news: Fence) -> None:
         old = self._fences.get(news.job) or Fence(news.job, 0, 0)

@@ -163,7 +163,8 @@ class StoreLink:
             elif number <= self._state.last_job:
                 ended.append(number)
         self._request += 1
-        return Sync(self._term, self._request, tuple(fences), tuple(ended), span)
+        in_use = self._state.format
+        return Sync(self._term, self._request, tuple(fences), tuple(ended), span, in_use)
 
     def _fence(self, job: JobRecord) -> Fence:
         if job.checkpoint is None:
