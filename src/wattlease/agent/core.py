@@ -13,6 +13,7 @@ from wattlease.agent.rank_lifecycle import RankLifecycle
 from wattlease.model import leases
 from wattlease.model.leases import Lease, Phase, Report
 from wattlease.model.ports import DeviceError, Power, Runner, Shipper, Watchdog
+from wattlease.model.release import THIS
 from wattlease.model.site import ServerType
 from wattlease.model.tasks import LogText, ReadLog, Release, Save, ShutDown, Start, Stop, Task
 from wattlease.model.timing import LeaseTime, Ratings, Timing
@@ -32,6 +33,8 @@ class Ports(Struct, frozen=True):
 
 
 class Agent:
+    release = THIS
+
     def __init__(
         self,
         kind: ServerType,
@@ -96,6 +99,7 @@ class Agent:
     def receive(self, relay: str, lease: Lease, now: LeaseTime) -> None:
         if lease.session != self._session:
             return
+        self.release.require(lease.format)
         self._lapse_if_due(now)
         if (sent_at := self._sent(lease.counter)) > -NEVER:
             self._stamps[relay] = lease.relay_boot, lease.relay_stamp
@@ -262,6 +266,7 @@ class Agent:
             replies,
             self._profiler.peak_w,
             self._profiler.watched_s,
+            self.release.build,
         )
         self._send(relay, report)
 

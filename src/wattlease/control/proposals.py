@@ -10,13 +10,15 @@ from wattlease import raft
 from wattlease.control.clock import CalendarClock
 from wattlease.control.host import Host
 from wattlease.control.requests.handler import REQUEST_CRASHED
-from wattlease.ledger import entries, state
-from wattlease.ledger.records import FORMAT
+from wattlease.ledger import entries
+from wattlease.model.formats import Release
 from wattlease.model.timing import LeaseTime
 
 CLIENT_BYTES = 256 << 10
 """Clients' changes wait while this much of them is uncommitted."""
 ENTRY_BYTES = raft.RaftLimits().entry_bytes
+RAISER = "wattlease"
+"""Who raised the format, in the audit record."""
 
 
 class _Proposal(NamedTuple):
@@ -26,8 +28,17 @@ class _Proposal(NamedTuple):
 
 
 class Proposals:
-    def __init__(self, node: raft.Node, clock: CalendarClock, host: Host) -> None:
+    def __init__(
+        self,
+        node: raft.Node,
+        clock: CalendarClock,
+        host: Host,
+        release: Release,
+        format_in_use: Callable[[], int],
+    ) -> None:
         self._node, self._clock, self._host = node, clock, host
+        self._release, self._format_in_use = release, format_in_use
+        self._raised_to = 0
         self._by_index: dict[int, _Proposal] = {}
         self._client_bytes = 0
 
@@ -35,10 +46,23 @@ class Proposals:
     def full(self) -> bool:
         return self._client_bytes >= CLIENT_BYTES
 
+    @property
+    def _format(self) -> int:
+        return max(self._format_in_use(), self._raised_to)
+
+    def raise_format(self, readable: int, now: LeaseTime) -> None:
+        """The first entry in a format is what puts it in use."""
+        if readable > (before := self._format):
+            self._raised_to = readable
+            noted = entries.Noted("format raised", str(readable))
+            if not self.append(noted, RAISER, lambda: None, now):
+                self._raised_to = before
+
     def append(
         self, change: entries.Change, actor: str, applied: Callable[[], None], now: LeaseTime
     ) -> bool:
-        data = state.encode(entries.Record(FORMAT, self._clock.calendar(now), actor, change))
+        record = entries.Record(self._format, self._clock.calendar(now), actor, change)
+        data = self._release.encode(record)
         if len(data) > ENTRY_BYTES:
             return self._append_in_halves(change, actor, applied, now)
         try:
@@ -63,7 +87,7 @@ class Proposals:
 
     def clear(self) -> None:
         self._by_index.clear()
-        self._client_bytes = 0
+        self._client_bytes = self._raised_to = 0
 
     def _append_in_halves(
         self, change: entries.Change, actor: str, applied: Callable[[], None], now: LeaseTime

@@ -22,6 +22,7 @@ from wattlease.model.api import Caller, Request, Role
 from wattlease.model.copies import Fetched, Synced
 from wattlease.model.lanes import Lane
 from wattlease.model.leases import Digest
+from wattlease.model.release import THIS
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 
@@ -35,6 +36,7 @@ class Replica:
     leader_type = Leader
     ledger_type = state.Ledger
     compact_bytes = COMPACT_BYTES
+    release = THIS
 
     def __init__(
         self, site: Site, name: str, stored: raft.Stored, host: Host, rng: Random, now: LeaseTime
@@ -56,7 +58,9 @@ class Replica:
         self._clock_sample_at = now
         self.leader: Leader | None = None
         self._handler: RequestHandler | None = None
-        self._proposals = Proposals(self.node, self._clock, host)
+        self._proposals = Proposals(
+            self.node, self._clock, host, self.release, lambda: self.ledger.state.format
+        )
         self._requests = RequestRouter(self.node, self._clock, host.send, rng.getrandbits(62))
         self._served: Lane | None = None
         self._served_at = LONG_AGO
@@ -119,6 +123,8 @@ class Replica:
 
     def receive(self, sender: str, message: wire.ToController, now: LeaseTime) -> None:
         self._now = now
+        if self.leader and isinstance(message, Digest | Synced | wire.ClockSample):
+            self.leader.upgrades.hear(sender, message.build, now)
         match message:
             case Digest():
                 if self.leader:
@@ -168,13 +174,15 @@ class Replica:
         self._clock_sample_at = now + CLOCK_SAMPLE_S
         calendar = self._host.calendar()
         self._clock.adjust(calendar, {member.name for member in self.node.members}, now)
-        self._tell_peers(wire.ClockSample(calendar.timestamp()))
+        self._tell_peers(wire.ClockSample(calendar.timestamp(), self.release.build))
         if self.leader is None:
             self._check_site()
         elif self.leader.cut_off(now):
             self._host.log("resigning: most relays are out of reach")
             self.node.resign(now)
             self._advance(now)
+        else:
+            self._proposals.raise_format(self.leader.upgrades.tick(self.release.build, now), now)
 
     def _check_site(self) -> None:
         known, self._fault = self._fault, None
@@ -235,11 +243,13 @@ class Replica:
                 return
 
     def _restore(self, snapshot: bytes) -> None:
-        self._allocations = Allocations(self._inventory, self.ledger_type(state.decode(snapshot)))
+        self._allocations = Allocations(
+            self._inventory, self.ledger_type(state.decode(snapshot, self.release))
+        )
         self._snapshot_bytes, self._logged_bytes = len(snapshot), 0
 
     def _compact(self, index: int) -> None:
-        snapshot = state.encode(self.ledger.state)
+        snapshot = self.release.encode(self.ledger.state)
         self.node.compact(index, snapshot)
         self._snapshot_bytes, self._logged_bytes = len(snapshot), 0
 
@@ -247,7 +257,7 @@ class Replica:
         self._logged_bytes += len(entry.data) + 64
         if not entry.data:
             return
-        change, jobs = self.ledger.apply(entry.data)
+        change, jobs = self.ledger.apply(entry.data, self.release)
         for job in jobs:
             self._allocations.job_changed(job)
         if isinstance(change, entries.SleepChanged):

@@ -8,9 +8,11 @@ from msgspec import Struct, field
 from wattlease.ledger.access import Access
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
+from wattlease.model.release import THIS
 from wattlease.model.views import AuditLine, Departures, Figures, JobState, Period
 
-FORMAT = 2
+FORMAT = THIS.newest
+"""That of a new cluster."""
 
 Sleep = Literal["stopping", "off", "waking"]
 Service = Literal["drained", "dead"]
@@ -174,6 +176,7 @@ class JobRecord(Struct, gc=False):
 
 class State(Struct):
     format: int = FORMAT
+    """The one in use: the highest that any entry has had."""
     events: dict[str, EventRecord] = {}
     jobs: dict[int, JobRecord] = {}
     last_job: int = 0

@@ -11,9 +11,11 @@ import msgspec
 
 from wattlease.ledger import entries
 from wattlease.ledger.access import AccessEntry
-from wattlease.ledger.records import FORMAT, EventRecord, JobRecord, State
+from wattlease.ledger.records import EventRecord, JobRecord, State
 from wattlease.ledger.traces import add_points, drop_trace
 from wattlease.model.copies import Relocation
+from wattlease.model.formats import FIRST_ROLLING_FORMAT, Release
+from wattlease.model.release import THIS
 from wattlease.model.views import AuditLine, JobState
 
 KEPT_FINISHED_JOBS = 20_000
@@ -27,31 +29,12 @@ KEPT_AUDIT_LINES = 20_000
 MAX_FAILURES = 3
 
 encode = msgspec.msgpack.Encoder().encode
-_decode_state = msgspec.msgpack.Decoder(State).decode
-_decode_record = msgspec.msgpack.Decoder(entries.Record).decode
 
 
-class _StateFormat(msgspec.Struct):
-    format: int
-
-
-class _RecordFormat(msgspec.Struct, array_like=True):
-    format: int
-
-
-_state_format = msgspec.msgpack.Decoder(_StateFormat).decode
-_record_format = msgspec.msgpack.Decoder(_RecordFormat).decode
-
-
-def decode(snapshot: bytes) -> State:
-    _check_format(_state_format(snapshot).format)
-    return msgspec.structs.replace(_decode_state(snapshot), format=FORMAT)
-
-
-def _check_format(found: int) -> None:
-    """Checked before decoding, since a later format may hold types that are unknown here."""
-    if not 1 <= found <= FORMAT:
-        raise ValueError(f"the log has format {found}, and this release reads up to {FORMAT}")
+def decode(snapshot: bytes, release: Release = THIS) -> State:
+    state = release.decode(snapshot, State)
+    state.format = max(state.format, FIRST_ROLLING_FORMAT)
+    return state
 
 
 def _by_end(event: EventRecord) -> tuple[datetime, str]:
@@ -97,10 +80,10 @@ class Ledger:
         over = _first_closed(reversed(self._accepted), closed)
         return [*self.open_events, *(event.request.id for event in over)]
 
-    def apply(self, data: bytes) -> tuple[entries.Change, list[JobRecord]]:
+    def apply(self, data: bytes, release: Release = THIS) -> tuple[entries.Change, list[JobRecord]]:
         """Apply one entry. Returns it, and the jobs that it changed."""
-        _check_format(_record_format(data).format)
-        record = _decode_record(data)
+        record = release.decode(data, entries.Record)
+        self.state.format = max(self.state.format, record.format)
         change = record.change
         changed: list[JobRecord] = []
         match change:

@@ -76,6 +76,7 @@ class Report(Struct, array_like=True, gc=False):
     """The most that the job has drawn for a few seconds, when no cap held it down."""
     watched_s: float = 0.0
     """The longest time for which it was seen so without a break."""
+    build: int = 0
 
 
 class Lease(Struct, array_like=True, gc=False):
@@ -96,6 +97,8 @@ class Lease(Struct, array_like=True, gc=False):
     answer: bool = False
     """Report again at once."""
     tasks: tuple[Task, ...] = ()
+    format: int = 0
+    """The one in use; 0 if the relay does not know."""
 
 
 READING_FIELDS = [
@@ -116,6 +119,7 @@ READING_FIELDS = [
     ("phase", "u1"),
     ("flags", "u1"),
     ("lapses", "<u2"),
+    ("build", "<u8"),
 ]
 """One row of `Digest.readings`. `heard` is on the relay's clock."""
 
@@ -154,6 +158,7 @@ class Digest(Struct, array_like=True, tag=True):
     replies: list[tuple[int, Reply]]
     tallies: list[Tally] = []
     """For a new leader: the seconds since the last one was heard."""
+    build: int = 0
 
 
 class Grant(Struct, array_like=True, tag=True):
@@ -166,3 +171,5 @@ class Grant(Struct, array_like=True, tag=True):
     table_number: int = 0
     table: bytes | None = None
     tasks: list[tuple[int, Task]] = []
+    format: int = 0
+    """The one in use."""

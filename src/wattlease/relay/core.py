@@ -19,6 +19,7 @@ from wattlease.model.leases import (
     Lease,
     Report,
 )
+from wattlease.model.release import THIS
 from wattlease.model.site import Site
 from wattlease.model.tasks import Reply, Task
 from wattlease.model.timing import LeaseTime
@@ -26,7 +27,7 @@ from wattlease.relay.tallies import Tallies
 
 READING = np.dtype(READING_FIELDS)
 ORDER = np.dtype(ORDER_FIELDS)
-_PACK_READING = struct.Struct("<IdQIIIIffffffIBBH").pack
+_PACK_READING = struct.Struct("<IdQIIIIffffffIBBHQ").pack
 _UNPACK_ORDER = struct.Struct("<IfIf?").unpack_from
 
 PUSH_BATCH = 64
@@ -40,6 +41,8 @@ NEVER = float("inf")
 
 
 class RelayCore:
+    release = THIS
+
     def __init__(
         self,
         site: Site,
@@ -65,7 +68,7 @@ class RelayCore:
         self._replies: list[tuple[int, Reply]] = []
         self._tallies = Tallies(site, index)
         self._leader: str | None = None
-        self._leader_term = 0
+        self._leader_term = self._format = 0
         self._leader_has = -NEVER
         self._table_term = self._table_number = 0
         self._table_stamp = self._grant_end = -NEVER
@@ -112,6 +115,8 @@ class RelayCore:
     def on_grant(self, controller: str, grant: Grant, now: LeaseTime) -> None:
         if grant.term < self._leader_term:
             return
+        self.release.require(grant.format)
+        self._format = grant.format
         if grant.term > self._leader_term:
             self._leader, self._leader_term, self._leader_has = controller, grant.term, -NEVER
         if grant.boot != self._boot:
@@ -157,6 +162,7 @@ class RelayCore:
                 report.phase,
                 report.flags,
                 report.lapses,
+                report.build,
             )
         except struct.error:
             return False
@@ -185,7 +191,7 @@ class RelayCore:
             return
         if answer:
             self.expecting_until = now + ANSWER_S
-        lease = Lease(session, counter, self._boot, now)
+        lease = Lease(session, counter, self._boot, now, format=self._format)
         if self._orders:
             order = _UNPACK_ORDER(self._orders, slot * ORDER.itemsize)
             lease.sequence, lease.cap_w, raise_from, raise_s, lease.run = order
@@ -242,5 +248,6 @@ class RelayCore:
             news.tobytes(),
             replies,
             self._tallies.told() if self._leader_has == -NEVER else [],
+            self.release.build,
         )
         self._to_controller(self._leader, digest)

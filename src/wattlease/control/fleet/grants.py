@@ -153,6 +153,7 @@ class Grants:
             grant = Grant(
                 grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks
             )
+        grant.format = self._fleet.format
         self._send(link.name, grant)
 
     def _table(self, index: int, quoted_at: LeaseTime) -> bytes:

@@ -17,6 +17,8 @@ class Fleet:
         self._timing = inventory.site.timing
         self.term = term
         self.since = now
+        self.format = 0
+        """The one in use, which every grant names."""
         count = inventory.count
         self.readings = np.zeros(count, READING)
         self.readings["heard"] = LONG_AGO

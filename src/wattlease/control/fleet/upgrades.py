@@ -29,8 +29,12 @@ class Upgrades:
         """From a controller, relay or store. An agent's build is in its readings."""
         self._heard[name] = build, now
 
-    def readable(self, now: LeaseTime) -> int:
-        """The newest format that every daemon reads; 0 if any is silent."""
+    def tick(self, own_build: int, now: LeaseTime) -> int:
+        """Returns the newest format that every daemon is known to read."""
+        self.hear(self._node.name, own_build, now)
+        self._fleet.format = in_use = self._allocations.ledger.state.format
+        if Build.unpack(own_build).newest == in_use:
+            return in_use
         return min(
             Build.unpack(build).newest
             for _, _, builds in self._roles(now)
@@ -62,7 +66,7 @@ class Upgrades:
 
     def _agents(self, since: LeaseTime) -> Ints:
         readings, index_of = self._fleet.readings, self._allocations.inventory.site.index_of
-        builds = np.where(readings["heard"] > since, SILENT, SILENT)
+        builds = np.where(readings["heard"] > since, readings["build"].astype(np.int64), SILENT)
         for name in index_of.keys() & self._allocations.ledger.state.service:
             builds[index_of[name]] = builds[index_of[name]] or WITHDRAWN
         return builds
