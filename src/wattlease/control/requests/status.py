@@ -95,6 +95,7 @@ class Reports:
             unregistered_servers=int(office.allocations.unregistered.sum()),
             scheduler_silent=snapshot.scheduler_silent,
             site_meter_fault=snapshot.meter_fault,
+            versions=leader.upgrades.versions(now),
         )
 
     def _target_mw(self, scope: int, now: LeaseTime) -> float | None:
