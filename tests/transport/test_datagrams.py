@@ -20,7 +20,7 @@ NONCE = slice(6, 18)
 
 
 def forge(sender: bytes, body: bytes, pair: bytes, role: str, nonce: bytes = bytes(12)) -> bytes:
-    header = bytes([3, 0, 1, len(sender)]) + sender
+    header = bytes([2, 0, 1, len(sender)]) + sender
     return header + nonce + AESGCMSIV(derive(pair, "datagram", role)).encrypt(nonce, body, header)
 
 

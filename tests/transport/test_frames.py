@@ -109,7 +109,7 @@ def dial_with_plain_tls(listener, pair, key, version=SSL.TLS1_3_VERSION):
     """The documented format, from a client that takes any listener and signs with `key`."""
     context = SSL.Context(SSL.TLS_METHOD)
     context.set_max_proto_version(version)
-    context.set_alpn_protos([b"wattlease/3"])
+    context.set_alpn_protos([b"wattlease/2"])
     if key is not None:
         name, now = x509.Name.from_rfc4514_string("CN=any"), datetime.now(UTC)
         draft = x509.CertificateBuilder(name, name, key.public_key(), 7, now, now)
@@ -155,7 +155,7 @@ def test_the_ends_agree_on_the_highest_version_that_both_read(one, two, agreed):
 
 
 def test_ends_with_no_version_in_common_say_so():
-    with pytest.raises(LinkError, match="reads none of these link versions: 5, 4"):
+    with pytest.raises(LinkError, match="reads none of these formats: 5, 4"):
         meet(*versioned((4, 5), (3,)))
 
 

@@ -29,7 +29,7 @@ if TYPE_CHECKING:
     from rich.console import RenderableType
 
     from wattlease.client.blocking import Client
-    from wattlease.model.views import PeerView, ServerCounts, Status
+    from wattlease.model.views import DaemonGroup, PeerView, ServerCounts, Status, Versions
 
 RISKS_SHOWN = 5
 WATCH_S = 1.0
@@ -110,6 +110,7 @@ def render(status: "Status") -> "RenderableType":
         "",
         table(("HALL", "POWER", "TARGET", "SERVERS"), halls),
         *events,
+        *_upgrade(status.versions),
     )
 
 
@@ -148,7 +149,34 @@ def _summary(status: "Status") -> "RenderableType":
         ("controllers", f"{controllers}; {status.leader} leads in term {status.term}"),
         ("relays", _peers(status.relays)),
         ("stores", _peers(status.stores)),
+        ("release", status.versions and _releases(status.versions)),
     )
+
+
+def _releases(versions: "Versions") -> str:
+    releases = dict.fromkeys(group.release for group in versions.daemons if group.release)
+    return f"{' and '.join(releases)}; format {versions.format} is in use"
+
+
+def _upgrade(versions: "Versions | None") -> "tuple[RenderableType, ...]":
+    """Shown only while daemons differ."""
+    if versions is None:
+        return ()
+    groups = versions.daemons
+    lines: tuple[RenderableType, ...] = ()
+    if any(group.holds_back for group in groups):
+        lines = (f"Format {versions.newest_format} waits for the daemons that hold it back.",)
+    elif len({group.release for group in groups if group.release}) < 2:
+        return ()
+    headings = ("ROLE", "RELEASE", "FORMATS", "COUNT", "HOLDS BACK", "NAMES")
+    return "", *lines, table(headings, map(_group_row, groups))
+
+
+def _group_row(group: "DaemonGroup") -> tuple[object, ...]:
+    formats = ", ".join(map(str, group.formats)) or None
+    names = ", ".join(group.names) + (", ..." if group.count > len(group.names) else "")
+    holds_back = "yes" if group.holds_back else None
+    return group.role, group.release or "silent", formats, group.count, holds_back, names
 
 
 def _servers(servers: "ServerCounts") -> str:

@@ -9,6 +9,7 @@ from msgspec import Struct, msgpack
 from wattlease import raft
 from wattlease.ledger import state
 from wattlease.ledger.records import State
+from wattlease.model.release import THIS
 from wattlease.persistence import genesis, logdisk
 from wattlease.system.files import write_private
 
@@ -74,4 +75,4 @@ def refound(backup: Backup, founder: raft.Member, now: datetime) -> raft.Stored:
     ledger.last_job = max(ledger.last_job + NUMBER_JUMP, calendar_s)
     if max(ledger.last_token, ledger.last_job) > MAX_NUMBER - NUMBER_JUMP:
         raise ValueError("job tokens would no longer fit 32 bits: check this machine's clock")
-    return raft.refound(backup.stored, founder, state.encode(ledger), least_term=calendar_s)
+    return raft.refound(backup.stored, founder, THIS.encode(ledger), least_term=calendar_s)

@@ -4,8 +4,8 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from wattlease import raft
-from wattlease.ledger import state
 from wattlease.ledger.records import State
+from wattlease.model.release import THIS
 from wattlease.model.site import Site
 from wattlease.persistence import logdisk
 from wattlease.system.files import write_private
@@ -18,7 +18,7 @@ def create_logs(
 ) -> None:
     """Write the same first log in each controller's folder. `snapshot` is its first ledger."""
     members = [raft.Member(node.name, node.address) for node in site.controllers]
-    stored = raft.genesis(members, state.encode(State()) if snapshot is None else snapshot)
+    stored = raft.genesis(members, THIS.encode(State()) if snapshot is None else snapshot)
     for folder in folders.values():
         logdisk.create(folder, stored)
         claim(folder, cluster_id)

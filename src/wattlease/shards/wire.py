@@ -8,10 +8,10 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Annotated, TypeVar
 
-import msgspec
 from msgspec import Meta, Struct
 
 from wattlease.model.jobs import ShardKey
+from wattlease.model.release import THIS
 from wattlease.security.keys import Keyring, Node, Role
 from wattlease.system import addresses, clock
 from wattlease.transport.frames import Session
@@ -70,7 +70,6 @@ class Wait(_StoreMessage, frozen=True):
 
 Message = Put | Get | Ready | ShardDigest | Receipt | Refused | Wait
 _Expected = TypeVar("_Expected", bound=_StoreMessage)
-_messages = msgspec.msgpack.Decoder[Message](Message)
 
 
 class WireError(OSError):
@@ -112,13 +111,13 @@ class Channel:
         return role, request
 
     def send(self, message: Message) -> None:
-        self.write(msgspec.msgpack.encode(message))
+        self.write(self._encode(message))
 
     def keepalive(self) -> None:
         """Send `Wait` if that takes no waiting, and notice a client that has left."""
         try:
             with self._busy:
-                self._socket.sendall(self._session.seal(msgspec.msgpack.encode(Wait())))
+                self._socket.sendall(self._session.seal(self._encode(Wait())))
         except OSError:
             self.broken = True
 
@@ -198,9 +197,13 @@ class Channel:
             raise ConnectionError("the connection was closed")
         return data
 
+    def _encode(self, message: Message) -> bytes:
+        return THIS.codecs[self._session.version].encode(message)
+
     def _message(self) -> Message:
+        decode: Callable[..., Message] = THIS.decoder(self._session.version, Message)
         try:
-            return _messages.decode(self._frame())
+            return decode(self._frame())
         except (ValueError, RecursionError) as error:
             raise WireError(f"garbled message: {error}") from error
 

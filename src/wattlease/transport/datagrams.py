@@ -1,10 +1,12 @@
 """Datagrams between agents and relays.
 
-    version (1) | key generation (2) | name's length (1) | sender's name | nonce (12) | sealed
+    format (1) | key generation (2) | name's length (1) | sender's name | nonce (12) | sealed
 
 The message is msgpack, sealed with AES-256-GCM-SIV under a key for its pair and direction, with the
 header as associated data. Each nonce is drawn from the kernel, so no restart or old disk can bring
 one back; and if a cloned machine did, this mode would show only whether two messages are the same.
+
+An agent writes in the format that its leases say is in use, and a relay answers in the same one.
 
 Nothing here stops a replay: reports and leases quote each other, so the cores can tell an old one.
 """
@@ -16,30 +18,31 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
-import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
+from wattlease.model.formats import Release
 from wattlease.model.leases import Lease, Report
+from wattlease.model.release import THIS
 from wattlease.security.keys import Keyring, Role, derive
 from wattlease.system.addresses import SocketAddress
 
-VERSION = 3
 NONCE_BYTES = 12
 TAG_BYTES = 16
 MAX_DATAGRAM_BYTES = 65_507
+MOST_UNANSWERED = 4
+"""Then an agent tries each of its formats in turn, as the relay may not read its first choice."""
 
-_PREFIX = struct.Struct("!BHB")
-_encode = msgspec.msgpack.Encoder().encode
-_REPORTS = msgspec.msgpack.Decoder(Report)
-_LEASES = msgspec.msgpack.Decoder(Lease)
+_PREFIX = struct.Struct("!HB")
+_NAME_AT = 1 + _PREFIX.size
 
 Inbound = TypeVar("Inbound", Report, Lease)
 
 
-def _header(generation: int, name: str) -> bytes:
+def _sender(generation: int, name: str) -> bytes:
+    """The header, after the format."""
     raw = name.encode()
-    return _PREFIX.pack(VERSION, generation, len(raw)) + raw
+    return _PREFIX.pack(generation, len(raw)) + raw
 
 
 def _key(pair: bytes, sender: Role) -> bytes:
@@ -50,13 +53,26 @@ def _key(pair: bytes, sender: Role) -> bytes:
 class Codec(Generic[Inbound]):
     """Seals datagrams for a fixed set of peers, and opens theirs."""
 
-    __slots__ = ("_by_header", "_by_name", "_decode", "_header", "_keys", "_peers")
+    __slots__ = (
+        "_by_name",
+        "_by_sender",
+        "_format_of",
+        "_keys",
+        "_kind",
+        "_peers",
+        "_release",
+        "_sender",
+        "_unanswered",
+    )
 
     def __init__(
-        self, keys: Keyring, peers: list[str], decoder: "msgspec.msgpack.Decoder[Inbound]"
+        self, keys: Keyring, peers: list[str], kind: type[Inbound], release: Release
     ) -> None:
         self._keys, self._peers = keys, peers
-        self._decode: Callable[[bytes], Inbound] = decoder.decode
+        self._kind: type[Inbound] = kind
+        self._release = release
+        self._format_of: dict[str, int] = {}
+        self._unanswered: dict[str, int] = {}
         self.rekey()
 
     @property
@@ -67,13 +83,13 @@ class Codec(Generic[Inbound]):
         """Work out every key ahead, but keep no ciphers: each would take 1.3 kB."""
         keys = self._keys
         role: Role = "relay" if keys.role == "agent" else "agent"
-        self._header = _header(keys.current, keys.name)
-        self._by_header: dict[bytes, tuple[str, bytes]] = {}
+        self._sender = _sender(keys.current, keys.name)
+        self._by_sender: dict[bytes, tuple[str, bytes]] = {}
         self._by_name: dict[str, bytes] = {}
         for peer in self._peers:
             for generation in keys.generations:
                 if pair := keys.pair(role, peer, generation):
-                    self._by_header[_header(generation, peer)] = (peer, _key(pair, role))
+                    self._by_sender[_sender(generation, peer)] = (peer, _key(pair, role))
                     if generation == keys.current:
                         self._by_name[peer] = _key(pair, keys.role)
 
@@ -82,39 +98,53 @@ class Codec(Generic[Inbound]):
         key = self._by_name.get(peer)
         if key is None:
             return None
-        header, nonce = self._header, os.urandom(NONCE_BYTES)
-        return header + nonce + AESGCMSIV(key).encrypt(nonce, _encode(message), header)
+        chosen = self._format_for(peer)
+        header, nonce = bytes([chosen]) + self._sender, os.urandom(NONCE_BYTES)
+        body = self._release.codecs[chosen].encode(message)
+        return header + nonce + AESGCMSIV(key).encrypt(nonce, body, header)
 
     def open(self, datagram: bytes) -> tuple[str, Inbound] | str:
         """The sender and its message, or one word for why the datagram is dropped."""
-        if len(datagram) < _PREFIX.size:
+        if len(datagram) < _NAME_AT:
             return "garbled"
-        nonce_at = _PREFIX.size + datagram[_PREFIX.size - 1]
+        nonce_at = _NAME_AT + datagram[_NAME_AT - 1]
         header, sealed_at = datagram[:nonce_at], nonce_at + NONCE_BYTES
-        if datagram[0] != VERSION:
-            ours = bytes([VERSION]) + header[1:]
-            return "other_version" if ours in self._by_header else "garbled"
+        found, known = datagram[0], self._by_sender.get(header[1:])
+        if found not in self._release.formats:
+            return "other_version" if known else "garbled"
         if len(datagram) <= sealed_at + TAG_BYTES:
             return "garbled"
-        known = self._by_header.get(header)
         if known is None:
             return "unknown_sender"
         peer, key = known
         nonce, sealed = datagram[nonce_at:sealed_at], datagram[sealed_at:]
         try:
-            return peer, self._decode(AESGCMSIV(key).decrypt(nonce, sealed, header))
+            body = AESGCMSIV(key).decrypt(nonce, sealed, header)
+            message: Inbound = self._release.decoder(found, self._kind)(body)
         except InvalidTag:
             return "bad_mac"
         except (ValueError, RecursionError):
             return "garbled"
+        in_use = message.format if isinstance(message, Lease) else found
+        self._format_of[peer] = in_use if in_use in self._release.formats else found
+        self._unanswered.pop(peer, None)
+        return peer, message
+
+    def _format_for(self, peer: str) -> int:
+        formats = self._release.formats
+        if self._kind is Lease:
+            count = self._unanswered[peer] = self._unanswered.get(peer, 0) + 1
+            if count > MOST_UNANSWERED:
+                return formats[count % len(formats)]
+        return self._format_of.get(peer, formats[0])
 
 
-def agent_codec(keys: Keyring, relays: list[str]) -> Codec[Lease]:
-    return Codec(keys, relays, _LEASES)
+def agent_codec(keys: Keyring, relays: list[str], release: Release = THIS) -> Codec[Lease]:
+    return Codec(keys, relays, Lease, release)
 
 
-def relay_codec(keys: Keyring, servers: list[str]) -> Codec[Report]:
-    return Codec(keys, servers, _REPORTS)
+def relay_codec(keys: Keyring, servers: list[str], release: Release = THIS) -> Codec[Report]:
+    return Codec(keys, servers, Report, release)
 
 
 class Endpoint(Generic[Inbound]):

@@ -4,7 +4,7 @@
     TLS 1.3, and frames inside it:       body's length (4) | body
 
 The hello only says which pair key to use; TLS proves that both ends hold it. Its ALPN extension
-picks the highest version that both read, so nobody in between can force a lower one.
+picks the highest format that both read, so nobody in between can force a lower one.
 Each end's first frame is empty, and shows that it has accepted the other.
 """
 
@@ -15,12 +15,11 @@ from hmac import compare_digest
 import msgspec
 from msgspec import Struct
 
+from wattlease.model.release import THIS
 from wattlease.security.keys import Generation, Keyring, Node, Role, derive
 from wattlease.transport.tls import TlsError, Tunnel
 
 MAGIC = b"WLT"
-VERSIONS = (3,)
-"""Those that this release reads: of the frames, and of every message that travels in them."""
 MAX_HELLO_BYTES = 1024
 MAX_HANDSHAKE_BYTES = 16 << 10
 """All that an end takes from a peer that has not proved who it is."""
@@ -56,13 +55,14 @@ class Session:
         self,
         keys: Keyring,
         peer: Node | None = None,
-        versions: Collection[int] = VERSIONS,
+        versions: Collection[int] = THIS.formats,
         max_frame_bytes: int = MAX_FRAME_BYTES,
     ) -> None:
         self.peer = peer
         """Only a claim, until it is `proven`."""
         self.generation = keys.current
-        self.version: int | None = None
+        self.version = 0
+        """The format of its messages, once the ends have agreed on one."""
         self._keys, self._max_frame_bytes = keys, max_frame_bytes
         self._versions = {b"wattlease/%d" % each: each for each in sorted(versions, reverse=True)}
         self._tunnel: Tunnel | None = None
@@ -73,7 +73,7 @@ class Session:
 
     @property
     def proven(self) -> bool:
-        return self.version is not None
+        return self.version > 0
 
     def handshake_bytes(self) -> bytes:
         """What the handshake needs sent now. Ask on connecting, and after each `feed`.
@@ -157,10 +157,10 @@ class Session:
             if self._handshake_size > MAX_HANDSHAKE_BYTES:
                 raise LinkError("oversized", "the handshake is too long")
             return False
-        self.version = self._versions.get(tunnel.protocol)
-        if self.version is None:
+        self.version = self._versions.get(tunnel.protocol, 0)
+        if not self.version:
             ours = ", ".join(map(str, self._versions.values()))
-            raise LinkError("other_version", f"the peer reads none of these link versions: {ours}")
+            raise LinkError("other_version", f"the peer reads none of these formats: {ours}")
         tunnel.write(_LENGTH.pack(0))
         return True
 

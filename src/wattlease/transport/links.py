@@ -9,8 +9,8 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, cast
 
-import msgspec
-
+from wattlease.model.formats import Release
+from wattlease.model.release import THIS
 from wattlease.security.keys import Keyring, Role
 from wattlease.system import addresses
 from wattlease.system.logs import Log
@@ -25,8 +25,6 @@ REDIAL_S = 0.05
 MAX_BACKLOG_BYTES = 4 << 20
 """A message is dropped if this much already waits for the same peer."""
 MAX_UNPROVEN = 512
-
-_encode = msgspec.msgpack.Encoder().encode
 
 
 class Peer(NamedTuple):
@@ -44,11 +42,16 @@ class Links:
         deliver: Callable[[str, Any], None],
         log: Log,
         closed: Callable[[str], None] = lambda _: None,
+        release: Release = THIS,
     ) -> None:
         self.drops: Counter[str] = Counter()
         self._closed = closed
         self._keys, self._deliver, self._log = keys, deliver, log
-        self._decoders = {role: msgspec.msgpack.Decoder(kind) for role, kind in accepts.items()}
+        self._release = release
+        self._decoders = {
+            role: {each: release.decoder(each, kind) for each in release.formats}
+            for role, kind in accepts.items()
+        }
         self._loop = asyncio.get_running_loop()
         self._unproven: dict[Connection, None] = {}
         self._proven: dict[str, list[Connection]] = {}
@@ -75,7 +78,8 @@ class Links:
         if name not in self._proven:
             self.drops["not_connected"] += 1
         else:
-            self._send_now(name, _encode(message))
+            codec = self._release.codecs[self._proven[name][-1].session.version]
+            self._send_now(name, codec.encode(message))
 
     def close(self) -> None:
         self._timer.cancel()
@@ -176,7 +180,7 @@ class Links:
         if not body:
             return
         try:
-            message = self._decoders[peer.role].decode(body)
+            message = self._decoders[peer.role][connection.session.version](body)
         except (ValueError, RecursionError) as error:
             # The link stays, as the peer may be a newer version with a message unknown here.
             self.drops["wrong_message"] += 1
@@ -191,7 +195,7 @@ class Links:
 
 class Connection(asyncio.Protocol):
     def __init__(self, links: Links, peer: Peer | None) -> None:
-        self.session = Session(links._keys, peer)
+        self.session = Session(links._keys, peer, links._release.formats)
         self.dialled = peer is not None
         self.name: str | None = None
         """The peer's, from when it has proved it until the connection ends."""
