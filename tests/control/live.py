@@ -74,3 +74,11 @@ class LiveSite:
 
     def status(self):
         return self.ask(api.GetStatus())
+
+    def power_mw(self):
+        """By the plant, which the controller cannot see."""
+        return self.cluster.samples[-1].site_w / 1e6
+
+    def end_jobs(self, count):
+        for job in self.cluster.genesis.running[:count]:
+            self.ask(api.CancelJob(job.id))

@@ -65,3 +65,17 @@ def test_a_window_may_not_grow_over_the_time_in_which_another_event_parks_jobs()
     answer = live.ask(AmendEvent("pause", 1, hold_s=900))
     assert (answer.accepted, "'park'" in answer.reason) == (False, True)
     assert live.ask(AmendEvent("pause", 1, hold_s=60)).accepted
+
+
+@pytest.mark.parametrize("drop_mw", [0.03, 0.04, 0.05])
+def test_a_second_amendment_has_its_own_deadline_while_the_first_is_still_to_come(live, drop_mw):
+    assert live.ask(AmendEvent("e", 1, hold_s=400, drop_mw=0.04, within_s=300)).accepted
+    answer = live.ask(AmendEvent("e", 2, drop_mw=drop_mw, within_s=5))
+    live.wait(5.1)
+    assert answer.accepted
+    assert live.power_mw() < answer.event.target_mw
+
+
+def test_another_amendment_with_the_same_revision_is_a_conflict(live):
+    assert live.ask(AmendEvent("e", 1, hold_s=3600)).accepted
+    assert live.ask(AmendEvent("e", 1, hold_s=600)).code == "conflict"

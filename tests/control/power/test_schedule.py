@@ -1,5 +1,6 @@
 """Admission: several commitments in one schedule, and job starts against it."""
 
+from dataclasses import replace
 from itertools import pairwise
 
 import pytest
@@ -174,3 +175,57 @@ def test_a_move_may_not_take_the_storage_that_parking_was_promised():
     assert live.ask(api.MoveJob(huge)).code == "conflict"
     live.ask(api.CancelEvent("park"))
     assert live.ask(api.MoveJob(huge)).state == "leaving"
+
+
+def test_jobs_that_could_not_start_and_be_parked_within_the_ramp_wait():
+    live = LiveSite(100, layout={"ramp_mw_per_s": 0.005}, jobs=(JobGroup("work", 0),))
+    live.event("e", 10, notice_s=70, limit_mw=0.04)
+    for n in range(100):
+        live.submit(f"job-{n}", pause="freeze", checkpoint="api", checkpoint_gb=1)
+    live.wait(80)
+    assert live.power_mw() < 0.04
+
+
+def test_a_job_whose_limit_ends_it_just_before_an_event_may_run_on_where_it_is_cut_off():
+    live = LiveSite(40, jobs=(JobGroup("work", 0),))
+    live.event("e", 10, notice_s=400, limit_mw=0.0074)
+    live.submit("soon", servers=20, time_limit_s=200)
+    live.wait(5)
+    assert live.state("soon") == "queued"
+
+
+@pytest.mark.parametrize("why", ["postponed", "ended under a limit that needs nothing"])
+def test_parked_jobs_return_once_no_event_needs_their_servers_off(why):
+    live = LiveSite()
+    live.event("week", 10, hold_s=7 * DAY_S, limit_mw=1)
+    live.take_offer("e", 100, hold_s=20)
+    live.wait(50)
+    assert live.status().jobs.get("parked")
+    if why == "postponed":
+        assert live.ask(api.AmendEvent("e", 1, start=live.world.calendar(3000))).accepted
+    live.wait(130)
+    assert live.status().jobs == {"running": 20}
+
+
+def test_queued_jobs_do_not_take_the_servers_of_parked_ones():
+    live = LiveSite()
+    for n in range(20):
+        live.submit(f"later-{n}", pause="freeze")
+    live.event("e", 60, hold_s=100, limit_mw=0.015)
+    live.wait(100)
+    assert live.status().jobs.get("parked")
+    live.wait(130)
+    assert live.status().jobs == {"running": 20, "queued": 20}
+
+
+def test_an_offer_beside_a_chain_of_parking_bookings_lays_out_only_those_near_it():
+    live = LiveSite()
+    for n in range(1, 31):
+        live.take_offer(f"e{n}", 10, notice_s=3000 * n)
+    schedule, placed = live.schedule(), []
+    assert len(schedule.slots) == 30
+    place = schedule._place
+    schedule._place = lambda *arguments: placed.append(arguments) or place(*arguments)
+    draft = replace(schedule.limits[10], id="draft")
+    assert schedule.eroded_by(draft, None, 0.0) is None
+    assert len(placed) <= 3

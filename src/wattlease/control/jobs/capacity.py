@@ -62,6 +62,12 @@ class Capacity:
     def keep(self, job: JobRecord, hall: int) -> None:
         self._promised[hall, self.type_of(job.spec.workload)] += job.spec.servers
 
+    def keep_awake_part(self, job: JobRecord, hall: int) -> None:
+        """Set aside servers for a parked job, but for those of its own that are asleep."""
+        index_of, asleep = self._office.inventory.site.index_of, self._office.allocations.asleep
+        awake = sum(name in index_of and not asleep[index_of[name]] for name in job.servers)
+        self._promised[hall, self.type_of(job.spec.workload)] += awake
+
     def has_storage_for(self, job: JobRecord) -> bool:
         """Whether its checkpoint can be written or read without delaying promised parking."""
         return job.spec.checkpoint_gb < self._schedule.spare_gb

@@ -14,7 +14,8 @@ from wattlease.control.power.governor import ParkingNeeds
 from wattlease.control.power.limits import Levels, Limit, levels
 from wattlease.control.power.parking import MOST_LEAVING, PROMPT_S
 from wattlease.control.power.planner import Planner
-from wattlease.control.power.schedule import PARK_FINISH_S, Need, Schedule
+from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.slots import PARK_FINISH_S, Need
 from wattlease.ledger.entries import JobLeaving
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import StopReason

@@ -8,6 +8,7 @@ from wattlease.control.jobs.validation import server_type
 from wattlease.control.office import Office
 from wattlease.control.power.arrivals import GRANTED_S
 from wattlease.control.power.schedule import RECOVERY_S, Schedule
+from wattlease.control.power.slots import merged
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
@@ -44,14 +45,9 @@ class OtherScheduler:
 
     def spans(self, snapshot: FleetSnapshot) -> list[tuple[LeaseTime, LeaseTime]]:
         """When jobs may run only if they were let in: merged, and in order."""
-        now, merged = snapshot.now, list[tuple[LeaseTime, LeaseTime]]()
+        now = snapshot.now
         spans = [(now, now + RECOVERY_S)] if self._is_held(now) else []
-        for since, until in sorted([*spans, *_guarded(self._office.schedule(snapshot))]):
-            if merged and since <= merged[-1][1]:
-                merged[-1] = merged[-1][0], max(merged[-1][1], until)
-            else:
-                merged.append((since, until))
-        return merged
+        return merged([*spans, *_guarded(self._office.schedule(snapshot))])
 
     def _is_held(self, now: LeaseTime) -> bool:
         if held := bool(self._office.history.held.any() or self._office.commitments.begun(now)):

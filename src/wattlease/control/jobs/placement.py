@@ -102,7 +102,7 @@ class Placement:
         )
         batch = list(islice(self._returns(back, capacity, restoring_until, now), self._batch))
         if new := not batch:
-            self._keep_homes(back, capacity, restoring_until, now)
+            self._keep_homes(capacity, restoring_until, staying, now)
             batch = list(islice(self._starts(capacity, snapshot), self._batch))
         if not batch:
             return []
@@ -188,17 +188,21 @@ class Placement:
         )
 
     def _keep_homes(
-        self, back: list[JobRecord], capacity: Capacity, restoring_until: LeaseTime, now: LeaseTime
+        self,
+        capacity: Capacity,
+        restoring_until: LeaseTime,
+        staying: Collection[int],
+        now: LeaseTime,
     ) -> None:
-        """Servers boot a few at a time, and new jobs would take each before a gang had all."""
+        """New jobs would take a parked job's servers as it left them, or as they boot."""
         office = self._office
         booting = office.inventory.by_hall(office.returning(now)) > 0
         backlog = restoring_until > now + RESTORE_BACKLOG_S
-        for job in back:
-            if job.state != "parked" or not self._known(job):
+        for job in office.allocations.interrupted.values():
+            if job.state != "parked" or not self._known(job) or (home := self._home(job)) is None:
                 continue
-            if (home := self._home(job)) is not None and (backlog or booting[home]):
-                capacity.keep(job, home)
+            if backlog or booting[home] or capacity.kept_down(home) or job.number in staying:
+                capacity.keep_awake_part(job, home)
 
     def _known(self, job: JobRecord) -> bool:
         return job.spec.workload in self._office.inventory.workload_index

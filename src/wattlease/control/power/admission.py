@@ -8,10 +8,12 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats
+from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.metering.history import BASELINE_S
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import Limit
-from wattlease.control.power.schedule import NEAR_S, PARK_HORIZON_S, Need, Schedule, Slot, eroded
+from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.slots import NEAR_S, Need
 
 QUICKEST_REACH_S = 0.1
 """An urgent event may be tried with this little time for its orders: acknowledgements decide."""
@@ -122,55 +124,24 @@ class Admission:
         floor, need = self._floor(left_s, reach_s, held_w), None
         if floor.power_w > draft.target_w:
             need = Need(draft, floor, floor.parking.needed(draft.target_w), NEAR_S)
-        elif not (self._before or self._beside):
-            return ""
-        gentle = not need and self._floor(left_s, reach_s, gentle=True).power_w <= draft.target_w
-        other, own = self._fit(draft, need, not gentle, after_s)
-        if own and not own.holds:
+        schedule, other = self._delayed
+        if other is None and (need or schedule.needs):
+            gentle_w = NEVER if need else self._floor(left_s, reach_s, gentle=True).power_w
+            other = schedule.eroded_by(draft, need, after_s) if gentle_w > draft.target_w else None
+        if other is draft:
             return "too few jobs can be parked in time"
         return f"event {other.id!r} needs jobs to run meanwhile, to park or end" if other else ""
 
-    def _fit(
-        self, draft: Limit, need: Need | None, blocks: bool, after_s: float
-    ) -> tuple[Limit | None, Slot | None]:
-        """The commitment that it erodes, and its own slot."""
-        before = self._schedule.lay_out(self._before, None, after_s)
-        needs = [*self._beside, need] if need else self._beside
-        after = self._schedule.lay_out(needs, draft if blocks else None, after_s)
-        own = next((slot for slot in after if slot.need is need), None)
-        return eroded(before, (slot for slot in after if slot is not own)), own
-
     @cached_property
-    def _before(self) -> list[Need]:
-        return self._affected(self._schedule.needs)
-
-    @cached_property
-    def _beside(self) -> list[Need]:
-        return self._affected(self._delayed)
-
-    @cached_property
-    def _delayed(self) -> list[Need]:
-        ending = np.isfinite(self._snapshot.ends_at).any() or self._floor_cache.arrivals(-1)
-        return list(self._schedule.needs_beside(self._asked)) if ending else self._schedule.needs
-
-    @cached_property
-    def _span(self) -> tuple[float, float]:
-        """The times between which commitments can push one another's parking about."""
-        since, until = self._asked.due, self._asked.end
-        floors = {need.limit.key: need.floor for need in self._schedule.needs}
-        for need in self._delayed:
-            if floors.get(need.limit.key) is not need.floor:
-                until = max(until, need.limit.due)
-        dues = [need.limit.due for need in self._delayed]
-        for due in dues:
-            until = due if until < due < until + PARK_HORIZON_S else until
-        for due in reversed(dues):
-            since = due if since - PARK_HORIZON_S < due < since else since
-        return since, until
-
-    def _affected(self, needs: list[Need]) -> list[Need]:
-        since, until = self._span
-        return [need for need in needs if since <= need.limit.due <= until]
+    def _delayed(self) -> tuple[Schedule, Limit | None]:
+        """The schedule once this event has delayed jobs' ends, and a commitment that it erodes."""
+        schedule = self._schedule
+        if not (
+            np.isfinite(self._snapshot.ends_at).any() or self._floor_cache.arrivals(WHOLE_SITE)
+        ):
+            return schedule, None
+        delayed = schedule.delayed_by(self._asked)
+        return delayed, schedule.eroded_in(delayed)
 
     def _ending_w(self) -> float:
         """The load that time limits end before the start. Further off, new jobs replace it."""

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.power.limits import Limit, lead_s
-from wattlease.control.power.schedule import NEAR_S, PARK_HORIZON_S
+from wattlease.control.power.slots import NEAR_S, PARK_HORIZON_S
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime

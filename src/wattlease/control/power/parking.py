@@ -75,6 +75,7 @@ class Parking:
         self.heads: Ints = heads[rows]
         levels_w = other_w - float(emptied_w.sum(dtype=float)) - _totals(self._gain_w[rows])
         self.power_w = np.minimum.accumulate(levels_w + self._cover_w(rows, able, usual_w))
+        self._rising_w = -self.power_w
         rise_s = gangs.sum(inventory.checkpoint_w) / rates.ramp_w_per_s
         self.work_s = _totals((storage_s + rise_s)[rows])
         self.work_s[1:] += np.maximum.accumulate(delay_s[rows])
@@ -85,7 +86,7 @@ class Parking:
 
     def needed(self, target_w: float) -> int:
         """How many jobs it takes to reach a target; all that help, if it cannot be reached."""
-        return int(np.searchsorted(-self.power_w, -max(target_w, self.power_w[-1])))
+        return int(self._rising_w.searchsorted(min(-target_w, self._rising_w[-1])))
 
     @staticmethod
     def _times_s(snapshot: FleetSnapshot, load: Load, rates: Rates) -> tuple[Floats, Floats]:

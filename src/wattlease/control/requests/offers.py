@@ -8,7 +8,7 @@ from wattlease.control.leader import Leader
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.limits import Limit, binding, levels
 from wattlease.control.power.planner import Planner
-from wattlease.control.power.schedule import Need
+from wattlease.control.power.slots import Need
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime

@@ -1,0 +1,120 @@
+"""When each commitment's jobs are parked: as late as can be, one commitment at a time."""
+
+from bisect import bisect_left, insort
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from wattlease.control.arrays import NEVER, Ints
+from wattlease.control.power.floors import Floor
+from wattlease.control.power.limits import Limit
+from wattlease.model.timing import LeaseTime
+
+NEAR_S = 900.0
+"""A commitment counts on the present state within this, and an offer on this long to park."""
+PARK_HORIZON_S = 3600.0
+"""Jobs that start after an acceptance may lengthen its parking up to this."""
+PARK_FINISH_S = 20.0
+"""The time to stop a job and power its servers off, through a failover."""
+SPARE_S = 30.0
+
+Interval = tuple[LeaseTime, LeaseTime]
+
+
+@dataclass(frozen=True, eq=False)
+class Need:
+    """A commitment that caps and pauses alone do not meet."""
+
+    limit: Limit
+    floor: Floor
+    count: int
+    """How many jobs of the floor's parking order it takes."""
+    horizon_s: float = PARK_HORIZON_S
+
+    @property
+    def heads(self) -> Ints:
+        return self.floor.parking.heads[: self.count]
+
+    @property
+    def short_w(self) -> float:
+        return float(self.floor.parking.power_w[self.count]) - self.limit.target_w
+
+
+class Slot(NamedTuple):
+    """The latest time in which a commitment's jobs can be parked. It has the storage to itself."""
+
+    need: Need
+    since: LeaseTime
+    until: LeaseTime
+    free_from: LeaseTime
+    """Before this, another commitment keeps its jobs paused."""
+    late_s: float
+    """By how much it would have had to begin already, or before its horizon."""
+
+    @property
+    def holds(self) -> bool:
+        return self.need.short_w <= 0 and self.late_s <= 0
+
+    @property
+    def begins_at(self) -> LeaseTime:
+        """Parking costs throughput, so it waits for as long as it could still be done twice."""
+        if not self.holds:
+            return max(min(self.since, self.until) - SPARE_S, self.need.limit.due - NEAR_S)
+        return max(self.since - (self.until - self.since) - SPARE_S, self.free_from)
+
+    def worse_than(self, old: "Slot | None", after_s: float = 0.0) -> bool:
+        """Whether it fares worse, and so is not sure to hold `after_s` from now."""
+        short_w, late_s = (old.need.short_w, old.late_s) if old else (0.0, -NEVER)
+        later = self.late_s > max(late_s + 1e-3, -after_s)
+        return later or self.need.short_w > max(short_w + 1, 0)
+
+
+def merged(intervals: Iterable[Interval]) -> list[Interval]:
+    """In order, and with none overlapping."""
+    apart: list[Interval] = []
+    for since, until in sorted(intervals):
+        if apart and since <= apart[-1][1]:
+            apart[-1] = apart[-1][0], max(apart[-1][1], until)
+        else:
+            apart.append((since, until))
+    return apart
+
+
+class SlotFinder:
+    """Gives needs their slots. They must come the last due first."""
+
+    def __init__(self, earliest: LeaseTime, taken: Iterable[Slot] = ()) -> None:
+        self._earliest = earliest
+        self._storing = sorted((x.since, x.until) for x in taken if x.need.count)
+
+    def place(self, need: Need, by: LeaseTime, *paused: list[Interval]) -> Slot:
+        """It ends by `by`, and avoids the times in which its jobs may be `paused`."""
+        parking, horizon = need.floor.parking, need.limit.due - need.horizon_s
+        since, until, free_from = by, by, -NEVER
+        if need.count:
+            ends = (end for each in paused for _, end in _last_before(each, by, 2))
+            resume_s = (
+                parking.resume_all_s if any(horizon < x < by for x in ends) else parking.resume_s
+            )
+            length_s = float(parking.work_s[need.count] + resume_s[need.count])
+            while until > horizon and (
+                in_the_way := [
+                    begin
+                    for each in (self._storing, *paused)
+                    for begin, end in _last_before(each, until)
+                    if end > until - length_s
+                ]
+            ):
+                until = min(in_the_way)
+            since = until - length_s
+            free_from = max(
+                (end for x in paused for _, end in _last_before(x, until)), default=-NEVER
+            )
+            insort(self._storing, (since, until))
+        return Slot(need, since, until, free_from, max(self._earliest, horizon) - since)
+
+
+def _last_before(intervals: list[Interval], at: LeaseTime, count: int = 1) -> list[Interval]:
+    """Of intervals in order, the last that begin before a time."""
+    index = bisect_left(intervals, (at,))
+    return intervals[max(index - count, 0) : index]

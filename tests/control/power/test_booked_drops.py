@@ -1,0 +1,69 @@
+"""A booked drop is owed from the load at its start, whatever else goes on until then."""
+
+import pytest
+
+from tests.control.live import LiveSite
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
+
+JOB_MW = 0.00495
+
+
+def fallen_mw(live, name):
+    return live.ask(api.GetEvent(name)).fallen_mw
+
+
+def test_jobs_that_end_while_servers_are_already_asleep_for_it_still_count():
+    live = LiveSite(24, jobs=(JobGroup("work", 20),))
+    live.event("e", 10, hold_s=300, notice_s=150, drop_mw=0.02)
+    live.wait(60)
+    assert live.ask(api.GetEvent("e")).state == "shedding"
+    live.end_jobs(8)
+    live.wait(95)
+    assert fallen_mw(live, "e") == pytest.approx(8 * JOB_MW, rel=0.03)
+
+
+def test_a_fall_after_its_start_does_not_count_however_long_its_deadline():
+    live = LiveSite()
+    live.event("e", 4000, notice_s=20, drop_mw=0.02)
+    live.wait(30)
+    live.end_jobs(16)
+    live.wait(500)
+    assert fallen_mw(live, "e") < 0.001
+
+
+def test_an_amendment_is_admitted_with_the_fall_so_far():
+    live = LiveSite()
+    live.event("e", 10, notice_s=3000, drop_mw=0.02)
+    live.end_jobs(8)
+    live.wait(30)
+    refused = live.ask(api.AmendEvent("e", 1, drop_mw=0.09))
+    fresh_mw = live.event("fresh", 10, notice_s=9000, drop_mw=99).feasible_mw
+    assert not refused.accepted
+    assert refused.feasible_mw == pytest.approx(fresh_mw, rel=0.02)
+
+
+def test_load_that_time_limits_will_end_first_is_not_offered():
+    live = LiveSite(jobs=(JobGroup("work", 0),))
+    live.submit("job", servers=20, pause="freeze", time_limit_s=100)
+    live.wait(25)
+    assert live.event("sooner", 10, notice_s=20, drop_mw=99).feasible_mw > 0.08
+    assert live.event("later", 10, notice_s=300, drop_mw=0.025).result == "refused"
+
+
+def test_moves_for_one_event_leave_a_hall_the_load_that_a_later_drop_needs():
+    live = LiveSite(40, layout={"halls": 2}, jobs=(JobGroup("work", 20),))
+    live.take_offer("later", 10, notice_s=2000, hall="0")
+    live.event("now", 30, hold_s=600, hall="0", drop_mw=0.03)
+    live.wait(60)
+    assert live.status().halls[1].power_mw == pytest.approx(0.0725, rel=0.02)
+
+
+def test_a_limit_that_holds_nothing_back_does_not_freeze_the_baseline():
+    live = LiveSite()
+    live.event("week", 10, hold_s=7 * 86_400, limit_mw=1)
+    live.wait(20)
+    live.end_jobs(8)
+    live.wait(30)
+    load_mw = live.power_mw()
+    assert live.event("e", 10, drop_mw=0.03).baseline_mw == pytest.approx(load_mw, rel=0.01)
