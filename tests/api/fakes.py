@@ -13,12 +13,14 @@ from wattlease.api.limits import LIMITS
 from wattlease.api.routes import ROUTE_OF
 from wattlease.api.server import serve
 from wattlease.control.host import Health
+from wattlease.ledger.access import Access, TokenRecord
 from wattlease.model import api, views
+from wattlease.model.access import EnrolmentView, Identity, TokenView
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Controller, Site
 from wattlease.security import certificates
 from wattlease.security.profile import Profile
-from wattlease.security.tokens import Tokens
+from wattlease.security.tokens import hashed, new_token
 
 NOON = datetime(2030, 7, 1, 12, tzinfo=UTC)
 NO_LEADER = api.Problem("unavailable", "no leader")
@@ -82,7 +84,13 @@ STATUS = views.Status(
     accepted_ids=[NASTY],
     events=[event_view()],
 )
+TOKEN = TokenView("utility", "grid", NOON, "operator")
+ENROLMENT = EnrolmentView("0123456789ab", NOON, "operator", 30, 2, ["gpu3"])
 VIEWS = {
+    TokenView: TOKEN,
+    list[TokenView]: [TOKEN],
+    EnrolmentView: ENROLMENT,
+    views.Page[EnrolmentView]: views.Page([ENROLMENT], 1),
     views.EventView: event_view(),
     views.Page[views.EventView]: views.Page([event_view()], 1),
     views.Amendment: views.Amendment(True, None, None, event_view()),
@@ -111,8 +119,8 @@ def canned(request):
 class FakeController:
     """`answer` gives a view, a `Problem`, or `None` to hang."""
 
-    def __init__(self, name, site, tokens):
-        self.name, self.site, self.tokens = name, site, tokens
+    def __init__(self, name, site, secrets, authority):
+        self.name, self.site, self._secrets, self.authority = name, site, secrets, authority
         self.reset()
 
     def reset(self):
@@ -120,8 +128,18 @@ class FakeController:
         self.answer = canned
         self.leader = "c0"
         self.fault = None
+        self.confirmed = {hashed(it): Identity(role, role) for role, it in self._secrets.items()}
+        known = {key: TokenRecord(it.name, it.role, NOON, "") for key, it in self.confirmed.items()}
+        self.access = Access(known)
 
-    async def request(self, request, actor, role):
+    async def confirmed_tokens(self):
+        return self.confirmed
+
+    async def enrol(self, request):
+        self.asked.append((request, None))
+        return api.Problem("unauthorized", "no")
+
+    async def request(self, request, actor, role, token):
         # As when it is forwarded to the leader.
         request = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=api.Request)
         self.asked.append((request, actor))
@@ -147,10 +165,9 @@ class FakeCluster:
         self.addresses = tuple(free_address() for _ in range(size))
         nodes = tuple(Controller(f"c{n}", "unused:1", at) for n, at in enumerate(self.addresses))
         site = Site("test", (), (), servers, nodes, (), ())
-        tokens = Tokens()
-        self.secrets = {role: tokens.add(role, role) for role in ("read", "grid", "operator")}
-        self.controllers = [FakeController(node.name, site, tokens) for node in nodes]
+        self.secrets = {role: new_token() for role in ("read", "grid", "operator")}
         key, authority = certificates.new_authority("test")
+        self.controllers = [FakeController(it.name, site, self.secrets, authority) for it in nodes]
         self.ca_file = folder / "ca.pem"
         self.ca_file.write_bytes(authority)
         (folder / "tls.pem").write_bytes(

@@ -33,8 +33,11 @@ def test_without_a_quorum_no_stale_figure_is_given(cluster, http):
     cluster.answer(lambda _: NO_LEADER)
     samples = scrape(http)
     assert samples["wattlease_quorum",] == 0
-    assert samples["wattlease_term", "c0"] == 3
-    assert ("wattlease_power_watts",) not in samples
+    assert {name for name, *_ in samples} == {
+        "wattlease_quorum",
+        "wattlease_leader",
+        "wattlease_ready",
+    }
 
 
 def test_the_alerts_use_only_metrics_that_exist(http):

@@ -22,7 +22,7 @@ def path_of(route):
 
 
 def test_every_request_has_one_route():
-    assert set(ROUTE_OF) == set(get_args(api.Request))
+    assert set(ROUTE_OF) == set(get_args(api.Request)) - set(get_args(api.OwnRequest))
     assert len({route.line for route in ROUTES}) == len(ROUTES) == len(ROUTE_OF)
 
 

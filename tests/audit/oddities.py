@@ -8,7 +8,7 @@ import msgspec
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 
-KINDS = get_args(api.Request)
+KINDS = tuple(kind for kind in get_args(api.Request) if kind not in get_args(api.OwnRequest))
 OFTEN = (api.SubmitEvent, api.SubmitJob, api.AmendEvent, api.CancelEvent)
 NAMES = ("job-1", "job-2", "a", "b", "c", " ", "é/\u202e%s{}", "x" * 200)
 BAD_ADDRESSES = ("no-port", "host:0", "host:99999", ":1", "a..b:1", "é:1", "[::1]", "a:1:2")
@@ -79,6 +79,10 @@ class Oddities:
             "shares": (True, False),
             "occupied": lambda: [self._draw(api.Occupied) for _ in range(rng.randrange(3))],
             "left_s": (None, 0, TINY, 60, 1e308),
+            "sha256": ("0" * 64, "1" * 64),
+            "role": ("read", "grid", "operator"),
+            "names": ([self._servers[0]] * 2, self._servers[:9], ["nobody"]),
+            "valid_s": (TINY, 60, 30 * 86_400),
             "drain": (True, False, False),
             "address": (self._address, self._address, *BAD_ADDRESSES),
         }
@@ -88,6 +92,8 @@ class Oddities:
             api.ListNodes: {"state": (None, "off", "capped")},
             api.ReserveStart: {"servers": (1, 100_000), "time_limit_s": (None, TINY, 1e308)},
             api.Occupied: {"servers": ([], self._servers, [self._servers[0]] * 2, ["nobody"])},
+            api.CreateToken: {"name": ("new", "other")},
+            api.RevokeToken: {"name": ("new", "nobody")},
             api.AddMember: {"name": members},
             api.RemoveMember: {"name": members},
             JobSpec: {

@@ -20,6 +20,7 @@ EVENT = api.EventRequest("e", 1, 60, drop_mw=6)
 SPEC = JobSpec("train", ("sleep", "1"))
 AMENDMENT = api.AmendEvent("e", 1, hold_s=90)
 OCCUPIED = (api.Occupied(("a", "b"), 60), api.Occupied(("c",), None))
+ABC_SHA256 = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"
 CALLS = [
     (lambda c: c.submit_event(EVENT), api.SubmitEvent(EVENT)),
     (lambda c: c.preview_event(EVENT), api.PreviewEvent(EVENT)),
@@ -48,6 +49,12 @@ CALLS = [
     (lambda c: c.add_member("c", "h:1"), api.AddMember("c", "h:1")),
     (lambda c: c.remove_member("c"), api.RemoveMember("c")),
     (lambda c: c.audit(offset=1), api.ListAudit(1)),
+    (lambda c: c.create_token("t", "grid", "abc"), api.CreateToken("t", "grid", ABC_SHA256)),
+    (lambda c: c.tokens(), api.ListTokens()),
+    (lambda c: c.revoke_token("t"), api.RevokeToken("t")),
+    (lambda c: c.create_enrolment(["n"], "abc"), api.CreateEnrolment(ABC_SHA256, ("n",))),
+    (lambda c: c.enrolments(limit=2), api.ListEnrolments(0, 2)),
+    (lambda c: c.revoke_enrolment("e"), api.RevokeEnrolment("e")),
 ]
 
 

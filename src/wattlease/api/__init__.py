@@ -7,15 +7,19 @@ if TYPE_CHECKING:
     from wattlease.api.errors import ApiError
     from wattlease.client.asynchronous import AsyncClient
     from wattlease.client.blocking import Client
+    from wattlease.security.enrolment import new_enrolment_token
     from wattlease.security.profile import Profile
+    from wattlease.security.tokens import new_token
 
-__all__ = ["ApiError", "AsyncClient", "Client", "Profile"]
+__all__ = ["ApiError", "AsyncClient", "Client", "Profile", "new_enrolment_token", "new_token"]
 
 _HOMES = {
     "ApiError": "api.errors",
     "AsyncClient": "client.asynchronous",
     "Client": "client.blocking",
     "Profile": "security.profile",
+    "new_enrolment_token": "security.enrolment",
+    "new_token": "security.tokens",
 }
 
 

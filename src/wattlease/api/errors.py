@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from wattlease.model.api import ProblemCode
 
-ErrorCode = ProblemCode | Literal["unauthorized", "forbidden", "rate_limited", "internal"]
+ErrorCode = ProblemCode | Literal["forbidden", "rate_limited", "internal"]
 
 HTTP_STATUS: dict[ErrorCode, int] = {
     "invalid": 400,

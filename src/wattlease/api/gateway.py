@@ -1,9 +1,10 @@
 """Stands between HTTP and the cluster: who is asking, whether they may, and how often."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager
-from typing import Protocol
+from functools import partial
+from typing import Generic, Protocol, TypeVar
 
 from aiohttp import web
 
@@ -11,13 +12,14 @@ from wattlease.api.connections import Connections
 from wattlease.api.errors import ApiError
 from wattlease.api.limits import MAX_CONNECTIONS, Line, RateLimit
 from wattlease.api.routes import ROUTE_OF, Route
-from wattlease.model.api import GetStatus, Outcome, Problem, Request, Role
+from wattlease.ledger.access import Access, TokenRecord
+from wattlease.model.access import UNKNOWN_TOKEN, Identity
+from wattlease.model.api import Caller, Enrol, GetStatus, Outcome, Problem, Request, Role
 from wattlease.model.lanes import Lane
 from wattlease.model.site import Site
-from wattlease.security.tokens import Identity, Tokens
+from wattlease.security.tokens import API_PREFIX, hashed
 
-LEAST_ROLE: Role = "grid"
-"""For an answer that several callers share."""
+Value = TypeVar("Value")
 
 
 class HealthPort(Protocol):
@@ -45,14 +47,45 @@ class ControllerPort(Protocol):
     @property
     def site(self) -> Site: ...
     @property
-    def tokens(self) -> Tokens: ...
-    async def request(self, request: Request, actor: str, role: Role) -> Outcome: ...
+    def authority(self) -> bytes:
+        """The certificate of the cluster's authority."""
+
+    @property
+    def access(self) -> Access:
+        """As far as this controller has applied the log."""
+
+    async def confirmed_tokens(self) -> dict[str, Identity] | Problem: ...
+    async def request(self, request: Request, actor: str, role: Role, token: str) -> Outcome: ...
+    async def enrol(self, request: Enrol) -> Outcome: ...
     def health(self) -> HealthPort: ...
     def counts(self) -> Mapping[str, int]:
         """How often the transport has dropped something, by cause."""
 
 
+class SharedRead(Generic[Value]):
+    """One read for all who asked during the last. Who asks later must not share it."""
+
+    def __init__(self, read: Callable[[], Awaitable[Value]]) -> None:
+        self._read = read
+        self._reading = asyncio.Lock()
+        self._next: asyncio.Task[Value] | None = None
+
+    async def get(self) -> Value:
+        self._next = self._next or asyncio.create_task(self._read_in_turn())
+        return await asyncio.shield(self._next)
+
+    async def _read_in_turn(self) -> Value:
+        async with self._reading:
+            self._next = None
+            return await self._read()
+
+
 class Gateway:
+    """This controller's own list of tokens may be old, so it only picks a request's line.
+
+    The leader checks the token again, and nothing is shown that it has not confirmed.
+    """
+
     def __init__(
         self,
         controller: ControllerPort,
@@ -64,17 +97,22 @@ class Gateway:
         self._clock = clock
         self.connections = Connections()
         self._lines: dict[tuple[str, Lane], Line] = {}
-        self._reading_status = asyncio.Lock()
-        self._next_status: asyncio.Task[Outcome] | None = None
+        self._tokens = SharedRead(controller.confirmed_tokens)
+        self._statuses: dict[Caller, SharedRead[Outcome]] = {}
 
-    def caller(self, http: web.Request) -> Identity:
-        scheme, _, secret = http.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() != "bearer":
-            raise ApiError("unauthorized", "send a token, as `Authorization: Bearer TOKEN`")
-        caller = self._controller.tokens.identify(secret.strip())
-        if caller is None:
-            raise ApiError("unauthorized", "this cluster does not know that token")
-        http[CALLER] = caller
+    async def caller(self, http: web.Request, *, confirm: bool = False) -> Caller:
+        """With `confirm`, for an answer that this controller makes by itself."""
+        secret = bearer(http)
+        if not secret.startswith(API_PREFIX):
+            raise ApiError("unauthorized", UNKNOWN_TOKEN)
+        sha256, access = hashed(secret), self._controller.access
+        if sha256 in access.revoked:
+            raise ApiError("unauthorized", UNKNOWN_TOKEN)
+        known: TokenRecord | Identity | None = access.tokens.get(sha256)
+        if known is None or confirm:
+            known = await self._confirmed(sha256)
+            http[CONFIRMED] = True
+        http[CALLER] = caller = Caller(known.name, known.role, sha256)
         self.connections.claim(http.protocol, caller.name)
         return caller
 
@@ -84,8 +122,8 @@ class Gateway:
             return await self.forward(request, caller)
 
     @asynccontextmanager
-    async def admit(self, http: web.Request, route: Route) -> AsyncIterator[Identity]:
-        caller = self.caller(http)
+    async def admit(self, http: web.Request, route: Route) -> AsyncIterator[Caller]:
+        caller = await self.caller(http)
         if caller.role not in route.roles:
             needed = " or ".join(route.roles)
             raise ApiError("forbidden", f"this needs the role {needed}; yours is {caller.role}")
@@ -96,23 +134,36 @@ class Gateway:
             self._lines[key] = Line(route.lane, self._limits[route.lane], self._clock)
         async with self._lines[key].place():
             yield caller
+            http[CONFIRMED] = True
 
-    async def forward(self, request: Request, caller: Identity) -> bytes:
-        if isinstance(request, GetStatus):
-            self._next_status = self._next_status or asyncio.create_task(self._read_status(caller))
-            outcome = await asyncio.shield(self._next_status)
-        else:
-            outcome = await self._controller.request(request, caller.name, caller.role)
-        if isinstance(outcome, Problem):
-            raise ApiError(outcome.code, outcome.message)
-        return outcome
+    async def forward(self, request: Request, caller: Caller) -> bytes:
+        ask = partial(self._controller.request, request, *caller)
+        if not isinstance(request, GetStatus):
+            return answered(await ask())
+        if caller not in self._statuses:
+            self._statuses[caller] = SharedRead(ask)
+        return answered(await self._statuses[caller].get())
 
-    async def _read_status(self, caller: Identity) -> Outcome:
-        """One read for all who asked during the last. Who asks later must not share it."""
-        async with self._reading_status:
-            self._next_status = None
-            return await self._controller.request(GetStatus(), caller.name, LEAST_ROLE)
+    async def _confirmed(self, sha256: str) -> Identity:
+        if identity := answered(await self._tokens.get()).get(sha256):
+            return identity
+        raise ApiError("unauthorized", UNKNOWN_TOKEN)
+
+
+def bearer(http: web.Request) -> str:
+    scheme, _, secret = http.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise ApiError("unauthorized", "send a token, as `Authorization: Bearer TOKEN`")
+    return secret.strip()
+
+
+def answered(outcome: Value | Problem) -> Value:
+    if isinstance(outcome, Problem):
+        raise ApiError(outcome.code, outcome.message)
+    return outcome
 
 
 GATEWAY = web.AppKey("gateway", Gateway)
-CALLER = web.RequestKey("caller", Identity)
+CALLER = web.RequestKey("caller", Caller)
+CONFIRMED = web.RequestKey("confirmed", bool)
+"""The leader has found the token good since this request arrived."""

@@ -23,6 +23,10 @@ PER_TURN = 4
 """How many of one token's requests in one lane may start, or end, in one turn of the loop."""
 LINE_S = 2.0
 """How long a request waits for a place among those in flight. It outlasts an election."""
+GUESSES = 10
+"""One address may try this many unknown enrolment tokens, and then one in each `GUESS_S`."""
+GUESS_S = 1.0
+MAX_GUESSERS = 10_000
 
 
 @dataclass(frozen=True)
@@ -127,3 +131,23 @@ class Line:
             await self._exit.enter()
             message = f"this token has more {self._lane} requests than the leader has time for"
             raise ApiError("unavailable", message) from None
+
+
+class GuessLimiter:
+    """An address that has used up its guesses gets no verdict at all, even on a good token."""
+
+    def __init__(self, clock: Callable[[], float]) -> None:
+        self._clock = clock
+        self._clear_at: dict[str, float] = {}
+        """When each address will have all its guesses again. The latest to guess comes last."""
+
+    def admit(self, address: str, *, is_guess: bool) -> None:
+        now = self._clock()
+        owed_s = max(self._clear_at.get(address, now) - now, 0.0)
+        if owed_s > (GUESSES - 1) * GUESS_S:
+            raise ApiError("rate_limited", "too many unknown tokens have come from this address")
+        if is_guess:
+            self._clear_at.pop(address, None)
+            self._clear_at[address] = now + owed_s + GUESS_S
+            if len(self._clear_at) > MAX_GUESSERS:
+                del self._clear_at[next(iter(self._clear_at))]

@@ -1,4 +1,4 @@
-"""Prometheus metrics: this controller's own, and with a quorum the whole site's."""
+"""Prometheus metrics: the site's and this controller's own, or that there is no quorum."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
@@ -78,14 +78,21 @@ class Metrics:
             _add_site(scrape, msgspec.json.decode(status, type=Status))
             _add_offer(scrape, msgspec.json.decode(offer, type=Offer))
         scrape.gauge("quorum", "Whether a leader with a quorum answered this scrape.", quorum)
-        self._add_own(scrape)
+        self._add_probes(scrape)
+        if quorum:
+            self._add_own(scrape)
         return web.Response(body=generate_latest(scrape), headers={"Content-Type": _CONTENT_TYPE})
+
+    def _add_probes(self, scrape: _Scrape) -> None:
+        """What `/readiness` tells anyone. Without a quorum, the token may have been revoked."""
+        health, name = self._controller.health(), self._controller.name
+        leads = health.role == "leader"
+        scrape.by("controller", "leader", "Whether this controller leads.", {name: leads})
+        scrape.by("controller", "ready", "Whether it can serve requests.", {name: health.ready})
 
     def _add_own(self, scrape: _Scrape) -> None:
         health = self._controller.health()
         for name, text, value in (
-            ("leader", "Whether this controller leads.", health.role == "leader"),
-            ("ready", "Whether this controller can serve requests.", health.ready),
             ("term", "The log's term, as this controller knows it.", health.term),
             ("commit_index", "The last entry it knows to be committed.", health.commit_index),
         ):

@@ -7,7 +7,7 @@ import msgspec
 from wattlease.api.errors import HTTP_STATUS, Error
 from wattlease.api.parsing import path_type, rest_type
 from wattlease.api.routes import ROUTES, Route
-from wattlease.security.tokens import Identity
+from wattlease.model.access import Identity
 
 Json = dict[str, Any]
 

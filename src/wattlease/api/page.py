@@ -59,8 +59,7 @@ async def _static(name: str, body: bytes, _: web.Request) -> web.Response:
 
 
 async def _context(controller: ControllerPort, http: web.Request) -> web.Response:
-    """Needs no quorum, so the page can name the other controllers when it matters most."""
-    caller = http.app[GATEWAY].caller(http)
+    caller = await http.app[GATEWAY].caller(http, confirm=True)
     return web.json_response(
         {
             "name": caller.name,
@@ -76,7 +75,7 @@ async def _context(controller: ControllerPort, http: web.Request) -> web.Respons
 
 async def _report(places: asyncio.Semaphore, http: web.Request) -> web.Response:
     gateway, event_id, part = http.app[GATEWAY], http.match_info["id"], http.match_info["part"]
-    gateway.caller(http)
+    await gateway.caller(http)
     if part not in PARTS:
         raise ApiError("not_found", f"a report's parts are {', '.join(PARTS)}")
     if places.locked():

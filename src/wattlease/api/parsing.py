@@ -1,14 +1,17 @@
 """Turns the parts of an HTTP request into a checked `Request`."""
 
+import asyncio
 import json
 from collections.abc import Iterable, Mapping
 from functools import cache
 from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
+from aiohttp import web
 from msgspec import Meta, Struct, structs
 
 from wattlease.api.errors import ApiError
+from wattlease.api.limits import BODY_TIMEOUT_S
 from wattlease.api.routes import Route
 from wattlease.model import api
 from wattlease.model.jobs import MAX_GANG, Name
@@ -30,6 +33,12 @@ _BOUNDED: dict[str, Any] = {
     "seconds": Annotated[int, Meta(ge=1, le=900)],
 }
 """Bounds for fields that the cluster's own messages leave open."""
+_HASH = "Expected 64 hexadecimal digits in lower case"
+_PATTERNS: dict[tuple[type, str], str] = {
+    (api.CreateToken, "`$.name`"): "Expected up to 63 letters, digits and _.@-",
+    (api.CreateToken, "`$.sha256`"): _HASH,
+    (api.CreateEnrolment, "`$.sha256`"): _HASH,
+}
 _STATES: dict[type, Any] = {
     api.ListJobs: JobState | Literal["stranded"] | None,
     api.ListNodes: ServerState | None,
@@ -53,6 +62,8 @@ def rest_type(route: Route) -> type[Struct]:
 
 def _part(route: Route, suffix: str, names: Iterable[str]) -> type[Struct]:
     wanted, bounded = set(names), _BOUNDED | {"state": _STATES.get(route.request)}
+    if route.request is api.CreateToken:
+        del bounded["name"]  # Its own bounds are narrower.
     fields = [
         (field.name, bounded.get(field.name, field.type), msgspec.field(default=field.default))
         for field in structs.fields(route.request)
@@ -117,7 +128,7 @@ def _explain(error: Exception, route: Route) -> str:
         return "the request is not valid UTF-8"
     what, at, where = str(error).partition(" - at ")
     if what.startswith("Expected `str` matching regex"):
-        what = "Expected text without control characters"
+        what = _PATTERNS.get((route.request, where), "Expected text without control characters")
     if where == "`$.state`" and route.request in _STATES:
         states = ", ".join(_choices(_STATES[route.request]))
         return f"{what[:MAX_MESSAGE]}: `state` is one of {states}"
@@ -129,3 +140,17 @@ def _choices(kind: object) -> list[str]:
     if isinstance(kind, str):
         return [kind]
     return [choice for part in get_args(kind) for choice in _choices(part)]
+
+
+async def read_body(http: web.Request, most_bytes: int) -> bytes:
+    too_large = f"a body may hold {most_bytes} bytes at most"
+    if (http.content_length or 0) > most_bytes:
+        raise ApiError("over_limit", too_large)
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            return await http.clone(client_max_size=most_bytes).read()
+    except web.HTTPRequestEntityTooLarge as error:
+        raise ApiError("over_limit", too_large) from error
+    except (OSError, web.RequestPayloadError) as error:
+        message = f"the body did not arrive whole within {BODY_TIMEOUT_S:g} s"
+        raise ApiError("invalid", message) from error

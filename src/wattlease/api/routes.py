@@ -6,18 +6,20 @@ from functools import cached_property
 from typing import Any
 
 from wattlease.model import api, views
+from wattlease.model.access import EnrolmentView, Role, TokenView
 from wattlease.model.lanes import HANDLING, Lane, Resend
 from wattlease.model.views import Page
-from wattlease.security.tokens import TokenRole
 
 LEADER_HEADER = "Wattlease-Leader"
-"""In every answer to a known token: the leader's API address, if this controller knows it."""
+"""The leader's API address, in every answer for which the leader has confirmed the token."""
+AUTHORITY_PATH = "/ca.pem"
+ENROL_PATH = "/v1/enrol"
 
-EVERYONE: tuple[TokenRole, ...] = ("read", "grid", "operator")
-STAFF: tuple[TokenRole, ...] = ("read", "operator")
+EVERYONE: tuple[Role, ...] = ("read", "grid", "operator")
+STAFF: tuple[Role, ...] = ("read", "operator")
 """The grid is an outside party: it has no need to see jobs, or who did what."""
-GRID: tuple[TokenRole, ...] = ("grid", "operator")
-OPERATOR: tuple[TokenRole, ...] = ("operator",)
+GRID: tuple[Role, ...] = ("grid", "operator")
+OPERATOR: tuple[Role, ...] = ("operator",)
 
 
 @dataclass(frozen=True)
@@ -29,7 +31,7 @@ class Route:
     view: Any
     summary: str
     _: KW_ONLY
-    roles: tuple[TokenRole, ...] = OPERATOR
+    roles: tuple[Role, ...] = OPERATOR
     body_field: str | None = None
     """Set if the whole body is one field of the request."""
 
@@ -180,6 +182,32 @@ ROUTES = (
         Page[views.AuditLine],
         "Who changed what, newest first",
         roles=STAFF,
+    ),
+    Route("POST /v1/tokens", api.CreateToken, TokenView, "Add an API token, given its hash"),
+    Route("GET /v1/tokens", api.ListTokens, list[TokenView], "API tokens"),
+    Route(
+        "DELETE /v1/tokens/{name}",
+        api.RevokeToken,
+        list[TokenView],
+        "Revoke an API token, and the enrolment tokens that it made",
+    ),
+    Route(
+        "POST /v1/enrolments",
+        api.CreateEnrolment,
+        EnrolmentView,
+        "Add an enrolment token, given its hash. It works once for each of the named nodes",
+    ),
+    Route(
+        "GET /v1/enrolments",
+        api.ListEnrolments,
+        Page[EnrolmentView],
+        "Enrolment tokens, newest first",
+    ),
+    Route(
+        "DELETE /v1/enrolments/{id}",
+        api.RevokeEnrolment,
+        EnrolmentView,
+        "Revoke an enrolment token",
     ),
 )
 

@@ -1,6 +1,5 @@
 """The HTTPS server that every controller runs."""
 
-import asyncio
 import logging
 import re
 import ssl
@@ -14,11 +13,10 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from wattlease.api import openapi, page
+from wattlease.api import enrolment, openapi, page
 from wattlease.api.errors import HTTP_STATUS, ApiError, Error
-from wattlease.api.gateway import CALLER, GATEWAY, ControllerPort, Gateway, HealthPort
+from wattlease.api.gateway import CALLER, CONFIRMED, GATEWAY, ControllerPort, Gateway, HealthPort
 from wattlease.api.limits import (
-    BODY_TIMEOUT_S,
     LIMITS,
     MAX_BODY_BYTES,
     RateLimit,
@@ -26,8 +24,9 @@ from wattlease.api.limits import (
     occupancy_bytes,
 )
 from wattlease.api.metrics import Metrics
-from wattlease.api.parsing import parse
+from wattlease.api.parsing import parse, read_body
 from wattlease.api.routes import LEADER_HEADER, ROUTES, Route
+from wattlease.model.access import Identity
 from wattlease.model.lanes import Lane
 
 _log = logging.getLogger(__name__)
@@ -81,6 +80,7 @@ def build_app(controller: ControllerPort, limits: Mapping[Lane, RateLimit]) -> w
     app.router.add_get("/metrics", metrics.scrape)
     app.router.add_get("/openapi.json", _description)
     page.add_routes(app, controller)
+    enrolment.add_routes(app, controller, limits["change"], time.monotonic)
     return app
 
 
@@ -104,11 +104,10 @@ class _Front:
         for key, value in _HEADERS.items():
             response.headers.setdefault(key, value)
         self._metrics.count(response.status)
-        if CALLER in request:
-            if not request.app[GATEWAY].connections.is_kept(request.protocol):
-                response.force_close()
-            if leader := self._api_of.get(self._health().leader):
-                response.headers[LEADER_HEADER] = leader
+        if CALLER in request and not request.app[GATEWAY].connections.is_kept(request.protocol):
+            response.force_close()
+        if CONFIRMED in request and (leader := self._api_of.get(self._health().leader)):
+            response.headers[LEADER_HEADER] = leader
         if CALLER not in request or response.status in (403, 429):
             # These passed no lane's limiter, and a flood of them would fill the loop as well.
             await self._cheap_answers.enter()
@@ -140,27 +139,14 @@ def _render(http: web.Request, error: Exception) -> web.Response:
 async def _answer(route: Route, most_bytes: int, http: web.Request) -> web.Response:
     gateway = http.app[GATEWAY]
     async with gateway.admit(http, route) as caller:
-        body = await _read_body(http, most_bytes) if route.has_body else b""
+        body = await read_body(http, most_bytes) if route.has_body else b""
         request = parse(route, http.match_info, http.query.items(), body)
         return _ready_json(await gateway.forward(request, caller))
 
 
-async def _read_body(http: web.Request, most_bytes: int) -> bytes:
-    too_large = f"a body may hold {most_bytes} bytes at most"
-    if (http.content_length or 0) > most_bytes:
-        raise ApiError("over_limit", too_large)
-    try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await http.clone(client_max_size=most_bytes).read()
-    except web.HTTPRequestEntityTooLarge as error:
-        raise ApiError("over_limit", too_large) from error
-    except (OSError, web.RequestPayloadError) as error:
-        message = f"the body did not arrive whole within {BODY_TIMEOUT_S:g} s"
-        raise ApiError("invalid", message) from error
-
-
 async def _whoami(http: web.Request) -> web.Response:
-    return _json(http.app[GATEWAY].caller(http))
+    caller = await http.app[GATEWAY].caller(http, confirm=True)
+    return _json(Identity(caller.name, caller.role))
 
 
 async def _liveness(_: web.Request) -> web.Response:

@@ -58,19 +58,25 @@ def read_profile(config: Path | None) -> "Profile":
 def connect(
     config: Path | None, *, undecided: str = "", timeout_s: float = TIMEOUT_S
 ) -> Iterator["Client"]:
-    """`undecided` says what to do if a change got no answer, and so may have been made."""
-    from wattlease.api.errors import ApiError
     from wattlease.client.blocking import Client
 
     profile = read_profile(config)
     with _reading():
         client = Client(profile, timeout_s=timeout_s)
-    with client:
-        try:
-            yield client
-        except ApiError as error:
-            advice = f"\n{undecided}" if undecided and error.undecided else ""
-            fail(error.message + advice, _EXIT[error.code])
+    with client, explaining_answers(undecided):
+        yield client
+
+
+@contextmanager
+def explaining_answers(undecided: str) -> Iterator[None]:
+    """`undecided` says what to do if a change got no answer, and so may have been made."""
+    from wattlease.api.errors import ApiError
+
+    try:
+        yield
+    except ApiError as error:
+        advice = f"\n{undecided}" if undecided and error.undecided else ""
+        fail(error.message + advice, _EXIT[error.code])
 
 
 @contextmanager

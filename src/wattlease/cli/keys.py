@@ -8,18 +8,12 @@ import typer
 
 from wattlease.cli.setup import SiteArgument, explaining_errors, load_site
 from wattlease.cli.terminal import console, fail, plain, table
+from wattlease.cli.token import RoleOption, TokenName, TokenRole
 
 app = typer.Typer(help="Issue and rotate node keys and API tokens.", no_args_is_help=True)
 
 SECRETS = Path("secrets")
 SecretsOption = Annotated[Path, typer.Option("--secrets", help="The folder that init made.")]
-TokenName = Annotated[str, typer.Argument(help="Who uses it. The audit record shows this name.")]
-
-
-class TokenRole(StrEnum):
-    READ = "read"
-    GRID = "grid"
-    OPERATOR = "operator"
 
 
 class RotationStep(StrEnum):
@@ -74,33 +68,33 @@ def rotate(
 def token(
     site_file: SiteArgument,
     name: TokenName,
-    role: Annotated[TokenRole, typer.Option(help="What it may do.")] = TokenRole.READ,
+    role: RoleOption = TokenRole.READ,
     secrets: SecretsOption = SECRETS,
 ) -> None:
-    """Make an API token and its client profile."""
+    """Make an API token through a file. This needs no token, unlike `wattlease token create`."""
     from wattlease.security.credentials import Credentials
 
     site, credentials = load_site(site_file), Credentials(secrets)
     with explaining_errors():
         credentials.add_token(site, name, role.value)
     print(plain(f"Wrote {credentials.token_file(name)} and {credentials.profile_file(name)}."))
-    print("It works once the controllers have their new tokens.json, and SIGHUP.")
+    print("It works once a controller has the new tokens.json, and SIGHUP.")
 
 
 @app.command()
 def revoke(site_file: SiteArgument, name: TokenName, secrets: SecretsOption = SECRETS) -> None:
-    """Withdraw an API token."""
+    """Revoke an API token through a file. `wattlease token revoke` does it at once."""
     from wattlease.security.credentials import Credentials
 
     site = load_site(site_file)
     with explaining_errors():
         Credentials(secrets).revoke_token(site, name)
-    print("It stops working once the controllers have their new tokens.json, and SIGHUP.")
+    print("It stops working once a controller has the new tokens.json, and SIGHUP.")
 
 
 @app.command()
 def show(secrets: SecretsOption = SECRETS) -> None:
-    """Show the cluster's id, its key generations and its tokens' names."""
+    """Show the cluster's id, its key generations and the tokens in this folder."""
     from wattlease.security.credentials import Credentials
 
     credentials = Credentials(secrets)

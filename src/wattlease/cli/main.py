@@ -11,6 +11,8 @@ from wattlease.cli import (
     calibrate,
     check,
     doctor,
+    enrol,
+    enrolment,
     event,
     init,
     job,
@@ -24,6 +26,7 @@ from wattlease.cli import (
     run,
     slurm,
     status,
+    token,
 )
 from wattlease.system.encoding import use_utf8
 
@@ -61,6 +64,8 @@ app.add_typer(event.app, name="event")
 app.add_typer(job.app, name="job")
 app.add_typer(node.app, name="node")
 app.add_typer(member.app, name="member")
+app.add_typer(token.app, name="token")
+app.add_typer(enrolment.app, name="enrolment")
 
 
 for plugin in entry_points(group="wattlease.commands"):
@@ -69,6 +74,7 @@ app.command("doctor")(doctor.command)
 app.command("calibrate")(calibrate.command)
 app.command("check")(check.command)
 app.command("init")(init.command)
+app.command("enrol")(enrol.command)
 app.add_typer(keys.app, name="keys")
 app.add_typer(run.app, name="run")
 app.command("backup")(backup.command)

@@ -27,7 +27,8 @@ _LOSS = """\
 Whatever the cluster committed after that entry is lost, although it was acknowledged:
   - accepted events are no longer kept, and cancelled ones are in force again;
   - jobs submitted or moved since are not where the log says, and newer checkpoints are unknown;
-  - the checkpoints that this log names may have been deleted.
+  - the checkpoints that this log names may have been deleted;
+  - API tokens revoked since work again, and so do enrolment tokens used since.
 Every other controller that hears from {name} gives up its own log. Stop them all first."""
 
 

@@ -11,10 +11,11 @@ from wattlease.api.routes import ROUTE_OF, Route
 from wattlease.client.failover import Failover, loop_time
 from wattlease.client.link import HttpLink, Message, encode
 from wattlease.model import api, views
+from wattlease.model.access import NAMES_PER_REQUEST, EnrolmentView, Identity, Role, TokenView
 from wattlease.model.jobs import JobSpec
 from wattlease.model.views import Page
 from wattlease.security.profile import Profile
-from wattlease.security.tokens import Identity
+from wattlease.security.tokens import hashed
 
 __all__ = ["ApiError", "AsyncClient"]
 
@@ -191,3 +192,29 @@ class AsyncClient:
 
     async def audit(self, *, offset: int = 0, limit: int = 100) -> Page[views.AuditLine]:
         return await self._view(api.ListAudit(offset, limit), Page[views.AuditLine])
+
+    async def create_token(self, name: str, role: Role, secret: str) -> TokenView:
+        """Make `secret` with `wattlease.api.new_token`. Only its hash is sent."""
+        return await self._view(api.CreateToken(name, role, hashed(secret)), TokenView)
+
+    async def tokens(self) -> list[TokenView]:
+        return await self._view(api.ListTokens(), list[TokenView])
+
+    async def revoke_token(self, name: str) -> list[TokenView]:
+        return await self._view(api.RevokeToken(name), list[TokenView])
+
+    async def create_enrolment(
+        self, names: Sequence[str], secret: str, *, valid_s: float = 86_400.0
+    ) -> EnrolmentView:
+        """Make `secret` with `wattlease.api.new_enrolment_token`. It works once for each name."""
+        for start in range(0, len(names) or 1, NAMES_PER_REQUEST):
+            some = tuple(names[start : start + NAMES_PER_REQUEST])
+            request = api.CreateEnrolment(hashed(secret), some, valid_s)
+            view = await self._view(request, EnrolmentView)
+        return view
+
+    async def enrolments(self, *, offset: int = 0, limit: int = 100) -> Page[EnrolmentView]:
+        return await self._view(api.ListEnrolments(offset, limit), Page[EnrolmentView])
+
+    async def revoke_enrolment(self, id: str) -> EnrolmentView:
+        return await self._view(api.RevokeEnrolment(id), EnrolmentView)

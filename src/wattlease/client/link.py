@@ -1,7 +1,8 @@
 """One request to one controller, over kept-alive connections."""
 
+import ssl
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 from urllib.parse import quote, urlencode
 
 import aiohttp
@@ -12,7 +13,6 @@ from yarl import URL
 from wattlease.api.errors import ApiError, Error
 from wattlease.api.routes import LEADER_HEADER, Route
 from wattlease.model.api import Request
-from wattlease.security.profile import Profile
 
 KEEP_ALIVE_S = 600.0
 
@@ -58,13 +58,21 @@ def _text(value: object) -> str:
     return str(value).lower() if isinstance(value, bool) else str(value)
 
 
+class Trust(Protocol):
+    """Whom a link believes, and what it shows them. A `Profile` is one."""
+
+    @property
+    def server_name(self) -> str | None: ...
+    def secret(self) -> str: ...
+    def tls(self) -> ssl.SSLContext: ...
+
+
 class HttpLink:
-    def __init__(self, profile: Profile) -> None:
+    def __init__(self, profile: Trust) -> None:
         self._server_name = profile.server_name
-        self._headers = {
-            "Authorization": f"Bearer {profile.secret()}",
-            "Content-Type": "application/json",
-        }
+        self._headers = {"Content-Type": "application/json"}
+        if secret := profile.secret():
+            self._headers["Authorization"] = f"Bearer {secret}"
         self._tls = profile.tls()
         self._session: aiohttp.ClientSession | None = None
 

@@ -21,19 +21,23 @@ from wattlease.control.replica import Replica
 from wattlease.control.wire import ToController
 from wattlease.daemons.network import DIRECT, Network
 from wattlease.daemons.switching import SwitchPool
-from wattlease.model.api import Outcome, Problem, Request
+from wattlease.ledger.access import Access
+from wattlease.model.access import ID_DIGITS, Admission, Identity, TokenChanges
+from wattlease.model.access import Role as TokenRole
+from wattlease.model.api import Caller, Enrol, Outcome, Problem, Request, SyncTokens
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
 from wattlease.model.ports import Switches
-from wattlease.model.site import Site
+from wattlease.model.site import Relay, Site
 from wattlease.persistence import genesis
 from wattlease.persistence.logdisk import LogDisk
 from wattlease.persistence.logwriter import LogWriter
 from wattlease.raft import Member, Write
-from wattlease.security.credentials import TLS_FILE, TOKENS_FILE
+from wattlease.security.credentials import AUTHORITY_FILE, TLS_FILE, TOKENS_FILE
 from wattlease.security.digest_validator import DigestValidator
+from wattlease.security.enrolment import Welcome
 from wattlease.security.keys import Keyring, Role
-from wattlease.security.tokens import TokenRole, Tokens
+from wattlease.security.tokens import Tokens
 from wattlease.system import clock
 from wattlease.system.files import CredentialError, read_private
 from wattlease.system.logs import Log
@@ -41,6 +45,7 @@ from wattlease.system.service import Ticker, run_service, start_task, stop_daemo
 from wattlease.transport.links import Peer
 
 MEMBERS_S = 0.25
+ADOPT_S = 0.1
 THREAD_TURN_S = 0.0005
 """The log's thread takes the interpreter back after each call to SQLite; by default in 5 ms."""
 
@@ -61,20 +66,35 @@ class ControllerDaemon:
         tokens: Tokens,
         switches: Switches | None = None,
         network: Network = DIRECT,
+        authority: bytes = b"",
     ) -> None:
-        self.site, self.name, self.tokens, self.log = site, keys.name, tokens, Log(keys.name)
+        self.name, self.log, self.authority = keys.name, Log(keys.name), authority
+        self._keys, self._tokens_file = keys, tokens
         stored = disk.load()
         self.links = network.links(keys, _ACCEPTS, self._deliver, self.log, self._link_closed)
         self._writer = LogWriter(disk, self._written)
         self._switch_pool = SwitchPool(switches, self._switch_read, self.log)
         self.has_switches = switches is not None
         self._asking: set[asyncio.Future[Outcome]] = set()
-        self._members: tuple[Member, ...] | None = None
+        self._dialled: tuple[tuple[Member, ...], tuple[Relay, ...]] | None = None
         self._open = True
         self._validator = DigestValidator(site)
         self._replica = Replica(site, self.name, stored, self, Random(), clock.now())
         self._ticker = Ticker(self, self._fail)
         self._follow_members()
+
+    @property
+    def site(self) -> Site:
+        return self._replica.site
+
+    @property
+    def access(self) -> Access:
+        return self._replica.ledger.state.access
+
+    @property
+    def token_news(self) -> TokenChanges | None:
+        """What the tokens file has for the log, as far as this controller knows."""
+        return self.access.news_in(self._tokens_file.changes(self.name))
 
     @property
     def wake_at(self) -> float:
@@ -84,7 +104,9 @@ class ControllerDaemon:
         self._replica.tick(now)
         self._replica.ticked(clock.now())
 
-    async def request(self, request: Request, actor: str, role: TokenRole = "read") -> Outcome:
+    async def request(
+        self, request: Request, actor: str, role: TokenRole = "read", token: str = ""
+    ) -> Outcome:
         if not self._open:
             return _STOPPING
         try:
@@ -95,11 +117,25 @@ class ControllerDaemon:
         answer: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         self._asking.add(answer)
         try:
-            take = partial(self._replica.request, role=role)
-            self._step(take, request, actor, partial(_settle, answer))
+            caller = Caller(actor, role, token)
+            self._step(self._replica.take, request, caller, partial(_settle, answer))
             return await answer
         finally:
             self._asking.discard(answer)
+
+    async def confirmed_tokens(self) -> dict[str, Identity] | Problem:
+        outcome = await self.request(SyncTokens(self.token_news), f"{TOKENS_FILE} on {self.name}")
+        if isinstance(outcome, Problem):
+            return outcome
+        return msgspec.json.decode(outcome, type=dict[str, Identity])
+
+    async def enrol(self, request: Enrol) -> Outcome:
+        outcome = await self.request(request, f"enrolment {request.sha256[:ID_DIGITS]}")
+        if isinstance(outcome, Problem):
+            return outcome
+        admission = msgspec.json.decode(outcome, type=Admission)
+        keys = self._keys.issue(admission.site, admission.role, request.name)
+        return msgspec.json.encode(Welcome(keys, admission.site))
 
     def health(self) -> Health:
         return self._replica.health(clock.now())
@@ -151,6 +187,8 @@ class ControllerDaemon:
         stop_daemon(error)
 
     def _deliver(self, sender: str, message: ToController) -> None:
+        if self._validator.site is not self.site:
+            self._validator = DigestValidator(self.site)
         if isinstance(message, Digest) and not self._validator.covers(sender, message):
             self.links.drops["wrong_message"] += 1
             self.log.rarely("message_refused", peer=sender, why="malformed, or not its servers")
@@ -171,11 +209,12 @@ class ControllerDaemon:
         if not self._open:
             return
         asyncio.get_running_loop().call_later(MEMBERS_S, self._follow_members)
-        if self._members != self._replica.members:
-            self._members = self._replica.members
+        members = self._replica.members
+        if self._dialled != (members, self.site.relays):
+            self._dialled = members, self.site.relays
             peers = {Peer("relay", relay.name): relay.address for relay in self.site.relays}
             peers |= {Peer("controller", each.name): each.address for each in self.site.controllers}
-            peers |= {Peer("controller", each.name): each.address for each in self._members}
+            peers |= {Peer("controller", each.name): each.address for each in members}
             peers.pop(Peer("controller", self.name))
             self.links.dial(peers)
 
@@ -200,6 +239,7 @@ def run_controller(
     own = {node.name: node for node in site.controllers}[keys.name]
     tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     _load_certificate(tls, node_folder / TLS_FILE)
+    authority = (node_folder / AUTHORITY_FILE).read_bytes()
     sys.setswitchinterval(THREAD_TURN_S)
 
     def reload() -> None:
@@ -208,10 +248,11 @@ def run_controller(
         _load_certificate(tls, node_folder / TLS_FILE)
 
     async def main(stop: asyncio.Event) -> None:
-        with closing(ControllerDaemon(site, keys, disk, tokens, switches, network)) as controller:
+        controller = ControllerDaemon(site, keys, disk, tokens, switches, network, authority)
+        with closing(controller):
             await controller.links.listen(own.address)
             api = await serve(controller, own.api, tls)
-            tasks = [start_task(service(controller)) for service in services]
+            tasks = [start_task(service(controller)) for service in (_adopt_tokens, *services)]
             gc.freeze()
             log("started", role="controller", cluster=keys.cluster_id, generation=keys.current)
             await stop.wait()
@@ -222,6 +263,13 @@ def run_controller(
     with closing(LogDisk(folder)) as disk:
         genesis.claim(folder, keys.cluster_id)
         run_service(log, main, reload)
+
+
+async def _adopt_tokens(controller: ControllerDaemon) -> None:
+    while True:
+        if controller.token_news:
+            await controller.confirmed_tokens()
+        await asyncio.sleep(ADOPT_S)
 
 
 def _settle(answer: asyncio.Future[Outcome], outcome: Outcome) -> None:

@@ -1,9 +1,10 @@
 """Who may use the API and who may enrol: the records, the entries, and applying them."""
 
+from collections import Counter
 from collections.abc import Collection
 from datetime import datetime, timedelta
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from wattlease.model.access import ID_DIGITS, Identity, Role, TokenChanges
 
@@ -44,6 +45,7 @@ class TokensRevoked(AccessEntry, frozen=True):
 
 class TokensAdopted(AccessEntry, frozen=True):
     changes: TokenChanges
+    members: tuple[str, ...]
 
 
 class EnrolmentOpened(AccessEntry, frozen=True):
@@ -76,7 +78,10 @@ class Access(Struct):
     revoked: dict[str, datetime] = {}
     """Kept for ever, so that no file and no late request can bring one back."""
     enrolments: dict[str, EnrolmentRecord] = {}
-    has_first_tokens: bool = False
+    enrolment_names: int = 0
+    """How many nodes the enrolment tokens name, in all."""
+    first_tokens: dict[str, dict[str, Identity]] | None = field(default_factory=dict)
+    """What each controller's file first listed. None once every member has been heard."""
 
     def named(self, name: str) -> tuple[str, ...]:
         """Usually one. A file can add a token under a name that is in use."""
@@ -88,12 +93,20 @@ class Access(Struct):
     def has_operator(self, besides: Collection[str]) -> bool:
         return any(it.role == "operator" and key not in besides for key, it in self.tokens.items())
 
+    def has_heard_most(self, members: Collection[str]) -> bool:
+        """Until then, it is too early to say that a token is unknown."""
+        heard = self.first_tokens
+        return heard is None or 2 * len(heard.keys() & members) > len(members)
+
     def news_in(self, file: TokenChanges) -> TokenChanges | None:
         """What adopting a tokens file would change."""
-        first = {} if self.has_first_tokens else file.first
+        heard = self.first_tokens is None or file.controller in self.first_tokens
+        first = None if heard else file.first
         added = {key: who for key, who in file.added.items() if not self.has_seen(key)}
         revoked = tuple(key for key in file.revoked if key not in self.revoked)
-        return TokenChanges(first, added, revoked) if first or added or revoked else None
+        if first is None and not added and not revoked:
+            return None
+        return TokenChanges(file.controller, first, added, revoked)
 
     def apply(self, change: AccessChange, at: datetime, actor: str) -> list[Deed]:
         match change:
@@ -102,9 +115,8 @@ class Access(Struct):
             case TokensRevoked() if self.has_operator(besides=change.hashes):
                 return self._revoke(change.hashes, at)
             case TokensAdopted() if news := self.news_in(change.changes):
-                self.has_first_tokens |= bool(news.first)
-                deeds = self._revoke(news.revoked, at)
-                return deeds + self._add(news.first | news.added, at, actor)
+                self._count_first(news, change.members, at, actor)
+                return self._revoke(news.revoked, at) + self._add(news.added, at, actor)
             case EnrolmentOpened():
                 return self._open(change, at, actor)
             case EnrolmentRevoked():
@@ -112,6 +124,19 @@ class Access(Struct):
             case NodeEnrolled():
                 return self._enrol(change, at)
         return []
+
+    def _count_first(
+        self, file: TokenChanges, members: tuple[str, ...], at: datetime, actor: str
+    ) -> None:
+        """Adopt what most members' files list, so that one stale file adds and drops nothing."""
+        heard = self.first_tokens
+        if heard is None or file.first is None:
+            return
+        heard[file.controller] = file.first
+        counts = Counter(token for name in members for token in heard.get(name, {}).items())
+        self._add(dict(it for it, count in counts.items() if 2 * count > len(members)), at, actor)
+        if heard.keys() >= set(members):
+            self.first_tokens = None
 
     def _add(self, identities: dict[str, Identity], at: datetime, actor: str) -> list[Deed]:
         new = {key: who for key, who in identities.items() if not self.has_seen(key)}
@@ -133,7 +158,9 @@ class Access(Struct):
         is_new = opened.sha256 not in self.enrolments
         record = EnrolmentRecord(opened.expires_at, actor)
         claims = self.enrolments.setdefault(opened.sha256, record).claims
-        claims.update((name, claims.get(name, "")) for name in opened.names)
+        added = {name: "" for name in opened.names if name not in claims}
+        claims.update(added)
+        self.enrolment_names += len(added)
         return [("enrolment token created", opened.sha256[:ID_DIGITS])] if is_new else []
 
     def _forget_enrolments(self, at: datetime) -> None:
@@ -141,7 +168,7 @@ class Access(Struct):
         while oldest := next(iter(self.enrolments), None):
             if at < self.enrolments[oldest].expires_at + REPEAT_GRACE:
                 return
-            del self.enrolments[oldest]
+            self.enrolment_names -= len(self.enrolments.pop(oldest).claims)
 
     def _revoke_enrolment(self, sha256: str) -> list[Deed]:
         enrolment = self.enrolments.get(sha256)

@@ -16,6 +16,8 @@ TOKEN_NAME = r"^[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}\Z"
 ID_DIGITS = 12
 """An enrolment token's id is the start of its hash."""
 
+UNKNOWN_TOKEN = "this cluster does not know that token"
+
 Role = Literal["read", "grid", "operator"]
 NodeRole = Literal["agent", "relay", "store"]
 TokenName = Annotated[str, Meta(pattern=TOKEN_NAME)]
@@ -27,11 +29,12 @@ class Identity(Struct, frozen=True, forbid_unknown_fields=True):
     role: Role
 
 
-class TokenChanges(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """What a controller's tokens file asks of the log, by hash."""
+class TokenChanges(Struct, frozen=True):
+    """What one controller's tokens file asks of the log, by hash."""
 
-    first: dict[str, Identity] = {}
-    """A cluster takes these from one file, once. A stale file could list revoked ones."""
+    controller: str
+    first: dict[str, Identity] | None = None
+    """The tokens from before the log held any. A stale file may list revoked ones here."""
     added: dict[str, Identity] = {}
     revoked: tuple[str, ...] = ()
 
@@ -41,7 +44,6 @@ class TokenView(Struct, frozen=True):
     role: Role
     created_at: datetime
     created_by: str
-    revoked_at: datetime | None = None
 
 
 class EnrolmentView(Struct, frozen=True):

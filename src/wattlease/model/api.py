@@ -5,6 +5,8 @@ from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 
+from wattlease.model import access
+from wattlease.model.access import Sha256, TokenName
 from wattlease.model.jobs import JobSpec, Name
 
 MAX_PAGE = 1000
@@ -20,12 +22,14 @@ HoldSeconds = Annotated[float, Meta(gt=0, le=7 * 86_400)]
 Instant = Annotated[datetime, Meta(tz=True)]
 Limit = Annotated[int, Meta(ge=1, le=MAX_PAGE)]
 
-Role = Literal["read", "grid", "operator"]
+Role = access.Role
 
 
 class Caller(NamedTuple):
     name: str
     role: Role
+    token: str = ""
+    """The hash of its token, which the leader checks. A controller's own requests have none."""
 
 
 class EventRequest(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
@@ -254,6 +258,73 @@ class ListAudit(_Request, frozen=True):
     limit: Limit = 100
 
 
+class CreateToken(_Request, frozen=True):
+    """Answered by `TokenView`. The client makes the secret, so a lost answer loses nothing."""
+
+    name: TokenName
+    role: Role
+    sha256: Sha256
+
+
+class ListTokens(_Request, frozen=True):
+    """Answered by `list[TokenView]`."""
+
+
+class RevokeToken(_Request, frozen=True):
+    """Answered by `list[TokenView]`: those that are left."""
+
+    name: str
+
+
+class CreateEnrolment(_Request, frozen=True):
+    """Answered by `EnrolmentView`. Sent again with the same hash, it adds names to that token."""
+
+    sha256: Sha256
+    names: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=access.NAMES_PER_REQUEST)]
+    valid_s: Annotated[float, Meta(gt=0, le=access.MAX_ENROLMENT_S)] = 86_400.0
+
+
+class ListEnrolments(_Request, frozen=True):
+    """Answered by `Page[EnrolmentView]`, newest first."""
+
+    offset: int = 0
+    limit: Limit = 100
+
+
+class RevokeEnrolment(_Request, frozen=True):
+    """Answered by `EnrolmentView`."""
+
+    id: str
+
+
+class Enrol(_Request, frozen=True):
+    """A controller asks whether a node may have its keys. Answered by `Admission`."""
+
+    sha256: str
+    name: str
+    claim: str
+    """The hash of a secret of the node's own. Only who has that may ask again."""
+
+
+class SyncTokens(_Request, frozen=True):
+    """A controller hands in its tokens file's news. Answered by `dict[str, Identity]`, by hash."""
+
+    news: access.TokenChanges | None = None
+
+
+OwnRequest = Enrol | SyncTokens
+"""Only controllers send these, so they have no route."""
+
+AccessRequest = (
+    CreateToken
+    | ListTokens
+    | RevokeToken
+    | CreateEnrolment
+    | ListEnrolments
+    | RevokeEnrolment
+    | OwnRequest
+)
+
 Request = (
     SubmitEvent
     | PreviewEvent
@@ -282,9 +353,12 @@ Request = (
     | AddMember
     | RemoveMember
     | ListAudit
+    | AccessRequest
 )
 
-ProblemCode = Literal["invalid", "not_found", "conflict", "over_limit", "unavailable"]
+ProblemCode = Literal[
+    "invalid", "not_found", "conflict", "over_limit", "unavailable", "unauthorized"
+]
 
 
 class Problem(Struct, frozen=True):

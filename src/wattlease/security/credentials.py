@@ -6,11 +6,12 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import get_args
 
+from wattlease.model.access import TOKEN_NAME, Identity, Role
 from wattlease.model.site import Controller, Site
 from wattlease.security import certificates
 from wattlease.security.keys import NODE_KEY_FILE, ClusterKey, roles
 from wattlease.security.profile import Profile
-from wattlease.security.tokens import TokenRole, Tokens
+from wattlease.security.tokens import Tokens, hashed, new_token
 from wattlease.system import addresses
 from wattlease.system.files import (
     CredentialError,
@@ -22,8 +23,6 @@ from wattlease.system.files import (
 AUTHORITY_FILE = "ca.pem"
 TLS_FILE = "tls.pem"
 TOKENS_FILE = "tokens.json"
-
-_TOKEN_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}")
 
 
 class Credentials:
@@ -67,11 +66,11 @@ class Credentials:
         for identity in self.tokens().identities:
             self._write_profile(site, identity.name)
 
-    def add_token(self, site: Site, name: str, role: TokenRole) -> None:
-        if not _TOKEN_NAME.fullmatch(name):
+    def add_token(self, site: Site, name: str, role: Role) -> None:
+        if not re.match(TOKEN_NAME, name):
             raise CredentialError(f"{name!r} cannot name a token: use letters, digits and _.@-")
         tokens = self.tokens()
-        write_private(self.token_file(name), f"{tokens.add(name, role)}\n".encode())
+        write_private(self.token_file(name), f"{tokens.add(Identity(name, role))}\n".encode())
         self._write_profile(site, name)
         self._publish(site, tokens)
 
@@ -89,6 +88,8 @@ class Credentials:
 
     def _publish(self, site: Site, tokens: Tokens) -> None:
         tokens.save(self.folder / TOKENS_FILE)
+        if not (self.folder / "nodes").exists():
+            return  # This is one controller's own folder.
         for controller in site.controllers:
             tokens.save(self.node_folder(controller.name) / TOKENS_FILE)
 
@@ -112,8 +113,9 @@ def create(site: Site, folder: Path, *, servers: bool = True) -> Credentials:
     authority_key, authority = certificates.new_authority(site.name)
     write_private(credentials.ca_key_file, authority_key)
     write_private(credentials.ca_file, authority)
-    Tokens().save(folder / TOKENS_FILE)
-    for role in get_args(TokenRole):
-        credentials.add_token(site, role, role)
+    first = {new_token(): Identity(role, role) for role in get_args(Role)}
+    for secret, identity in first.items():
+        write_private(credentials.token_file(identity.name), f"{secret}\n".encode())
+    Tokens({hashed(secret): who for secret, who in first.items()}).save(folder / TOKENS_FILE)
     credentials.issue(site, [n for n, role in roles(site).items() if servers or role != "agent"])
     return credentials

@@ -122,6 +122,13 @@ class Keyring:
     def generations(self) -> tuple[int, ...]:
         return tuple(self._held.generations)
 
+    def issue(self, site: Site, role: Role, name: str) -> NodeKey:
+        """Another node's keys, from the roots that a controller holds."""
+        if self.role != "controller":
+            raise CredentialError(f"a {self.role} cannot issue keys")
+        roots = {number: it.own for number, it in self._held.generations.items() if it.own}
+        return ClusterKey(1, self.cluster_id, self.current, roots).issue(site, role, name)._held
+
     def save(self, path: Path, *, sync: bool = True) -> None:
         write_private(path, msgspec.json.encode(self._held), sync=sync)
 

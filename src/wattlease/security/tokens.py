@@ -1,4 +1,4 @@
-"""API tokens. Controllers hold only their hashes."""
+"""API tokens' secrets, and the file of hashes from which controllers adopt tokens into the log."""
 
 import secrets
 from hashlib import sha256
@@ -8,31 +8,34 @@ from typing import Literal, Self
 import msgspec
 from msgspec import Struct
 
-from wattlease.model.api import Role
+from wattlease.model.access import Identity, TokenChanges
 from wattlease.system.files import CredentialError, read_private, write_private
 
-TokenRole = Role
+API_PREFIX = "wl_"
+SECRET_BYTES = 32
 
 
-class Identity(Struct, frozen=True, forbid_unknown_fields=True):
-    name: str
-    role: TokenRole
-
-
-class _File(Struct, forbid_unknown_fields=True):
-    format: Literal[1]
+class _File(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    format: Literal[1, 2]
     by_hash: dict[str, Identity]
+    """Those that the cluster began with. Format 1 has nothing else."""
+    added: dict[str, Identity] = {}
+    revoked: list[str] = []
 
 
-def _hash(secret: str) -> str:
+def new_token() -> str:
+    return API_PREFIX + secrets.token_urlsafe(SECRET_BYTES)
+
+
+def hashed(secret: str) -> str:
     # A token is 256 random bits, so a slow hash would add nothing, and neither would a
     # constant-time look-up: timing can give away only a part of a hash.
     return sha256(secret.encode(errors="replace")).hexdigest()
 
 
 class Tokens:
-    def __init__(self) -> None:
-        self._by_hash: dict[str, Identity] = {}
+    def __init__(self, first: dict[str, Identity] | None = None) -> None:
+        self._file = _File(1, first or {})
 
     @classmethod
     def load(cls, path: Path) -> Self:
@@ -42,30 +45,43 @@ class Tokens:
 
     @property
     def identities(self) -> list[Identity]:
-        return list(self._by_hash.values())
+        return list(self._listed().values())
+
+    def changes(self, controller: str) -> TokenChanges:
+        file = self._file
+        return TokenChanges(controller, file.by_hash, file.added, tuple(file.revoked))
 
     def reload(self, path: Path) -> None:
         try:
-            self._by_hash = msgspec.json.decode(read_private(path), type=_File).by_hash
+            self._file = msgspec.json.decode(read_private(path), type=_File)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CredentialError(f"{path} is not a list of tokens: {error}") from error
 
     def save(self, path: Path) -> None:
-        write_private(path, msgspec.json.encode(_File(1, self._by_hash)))
+        write_private(path, msgspec.json.encode(self._file))
 
     def identify(self, secret: str) -> Identity | None:
-        return self._by_hash.get(_hash(secret))
+        return self._listed().get(hashed(secret))
 
-    def add(self, name: str, role: TokenRole) -> str:
+    def add(self, identity: Identity) -> str:
         """Make a token and return its secret, which is kept nowhere here."""
-        if any(identity.name == name for identity in self.identities):
-            raise CredentialError(f"there is already a token named {name!r}: revoke it first")
-        secret = f"wl_{secrets.token_urlsafe(32)}"
-        self._by_hash[_hash(secret)] = Identity(name, role)
+        if any(listed.name == identity.name for listed in self.identities):
+            raise CredentialError(
+                f"there is already a token named {identity.name!r}: revoke it first"
+            )
+        secret = new_token()
+        self._file.format, self._file.added[hashed(secret)] = 2, identity
         return secret
 
     def revoke(self, name: str) -> None:
-        kept = {hashed: who for hashed, who in self._by_hash.items() if who.name != name}
-        if len(kept) == len(self._by_hash):
-            raise CredentialError(f"there is no token named {name!r}")
-        self._by_hash = kept
+        hashes = [key for key, identity in self._listed().items() if identity.name == name]
+        if not hashes:
+            raise CredentialError(
+                f"this folder has no token named {name!r}: try `wattlease token revoke`"
+            )
+        self._file.format = 2
+        self._file.revoked += hashes
+
+    def _listed(self) -> dict[str, Identity]:
+        file = self._file
+        return {k: who for k, who in (file.by_hash | file.added).items() if k not in file.revoked}

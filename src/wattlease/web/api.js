@@ -5,6 +5,7 @@ const SLOW_TIMEOUT_MS = 30000;
 const RETRY_MS = 500;
 const GRACE_MS = 2500;
 const TOKEN = "wattlease-token";
+const CONTEXT = "wattlease-context";
 
 // What the address's fragment holds is taken out of it.
 export const given = new URLSearchParams(location.hash.slice(1));
@@ -18,7 +19,7 @@ export const session = {
   },
   begin: (token) => sessionStorage.setItem(TOKEN, token),
   end() {
-    sessionStorage.removeItem(TOKEN);
+    [TOKEN, CONTEXT].forEach((key) => sessionStorage.removeItem(key));
     location.reload();
   },
 };
@@ -52,6 +53,21 @@ async function call(path, options, timeoutMs, read) {
 }
 
 export const get = (path) => call(path, {}, READ_TIMEOUT_MS, (response) => response.json());
+
+// With no quorum a controller cannot vouch for a token, and tells it nothing. The page then goes on
+// with what that token was last told, which names the other controllers.
+export async function firstContext() {
+  const { token } = session;
+  try {
+    const context = await get("/page/context");
+    sessionStorage.setItem(CONTEXT, JSON.stringify({ token, context }));
+    return context;
+  } catch (error) {
+    const last = JSON.parse(sessionStorage.getItem(CONTEXT));
+    if (error.code !== "unavailable" || last?.token !== token) throw error;
+    return last.context;
+  }
+}
 
 export function post(path, body) {
   const headers = { "Content-Type": "application/json" };

@@ -1,7 +1,7 @@
 // Signs in, keeps each panel fed, and marks whatever has gone stale.
 import { showAlerts } from "./alerts.js";
 import { AmendDialog } from "./amend.js";
-import { Feed, get, given, session } from "./api.js";
+import { Feed, firstContext, get, given, session } from "./api.js";
 import { byId, emptyRow, setOptions, setText } from "./dom.js";
 import { confirmCancel, showEvents } from "./events.js";
 import { showHalls, showRacks } from "./halls.js";
@@ -134,7 +134,7 @@ function markAge(panel, feeds) {
 async function signIn() {
   let context = null;
   try {
-    if (session.token) context = await get("/page/context");
+    if (session.token) context = await firstContext();
   } catch (error) {
     setText("sign-in-outcome", error.message);
   }

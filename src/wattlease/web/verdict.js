@@ -143,7 +143,7 @@ export class Banner {
 // `own` is what the page's controller says of itself, which takes no quorum.
 export function staleVerdict(status, own, controller, lastHeadline) {
   let cause = `${controller}, which serves this page, answers, but no status comes from the leader.`;
-  if (own.error || own.stale) cause = `${controller}, which serves this page, does not answer.`;
+  if (own.error ? own.error.code !== "unavailable" : own.stale) cause = `${controller}, which serves this page, does not answer.`;
   else if (status.error && status.error.code !== "unreachable") cause = `${controller} answers: ${status.error.message}.`;
   const last = lastHeadline ? ` The last word was “${lastHeadline}”.` : "";
   return {

@@ -12,6 +12,7 @@ from wattlease.control.fleet.views import STATES
 from wattlease.control.leader import Leader
 from wattlease.control.office import Reply
 from wattlease.control.power.event_views import event_view
+from wattlease.control.requests.access import AccessHandler
 from wattlease.control.requests.membership import change_members
 from wattlease.control.requests.privacy import visible
 from wattlease.control.requests.status import Reports
@@ -36,11 +37,22 @@ class RequestHandler:
         self._name = name
         self._reports = Reports(leader)
         self._traces = Traces(leader.office, leader.power_recorder)
+        self._access = AccessHandler(
+            leader.office.ledger.state.access,
+            leader.office.append,
+            leader.office.clock,
+            node,
+            lambda: leader.office.inventory.site,
+        )
         self._status = -1, 0.0, b""
 
     def handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         with self._errors_answered(request, reply):
-            self._handle(request, caller, reply, now)
+            self._access.check(caller)
+            if isinstance(request, api.AccessRequest):
+                self._access.handle(request, caller.name, reply, now)
+            else:
+                self._handle(request, caller, reply, now)
 
     @contextmanager
     def _errors_answered(self, request: api.Request, reply: Reply) -> Iterator[None]:
