@@ -1,1 +1,1 @@
-"""Plays a scenario against a running cluster, and notes what its clients see."""
+"""Plays a scenario on any back end. `backend` says what one must give."""

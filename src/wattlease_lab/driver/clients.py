@@ -1,89 +1,122 @@
 """The grid partner and the users: they send a scenario's events and jobs through the API."""
 
-import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from wattlease.client.asynchronous import ApiError, AsyncClient
+from wattlease.client.asynchronous import ApiError
 from wattlease.model.api import EventRequest
 from wattlease.model.views import EventView
 from wattlease_lab.checks.findings import offer_id
-from wattlease_lab.driver.history import HistoryRecorder
+from wattlease_lab.driver.backend import Api, History, Scheduler
 from wattlease_lab.record import EventAnswer, EventCancelSent, EventSent, RequestFailed
 from wattlease_lab.scenario.genesis import JobArrival
 from wattlease_lab.scenario.schema import ScenarioEvent
 
 
-class GridPartner:
-    """`client` must keep trying for ever. `on_accept` is given the scenario's id for the event."""
+class Caller(NamedTuple):
+    scheduler: Scheduler
+    history: History
+    api: Api
+
+
+class Exchange(NamedTuple):
+    request: EventRequest
+    sent: EventSent
+    answer: EventAnswer
+    view: EventView
+
+
+class Negotiation:
+    """One event of a scenario: its request, the offer that is taken, and its cancel.
+
+    `on_accept` is given the scenario's id for the event.
+    """
 
     def __init__(
-        self, client: AsyncClient, recorder: HistoryRecorder, on_accept: Callable[[str], None]
+        self, caller: Caller, event: ScenarioEvent, on_accept: Callable[[str], None]
     ) -> None:
-        self._client, self._recorder, self._on_accept = client, recorder, on_accept
-        self.unanswered = 0
+        self._scheduler, self._history, self._api = caller
+        self._event, self._on_accept = event, on_accept
+        self._offers_left = int(event.take_offer)
+        self._ever_accepted = False
+        self.unanswered = False
 
-    async def play(self, event: ScenarioEvent) -> None:
-        await self._recorder.until(event.at_s)
-        view = await self._ask(event)
-        if view and view.result == "refused" and event.take_offer and view.feasible_mw:
-            offer = replace(
-                event,
-                id=offer_id(event.id),
-                at_s=self._recorder.now_s(),
-                drop_mw=view.feasible_mw,
-                limit_mw=None,
-                cancel_s=None,
-            )
-            view = await self._ask(offer)
-        if view and view.result == "accepted":
-            self._on_accept(event.id)
-            if event.cancel_s is not None:
-                await self._cancel(view.id, event.cancel_s)
-
-    async def _ask(self, event: ScenarioEvent) -> EventView | None:
-        recorder, start_s = self._recorder, event.at_s + event.notice_s
-        terms = event.deadline_s, event.hold_s
-        amounts = event.drop_mw, event.limit_mw
+    async def play(self) -> None:
+        event = self._event
+        await self._history.until(event.at_s)
+        start = self._history.calendar(event.at_s + event.notice_s)
         hall = None if event.hall is None else str(event.hall)
-        recorder.write(EventSent(recorder.now_s(), event.id, start_s, *terms, event.hall, *amounts))
-        self.unanswered += 1
+        terms = event.deadline_s, event.hold_s, event.drop_mw, event.limit_mw
+        await self._open(EventRequest(event.id, *terms, start, hall))
+
+    async def _open(self, request: EventRequest) -> None:
+        await self._submit(request)
+
+    async def _submit(self, request: EventRequest) -> None:
+        history, now_s = self._history, self._history.now_s()
+        start_s = history.time_of(request.start) if request.start else now_s
+        terms = request.deadline_s, request.hold_s, self._event.hall
+        sent = EventSent(now_s, request.id, start_s, *terms, request.drop_mw, request.limit_mw)
+        history.write(sent)
+        self.unanswered = True
         try:
-            request = EventRequest(event.id, *terms, *amounts, recorder.calendar(start_s), hall)
-            view = await self._client.submit_event(request)
+            view = await self._api.submit_event(request)
         except ApiError as error:
-            _note_failure(recorder, event.id, error)
-            return None
+            self._failed(request.id, error)
+            return
         finally:
-            self.unanswered -= 1
-        figures = view.baseline_mw, view.target_mw, view.feasible_mw
-        recorder.write(EventAnswer(recorder.now_s(), view.id, view.result, *figures, view.reason))
-        return view
+            self.unanswered = False
+        figures = view.baseline_mw, view.target_mw, view.feasible_mw, view.reason
+        history.write(answer := EventAnswer(history.now_s(), view.id, view.result, *figures))
+        await self._answered(Exchange(request, sent, answer, view))
 
-    async def _cancel(self, event_id: str, at_s: float) -> None:
-        await self._recorder.until(at_s)
-        self._recorder.write(EventCancelSent(self._recorder.now_s(), event_id))
+    async def _answered(self, exchange: Exchange) -> None:
+        request, view = exchange.request, exchange.view
+        if view.result == "accepted":
+            self._accepted(exchange)
+        elif self._offers_left:
+            await self._take(replace(request, id=offer_id(request.id)), view.feasible_mw or 0.0)
+
+    async def _take(self, request: EventRequest, offer_mw: float) -> None:
+        if offer_mw > 0:
+            self._offers_left -= 1
+            await self._submit(self._as_offer(request, offer_mw))
+
+    def _as_offer(self, request: EventRequest, offer_mw: float) -> EventRequest:
+        start = self._history.calendar(self._history.now_s() + self._event.notice_s)
+        return replace(request, drop_mw=offer_mw, limit_mw=None, start=start)
+
+    def _accepted(self, exchange: Exchange) -> None:
+        if self._event.cancel_s is not None:
+            self._scheduler.spawn(self._cancel_at(exchange.view.id, self._event.cancel_s))
+        if not self._ever_accepted:
+            self._ever_accepted = True
+            self._on_accept(self._event.id)
+
+    async def _cancel_at(self, event_id: str, at_s: float) -> None:
+        await self._history.until(at_s)
+        await self._cancel(event_id)
+
+    async def _cancel(self, event_id: str) -> None:
+        self._history.write(EventCancelSent(self._history.now_s(), event_id))
         try:
-            await self._client.cancel_event(event_id)
+            await self._api.cancel_event(event_id)
         except ApiError as error:
-            _note_failure(self._recorder, event_id, error)
+            self._failed(event_id, error)
+
+    def _failed(self, event_id: str, error: ApiError) -> None:
+        _note_failure(self._history, event_id, error)
 
 
-async def submit_jobs(
-    client: AsyncClient, recorder: HistoryRecorder, arrivals: Sequence[JobArrival]
-) -> None:
-    async def submit(arrival: JobArrival) -> None:
-        try:
-            await client.submit_job(arrival.id, arrival.spec)
-        except ApiError as error:
-            _note_failure(recorder, arrival.id, error)
-
-    async with asyncio.TaskGroup() as submissions:
-        for arrival in arrivals:
-            await recorder.until(arrival.at_s)
-            submissions.create_task(submit(arrival))
+async def submit_job(caller: Caller, arrival: JobArrival) -> None:
+    await caller.history.until(arrival.at_s)
+    try:
+        await caller.api.submit_job(arrival.id, arrival.spec)
+    except ApiError as error:
+        _note_failure(caller.history, arrival.id, error)
 
 
-def _note_failure(recorder: HistoryRecorder, subject: str, error: ApiError) -> None:
-    recorder.write(RequestFailed(recorder.now_s(), subject, error.code, error.message))
+def _note_failure(history: History, subject: str, error: ApiError) -> None:
+    history.write(RequestFailed(history.now_s(), subject, error.code, error.message))

@@ -1,8 +1,7 @@
-"""Status reads, spread over all controllers. None waits for another."""
+"""Status reads on a cluster of real processes, and what they show of it."""
 
 import asyncio
 from collections.abc import Callable
-from itertools import cycle
 from typing import Self
 
 from msgspec.structs import replace
@@ -13,8 +12,9 @@ from wattlease.model.views import Status
 from wattlease.security.profile import Profile
 from wattlease.system import clock
 from wattlease_lab.driver.history import HistoryRecorder
+from wattlease_lab.driver.live import Tasks
 from wattlease_lab.driver.pipe import ClusterError
-from wattlease_lab.record import StatusRead
+from wattlease_lab.driver.status_reads import StatusReads
 
 READS_PER_S = 12
 """Enough for five to be answered with two of five controllers down."""
@@ -35,7 +35,8 @@ class Readers:
             for controller in site.controllers
         }
         self._steady_limit_s = START_S + 3 * _ramp_up_s(site)
-        self._reads: set[asyncio.Task[None]] = set()
+        self._tasks = Tasks()
+        self._reads = StatusReads(self._tasks, self._ask, lambda: self.recorder)
         self._answered = asyncio.Event()
         self.recorder: HistoryRecorder | None = None
         """Reads are written down once this is set."""
@@ -45,13 +46,11 @@ class Readers:
         self.terms: set[int] = set()
 
     async def __aenter__(self) -> Self:
-        self._reads.add(asyncio.create_task(self._keep_reading()))
+        self._tasks.spawn(self._reads.keep_reading(list(self._clients), 1 / READS_PER_S))
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        for read in self._reads:
-            read.cancel()
-        await asyncio.gather(*self._reads, return_exceptions=True)
+        await self._tasks.cancel()
         await asyncio.gather(*(client.close() for client in self._clients.values()))
 
     @property
@@ -62,7 +61,7 @@ class Readers:
         """Ask every controller at once, and return at the first answer or in a moment."""
         self._answered.clear()
         for controller in self._clients:
-            self._start(controller)
+            self._tasks.spawn(self._reads.read(controller))
         answered = asyncio.create_task(self._answered.wait())
         await asyncio.wait([answered], timeout=_HURRY_S)
         answered.cancel()
@@ -82,31 +81,20 @@ class Readers:
                 why = self.last_error if status is None else f"{status.servers}; {status.doing}"
                 raise ClusterError(f"the site was not steady after {now - began:.0f} s: {why}")
 
-    async def _keep_reading(self) -> None:
-        due = clock.now()
-        for controller in cycle(self._clients):
-            self._start(controller)
-            due = max(due + 1 / READS_PER_S, clock.now() - 1)
-            await asyncio.sleep(due - clock.now())
-
-    def _start(self, controller: str) -> None:
-        self._reads.add(read := asyncio.create_task(self._read(controller)))
-        read.add_done_callback(self._reads.discard)
-
-    async def _read(self, controller: str) -> None:
-        recorder = self.recorder
-        sent_s = recorder.now_s() if recorder else 0.0
+    async def _ask(self, controller: str) -> Status | None:
+        """A read that was sent before time 0 is left out of the record."""
+        recording = self.recorder is not None
         try:
             status = await self._clients[controller].status()
         except ApiError as error:
             self.last_error = f"{controller}: {error.message}"
-            return
-        if recorder:
-            recorder.write(StatusRead(recorder.now_s(), sent_s, status.accepted_ids, controller))
+            return None
+        if recording:
             self.terms.add(status.term)
         if self.status is None or status.term >= self.status.term:
             self.status, self.status_at = status, clock.now()
             self._answered.set()
+        return status if recording else None
 
 
 def _ramp_up_s(site: Site) -> float:

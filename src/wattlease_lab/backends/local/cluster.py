@@ -23,6 +23,7 @@ from wattlease_lab.backends.local.blueprint import (
     on_loopback,
 )
 from wattlease_lab.backends.local.disks import LocalDisks
+from wattlease_lab.backends.local.faults import ProcessFaults
 from wattlease_lab.backends.local.launch_orders import Exited
 from wattlease_lab.backends.local.nodes import Nodes
 from wattlease_lab.backends.local.panel import Panel, shared_memory
@@ -107,6 +108,7 @@ class LocalCluster:
         )
         self.nodes = Nodes(self.blueprint, self._panel, self._launcher, self._plant)
         stack.callback(self.nodes.close)
+        self._faults = ProcessFaults(self.nodes, self._disks, self._panel)
         await self._launcher.ask(self.blueprint, list[int])
         await self.nodes.start(self.blueprint.units())
 
@@ -135,11 +137,7 @@ class LocalCluster:
         self._failure = self._failure or ClusterError(f"{name} has exited: {last_words(log)}")
 
     async def keep_disks(self, names: list[str]) -> None:
-        """These daemons' disks, as they are now, are what a `rollback` goes back to."""
-        for name in names:
-            await self.nodes.hold("pause", [name])
-            await asyncio.to_thread(self._disks.keep, name)
-            await self.nodes.release("pause", [name])
+        await self._faults.keep_disks(names)
 
     async def begin(
         self, meter: Path = _NOWHERE, history: Path = _NOWHERE, lead_s: float = 0.0
@@ -164,16 +162,19 @@ class LocalCluster:
         self._panel.set_loss(share)
 
     async def begin_fault(self, kind: FaultKind, names: list[str]) -> None:
-        await self.nodes.hold(kind, names)
+        await self._faults.begin_fault(kind, names)
         if kind == "crash" and self.blueprint.real_jobs:
             servers = [self.site.index_of[name] for name in names]
             await asyncio.to_thread(stop_real_jobs, self.blueprint, servers)
 
     async def end_fault(self, kind: FaultKind, names: list[str]) -> None:
-        spoil = {"wipe": self._disks.erase, "rollback": self._disks.roll_back}.get(kind)
-        if spoil is not None:
-            await asyncio.to_thread(lambda: [spoil(name) for name in names])
-        await self.nodes.release(kind, names)
+        await self._faults.end_fault(kind, names)
+
+    def begin_loss(self, share: float) -> None:
+        self._faults.begin_loss(share)
+
+    def end_loss(self, share: float) -> None:
+        self._faults.end_loss(share)
 
 
 @asynccontextmanager

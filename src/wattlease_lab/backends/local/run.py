@@ -4,6 +4,7 @@ import asyncio
 import gc
 from collections.abc import Callable
 from pathlib import Path
+from random import Random
 
 import msgspec
 from msgspec import Struct
@@ -12,20 +13,21 @@ from wattlease_lab import record
 from wattlease_lab.backends.local.cluster import LocalCluster, Options, open_cluster
 from wattlease_lab.backends.local.usage import Usage, UsageMeter
 from wattlease_lab.checks import Verdict, judge
-from wattlease_lab.checks.baseline import BASELINE_S
 from wattlease_lab.checks.figures import DrillFigures
 from wattlease_lab.checks.findings import Finding
-from wattlease_lab.driver import reports
+from wattlease_lab.driver import live, reports
 from wattlease_lab.driver.history import HistoryRecorder
+from wattlease_lab.driver.injector import Injector
 from wattlease_lab.driver.readers import Readers
-from wattlease_lab.driver.script import Script, terms_of
+from wattlease_lab.driver.script import SETTLE_S, lead_s, terms_of
 from wattlease_lab.scenario.genesis import Genesis
 from wattlease_lab.scenario.schema import Scenario
 
 FIGURES_FILE = "figures.json"
 FORMAT = 1
-SETTLE_S = 1.0
-"""Steady for this long before time 0, so that the meters' lag has passed too."""
+LAST_ANSWER_S = 10.0
+"""How long past its end a run waits for an answer that is still due."""
+TAIL_S = 0.05
 LOOK_S = 0.25
 
 Watcher = Callable[[LocalCluster, Readers, HistoryRecorder | None], None]
@@ -52,6 +54,23 @@ class Result(Struct):
     warm_up_s: float
 
 
+class _View:
+    """The `FaultView`. It learns of the leader from the status reads, as any client would."""
+
+    election_wait_s = 5.0
+
+    def __init__(self, cluster: LocalCluster, readers: Readers) -> None:
+        self.site, self.look_again = cluster.site, readers.hurry
+        self.under_fault, self.draws_w = cluster.under_fault, cluster.draws_w
+        self._seed, self._readers = cluster.genesis.scenario.seed, readers
+
+    def rng(self, number: int) -> Random:
+        return live.fault_rng(self._seed, number)
+
+    async def leader(self) -> str | None:
+        return self._readers.leader
+
+
 class _Drill:
     def __init__(self, cluster: LocalCluster, readers: Readers, out: Path) -> None:
         self._cluster, self._readers, self._out = cluster, readers, out
@@ -66,8 +85,7 @@ class _Drill:
             looking = group.create_task(self._look(watcher))
             warm_up_s = await self._warm_up()
             recorder = self._readers.recorder = HistoryRecorder(cluster.zero)
-            script = Script(cluster.genesis, cluster, self._readers, recorder)
-            await script.play(cluster.profile("grid"), cluster.profile("operator"))
+            await self._play(recorder)
             looking.cancel()
         traces = await reports.fetch_traces(cluster.profile("read"))
         lines = [*recorder.lines, *cluster.exits]
@@ -83,11 +101,20 @@ class _Drill:
         )
         return self._judge(written, warm_up_s)
 
+    async def _play(self, recorder: HistoryRecorder) -> None:
+        cluster, view = self._cluster, _View(self._cluster, self._readers)
+        await live.play(
+            cluster.genesis,
+            recorder,
+            cluster.profile,
+            lambda tasks: Injector(tasks, recorder, view, cluster),
+            until_s=self._scenario.duration_s + TAIL_S,
+            last_answer_s=LAST_ANSWER_S,
+        )
+
     async def _warm_up(self) -> float:
         cluster, site, scenario = self._cluster, self._cluster.site, self._scenario
-        first_s = min((event.at_s for event in scenario.events), default=BASELINE_S)
-        lead_s = max(0.0, BASELINE_S - first_s)
-        await self._readers.until_steady(lead_s + SETTLE_S, cluster.check)
+        await self._readers.until_steady(lead_s(scenario) + SETTLE_S, cluster.check)
         rolled_back = {fault.target for fault in scenario.faults if fault.kind == "rollback"}
         if "store" in rolled_back:
             await cluster.keep_disks([store.name for store in site.stores])
@@ -96,7 +123,7 @@ class _Drill:
         # A full collection of a large site's objects would make a request or a fault late.
         gc.freeze()
         warm_up_s = cluster.now_s()
-        await cluster.begin(self._out / record.METER_FILE, self._plant_history, lead_s)
+        await cluster.begin(self._out / record.METER_FILE, self._plant_history, lead_s(scenario))
         return warm_up_s
 
     async def _look(self, watcher: Watcher | None) -> None:

@@ -2,18 +2,17 @@
 
 import asyncio
 import gc
-from math import inf
 from pathlib import Path
 from random import Random
 
 from wattlease.client.asynchronous import ApiError, AsyncClient
-from wattlease_lab.backends.local.run import SETTLE_S
 from wattlease_lab.backends.multihost.machine_log import CLIENTS, Closed, MachineLog, Summary
 from wattlease_lab.backends.multihost.prepared import TAIL_S, Prepared, zero_of
 from wattlease_lab.backends.multihost.status_poller import compare_clocks
-from wattlease_lab.driver.clients import GridPartner, submit_jobs
+from wattlease_lab.driver import live
 from wattlease_lab.driver.pipe import ClusterError
 from wattlease_lab.driver.readers import Readers
+from wattlease_lab.driver.script import SETTLE_S
 from wattlease_lab.scenario.genesis import Genesis
 
 
@@ -46,22 +45,18 @@ async def run_clients(
     machine_log = MachineLog(zero_of(start), out, CLIENTS, cluster_id, start)
     async with (
         Readers(prepared.site, prepared.profile("read")) as readers,
-        AsyncClient(prepared.profile("grid"), timeout_s=inf) as grid,
-        AsyncClient(prepared.profile("operator"), timeout_s=inf) as user,
         AsyncClient(prepared.profile("operator")) as operator,
     ):
         await _warm_up(readers, machine_log, prepared.plan.lead_s)
         readers.recorder, lapses = machine_log, _lapses(readers)
-        partner, mover = GridPartner(grid, machine_log, lambda _: None), _Mover(genesis, operator)
+        mover, end_s = _Mover(genesis, operator), genesis.scenario.duration_s + TAIL_S / 2
         async with asyncio.TaskGroup() as group:
-            work = [grid.warm(), submit_jobs(user, machine_log, genesis.arrivals)]
-            work += [compare_clocks(prepared.profile("read"), machine_log)]
-            work += [partner.play(event) for event in genesis.scenario.events]
-            work += [mover.play(move_every_s)] if move_every_s else []
-            tasks = [group.create_task(each) for each in work]
-            await machine_log.until(genesis.scenario.duration_s + TAIL_S / 2)
-            for task in tasks:
-                task.cancel()
+            beside = live.Tasks(group.create_task)
+            beside.spawn(compare_clocks(prepared.profile("read"), machine_log))
+            if move_every_s:
+                beside.spawn(mover.play(move_every_s))
+            await live.play(genesis, machine_log, prepared.profile, lambda _: None, until_s=end_s)
+            await beside.cancel()
         elections, lapses = max(len(readers.terms) - 1, 0), _lapses(readers) - lapses
     machine_log.write(Summary(machine_log.now_s(), elections, lapses, mover.asked, mover.refused))
     machine_log.write(Closed(machine_log.now_s()))

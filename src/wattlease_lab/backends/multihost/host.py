@@ -24,7 +24,7 @@ from wattlease_lab.record import ProcessExit
 RESTART_S = 1.0
 METER_SUFFIX, PLANT_SUFFIX, DRAWS_SUFFIX = ".meter", ".plant", ".draws"
 
-Spawn = Callable[[Coroutine[None, None, None]], None]
+Spawn = Callable[[Coroutine[None, None, None]], object]
 
 
 class MachineHost:

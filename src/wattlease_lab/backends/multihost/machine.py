@@ -15,7 +15,7 @@ from wattlease_lab.backends.multihost.layout import SpreadError
 from wattlease_lab.backends.multihost.machine_log import Began, Closed, Logged, MachineLog
 from wattlease_lab.backends.multihost.prepared import TAIL_S, Prepared, zero_of
 from wattlease_lab.backends.multihost.status_poller import StatusPoller, compare_clocks
-from wattlease_lab.driver import logged
+from wattlease_lab.driver import live, logged
 from wattlease_lab.driver.pipe import ClusterError
 
 READY_S = 3.0
@@ -49,9 +49,10 @@ class _Part:
                 await asyncio.gather(*self._tasks, return_exceptions=True)
         self._machine_log.write(Closed(self._machine_log.now_s()))
 
-    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         self._tasks.append(task := asyncio.create_task(work))
         task.add_done_callback(self._pass_on_failure)
+        return task
 
     def _pass_on_failure(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled() and (error := task.exception()) and not self._failure.done():
@@ -59,7 +60,7 @@ class _Part:
 
     async def _play(self) -> None:
         host, machine_log, scenario = self._host, self._machine_log, self._host.plan.scenario
-        share = Share(host, self._poller, machine_log)
+        share = Share(host, self._poller, machine_log, live.Tasks(self._spawn))
         for number in host.machine.stores:
             self._spawn(self._watch_disk(host.site.stores[number].name))
         if machine_log.now_s() < -READY_S:

@@ -17,7 +17,7 @@ from wattlease.security import credentials
 from wattlease.security.profile import Profile
 from wattlease.system import clock
 from wattlease_lab.backends.multihost.layout import Machine, MachineLayout, SpreadError
-from wattlease_lab.checks.baseline import BASELINE_S
+from wattlease_lab.driver import script
 from wattlease_lab.driver.shard_seeder import Seeder
 from wattlease_lab.plant.files import FILE_NAME
 from wattlease_lab.scenario.genesis import Genesis, site_of
@@ -39,9 +39,7 @@ class DrillPlan(Struct, frozen=True):
 
     @property
     def lead_s(self) -> float:
-        """How much of the first event's baseline lies before time 0."""
-        first_s = min((event.at_s for event in self.scenario.events), default=BASELINE_S)
-        return max(0.0, BASELINE_S - first_s)
+        return script.lead_s(self.scenario)
 
 
 class Prepared:

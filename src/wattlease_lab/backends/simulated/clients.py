@@ -1,32 +1,40 @@
-"""The status readers and the operator, and how any client finds a controller."""
+"""How any client finds a controller, the driver's `Api` over that, and the operator."""
 
 from collections.abc import Callable
 from functools import partial
+from typing import TypeVar
 
 import msgspec
 
+from wattlease.client.asynchronous import ApiError
 from wattlease.model import api
 from wattlease.model.api import Outcome, Problem, Request
-from wattlease.model.views import JobView, Page, Status
+from wattlease.model.jobs import JobSpec
+from wattlease.model.views import EventView, JobView, Page, Status
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
-from wattlease_lab.backends.simulated.grid import Grid, view_of
 from wattlease_lab.backends.simulated.network import LATENCY_S
 from wattlease_lab.backends.simulated.plan import Order
-from wattlease_lab.record import StatusRead
+from wattlease_lab.backends.simulated.tasks import Called, SimTime
+from wattlease_lab.backends.simulated.world import ViolationError
+from wattlease_lab.driver.status_reads import StatusReads
 
 PATIENCE_S = 0.5
 """How long a client waits for one controller before it also asks the next."""
 RETRY_S = 0.05
 DRAIN_S = 15.0
 
+View = TypeVar("View")
+
 
 class Clients:
-    def __init__(self, cluster: SimCluster, on_accept: Callable[[str], None]) -> None:
+    def __init__(
+        self, cluster: SimCluster, on_accept: Callable[[str], None] = lambda _: None
+    ) -> None:
+        """`on_accept` is given the id of each event that `submit_event` has had accepted."""
         self._cluster, self._world = cluster, cluster.world
         self._rng = cluster.world.rng("clients")
-        self.grid = Grid(cluster, self.ask, on_accept)
-        self._reads = 0
+        self.time, self._on_accept = SimTime(cluster), on_accept
         self.waiting = 0
         """Requests that have no answer yet."""
         self.status: Status | None = None
@@ -71,32 +79,49 @@ class Clients:
         else:
             answer(Problem("unavailable", "connection refused"))
 
-    def read_status(self, every_s: float) -> None:
-        """From now on, from each controller in turn."""
-        self._world.after(every_s, self.read_status, every_s)
-        self._reads += 1
-        controller = self._cluster.controllers[self._reads % len(self._cluster.controllers)]
-        self.ask_once(
-            controller, api.GetStatus(), partial(self._read, controller.name, self._world.now)
-        )
+    async def call(self, request: Request) -> Outcome:
+        return await Called[Outcome](partial(self.ask, request))
 
-    def _read(self, controller: str, sent_at: float, outcome: Outcome) -> None:
+    async def submit_event(self, event: api.EventRequest) -> EventView:
+        outcome = await self.call(api.SubmitEvent(event))
         if isinstance(outcome, Problem):
-            return
-        world = self._world
+            raise ApiError(outcome.code, outcome.message)
+        view = view_of(outcome, EventView)
+        if view.result == "accepted":
+            self._on_accept(view.id)
+        return view
+
+    async def cancel_event(self, id: str) -> None:
+        """Any other error is a fair answer: the event may have ended."""
+        outcome = await self.call(api.CancelEvent(id))
+        if isinstance(outcome, Problem) and outcome.code == "not_found":
+            raise ViolationError("reads", f"{id} was accepted, and then unknown to a cancel")
+
+    async def submit_job(self, id: str, spec: JobSpec) -> None:
+        self._world.note("client", view_of(await self.call(api.SubmitJob(id, spec)), JobView).id)
+
+    def submit(self, job: api.SubmitJob) -> None:
+        self.time.spawn(self.submit_job(job.id, job.spec))
+
+    def read_status(self, every_s: float) -> None:
+        """From now on."""
+        time, names = self.time, [each.name for each in self._cluster.controllers]
+        reads = StatusReads(time, self._status_from, lambda: time if time.zero else None)
+        time.spawn(reads.keep_reading(names, every_s))
+
+    async def _status_from(self, name: str) -> Status | None:
+        controller = next(each for each in self._cluster.controllers if each.name == name)
+        outcome = await Called[Outcome](partial(self.ask_once, controller, api.GetStatus()))
+        if isinstance(outcome, Problem):
+            return None
         self.status = msgspec.json.decode(outcome, type=Status)
-        if world.zero:
-            line = StatusRead(world.t_s, sent_at - world.zero, self.status.accepted_ids, controller)
-            self._cluster.history.append(line)
+        return self.status
 
     def list_jobs(self) -> None:
         def keep(outcome: Outcome) -> None:
             self.jobs = view_of(outcome, Page[JobView]).items
 
         self.ask(api.ListJobs(limit=api.MAX_PAGE), keep)
-
-    def submit(self, job: api.SubmitJob) -> None:
-        self.ask(job, lambda outcome: self._world.note("client", view_of(outcome, JobView).id))
 
     def give(self, order: Order) -> None:
         """The cluster may turn it down, which is no fault."""
@@ -120,3 +145,9 @@ class Clients:
     def _given(self, order: Order, server: str, outcome: Outcome) -> None:
         if order.kind == "drain":
             self._world.after(DRAIN_S, self.ask, api.DrainNode(server, drain=False))
+
+
+def view_of(outcome: Outcome, kind: type[View]) -> View:
+    if isinstance(outcome, Problem):
+        raise ViolationError("process", f"a valid request was answered with {outcome}")
+    return msgspec.json.decode(outcome, type=kind)

@@ -1,14 +1,14 @@
-"""The faults of a scenario file, in the simulator."""
+"""What the faults of a scenario file do in the simulator."""
 
 from collections import Counter
-from functools import partial
-from typing import Literal
+from math import inf
+from random import Random
 
-from wattlease_lab import record
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.network import NetworkConditions
-from wattlease_lab.faults import victims
+from wattlease_lab.backends.simulated.tasks import SimTime
+from wattlease_lab.driver.injector import Injector
 from wattlease_lab.faults.leaseless import LeaseMonitor
 from wattlease_lab.scenario.schema import FaultKind, ScenarioFault, Target
 
@@ -18,72 +18,63 @@ _LOOK_S = 0.05
 
 
 class ScenarioFaults:
+    """The driver's `FaultView` and `Faultable`."""
+
+    election_wait_s = inf
+
     def __init__(self, cluster: SimCluster, disks: DiskFaults) -> None:
         self._cluster, self._world, self._disks = cluster, cluster.world, disks
         self._rng = cluster.world.rng("faults")
         self._down: Counter[str] = Counter()
         self._crashed: Counter[str] = Counter()
-        self._waiting = 0
+        self.site, self._time = cluster.site, SimTime(cluster)
+        self.injector = Injector(self._time, self._time, self, self)
         self._watch = LeaseMonitor(cluster.site)
         self._audit()
 
     @property
     def in_force(self) -> bool:
-        return bool(self._down or self._waiting or self._cluster.network.conditions)
-
-    def inject(self, fault: ScenarioFault) -> None:
-        cluster, leader = self._cluster, self._cluster.leader()
-        if fault.target == "leader" and (leader is None or leader.name in self._down):
-            # Between two leaders, the fault waits for the next one.
-            self._waiting += 1
-            self._world.after(_LOOK_S, self._inject_again, fault)
-            return
-        names = victims.choose(
-            fault,
-            cluster.site,
-            self._rng,
-            faulty=self._down,
-            leader=leader.name if leader else None,
-            draws_w=cluster.plant.draws().tolist(),
-        )
-        self._hit(fault, names)
-
-    def _inject_again(self, fault: ScenarioFault) -> None:
-        self._waiting -= 1
-        self.inject(fault)
+        return bool(self._down or self.injector.waiting or self._cluster.network.conditions)
 
     def strike(self, kind: FaultKind, target: Target, names: list[str], for_s: float) -> None:
         """A fault on nodes that the caller has picked."""
         if names:
-            self._hit(ScenarioFault(kind, target, at_s=self._world.t_s, for_s=for_s), names)
+            fault = ScenarioFault(kind, target, at_s=self._world.t_s, for_s=for_s)
+            self._time.spawn(self.injector.hit(fault, names))
 
-    def _hit(self, fault: ScenarioFault, names: list[str]) -> None:
-        self._write(fault, names, "begin")
-        conditions = NetworkConditions(loss=fault.share or 0.0, delay_s=LOSS_DELAY_S)
-        if fault.kind == "loss":
-            self._cluster.network.conditions.append(conditions)
+    def rng(self, number: int) -> Random:
+        return self._rng
+
+    async def leader(self) -> str | None:
+        leader = self._cluster.leader()
+        return leader.name if leader else None
+
+    async def look_again(self) -> None:
+        await self._time.sleep(_LOOK_S)
+
+    def under_fault(self) -> Counter[str]:
+        return self._down
+
+    async def draws_w(self) -> list[float]:
+        return list(self._cluster.plant.draws())
+
+    async def begin_fault(self, kind: FaultKind, names: list[str]) -> None:
         for name in names:
-            self._begin(fault.kind, name)
+            self._begin(kind, name)
         self._down.update(names)
         self._watch.set_down(self._down, self._world.t_s)
-        if fault.for_s is not None:
-            self._world.after(fault.for_s, partial(self._lift, fault, names, conditions))
 
-    def _lift(self, fault: ScenarioFault, names: list[str], conditions: NetworkConditions) -> None:
-        self._write(fault, names, "end")
-        if fault.kind == "loss":
-            self._cluster.network.conditions.remove(conditions)
+    async def end_fault(self, kind: FaultKind, names: list[str]) -> None:
         self._down -= Counter(names)
         self._watch.set_down(self._down, self._world.t_s)
         for name in names:
-            self._end(fault.kind, name)
+            self._end(kind, name)
 
-    def _write(
-        self, fault: ScenarioFault, names: list[str], phase: Literal["begin", "end"]
-    ) -> None:
-        self._cluster.record(
-            record.FaultLine(self._world.t_s, fault.kind, fault.target, names, phase)
-        )
+    def begin_loss(self, share: float) -> None:
+        self._cluster.network.conditions.append(NetworkConditions(share, LOSS_DELAY_S))
+
+    def end_loss(self, share: float) -> None:
+        self._cluster.network.conditions.remove(NetworkConditions(share, LOSS_DELAY_S))
 
     def _begin(self, kind: FaultKind, name: str) -> None:
         cluster = self._cluster

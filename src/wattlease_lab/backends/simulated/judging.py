@@ -56,8 +56,8 @@ def _with_allowances(
 
 def _check_errors(plan: SimPlan, grid: Grid) -> Iterator[Finding]:
     if plan.standard == "budget":
-        for name, problem in grid.turned_down.items():
-            yield Finding("incomplete", f"{name} got an error: {problem.message}")
+        for name, message in grid.turned_down.items():
+            yield Finding("incomplete", f"{name} got an error: {message}")
 
 
 def _check_elections(

@@ -1,12 +1,12 @@
 """One simulated run, from a plan to the verdict on its record."""
 
 import traceback
+from functools import partial
 from hashlib import blake2s
 
 import msgspec
 from msgspec import Struct
 
-from wattlease.model.api import SubmitJob
 from wattlease_lab import record as lines
 from wattlease_lab.backends.simulated import floods, healing
 from wattlease_lab.backends.simulated.clients import Clients
@@ -14,16 +14,17 @@ from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
-from wattlease_lab.backends.simulated.grid import PLAIN
+from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
 from wattlease_lab.backends.simulated.judging import judge_run
 from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.sim_faults import SimFaults
 from wattlease_lab.backends.simulated.site_meter import SimSiteMeter
 from wattlease_lab.backends.simulated.world import Trace, ViolationError, World
-from wattlease_lab.checks.baseline import BASELINE_S
 from wattlease_lab.checks.figures import DrillFigures
 from wattlease_lab.checks.findings import Finding, Rule
+from wattlease_lab.driver import script
+from wattlease_lab.driver.clients import Caller
 from wattlease_lab.record import DrillRecord, MeterTrace
 from wattlease_lab.scenario.genesis import Genesis
 
@@ -62,7 +63,8 @@ class Run:
         self.cluster = SimCluster(
             self.world, Genesis(plan.scenario), parts, plan.standard != "drill"
         )
-        self._clients = Clients(self.cluster, self._on_accept)
+        self._clients = Clients(self.cluster)
+        self._grid = Grid(self.cluster, self._clients, plan.options)
         if plan.site_meter:
             SimSiteMeter(self.cluster, plan.site_meter)
         self._disowned: list[lines.InstanceStop] = []
@@ -70,7 +72,7 @@ class Run:
 
     @property
     def commitments(self) -> list[Commitment]:
-        return self._clients.grid.commitments
+        return self._grid.commitments
 
     def play(self) -> Outcome:
         try:
@@ -88,8 +90,7 @@ class Run:
         return self._conclude(None)
 
     def _warm_up(self) -> None:
-        first_s = min((event.at_s for event in self._scenario.events), default=BASELINE_S)
-        needed_s, steady_s = 1 + max(0.0, BASELINE_S - first_s), 0.0
+        needed_s, steady_s = script.SETTLE_S + script.lead_s(self._scenario), 0.0
         self._clients.read_status(READ_EVERY_S[self._plan.standard])
         while steady_s < needed_s:
             self.world.run_for(0.5)
@@ -107,26 +108,17 @@ class Run:
         self._faults = ScenarioFaults(cluster, disks)
         sim_faults = SimFaults(cluster, self._faults, disks, clients)
         self._disowned = sim_faults.zombies.disowned
-        for event in self._scenario.events:
-            at(event.at_s, clients.grid.begin, event, plan.options.get(event.id, PLAIN))
+        caller = Caller(clients.time, clients.time, clients)
+        negotiate = partial(VariedNegotiation, self._grid)
+        script.start(cluster.genesis, caller, caller, self._faults.injector, negotiate)
         for flood in plan.floods:
             at(flood.at_s, floods.begin, cluster, clients, flood)
-        for job in cluster.genesis.arrivals:
-            at(job.at_s, clients.submit, SubmitJob(job.id, job.spec))
-        for fault in self._scenario.faults:
-            if fault.at_s is not None:
-                at(fault.at_s, self._faults.inject, fault)
         for sim_fault in plan.sim_faults:
             at(sim_fault.at_s, sim_faults.begin, sim_fault)
         for order in plan.orders:
             at(order.at_s, clients.give, order)
         for at_s, by_s in plan.skips:
             at(at_s, self.world.skip, by_s)
-
-    def _on_accept(self, event_id: str) -> None:
-        for fault in self._scenario.faults:
-            if fault.on_accept == event_id:
-                self._faults.inject(fault)
 
     def _heal(self) -> None:
         clients, ailments = self._clients, ["the jobs were never listed"]
@@ -138,7 +130,7 @@ class Run:
                 ailments = list(healing.ailments(self.cluster, clients, clients.jobs))
             owing = any(
                 each.due_s < self.world.t_s + HEAL_S and self.world.t_s < each.end_s
-                for each in clients.grid.commitments
+                for each in self._grid.commitments
             )
             if not (ailments or owing or clients.waiting or self._faults.in_force):
                 return
@@ -148,7 +140,7 @@ class Run:
     def _await_verdicts(self) -> None:
         """A verdict follows its window by some seconds, and cannot be checked before that."""
         for _ in range(VERDICTS_S):
-            if not self._clients.grid.read_verdicts():
+            if not self._grid.read_verdicts():
                 return
             self.world.run_for(1)
         raise ViolationError("process", f"a verdict is still pending {VERDICTS_S} s after healing")
@@ -160,7 +152,7 @@ class Run:
         meter = MeterTrace.from_rows([sample.values() for sample in cluster.samples])
         meter.power_w()[:] += cluster.overhead_w
         self.record = DrillRecord(meter, [*lines.merge(cluster.history), audit])
-        judgement = judge_run(plan, self.record, cluster, self._clients.grid, self._disowned)
+        judgement = judge_run(plan, self.record, cluster, self._grid, self._disowned)
         findings = judgement.findings
         if stopped_by:
             findings = [stopped_by, *(each for each in findings if each.rule != "incomplete")]
