@@ -20,7 +20,7 @@ from wattlease.api import ApiError, AsyncClient
 from wattlease.model.api import EventRequest, GetStatus
 from wattlease.model.jobs import JobSpec
 from wattlease_lab.backends.local.sandbox import Sandbox, small_scenario
-from wattlease_lab.scenario.schema import parse
+from wattlease_lab.scenario.schema import load
 
 FLOODERS = 4
 CONNECTIONS_EACH = 256
@@ -145,7 +145,7 @@ def main():
     parser.add_argument("--scenario", type=Path)
     parser.add_argument("--runs", type=int, default=10)
     options = parser.parse_args()
-    scenario = parse(options.scenario.read_text()) if options.scenario else small_scenario()
+    scenario = load(options.scenario) if options.scenario else small_scenario()
     with tempfile.TemporaryDirectory() as folder, Sandbox(scenario, Path(folder)) as box:
         for name in options.parts:
             parts[name](box, options.runs)

@@ -1,6 +1,7 @@
 """The scenario file: a simulated site, its jobs, and the events and faults that it meets."""
 
 import math
+import tomllib
 from collections import Counter
 from collections.abc import Iterable
 from fractions import Fraction
@@ -13,6 +14,8 @@ from msgspec import Meta, Struct
 from wattlease.model.api import MAX_LIVE_JOBS, MAX_NOTICE_S, Megawatts
 from wattlease.model.jobs import MAX_GANG
 from wattlease.model.site import SERVERS_PER_RELAY
+from wattlease_lab.scenario.files import ScenarioError as ScenarioError
+from wattlease_lab.scenario.files import Tables, read_tables
 from wattlease_lab.scenario.placement import place, spread
 
 MAX_SERVERS = 1_000_000
@@ -30,10 +33,6 @@ Count = Annotated[int, Meta(ge=1, le=MAX_SERVERS)]
 
 FaultKind = Literal["kill", "pause", "cut", "wipe", "rollback", "crash", "loss"]
 Target = Literal["leader", "follower", "controller", "relay", "store", "agent", "network"]
-
-
-class ScenarioError(ValueError):
-    """The scenario is invalid."""
 
 
 class _Table(Struct, frozen=True, forbid_unknown_fields=True):
@@ -190,18 +189,27 @@ class Scenario(_Table, frozen=True):
 
 
 def load(path: Path) -> Scenario:
+    tables = read_tables(path)
     try:
-        return parse(path.read_text(encoding="utf-8"))
-    except OSError as error:
-        raise ScenarioError(f"{path}: {error.strerror}") from error
-    except (ScenarioError, UnicodeDecodeError) as error:
+        return _from_tables(tables)
+    except ScenarioError as error:
         raise ScenarioError(f"{path}: {error}") from error
 
 
 def parse(text: str) -> Scenario:
     try:
-        scenario = msgspec.toml.decode(text, type=Scenario)
-    except msgspec.DecodeError as error:
+        tables = tomllib.loads(text)
+    except tomllib.TOMLDecodeError as error:
+        raise ScenarioError(str(error)) from error
+    if "extends" in tables:
+        raise ScenarioError("only a file can extend another, as the path is relative to it")
+    return _from_tables(tables)
+
+
+def _from_tables(tables: Tables) -> Scenario:
+    try:
+        scenario = msgspec.convert(tables, Scenario)
+    except msgspec.ValidationError as error:
         raise ScenarioError(str(error)) from error
     check(scenario)
     return scenario

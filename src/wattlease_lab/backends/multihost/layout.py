@@ -103,7 +103,7 @@ def _check_once_each(key: str, placed: Iterable[int], total: int) -> None:
 
 def read_toml(path: Path, kind: type[Table]) -> Table:
     try:
-        return msgspec.toml.decode(path.read_bytes(), type=kind)
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=kind)
     except OSError as error:
         raise SpreadError(f"{path}: {error.strerror}") from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
