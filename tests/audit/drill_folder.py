@@ -1,4 +1,4 @@
-"""Check a drill's record from its definitions, with none of the drill's own code.
+"""Check a drill's record from its definitions, with none of the drill's own checks.
 
     python -m tests.audit.drill_folder DIR SCENARIO
 
@@ -6,7 +6,6 @@ A finding whose rule is `note` marks a place where another reading of the wordin
 """
 
 import sys
-import tomllib
 from dataclasses import dataclass
 from math import floor, inf
 from pathlib import Path
@@ -15,6 +14,7 @@ import numpy as np
 
 from tests.audit import plant
 from tests.audit.plant import Meter, of_type
+from wattlease_lab.scenario.files import read_tables
 
 COLUMNS = "t_s,site_w,work_rate,work_full,paused_servers,paused_unpausable,off_servers"
 FIELDS = {
@@ -224,7 +224,7 @@ def reads(lines, events):
 
 
 def check(folder, scenario_file):
-    scenario = {"site": {}} | tomllib.loads(Path(scenario_file).read_text())
+    scenario = {"site": {}} | read_tables(Path(scenario_file))
     meter = Meter.read(Path(folder, "meter.csv"))
     lines = plant.read_lines(Path(folder, "history.jsonl"))
     events = events_of(lines)
