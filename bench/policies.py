@@ -11,6 +11,7 @@ import numpy as np
 from wattlease.model.site import TARGET_SLACK
 from wattlease_lab.faults.victims import choose
 from wattlease_lab.plant.board import Board
+from wattlease_lab.plant.physics import speed_at
 from wattlease_lab.plant.plant import Plant
 from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.scenario.genesis import Genesis
@@ -155,7 +156,7 @@ def bound(scenario, switching_off=True):
         kind, servers = site.type_named[workload.server_type], group.count * group.nodes
         busy_w = min(workload.busy_w, kind.peak_w)
         levels_w = np.linspace(busy_w, min(kind.min_cap_w, busy_w), CAP_LEVELS)
-        speeds = ((levels_w - kind.idle_w) / (busy_w - kind.idle_w)) ** workload.slowdown
+        speeds = speed_at(levels_w, busy_w, kind.idle_w, workload.slowdown)
         pause_w, pause_speed = (kind.idle_w, 0.0) if group.pausable else (busy_w, 1.0)
         sheds_w.append(servers * (busy_w - np.append(levels_w, pause_w)))
         losses.append(servers * group.weight * (1 - np.append(speeds, pause_speed)))

@@ -6,9 +6,8 @@ from math import inf, isclose
 from wattlease_lab.checks import booked
 from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.checks.windows import Exchange
+from wattlease_lab.promised import ALLOWED_FACTOR
 from wattlease_lab.record import DrillRecord, MeterTrace
-
-ALLOWED_FACTOR = 1.03
 
 
 def window(meter: MeterTrace, event: Exchange) -> MeterTrace:

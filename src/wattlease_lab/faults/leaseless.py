@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wattlease.model.site import Site
+from wattlease_lab import promised
 from wattlease_lab.record import Floats, LeaseAudit
 
 _ROUNDING_W = 0.5
@@ -24,7 +25,7 @@ def out_of_reach(site: Site, down: Collection[str]) -> NDArray[np.bool_]:
 
 
 class LeaseMonitor:
-    """Holds each server that cannot have a lease to `Timing.self_cap_s`.
+    """Holds each server that cannot have a lease to `promised.self_cap_s`.
 
     That time covers one ignored cap command. Each further one that the plant ignored earns the
     server one more check of its meter.
@@ -33,7 +34,7 @@ class LeaseMonitor:
     def __init__(self, site: Site) -> None:
         self._site = site
         kinds = [site.type_named[server.type] for server in site.servers]
-        self._safe_w = np.array([kind.leaseless_cap_w for kind in kinds])
+        self._safe_w = np.array([promised.safe_cap_w(kind) for kind in kinds])
         self._since_s = np.full(len(kinds), np.inf)
         self._over_since_s = np.full(len(kinds), np.inf)
         self._ignored_before = np.zeros(len(kinds))
@@ -48,6 +49,7 @@ class LeaseMonitor:
     ) -> LeaseAudit | None:
         """Call a few times a second. `ignored` counts each server's ignored cap commands ever."""
         ratings = self._site.ratings
+        check_s = promised.cap_check_s(ratings)
         self._ignored_before = np.where(np.isinf(self._since_s), ignored, self._ignored_before)
         failures = ignored - self._ignored_before
         # After an ignored command only the meter can tell, and it cannot show a small excess.
@@ -57,13 +59,13 @@ class LeaseMonitor:
         above = draw_w > self._safe_w * (1 + unseen) + _ROUNDING_W
         self._over_since_s = np.where(above, np.minimum(self._over_since_s, now_s), np.inf)
 
-        due_s = self._since_s + self._site.timing.self_cap_s(ratings)
+        due_s = self._since_s + promised.self_cap_s(self._site.timing, ratings)
         leaseless = now_s >= due_s
         if not leaseless.any():
             return None
         retried_s = np.maximum(
-            due_s + (failures - 1) * ratings.cap_check_s,
-            self._over_since_s + failures * ratings.cap_check_s + ratings.cap_settle_s,
+            due_s + (failures - 1) * check_s,
+            self._over_since_s + failures * check_s + ratings.cap_settle_s,
         )
         retrying = (failures > 0) & (now_s < retried_s)
         over = np.flatnonzero(leaseless & above & ~stuck & ~retrying)

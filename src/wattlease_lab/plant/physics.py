@@ -30,6 +30,14 @@ def _between(one: Reals, other: Reals, share: Reals | float) -> Reals:
     return mixed
 
 
+def speed_at(
+    draw_w: Reals, want_w: Reals | float, idle_w: Reals | float, slowdown: Reals | float
+) -> Reals:
+    """Of a server that a cap holds below what it wants."""
+    speed: Reals = ((draw_w - idle_w) / (want_w - idle_w)) ** slowdown
+    return speed
+
+
 class Physics:
     def __init__(self, hardware: Hardware, servers: Sequence[int]) -> None:
         site = hardware.site
@@ -136,9 +144,8 @@ class Physics:
         speed = (self.running & ~self.moving).astype(float)
         capped = (draw_w < want_w).nonzero()[0]
         if len(capped):
-            idle_w = self._idle_w[capped]
-            share = (draw_w[capped] - idle_w) / (want_w[capped] - idle_w)
-            speed[capped] *= share ** self._slowdown[capped]
+            idle_w, slowdown = self._idle_w[capped], self._slowdown[capped]
+            speed[capped] *= speed_at(draw_w[capped], want_w[capped], idle_w, slowdown)
         np.copyto(draw_w, self._off_w, where=self.off)
         return draw_w, speed
 

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from wattlease.model.site import SILENT_SHARE
+from wattlease_lab.promised import SILENT_SHARE
 from wattlease_lab.scenario.placement import spread
 from wattlease_lab.scenario.schema import (
     FaultKind,

@@ -4,7 +4,6 @@ import numpy as np
 
 from wattlease import raft
 from wattlease.ledger.state import encode
-from wattlease.model.site import SILENT_SHARE, TARGET_SLACK
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
 from wattlease_lab.backends.simulated.network import Network
 from wattlease_lab.backends.simulated.oracles import LogOracle
@@ -16,6 +15,7 @@ from wattlease_lab.backends.simulated.world import World
 from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.plant import Plant
 from wattlease_lab.plant.record import MeterSample
+from wattlease_lab.promised import ALLOWED_FACTOR, SILENT_SHARE
 from wattlease_lab.record import Line, parse_line
 from wattlease_lab.scenario.genesis import Genesis
 
@@ -79,7 +79,7 @@ class SimCluster:
         least_w, most_w = (each[inside] for each in self.plant.span_w())
         unmoved = int(len(inside) * SILENT_SHARE) + FAILED_CAPS
         servers_w = float(least_w.sum() + np.sort(most_w - least_w)[-unmoved:].sum())
-        return (servers_w + (self.overhead_w if hall is None else 0.0)) * (1 + TARGET_SLACK)
+        return (servers_w + (self.overhead_w if hall is None else 0.0)) * ALLOWED_FACTOR
 
     def record(self, line: Line) -> None:
         self.history.append(line)

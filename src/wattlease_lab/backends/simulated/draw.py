@@ -6,12 +6,12 @@ from typing import get_args
 
 from msgspec.structs import replace
 
-from wattlease.model.site import SILENT_SHARE
 from wattlease_lab.backends.simulated.plan import Order, SimFault, SimFaultKind, SimPlan
 from wattlease_lab.backends.simulated.sites import busy_mw, draw_site
 from wattlease_lab.backends.simulated.variations import DAY_S, VARIATIONS, end_s
 from wattlease_lab.backends.simulated.zombies import ZOMBIE_S
 from wattlease_lab.checks.baseline import BASELINE_S
+from wattlease_lab.promised import SILENT_SHARE
 from wattlease_lab.scenario.schema import (
     FaultKind,
     Scenario,

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from wattlease.model.site import Site
+from wattlease_lab import promised
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.record import EventAnswer, EventSent, MeterTrace
 
@@ -48,7 +49,7 @@ def _lost_to_failover(
 ) -> bool:
     """A new leader had no time to reach every server, and to pause jobs if none had been."""
     quote, sent, answer = refused
-    since_s = max(sent.t_s, answer.t_s - site.timing.failover_s)
+    since_s = max(sent.t_s, answer.t_s - promised.failover_s(site.timing))
     took_over_s = max((at_s for at_s in elected_s if since_s <= at_s <= answer.t_s), default=None)
     if took_over_s is None:
         return False

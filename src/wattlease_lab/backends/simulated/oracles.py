@@ -6,6 +6,7 @@ from math import inf
 from wattlease.model.leases import LEASED, Lease, Report
 from wattlease.model.site import ServerType, Site
 from wattlease.raft import Entry, Stored
+from wattlease_lab import promised
 from wattlease_lab.backends.simulated.world import LATENESS_S, ViolationError, World
 
 _SLACK_S = 5 * LATENESS_S[1]
@@ -120,7 +121,7 @@ class LeaseOracle:
         """`attended`: its agent has been running, so there was no need to wait for the guard."""
         late_s = self._world.now - self._lease_end
         allowed_s = _SLACK_S + (0.0 if attended else self._timing.guard_s)
-        if late_s > allowed_s and self.cap_w > self._kind.leaseless_cap_w:
+        if late_s > allowed_s and self.cap_w > promised.safe_cap_w(self._kind):
             raise ViolationError(
                 "lease",
                 f"{self._name} had a {self.cap_w:.0f} W cap {late_s:.3f} s after its lease ended",

@@ -6,11 +6,11 @@ from math import isclose
 import numpy as np
 from numpy.typing import NDArray
 
-from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import Ratings
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.checks import booked
 from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.promised import ALLOWED_FACTOR
 from wattlease_lab.record import DrillRecord, Floats, MeterTrace
 
 LEAST_TARGET_W = 1.0
@@ -56,7 +56,7 @@ def _loads(meter: MeterTrace, commitment: Commitment, fallen_mw: float) -> tuple
 def _check_amended(meter: MeterTrace, commitment: Commitment) -> Iterator[Finding]:
     t_s, share = _loads(meter, commitment, 0.0)
     name, what = commitment.sent.id, "its amended target"
-    if share.max(initial=0) > 1 + TARGET_SLACK:
+    if share.max(initial=0) > ALLOWED_FACTOR:
         when = f"at {t_s[share.argmax()]:.2f} s"
         yield Finding("deadline", f"{name}: power was {share.max() - 1:.1%} over {what} {when}")
     if len(share) and share.mean() > 1:
@@ -73,7 +73,7 @@ def _check_last_view(meter: MeterTrace, commitment: Commitment, error: float) ->
         yield Finding("reads", f"{view.id} has had {view.revision} amendments, and {told}")
     elif view.verdict == "kept":
         t_s, share = _loads(meter, commitment, commitment.fallen_mw)
-        if (over_s := _longest_s(t_s, share > (1 + TARGET_SLACK) * (1 + error))) >= VISIBLE_S:
+        if (over_s := _longest_s(t_s, share > ALLOWED_FACTOR * (1 + error))) >= VISIBLE_S:
             truth = f"up to {share.max() - 1:.1%} over for {over_s:.1f} s"
             yield Finding("reads", f'{view.id}: the verdict is "kept", and power was {truth}')
     elif view.verdict == "missed" and _clearly_kept(meter, commitment, view.fallen_mw, error):
@@ -84,7 +84,7 @@ def _clearly_kept(
     meter: MeterTrace, commitment: Commitment, fallen_mw: float, error: float
 ) -> bool:
     _, share = _loads(meter, commitment, max(fallen_mw, commitment.fallen_mw))
-    return bool(share.max(initial=0) * (1 + error) <= 1 + TARGET_SLACK)
+    return bool(share.max(initial=0) * (1 + error) <= ALLOWED_FACTOR)
 
 
 def _longest_s(t_s: Floats, true: NDArray[np.bool_]) -> float:

@@ -1,0 +1,31 @@
+"""The figures that the docs promise, worked out afresh from a site's settings.
+
+The product has its own. A check that borrowed them would move with a mistake in them.
+"""
+
+from wattlease.model.site import ServerType
+from wattlease.model.timing import Ratings, Timing
+
+ALLOWED_FACTOR = 1.03
+"""Power may be this many times an event's target."""
+SILENT_SHARE = 0.05
+"""The fault budget: this share of all servers may be cut off."""
+
+
+def safe_cap_w(kind: ServerType) -> float:
+    return kind.min_cap_w if kind.safe_cap_w is None else kind.safe_cap_w
+
+
+def cap_check_s(ratings: Ratings) -> float:
+    """From a cap command until the meter has shown whether it worked."""
+    return ratings.cap_settle_s + ratings.meter_lag_s
+
+
+def self_cap_s(timing: Timing, ratings: Ratings) -> float:
+    """A lease, the guard's wait, one cap command that is ignored, and one that works."""
+    return timing.lease_s + timing.guard_s + cap_check_s(ratings) + ratings.cap_settle_s
+
+
+def failover_s(timing: Timing) -> float:
+    """The slowest election, and two turns of the relays."""
+    return 2 * timing.election_s + 2 * timing.relay_s
