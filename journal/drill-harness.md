@@ -33,3 +33,5 @@ All on a 32-core machine that other work kept busy, so the timings are upper bou
 They ran 12 at a time with 100 agents a process. The second batch was stopped early to free the machine, before either of its 10-minute deadlines came due.
 
 Seven of the first batch failed on their baseline. Six passed once the checker's rule was corrected (see `drill-checker.md`). Seed 21 was real: jobs with a third of the site's power finished 4 s before a request, and the stated baseline was 1.8% high. That is what half a second of meter lag would give, if each reading is booked at the time when it arrives.
+
+Seeds 1 to 110, later: 194 events were accepted, 95 of them whole offers, 99 were refused, and none was missed. Seeds 58 and 81 failed the baseline check, since an earlier event had begun before its start.

@@ -37,3 +37,5 @@ The code changed between runs, and each fault plan ran on one seed. The cut from
 - **A leader that had its quorum but no relay never gave way.** Twice it stayed for over 35 s while all 1,200 leases lapsed. No event was missed, but only because shedding had begun before the cut, once by less than half a second. A leader now resigns when most relays are out of reach.
 - **A step of every controller's calendar ended a window early.** The clocks went a minute forward with 27 s of the window left, and delivery was 47%. The median of the calendars does not help when one time server moves them all. A leader now keeps the end of a window that it has begun to shed for.
 - **Slow disks on every controller make elections repeat.** With a synced write at 0.7 to 1 s, status reads stopped for 1.3 s after one leader kill, and for 8.3 s after another, through four leaders. Power fell meanwhile, and the target held. The write outlasted the election timeout: see `slow-disk-elections.md`.
+
+The failure just after a ramp was a request sent 7 s after a deep event's ramp had ended, with a baseline 1.2% off. The leader still counted the site as ramping back, and arriving jobs had raised its load.
