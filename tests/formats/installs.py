@@ -1,0 +1,43 @@
+"""Releases, each in a Python environment of its own that borrows this one's libraries."""
+
+import shutil
+import subprocess
+import sysconfig
+import tarfile
+import venv
+from io import BytesIO
+from pathlib import Path
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+class Install:
+    """A keeper starts in isolated mode, so `PYTHONPATH` could not choose its release."""
+
+    def __init__(self, folder):
+        venv.create(folder, symlinks=True)
+        self.source, self.python = folder / "src", str(folder / "bin" / "python")
+        (packages,) = folder.glob("lib/*/site-packages")
+        (packages / "release.pth").write_text(f"{self.source}\n{sysconfig.get_path('purelib')}\n")
+
+    def put_commit(self, commit):
+        archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=REPOSITORY)
+        with tarfile.open(fileobj=BytesIO(archive)) as tar:
+            tar.extractall(self.source.parent)
+        return self
+
+    def put_this(self):
+        """As pip does, it deletes the files of the release that was there."""
+        shutil.rmtree(self.source, ignore_errors=True)
+        shutil.copytree(REPOSITORY / "src", self.source)
+        return self
+
+    def put_successor(self):
+        self.put_this()
+        with (self.source / "wattlease" / "model" / "release.py").open("a") as release:
+            release.write(Path(__file__).with_name("later.py").read_text())
+            release.write("THIS = successor(THIS)\n")
+        return self
+
+    def command(self, *words):
+        return [self.python, "-c", "from wattlease.cli.main import main; main()", *map(str, words)]

@@ -1,0 +1,200 @@
+"""The steps in docs/upgrading.md, on real daemons."""
+
+import re
+import shutil
+import tempfile
+import time
+from contextlib import closing
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from statistics import mean
+
+import psutil
+import pytest
+
+from tests.formats.installs import Install
+from tests.formats.later import successor
+from tests.formats.loopback import BUSY_W, CONTROLLERS, MIN_CAP_W, RELAYS, STORES, Site
+from tests.runner.harness import eventually, job_python
+from wattlease.model.formats import format_of
+from wattlease.model.release import THIS
+from wattlease.persistence import logdisk
+
+pytestmark = pytest.mark.full
+
+RELEASE_0_1 = "53c26d2"
+LATER = successor(THIS)
+BASELINE_S = 12
+
+
+@pytest.fixture
+def folder():
+    # pytest's own temporary folders are closed to the jobs' user.
+    folder = Path(tempfile.mkdtemp(prefix="wattlease-upgrade-"))
+    folder.chmod(0o755)
+    yield folder
+    for log in sorted(folder.glob("*.log")):
+        print(log.name, *log.read_text().splitlines()[-8:], sep="\n  ")
+    shutil.rmtree(folder, ignore_errors=True)
+
+
+def set_up(site, install):
+    site.do(install, "init", "site.toml")
+    site.start(install, *site.daemons)
+    site.until("status", all_heard)
+
+
+def all_heard(status):
+    peers = [*status["relays"], *status["stores"]]
+    return status["steady"] and not status["servers"]["silent"] and all(it["up"] for it in peers)
+
+
+def running(job):
+    return (job["state"], job["action"]) == ("running", "none")
+
+
+def stepper_from(install, folder):
+    """A job whose own copy of `wattlease.job` is that release's."""
+    library = folder / "job" / "wattlease"
+    shutil.copytree(install.source / "wattlease" / "job", library / "job")
+    (library / "__init__.py").touch()
+    program = shutil.copy(Path(__file__).parents[1] / "runner/programs/stepper.py", library.parent)
+    for path in (library.parent, *library.parent.rglob("*")):
+        path.chmod(0o755)
+    options = ["--checkpoint=api", "--checkpoint-size=1MB", "--pause=freeze", "--env=STEP_S=0.1"]
+    return ["--workload=w", *options, job_python(), program, 10**9]
+
+
+def last_step(site, job):
+    text = site.until(f"jobs/{job}/log", lambda log: "step" in log["text"])["text"]
+    return int(re.findall(r"step (\d+) ", text)[-1])
+
+
+def fields_of(old, new):
+    """The part of a new answer for which the old release had fields."""
+    if isinstance(old, dict):
+        return {key: fields_of(old[key], new[key]) for key in old}
+    if isinstance(old, list):
+        return [fields_of(*pair) for pair in zip(old, new, strict=True)]
+    return new
+
+
+def test_a_site_of_the_first_release_loses_nothing(folder):
+    install = Install(folder / "install").put_commit(RELEASE_0_1)
+    with closing(Site(folder, servers=3)) as site:
+        set_up(site, install)
+        assert "versions" not in site.get("status")
+        stepper, jobs = stepper_from(install, folder), {}
+        for name in ("adopted", "restored"):
+            site.do(install, "job", "submit", f"--id={name}", *stepper)
+            site.until(f"jobs/{name}", running)
+            eventually(lambda name=name: last_step(site, name) > 5)
+            site.do(install, "job", "checkpoint", name)
+            jobs[name] = site.until(f"jobs/{name}", lambda job: job["checkpoint"])
+        tomorrow = datetime.now(UTC) + timedelta(days=1)
+        terms = "--limit=3.5kW", f"--at={tomorrow:%Y-%m-%dT%H:%M:%SZ}", "--within=10m", "--hold=1h"
+        site.do(install, "event", "submit", "--id=booked", *terms)
+        booked, audit = site.get("events/booked"), site.get("audit")
+        assert booked["state"] == "booked"
+        ranks = {name: site.rank(*job["servers"]) for name, job in jobs.items()}
+
+        site.do(install, "backup", "before", "--state=secrets/logs/c0")
+        site.stop(*CONTROLLERS, *RELAYS, *STORES)
+        install.put_this()
+        site.stop(*site.bmcs)
+        site.start(install, *site.bmcs)
+        site.start(install, *STORES, *RELAYS, *CONTROLLERS)
+
+        status = site.until("status", all_heard)
+        assert releases(site.until("status", lambda it: None not in releases(it))) == {THIS.version}
+        assert (status["single_copies"], status["lost_copies"]) == (0, 0)
+        assert fields_of(booked, site.get("events/booked")) == booked
+        assert all(line in site.get("audit")["items"] for line in audit["items"])
+        for name, before in jobs.items():
+            after = site.until(f"jobs/{name}", running)
+            for field in ("token", "servers", "restarts", "checkpoint"):
+                assert after[field] == before[field]
+            assert site.rank(*after["servers"])["keeper"] == ranks[name]["keeper"]
+
+        step = last_step(site, "adopted")
+        eventually(lambda: last_step(site, "adopted") > step)
+        site.do(install, "job", "checkpoint", "adopted")
+        site.until("jobs/adopted", lambda job: job["checkpoint"]["progress_s"] > step)
+
+        (program,) = psutil.Process(ranks["restored"]["keeper"][0]).children()
+        program.kill()
+        site.until("jobs/restored", lambda job: job["restarts"] == 1 and running(job))
+        saved = jobs["restored"]["checkpoint"]["progress_s"]
+        site.until("jobs/restored/log", lambda log: f"resumed at {saved:.0f}\n" in log["text"])
+        assert last_step(site, "restored") > saved
+
+        restore = "restore", "before", "--site=site.toml", "--keys=secrets/nodes/c0", "--state=new"
+        assert "live jobs     2 of 2" in site.do(install, *restore, "--accept-loss")
+
+
+def releases(status):
+    return {group["release"] for group in status["versions"]["daemons"]}
+
+
+def named(status, **wanted):
+    groups = status["versions"]["daemons"]
+    return [name for it in groups if wanted.items() <= it.items() for name in it["names"]]
+
+
+def logged_formats(site, controller):
+    stored = logdisk.read(site.folder / "secrets" / "logs" / controller / logdisk.FILE_NAME)
+    return {format_of(each.data) for each in (stored.snapshot, *stored.entries) if each.data}
+
+
+def replace(site, name, install, release):
+    site.stop(name)
+    site.start(install, name)
+    if name in CONTROLLERS:
+        site.await_ready(name)
+    return site.until(
+        "status", lambda it: name in named(it, release=release.version) and all_heard(it)
+    )
+
+
+def test_a_rolling_upgrade_to_a_new_format_keeps_an_event(folder):
+    old, new = Install(folder / "old").put_this(), Install(folder / "new").put_successor()
+    with closing(Site(folder, servers=6)) as site:
+        set_up(site, old)
+        for name in site.bmcs:
+            site.do(old, "job", "submit", f"--id=on-{name}", "--workload=w", "sleep", "900")
+        site.until("status", lambda it: it["steady"] and it["power_mw"] * 1e6 > 5.99 * BUSY_W)
+        time.sleep(BASELINE_S)
+        site.do(old, "event", "submit", "--id=e", "--limit=5.4kW", "--within=10s", "--hold=10m")
+        event = site.until("events/e", lambda it: it["state"] == "holding")
+        held_from, tokens = len(site.samples_w), [it["token"] for it in site.get("jobs")["items"]]
+
+        # The last reader is a store, so that every other role has met both releases' peers.
+        order = ["n0", "r0", "c0", "s0", "c1", "n1", "n2", "c2", "r1", "n3", "s1", "n4", "n5", "s2"]
+        for done, name in enumerate(order[:-1], start=1):
+            status = replace(site, name, new, LATER)
+            assert (status["versions"]["format"], status["lapses"]) == (THIS.newest, 0)
+            assert set(named(status, holds_back=True)) == set(order[done:])
+        assert re.search(rf"store +{THIS.version} .* yes +s2", site.do(new, "status"))
+        assert all(logged_formats(site, name) == {THIS.newest} for name in CONTROLLERS)
+
+        replace(site, order[-1], new, LATER)
+        site.until("status", lambda it: it["versions"]["format"] == LATER.newest)
+        eventually(lambda: all(LATER.newest in logged_formats(site, it) for it in CONTROLLERS))
+        assert replace(site, site.get("status")["leader"], new, LATER)["lapses"] == 0
+
+        too_old = f"has format {LATER.newest}, and wattlease {THIS.version} reads up to"
+        roles = {"relay": "r0", "store": "s0", "controller": "c0", "agent": "n0"}
+        for role, name in roles.items():
+            site.stop(name)
+            site.start(old, name)
+            assert site.processes[role, name].wait(60) != 0
+            assert too_old in site.log(role, name).splitlines()[-1]
+            if role == "agent":
+                eventually(lambda: site.bmcs["n0"].limit["LimitInWatts"] == MIN_CAP_W)
+            assert replace(site, name, new, LATER)["lapses"] == 0
+
+        held_w, target_w = site.samples_w[held_from:], event["target_mw"] * 1e6
+        assert max(held_w) <= 1.03 * target_w and mean(held_w) <= target_w
+        assert [job["token"] for job in site.get("jobs")["items"]] == tokens
+        site.do(new, "event", "cancel", "e")
+        assert site.until("events/e", lambda it: it["verdict"] != "pending")["verdict"] == "kept"
