@@ -11,6 +11,7 @@ from tests.formats.rollout import DOWN_S, LATER, Rollout
 from wattlease import raft
 from wattlease.model import api
 from wattlease.model.formats import FormatError, format_of
+from wattlease.model.leases import Grant
 from wattlease.model.release import THIS
 from wattlease.persistence import backups
 from wattlease_lab.backends.simulated.draw import draw_calm, draw_plan, finish
@@ -111,6 +112,22 @@ def test_a_daemon_that_is_too_old_stops_and_costs_the_others_no_lease(role):
     assert site.ask(api.GetStatus())["lapses"] == 0
     site.install(LATER, old.name)
     assert {group["release"] for group in site.versions()["daemons"]} == {LATER.version}
+
+
+def test_a_new_leader_names_the_format_in_its_first_grant():
+    site = Upgrading()
+    site.upgrade()
+    named, network = set(), site.cluster.network
+    send = network.send
+
+    def watch(sender, to, message):
+        if isinstance(message, Grant):
+            named.add(message.format)
+        send(sender, to, message)
+
+    network.send = watch
+    site.install(LATER, site.leader.name)
+    assert named == {LATER.newest}
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])

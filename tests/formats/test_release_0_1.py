@@ -29,7 +29,7 @@ from wattlease.runner.folders import Launch
 from wattlease.runner.runner import ProcessRunner
 from wattlease.security.keys import ClusterKey, load_node_keys
 from wattlease.security.profile import Profile
-from wattlease.security.tokens import Identity, Tokens
+from wattlease.security.tokens import Identity, Tokens, hashed
 from wattlease.shards import pack
 from wattlease.shards.disk import ShardDisk
 from wattlease.system.logs import Log
@@ -141,4 +141,4 @@ def test_old_keys_pair_with_newly_issued_ones(old):
 def test_tokens_and_profiles(old):
     secret = Profile.read(old / "test-only-keys" / "utility.toml").secret()
     tokens = Tokens.load(old / "test-only-keys" / "tokens.json")
-    assert tokens.identify(secret) == Identity("utility", "grid")
+    assert tokens.changes("c0").first == {hashed(secret): Identity("utility", "grid")}

@@ -24,6 +24,7 @@ class Upgrades:
     def __init__(self, node: Node, allocations: Allocations, fleet: Fleet) -> None:
         self._node, self._allocations, self._fleet = node, allocations, fleet
         self._heard: dict[str, tuple[int, LeaseTime]] = {}
+        fleet.format = allocations.ledger.state.format
 
     def hear(self, name: str, build: int, now: LeaseTime) -> None:
         """From a controller, relay or store. An agent's build is in its readings."""
