@@ -256,9 +256,6 @@ class Leader:
 
     def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
         for job in jobs:
-            self.power_recorder.job_changed(
-                job, self._estimator.profiles, isinstance(change, entries.JobPlaced)
-            )
             self.office.copy_manager.changed(job, now)
             if job.state == "stopping":
                 self._instances.stop(job, now)

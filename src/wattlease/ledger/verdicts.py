@@ -50,6 +50,10 @@ class Judge:
         )
         least_w = point.power_w - point.estimated_w if point.least_w is None else point.least_w
         if since_s + self._blur_s <= point.offset_s <= self._closes_s:
+            # At its edges a sample holds readings from outside, which can only cast doubt.
+            edge_s = self._blur_s + READING_AGE_S / 2
+            within = since_s + edge_s + READING_AGE_S / 2 <= point.offset_s <= until_s - edge_s
+            least_w = least_w if within or not self._bounded else min(least_w, owed_w)
             self._event.missed |= least_w > owed_w * (1 + TARGET_SLACK)
             # Power is let up at once, so a sample that outlasts its target casts no doubt.
             if point.offset_s + self._blur_s * self._bounded <= until_s:

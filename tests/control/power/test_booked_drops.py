@@ -67,3 +67,11 @@ def test_a_limit_that_holds_nothing_back_does_not_freeze_the_baseline():
     live.wait(30)
     load_mw = live.power_mw()
     assert live.event("e", 10, drop_mw=0.03).baseline_mw == pytest.approx(load_mw, rel=0.01)
+
+
+def test_an_operator_may_not_move_away_the_load_that_a_booked_drop_needs():
+    live = LiveSite(40, layout={"halls": 2}, jobs=(JobGroup("work", 20),))
+    live.take_offer("later", 10, notice_s=2000, hall="0")
+    job = next(job for job in live.ask(api.ListJobs()).items if job.hall == "0")
+    assert live.ask(api.MoveJob(job.id, "1")).code == "conflict"
+    assert live.ask(api.MoveJob(job.id, "0")).state == "leaving"

@@ -229,3 +229,25 @@ def test_an_offer_beside_a_chain_of_parking_bookings_lays_out_only_those_near_it
     draft = replace(schedule.limits[10], id="draft")
     assert schedule.eroded_by(draft, None, 0.0) is None
     assert len(placed) <= 3
+
+
+def test_one_events_pauses_do_not_make_a_gentle_one_block_a_slot():
+    live = LiveSite(40)
+    live.take_offer("park", 10, notice_s=400)
+    live.event("gentle", 10, notice_s=20, hold_s=600, drop_mw=0.01)
+    live.take_offer("brief", 10, hold_s=20)
+    live.wait(25)
+    assert live.status().risks == []
+
+
+def test_a_commitment_that_is_already_late_may_not_be_blocked_further():
+    live = LiveSite(40, layout={"storage_gb_per_s": 20})
+    live.take_offer("park", 200)
+    for store in list(live.cluster.storage.stores.values())[:2]:
+        store.kill()
+    live.wait(60)
+    for store in list(live.cluster.storage.stores.values())[:2]:
+        store.revive()
+    live.wait(3)
+    assert [risk.id for risk in live.status().risks] == ["park"]
+    assert "'park'" in live.event("pause", 10, hold_s=300, drop_mw=0.12).reason

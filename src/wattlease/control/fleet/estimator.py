@@ -117,6 +117,7 @@ class Estimator:
         claimable = fleet.raise_from != 0
         silent = ~responsive & ~off & ~allocations.asleep
         metered = (verified | self._trimmed | allocations.unregistered) & responsive & ~blind
+        metered &= ~allocations.asleep | allocations.waking
         steady = metered & verified & ~capless & (phase != Phase.SAVING)
         swing_w = draws.swing_w(seen_cap_w, running)
         error_w = self._errors(

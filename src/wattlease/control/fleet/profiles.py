@@ -24,8 +24,8 @@ class Profiles:
     def __init__(self, inventory: Inventory) -> None:
         self._inventory = inventory
         workloads = (*inventory.site.workloads, UNREGISTERED)
-        self._declared_w = np.array([each.busy_w for each in workloads])
-        self.busy_w = self._declared_w.copy()
+        self.declared_w = np.array([each.busy_w for each in workloads])
+        self.busy_w = self.declared_w.copy()
         self.swing = np.array([each.swing for each in workloads])
         self.swing_period_s = np.array([each.swing_period_s for each in workloads])
         self._slow = self.swing_period_s > MEAN_SAMPLES * inventory.site.timing.renew_s
@@ -36,9 +36,17 @@ class Profiles:
         self.slowdown = self._declared.copy()
         self._probed_since = np.full(len(self._declared), NEVER)
 
+    @property
+    def understated(self) -> float:
+        """The most that any workload draws beyond idle, over what it is declared to."""
+        site = self._inventory.site
+        idle_w = np.array([site.type_named[each.server_type].idle_w for each in site.workloads])
+        ratios = (self.busy_w[:-1] - idle_w) / np.maximum(self.declared_w[:-1] - idle_w, 1.0)
+        return float(ratios.max(initial=0.0))
+
     def new_span_w(self, workload: int) -> tuple[float, float]:
         """The least and most that a job draws a server, until it has been watched."""
-        want_w, swing = max(self._declared_w[workload], self.busy_w[workload]), self.swing[workload]
+        want_w, swing = max(self.declared_w[workload], self.busy_w[workload]), self.swing[workload]
         return want_w * (1 - swing), want_w * (1 + swing)
 
     def want_w(
@@ -68,7 +76,7 @@ class Profiles:
 
         usual_w, bias = self.busy_w[workload], 2 * self._inventory.site.ratings.meter_bias
         apart = np.abs(seen_w - usual_w) > usual_w * (swing * ~slow + bias)
-        declared_w = np.maximum(self._declared_w[workload], usual_w)
+        declared_w = np.maximum(self.declared_w[workload], usual_w)
         most_w = mean_w / np.maximum(1 - swing, 0.1)
         refuted = np.where(slow, peak_w, mean_w) > declared_w * (1 + swing + bias)
         refuted |= ~slow & (seen > 0) & (most_w * (1 + bias) < declared_w)

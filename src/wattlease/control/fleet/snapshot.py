@@ -17,6 +17,7 @@ from wattlease.control.fleet.descent import (
 )
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.profiles import Profiles
+from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime, Ratings
 
 
@@ -169,6 +170,14 @@ class FleetSnapshot:
     @cached_property
     def job_period_s(self) -> Floats:
         return self.profiles.swing_period_s[self.allocations.workload[self.gangs.heads]]
+
+    def demand_w(self, spec: JobSpec, server: int) -> float:
+        """What a job is declared to draw beyond idle, on servers like this one."""
+        inventory = self.inventory
+        busy_w = self.profiles.declared_w[inventory.workload_index.get(spec.workload, -1)]
+        return spec.servers * float(
+            min(busy_w, inventory.peak_w[server]) - inventory.idle_w[server]
+        )
 
     def jobs_within(self, scope: int) -> Mask:
         return self.inventory.within(scope)[self.gangs.heads]

@@ -3,10 +3,11 @@
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import cached_property
 
 import numpy as np
 
-from wattlease.control.arrays import Mask
+from wattlease.control.arrays import NEVER, Floats, Mask
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.office import Office
@@ -72,21 +73,43 @@ class Capacity:
         """Whether its checkpoint can be written or read without delaying promised parking."""
         return job.spec.checkpoint_gb < self._schedule.spare_gb
 
-    def promise(self, job: JobRecord, halls: list[int]) -> int | None:
+    def promise(self, job: JobRecord, halls: list[int], for_event: str = "") -> int | None:
         """For a move: the first of these halls that has the servers and can bear the job."""
         if not self.has_storage_for(job):
             return None
         left = np.zeros(self._office.inventory.count, bool)
         left[self._office.allocations.servers_of[job.number]] = True
+        home = int(self._office.inventory.hall[left.argmax()])
+        load_w = self._office.inventory.total(self._staying_w * left, home)
+        bound = load_w > self._spare_load_w(home, for_event)
         for hall in halls:
-            if self.spare(job.spec.workload, hall) < job.spec.servers:
+            if self.spare(job.spec.workload, hall) < job.spec.servers or (bound and hall != home):
                 continue
             key = hall, self.type_of(job.spec.workload)
             there = self._free[key][self._promised[key] :][: job.spec.servers]
             if not self.objection([self.arrival(job, there)], gone=left):
                 self.keep(job, hall)
+                self._staying_w[left] = self._office.inventory.idle_w[left]
                 return hall
         return None
+
+    def roomiest(self, job: JobRecord, halls: list[int]) -> list[int]:
+        return sorted(halls, key=lambda hall: -self.spare(job.spec.workload, hall))
+
+    @cached_property
+    def _staying_w(self) -> Floats:
+        snapshot, allocations = self._snapshot, self._office.allocations
+        staying = snapshot.has_job & ~allocations.leaving & ~allocations.stopping
+        return snapshot.draws.level_w(snapshot.inventory.peak_w, staying)
+
+    def _spare_load_w(self, hall: int, for_event: str) -> float:
+        """The load that a hall can lose and still give its booked drops: moved jobs stay away."""
+        booked = (x for x in self._schedule.limits if x.scope == hall and x.floating)
+        drops_w = [x.baseline_w - x.target_w for x in booked if x.id != for_event]
+        if not drops_w:
+            return NEVER
+        floor_w = self._schedule.floor_cache.floor(hall, False).power_w
+        return self._office.inventory.total(self._staying_w, hall) - max(drops_w) - floor_w
 
     def take(self, job: JobRecord, halls: list[int]) -> Arrival | None:
         """Servers for a job, in the first of these halls that has enough."""

@@ -86,7 +86,8 @@ class Checkpoints:
                 self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
         self._begin_for_leaving(snapshot, unfit)
         if not (parking or self.urgent(now)):
-            self._begin_routine(snapshot, unfit, limited)
+            restoring = bool((snapshot.phase == Phase.FETCHING).any())
+            self._begin_routine(snapshot, unfit, limited or restoring)
         self._ask(snapshot)
         self._release_forgotten(snapshot)
 
@@ -132,7 +133,7 @@ class Checkpoints:
         allocations = office.allocations
         overdue_s = office.clock.seconds(now) - allocations.checkpoint_due
         requested = self._requested_token == allocations.token
-        # Under a limit a checkpoint costs watts as well as time, so it waits one more period.
+        # Under a limit, or while jobs wait for their restores, it waits one more period.
         wanted = requested | (overdue_s > (allocations.checkpoint_every_s if limited else 0))
         wanted &= ~(
             unfit

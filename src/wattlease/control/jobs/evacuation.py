@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
+from wattlease.control.arrays import Floats, Ints, Mask, fitting
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.capacity import Capacity
@@ -201,12 +201,10 @@ class Evacuation:
                 self._parked_for[job.number] = limit.id
                 self._leave(job, "parked")
 
-    def _move(self, job: JobRecord, capacity: Capacity, halls: list[int]) -> bool:
-        halls = sorted(halls, key=lambda hall: -capacity.spare(job.spec.workload, hall))
-        if not self._has_room(job) or (hall := capacity.promise(job, halls)) is None:
-            return False
-        self._leave(job, "moved", self._office.inventory.site.halls[hall])
-        return True
+    def _move(self, job: JobRecord, capacity: Capacity, halls: list[int]) -> None:
+        halls = capacity.roomiest(job, halls)
+        if self._has_room(job) and (hall := capacity.promise(job, halls)) is not None:
+            self._leave(job, "moved", self._office.inventory.site.halls[hall])
 
     def _sleep_w(self) -> Floats:
         return self._office.inventory.idle_w - self._office.inventory.off_w
@@ -317,31 +315,23 @@ class Evacuation:
         level_w = snapshot.draws.level_w(inventory.peak_w, staying)
         full_w = inventory.total(np.where(sleepy & ~staying, inventory.off_w, level_w), scope)
         excess_w = full_w + snapshot.offset_w(scope) - wanted.aim_w
-        spare_w = inventory.total(level_w, scope) - self._booked_load_w(wanted.limit, snapshot)
         limited = {scope, *(limit.scope for limit in capacity.near)}
         halls = [hall for hall in range(inventory.halls) if hall not in limited]
         busy_w, moved = self._busy_w(snapshot) + snapshot.gangs.sum(self._sleep_w() * sleepy), []
         for row, job in zip(rows.tolist(), self._jobs(snapshot, rows), strict=False):
-            if excess_w <= 0:
+            if excess_w <= 0 or (logged and not self._has_room(job)):
                 break
             # Caps shed a remainder for less than moving a much larger job would overshoot by.
-            if busy_w[row] > min(excess_w + 4 * wanted.band_w, spare_w):
+            if busy_w[row] > excess_w + 4 * wanted.band_w:
                 continue
             if (
-                self._move(job, capacity, halls)
-                if logged
-                else capacity.promise(job, halls) is not None
-            ):
-                excess_w, spare_w = excess_w - busy_w[row], spare_w - busy_w[row]
+                hall := capacity.promise(job, capacity.roomiest(job, halls), wanted.limit.id)
+            ) is not None:
+                if logged:
+                    self._leave(job, "moved", inventory.site.halls[hall])
+                excess_w -= busy_w[row]
                 moved.append(row)
         return moved
-
-    def _booked_load_w(self, limit: Limit, snapshot: FleetSnapshot) -> float:
-        """The load that a hall must keep for other booked drops: moved jobs do not return."""
-        schedule = self._office.schedule(snapshot)
-        others = (x for x in schedule.limits if x.scope == limit.scope and x.id != limit.id)
-        drop_w = max((x.baseline_w - x.target_w for x in others if x.floating), default=-NEVER)
-        return drop_w + schedule.floor_cache.floor(limit.scope, False).power_w
 
     def _few(self, limit: Limit, snapshot: FleetSnapshot, rows: Ints) -> Ints:
         """Once shedding has begun, only other jobs giving way lets a paused one checkpoint."""

@@ -92,7 +92,9 @@ class JobRequestHandler:
         hall = capacity.promise(job, others if request.hall is None else [scope])
         if hall is None:
             raise ProblemError(
-                "conflict", f"no {job.spec.servers} free servers there can take job {job.id!r} now"
+                "conflict",
+                f"no {job.spec.servers} free servers there can take job {job.id!r} now, "
+                "or a booked event needs its load or the storage",
             )
         return entries.JobLeaving(job.number, job.token, "moved", inventory.site.halls[hall])
 

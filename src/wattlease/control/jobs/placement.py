@@ -82,7 +82,7 @@ class Placement:
             self._batch = min(self._batch * BATCH_STEP, MOST_A_ROUND)
         for job, arrival in batch:
             if job.number in ready:
-                self._place(job, arrival, now)
+                self._place(job, arrival, snapshot)
 
     def _choose(
         self, snapshot: FleetSnapshot, storage_taken: bool, staying: Collection[int]
@@ -247,8 +247,12 @@ class Placement:
         if min(servers) >= 0 and self._known(job) and not office.allocations.number[servers].any():
             self._log(job, servers)
 
-    def _place(self, job: JobRecord, arrival: Arrival, now: LeaseTime) -> None:
+    def _place(self, job: JobRecord, arrival: Arrival, snapshot: FleetSnapshot) -> None:
+        inventory, now = self._office.inventory, snapshot.now
         if self._log(job, arrival.servers):
+            if job.token and (left := inventory.site.index_of.get(job.servers[0])) is not None:
+                old, new = inventory.hall[[left, arrival.servers[0]]].tolist()
+                self._office.history.note_move(old, new, snapshot.demand_w(job.spec, left))
             self._office.arrivals.appended(job.number, arrival)
             self._restoring_until = max(self._restoring_until, now) + self._restore_s(job)
 

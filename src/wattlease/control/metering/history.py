@@ -20,8 +20,8 @@ SPARE_S = 2.0
 """A request may have been sent this long before a successor takes it."""
 JOINED_S = 0.01
 
-Span = tuple[float, float, float]
-"""A calendar time, how many seconds before it a reading covers, and the reading."""
+Span = tuple[float, float, float, float]
+"""A calendar time, the seconds before it that a reading covers, the reading, and the demand."""
 
 
 class Second(Struct, frozen=True, array_like=True):
@@ -65,7 +65,7 @@ class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     held: list[bool]
     meter: MeterTrust = MeterTrust()
     contact: Contact | None = None
-    shift_w: list[float] = []
+    moved_w: list[float] = []
 
 
 class History:
@@ -77,8 +77,10 @@ class History:
         self.meter = MeterTrust()
         self.contact: Contact | None = None
         self._free = [deque[Span](maxlen=KEPT_SPANS) for _ in range(halls + 1)]
-        self._shift_w = np.zeros(halls + 1)
-        """By scope: what jobs have added since it was last free, less what ended ones drew."""
+        self._demand_w = np.zeros(halls + 1)
+        self._understated = 1.0
+        self._moved_w = np.zeros(halls + 1)
+        """By scope: the demand that events have moved out, which is no fall in its load."""
         self._last: tuple[float, Floats] | None = None
         self._part: list[Second] = []
         self._term = 0
@@ -87,37 +89,50 @@ class History:
         """Over the last free seconds before a calendar time."""
         if not self._free[scope]:
             return None
-        _, spans_s, power_w = self._counted(scope, before_s)
+        _, spans_s, power_w, _ = self._counted(scope, before_s)
         spans_s[-1] += (
             BASELINE_S - spans_s.sum()
         )  # What came before is taken to be like the oldest.
         return float((spans_s * power_w).sum() / BASELINE_S)
 
     def load_w(self, scope: int, at_s: float = NEVER) -> float | None:
-        """What it would draw at a calendar time if no event held it down; None if unknown."""
-        if not self.baseline_periods(scope, at_s):
+        """Its baseline at a calendar time, less the jobs that have ended since; None if unknown."""
+        if not self._free[scope]:
             return None
-        return (self.baseline_w(scope, at_s) or 0.0) + float(self._shift_w[scope])
+        _, spans_s, power_w, demand_w = self._counted(scope, at_s)
+        if not spans_s.any():
+            return None
+        ended_w = np.average(demand_w, weights=spans_s) - self._demand_w[scope]
+        return float(np.average(power_w, weights=spans_s) - max(ended_w, 0.0) * self._understated)
 
-    def shift(self, hall: int, by_w: float) -> None:
-        """A job has started or ended, which the meters do not show while its hall is held down."""
-        self._shift_w[[hall, -1]] += by_w * ~self._is_free()[[hall, -1]]
+    def note_demand(self, by_hall_w: Floats, understated: float) -> None:
+        """What the jobs are declared to draw beyond idle, and by what factor that may be low.
+
+        Measured draws would do no better: their noise, times all jobs, would read as a fall.
+        """
+        self._understated = understated
+        self._demand_w = with_site(by_hall_w) + self._moved_w
+
+    def note_move(self, from_hall: int, to_hall: int, demand_w: float) -> None:
+        if self.held[from_hall]:
+            self._moved_w[from_hall] += demand_w
+            self._moved_w[to_hall] -= demand_w
 
     def baseline_periods(self, scope: int, before_s: float = NEVER) -> list[Period]:
         """Which seconds those are, oldest first: more than one run if an event lies between."""
         if not self._free[scope]:
             return []
-        counted = np.array(self._counted(scope, before_s))[:, ::-1]
+        counted = np.array(self._counted(scope, before_s))[:3, ::-1]
         ends_s, spans_s, _ = counted = counted[:, counted[1] > 0]
         breaks = np.flatnonzero(np.diff(ends_s) > spans_s[1:] + JOINED_S) + 1
         return [_period(*run) for run in np.split(counted, breaks, axis=1) if run.size]
 
-    def _counted(self, scope: int, before_s: float) -> tuple[Floats, Floats, Floats]:
-        """Newest first: where each reading ends, how much of it a baseline takes, and its power."""
-        ends_s, spans_s, power_w = np.array(_last(self._free[scope], before_s)[::-1]).T
+    def _counted(self, scope: int, before_s: float) -> tuple[Floats, Floats, Floats, Floats]:
+        """Newest first: each reading's end, the part that a baseline takes, power and demand."""
+        ends_s, spans_s, power_w, demand_w = np.array(_last(self._free[scope], before_s)[::-1]).T
         spans_s = np.clip(before_s - (ends_s - spans_s), 0, spans_s)
         reach_s = np.minimum(np.cumsum(spans_s), BASELINE_S)
-        return np.minimum(ends_s, before_s), np.diff(reach_s, prepend=0.0), power_w
+        return np.minimum(ends_s, before_s), np.diff(reach_s, prepend=0.0), power_w, demand_w
 
     @property
     def last_s(self) -> float:
@@ -135,9 +150,8 @@ class History:
         span_s = float(np.clip(calendar_s - last_s, 1e-3, BASELINE_S))
         mean_w = power_w if span_s == BASELINE_S else (last_w + power_w) / 2
         for scope in np.flatnonzero(self._is_free()):
-            self._free[scope].append((calendar_s, span_s, float(mean_w[scope])))
-        # New free seconds take the place of those that the shift counts from.
-        self._shift_w[self._is_free()] *= max(1 - span_s / BASELINE_S, 0)
+            span = calendar_s, span_s, float(mean_w[scope]), float(self._demand_w[scope])
+            self._free[scope].append(span)
         whole = bool(self._part) and int(calendar_s) != int(self._part[0].calendar_s)
         if whole:
             self.seconds.append(_mean(self._part))
@@ -150,8 +164,8 @@ class History:
         by_scope_j = with_site(overcount_j)
         for scope in np.flatnonzero(self._is_free() & (by_scope_j > 0)):
             if free := self._free[scope]:
-                end_s, span_s, power_w = free[-1]
-                free[-1] = end_s, span_s, power_w - float(by_scope_j[scope]) / span_s
+                end_s, span_s, power_w, demand_w = free[-1]
+                free[-1] = end_s, span_s, power_w - float(by_scope_j[scope]) / span_s, demand_w
 
     def _is_free(self) -> Mask:
         return ~np.append(self.held, self.held.any())
@@ -167,8 +181,8 @@ class History:
         self._term = term
         free = [_last(each, NEVER) for each in self._free]
         seconds = self.recent(REPEATED_SECONDS)
-        held, shift_w = self.held.tolist(), self._shift_w.tolist()
-        return BaselineSync(term, seconds, free, held, self.meter, self.contact, shift_w)
+        held, moved_w = self.held.tolist(), self._moved_w.tolist()
+        return BaselineSync(term, seconds, free, held, self.meter, self.contact, moved_w)
 
     def follow(self, baseline_sync: BaselineSync) -> None:
         if baseline_sync.term < self._term or len(baseline_sync.held) != len(self.held):
@@ -180,7 +194,8 @@ class History:
             baseline_sync.meter,
             baseline_sync.contact,
         )
-        self._shift_w[:] = baseline_sync.shift_w or 0.0
+        self._moved_w[:] = baseline_sync.moved_w or 0.0
+        self._demand_w[:] = [spans[-1][-1] if spans else 0.0 for spans in baseline_sync.free]
         for second in baseline_sync.seconds:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
                 self.seconds.append(second)

@@ -2,15 +2,14 @@
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO
-from wattlease.control.fleet.profiles import Profiles
+from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.sampling import Sampler
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.metering.trace_recorder import MAX_RECOVERY_S, TraceRecorder
 from wattlease.control.office import Office
 from wattlease.control.power.limits import Limit
-from wattlease.ledger.records import JobRecord
+from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
 RECOVERED = 0.001
@@ -31,7 +30,7 @@ class PowerRecorder:
         self._last_held_token = office.ledger.state.last_token
         self._sampler = Sampler(office)
         self._throughput = Throughput(office)
-        self._worked_at = LONG_AGO
+        self._worked_at = self._demanded_at = LONG_AGO
         self.recorder = TraceRecorder(office, now)
         self.work_share = office.history.work_share
 
@@ -58,22 +57,26 @@ class PowerRecorder:
             )
         return begins
 
-    def job_changed(self, job: JobRecord, profiles: Profiles, placed: bool) -> None:
-        """Follow the load through the jobs that begin and end. Parking and moving are our doing."""
-        inventory, spec = self._office.inventory, job.spec
-        begins = placed and not job.restarts and job.why == "done"
-        server = inventory.site.index_of.get(job.servers[0]) if job.token else None
-        workload = inventory.workload_index.get(spec.workload)
-        if (begins or job.finished) and server is not None and workload is not None:
-            busy_w = (
-                min(profiles.busy_w[workload], inventory.peak_w[server]) - inventory.idle_w[server]
-            )
-            by_w = spec.servers * float(busy_w) * (1 if begins else -1)
-            self._office.history.shift(int(inventory.hall[server]), by_w)
+    def _demand_w(self, snapshot: FleetSnapshot) -> Floats:
+        """By hall. A job that is parked or has crashed still counts where it last was."""
+        allocations, inventory = self._office.allocations, self._office.inventory
+        done = (snapshot.phase == Phase.DONE) & snapshot.current
+        busy_w = (
+            np.minimum(snapshot.profiles.declared_w[allocations.workload], inventory.peak_w)
+            - inventory.idle_w
+        )
+        demand_w = inventory.by_hall(busy_w * ((allocations.number > 0) & ~done))
+        for job in allocations.interrupted.values():
+            if (home := inventory.site.index_of.get(job.servers[0])) is not None:
+                demand_w[inventory.hall[home]] += snapshot.demand_w(job.spec, home)
+        return demand_w
 
     def sample(self, snapshot: FleetSnapshot) -> bool:
         """True if that completes a second."""
         history, now = self._office.history, snapshot.now
+        if now - self._demanded_at >= IDLE_WORK_S:
+            self._demanded_at = now
+            history.note_demand(self._demand_w(snapshot), snapshot.profiles.understated)
         if history.held.any() or self.recorder.busy or now - self._worked_at >= IDLE_WORK_S:
             progress = self._throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now

@@ -5,9 +5,11 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.history import Contact, Second, with_site
 from wattlease.control.metering.outage import run_down_w
+from wattlease.control.metering.site_meter import Servers
 from wattlease.control.office import Office
 from wattlease.model import leases
 
@@ -45,11 +47,23 @@ class Sampler:
             self._note_contact(power_w, awake)
         elif office.fleet.readings["heard"].max() == LONG_AGO:
             power_w = estimated_w = run_down_w(office, power_w, now)
-        office.site_meter.compare_with(least_w[-1], power_w[-1], most_w[-1], now)
+        guessed = (
+            snapshot.silent | snapshot.draws.blind | (office.allocations.asleep & ~snapshot.off)
+        )
+        unread_w = self._inventory.total(
+            (snapshot.estimate_w - self._inventory.off_w) * guessed, WHOLE_SITE
+        )
+        least, power, most = (float(each_w[WHOLE_SITE]) for each_w in (least_w, power_w, most_w))
+        office.site_meter.compare_with(Servers(now, least, power, most, unread_w))
         most_w[unread] = NEVER
-        columns = power_w.tolist(), estimated_w.tolist(), least_w.tolist(), most_w.tolist()
-        power, estimated, least, most = columns
-        sample = Second(office.clock.seconds(now), power, estimated, work_share, least, most)
+        columns = (
+            power_w.tolist(),
+            estimated_w.tolist(),
+            work_share,
+            least_w.tolist(),
+            most_w.tolist(),
+        )
+        sample = Second(office.clock.seconds(now), *columns)
         office.site_meter.correct(sample, now)
         return sample
 

@@ -38,6 +38,8 @@ class Servers(NamedTuple):
     least_w: float
     power_w: float
     most_w: float
+    unread_w: float
+    """The part of `power_w` that servers which give no readings may not be drawing."""
 
 
 class SiteMeterValidator:
@@ -85,10 +87,11 @@ class SiteMeterValidator:
         recent = believed_at is not None and now - believed_at < self._period_s + LATE_S
         return recent and not self._contradiction
 
-    def compare_with(self, least_w: float, power_w: float, most_w: float, now: LeaseTime) -> None:
+    def compare_with(self, servers: Servers) -> None:
         if not self._fitted:
             return
-        self._servers.append(Servers(now, float(least_w), float(power_w), float(most_w)))
+        self._servers.append(servers)
+        now = servers.at
         while self._servers[0].at < now - LAG_S:
             self._servers.popleft()
         unread_s = None if self._believed_at is None else now - self._believed_at
@@ -101,7 +104,7 @@ class SiteMeterValidator:
             return
         self._read_at.append(now)
         self._period_s = min(np.diff(self._read_at).tolist(), default=self._period_s)
-        at, _, servers_w, _ = zip(*self._servers, strict=True)
+        at, _, servers_w, *_ = zip(*self._servers, strict=True)
         then_w = float(np.interp(now - self._ratings.meter_lag_s, at, servers_w))
         if self._unchanged[0] != power_w:
             self._unchanged = power_w, then_w
@@ -156,7 +159,10 @@ class SiteMeterValidator:
             self.overhead_w, self._averaged = beyond_w, 0
         if (snapshot.responsive & ~snapshot.metered).mean() < CHANGING_SHARE:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
-            self.overhead_w += (beyond_w - self.overhead_w) / self._averaged
+            # A guess that is too high would hide overhead, which returns once the guess is mended.
+            most_w = beyond_w + max(each.unread_w for each in self._servers)
+            seen_w = min(max(self.overhead_w, beyond_w), most_w)
+            self.overhead_w += (seen_w - self.overhead_w) / self._averaged
         if self._moving_w < MOVED * self._servers[-1].power_w:
             self._calm_w = beyond_w
         self._beyond_w, self._believed_at, self._contradiction = beyond_w, now, None

@@ -14,6 +14,7 @@ from wattlease.control.power.planner import Plan, Planner
 from wattlease.control.power.raising import Raises, wanted_raises
 from wattlease.control.power.ramp import Ramp
 from wattlease.control.power.shedding import Shed
+from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
 REPLANS = 3
@@ -35,8 +36,12 @@ def _hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
 
 
 def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
-    draws, gangs = snapshot.draws, snapshot.gangs
-    return gangs.size * (draws.high_w - draws.low_w)[gangs.heads] / 2
+    """A gang that is asked for a checkpoint steps up too, whenever it reaches a safe point."""
+    waiting = (snapshot.phase == Phase.SAVING) & (snapshot.allocations.save_s > 0)
+    steps_w = (
+        snapshot.draws.high_w - snapshot.draws.low_w + snapshot.inventory.checkpoint_w * waiting
+    )
+    return snapshot.gangs.size * steps_w[snapshot.gangs.heads] / 2
 
 
 class ParkingNeeds(NamedTuple):
@@ -63,7 +68,7 @@ class Governor:
         self.waiting = True
         self.raised_at = now
         self.over: set[str] = set()
-        """The events that may be over their targets, inside their windows."""
+        """The events that may be over their targets, or will be with all that can be shed."""
         self.holding: Mask = np.zeros(inventory.halls, bool)
         """The halls in which a limit is taking power from jobs."""
         self.doing = "taking over"
@@ -240,11 +245,9 @@ class Governor:
                 under_w = each.aim_w - held_w - snapshot.offset_w(scope)
                 elapsed_s = snapshot.now - max(self._cycled_at, limit.due)
                 limit.credit_j += (under_w - each.owed_w) * elapsed_s
-                if (
-                    bound_w > max(each.top_w, each.ceiling_w)
-                    or shed.settled_w(each) > limit.target_w
-                ):
-                    self.over.add(limit.id)
+            late = snapshot.now >= limit.due and bound_w > max(each.top_w, each.ceiling_w)
+            if late or shed.settled_w(each) > limit.target_w:
+                self.over.add(limit.id)
             spare_w = each.ceiling_w - each.band_w - bound_w
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
             room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)

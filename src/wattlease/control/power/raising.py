@@ -72,7 +72,8 @@ def wanted_raises(
 
     rise_w = level_w(cap_w) - np.where(resumes, idle_w, level_w(from_w))
     quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, cap_w)) - idle_w)
-    slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0) * ~capless
+    # One reading over its cap does not prove that a raise will have no effect.
+    slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0)
 
     row = gangs.row[at]
     share = np.maximum((level_w(from_w) - idle_w) / (snapshot.job_want_w[row] - idle_w), 1e-3)

@@ -10,7 +10,6 @@ from functools import cached_property
 from itertools import takewhile
 
 from wattlease.control.arrays import LONG_AGO, NEVER
-from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.limits import Limit, lead_s, quick_s
 from wattlease.control.power.load import ENDING_S
@@ -25,7 +24,6 @@ from wattlease.control.power.slots import (
     SlotFinder,
     merged,
 )
-from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
 __all__ = ["RECOVERY_S", "Schedule", "Slot"]
@@ -189,16 +187,5 @@ class Schedule:
 
     def _gentle(self, limit: Limit) -> bool:
         """Whether it is met with every job that could be parked still running."""
-        if limit.due - self.lead_s <= self.now and limit.scope in self._pausing:
-            return False
         floor = self.floor_cache.floor(limit.scope, self.is_near(limit), gentle=True)
         return floor.power_w <= limit.target_w
-
-    @cached_property
-    def _pausing(self) -> set[int]:
-        snapshot = self.floor_cache.snapshot
-        allocations = snapshot.allocations
-        paused = allocations.parkable & snapshot.controlled & ~snapshot.run & ~allocations.stopping
-        paused &= snapshot.phase >= Phase.RUNNING
-        halls = set(snapshot.inventory.hall[paused].tolist())
-        return halls | {WHOLE_SITE} if halls else halls

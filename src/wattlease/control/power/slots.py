@@ -50,6 +50,8 @@ class Slot(NamedTuple):
     """Before this, another commitment keeps its jobs paused."""
     late_s: float
     """By how much it would have had to begin already, or before its horizon."""
+    blocked_s: float
+    """If it is late: for how much of the time that is left its jobs may be paused."""
 
     @property
     def holds(self) -> bool:
@@ -66,6 +68,7 @@ class Slot(NamedTuple):
         """Whether it fares worse, and so is not sure to hold `after_s` from now."""
         short_w, late_s = (old.need.short_w, old.late_s) if old else (0.0, -NEVER)
         later = self.late_s > max(late_s + 1e-3, -after_s)
+        later |= self.blocked_s > (old.blocked_s if old else 0.0) + 1e-3
         return later or self.need.short_w > max(short_w + 1, 0)
 
 
@@ -111,7 +114,10 @@ class SlotFinder:
                 (end for x in paused for _, end in _last_before(x, until)), default=-NEVER
             )
             insort(self._storing, (since, until))
-        return Slot(need, since, until, free_from, max(self._earliest, horizon) - since)
+        first = max(self._earliest, horizon)
+        blocked = merged(x for each in paused for x in each) if since < first else []
+        blocked_s = sum(max(min(end, by) - max(begin, first), 0.0) for begin, end in blocked)
+        return Slot(need, since, until, free_from, first - since, blocked_s * bool(need.count))
 
 
 def _last_before(intervals: list[Interval], at: LeaseTime, count: int = 1) -> list[Interval]:
