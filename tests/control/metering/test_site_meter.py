@@ -8,12 +8,14 @@ from msgspec.structs import replace
 
 from tests.control.metering.test_reports import ask, report
 from tests.control.test_small_sites import SITE
-from tests.lab.backends.simulated.sites import site
+from tests.lab.backends.simulated.sites import offer, site
 from wattlease.control.metering.site_meter import UNREAD
 from wattlease.model import api, views
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.backends.simulated.draw import finish
+from wattlease_lab.backends.simulated.plan import SimPlan, SiteMeterPlan
 from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.scenario.schema import JobGroup
 
 COOLING_W = 100e3
 
@@ -179,3 +181,19 @@ def test_a_window_is_kept_by_the_site_meter_through_a_failover():
     metered.world.run_for(20)
     own = report(metered.run)
     assert (own.trace.event.verdict, own.source) == ("kept", "the site meter")
+
+
+def test_servers_that_are_shutting_down_do_not_pass_for_a_fall_in_the_overhead():
+    scenario = site(40, jobs=(JobGroup("work", 10),), events=(offer("e", 10, 10, hold_s=60),))
+    run = Run(finish(SimPlan(scenario, "budget", site_meter=SiteMeterPlan(overhead_mw=0.03))))
+    overheads_w = []
+
+    def look():
+        if run.world.zero and (leader := run.cluster.leader()):
+            overheads_w.append(leader.core.leader.office.site_meter.overhead_w)
+        run.world.after(0.5, look)
+
+    run.world.after(0, look)
+    assert run.play().violations == []
+    assert max(sample.off_servers for sample in run.cluster.samples) == 30
+    assert min(overheads_w) > 0.97 * 30e3
