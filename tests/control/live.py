@@ -41,6 +41,9 @@ class LiveSite:
     def wait(self, seconds):
         self.world.run_for(seconds)
 
+    def send(self, request):
+        self._clients.ask(request)
+
     def ask(self, request):
         """The view that answers it, or the problem."""
         outcomes = []

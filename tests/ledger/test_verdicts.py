@@ -155,9 +155,7 @@ def test_overlapping_events_share_one_drop(events, claims):
 
 
 @pytest.mark.parametrize(("second", "expected"), [(10, "unknown"), (29, "kept"), (20, "missed")])
-def test_a_sample_at_a_windows_edge_proves_no_miss(
-    second, expected
-):
+def test_a_sample_at_a_windows_edge_proves_no_miss(second, expected):
     ledger = Ledger(State())
     edge = [Point(second + 0.6, 150.0, 0.0, 1.0, 150.0, 150.0)]
     apply(ledger, accepted())

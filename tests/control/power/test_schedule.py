@@ -7,6 +7,7 @@ import pytest
 
 from tests.control.live import DAY_S, LiveSite
 from wattlease.model import api
+from wattlease.model.jobs import JobSpec
 from wattlease_lab.scenario.schema import JobGroup
 
 TIGHT_STORAGE = {"halls": 3, "stores": 6, "storage_gb_per_s": 10}
@@ -179,10 +180,11 @@ def test_a_move_may_not_take_the_storage_that_parking_was_promised():
 
 def test_jobs_that_could_not_start_and_be_parked_within_the_ramp_wait():
     live = LiveSite(100, layout={"ramp_mw_per_s": 0.005}, jobs=(JobGroup("work", 0),))
-    live.event("e", 10, notice_s=70, limit_mw=0.04)
+    live.event("e", 10, notice_s=60, limit_mw=0.04)
+    spec = JobSpec("work", pause="freeze", checkpoint="api", checkpoint_gb=1)
     for n in range(100):
-        live.submit(f"job-{n}", pause="freeze", checkpoint="api", checkpoint_gb=1)
-    live.wait(80)
+        live.send(api.SubmitJob(f"job-{n}", spec))
+    live.wait(75)
     assert live.power_mw() < 0.04
 
 
@@ -208,14 +210,15 @@ def test_parked_jobs_return_once_no_event_needs_their_servers_off(why):
 
 
 def test_queued_jobs_do_not_take_the_servers_of_parked_ones():
-    live = LiveSite()
+    live = LiveSite(40)
+    first = {job.id for job in live.cluster.genesis.running}
+    live.event("e", 100, hold_s=150, limit_mw=0.06)
     for n in range(20):
         live.submit(f"later-{n}", pause="freeze")
-    live.event("e", 60, hold_s=100, limit_mw=0.015)
-    live.wait(100)
+    live.wait(200)
     assert live.status().jobs.get("parked")
-    live.wait(130)
-    assert live.status().jobs == {"running": 20, "queued": 20}
+    live.wait(150)
+    assert {job.id for job in live.ask(api.ListJobs(state="running")).items} == first
 
 
 def test_an_offer_beside_a_chain_of_parking_bookings_lays_out_only_those_near_it():

@@ -29,6 +29,7 @@ class Capacity:
         free &= ~allocations.asleep & ~allocations.withdrawn & (snapshot.flags & leases.LEASED != 0)
         if office.commitments:
             free &= snapshot.flags & leases.BLIND == 0
+        self._homes = self._set_homes_aside(free) if free.any() else {}
         self._free: dict[tuple[int, int], list[int]] = {}
         for server in np.flatnonzero(free).tolist():
             key = int(inventory.hall[server]), int(inventory.type[server])
@@ -40,7 +41,23 @@ class Capacity:
 
     @property
     def empty(self) -> bool:
-        return not any(self._free.values())
+        return not (any(self._free.values()) or any(self._homes.values()))
+
+    def _set_homes_aside(self, free: Mask) -> dict[int, list[int]]:
+        """A parked job's servers stay its own, unless it has lost one and must find others."""
+        allocations, index_of = self._office.allocations, self._office.inventory.site.index_of
+        usable = (free | allocations.asleep | self._snapshot.responsive) & ~allocations.withdrawn
+        usable &= allocations.number == 0
+        homes = {}
+        for job in allocations.interrupted.values():
+            servers = [index_of.get(name, -1) for name in job.servers]
+            if job.state == "parked" and all(x >= 0 and usable[x] for x in servers):
+                homes[job.number] = [server for server in servers if free[server]]
+                free[servers] = False
+        return homes
+
+    def has_home(self, job: JobRecord) -> bool:
+        return job.number in self._homes
 
     def limited(self, hall: int) -> bool:
         return not self._limited.isdisjoint((hall, WHOLE_SITE))
@@ -62,12 +79,6 @@ class Capacity:
 
     def keep(self, job: JobRecord, hall: int) -> None:
         self._promised[hall, self.type_of(job.spec.workload)] += job.spec.servers
-
-    def keep_awake_part(self, job: JobRecord, hall: int) -> None:
-        """Set aside servers for a parked job, but for those of its own that are asleep."""
-        index_of, asleep = self._office.inventory.site.index_of, self._office.allocations.asleep
-        awake = sum(name in index_of and not asleep[index_of[name]] for name in job.servers)
-        self._promised[hall, self.type_of(job.spec.workload)] += awake
 
     def has_storage_for(self, job: JobRecord) -> bool:
         """Whether its checkpoint can be written or read without delaying promised parking."""
@@ -114,6 +125,9 @@ class Capacity:
     def take(self, job: JobRecord, halls: list[int]) -> Arrival | None:
         """Servers for a job, in the first of these halls that has enough."""
         count = job.spec.servers
+        home = self._homes.get(job.number, [])
+        if len(home) == count and self._office.inventory.hall[home[0]] in halls:
+            return self.arrival(job, self._homes.pop(job.number))
         for hall in halls:
             if self.spare(job.spec.workload, hall) >= count:
                 key = hall, self.type_of(job.spec.workload)

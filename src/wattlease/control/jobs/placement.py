@@ -102,7 +102,7 @@ class Placement:
         )
         batch = list(islice(self._returns(back, capacity, restoring_until, now), self._batch))
         if new := not batch:
-            self._keep_homes(capacity, restoring_until, staying, now)
+            capacity.keep_for_moves()
             batch = list(islice(self._starts(capacity, snapshot), self._batch))
         if not batch:
             return []
@@ -121,7 +121,8 @@ class Placement:
         for job in back:
             shape = job.spec.workload, job.spec.servers, self._home(job), job.state == "parked"
             backlog = restoring_until > now + RESTORE_BACKLOG_S or not capacity.has_storage_for(job)
-            if (job.checkpoint and backlog) or shape in roomless or not self._known(job):
+            lacking = shape in roomless and not capacity.has_home(job)
+            if (job.checkpoint and backlog) or lacking or not self._known(job):
                 continue
             if arrival := capacity.take(job, self._halls(job, capacity, now)):
                 restoring_until += self._restore_s(job)
@@ -137,7 +138,8 @@ class Placement:
         first_waiting: set[int] = set()
         for job in islice(allocations.waiting.values(), LOOK_AHEAD + len(allocations.interrupted)):
             shape = job.spec.workload, job.spec.servers
-            if job.spec.external or shape in roomless or not self._known(job):
+            elsewhere = job.spec.external or capacity.has_home(job)
+            if elsewhere or shape in roomless or not self._known(job):
                 continue
             halls = self._halls(job, capacity, snapshot.now)
             if not job.token and (arrival := capacity.take(job, halls)):
@@ -187,23 +189,6 @@ class Placement:
             Backoff(job, limit, last_end, snapshot.now + BACKOFF_S + len(self._backoffs), queue)
         )
 
-    def _keep_homes(
-        self,
-        capacity: Capacity,
-        restoring_until: LeaseTime,
-        staying: Collection[int],
-        now: LeaseTime,
-    ) -> None:
-        """New jobs would take a parked job's servers as it left them, or as they boot."""
-        office = self._office
-        booting = office.inventory.by_hall(office.returning(now)) > 0
-        backlog = restoring_until > now + RESTORE_BACKLOG_S
-        for job in office.allocations.interrupted.values():
-            if job.state != "parked" or not self._known(job) or (home := self._home(job)) is None:
-                continue
-            if backlog or booting[home] or capacity.kept_down(home) or job.number in staying:
-                capacity.keep_awake_part(job, home)
-
     def _known(self, job: JobRecord) -> bool:
         return job.spec.workload in self._office.inventory.workload_index
 
@@ -222,10 +207,6 @@ class Placement:
         inventory, home = self._office.inventory, self._home(job)
         halls = list(range(inventory.halls))
         if job.state == "parked":
-            # Each fitted in its own hall, and others taking its place could leave no room for it.
-            waking = self._office.returning(now) & (inventory.hall == home)
-            if home is not None and not capacity.kept_down(home) and waking.any():
-                halls = [home]
             halls = [hall for hall in halls if not capacity.kept_down(hall)]
         return sorted(
             (
