@@ -12,7 +12,7 @@ from wattlease.persistence import genesis, logdisk
 from wattlease.security.credentials import Credentials
 from wattlease.security.keys import load_node_keys
 from wattlease.security.profile import Profile
-from wattlease.security.tokens import Identity, Tokens
+from wattlease.security.tokens import Identity, Tokens, hashed
 
 
 def wattlease(words):
@@ -74,11 +74,11 @@ def test_controllers_get_only_the_hash_of_a_token_and_lose_it_when_revoked(secre
     assert wattlease("keys token site.toml utility --role grid").exit_code == 0
     secret = Profile.read(secrets.profile_file("utility")).secret()
     held = secrets.node_folder("c1") / "tokens.json"
-    assert Tokens.load(held).identify(secret) == Identity("utility", "grid")
+    assert Tokens.load(held).changes("c1").added == {hashed(secret): Identity("utility", "grid")}
     assert secret not in held.read_text()
     assert "utility" in wattlease("keys show").stdout
     assert wattlease("keys revoke site.toml utility").exit_code == 0
-    assert Tokens.load(held).identify(secret) is None
+    assert Tokens.load(held).changes("c1").revoked == (hashed(secret),)
 
 
 @pytest.mark.parametrize(

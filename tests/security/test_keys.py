@@ -83,3 +83,18 @@ def test_a_failed_reload_keeps_the_keys(tmp_path):
     with pytest.raises(CredentialError, match="not a node's key file"):
         ring.reload()
     assert shared(ring, rings["r0"]) == shared(rings["r0"], ring)
+
+
+def test_a_controller_issues_the_same_keys_as_init_at_each_step_of_a_rotation():
+    cluster = ClusterKey.new(SITE.name)
+    for _ in range(4):
+        rings = keyrings(SITE, cluster)
+        for name in ("n3", "r1", "s2"):
+            own = rings[name]
+            issued = Keyring(rings["c0"].issue(SITE, own.role, name))
+            assert (issued.current, issued.generations) == (own.current, own.generations)
+            for peer, generation in itertools.product(rings.values(), own.generations):
+                assert shared(issued, peer, generation) == shared(own, peer, generation)
+        cluster = cluster.rotated()
+    with pytest.raises(CredentialError, match="cannot issue"):
+        rings["r0"].issue(SITE, "agent", "n0")

@@ -45,6 +45,17 @@ def test_stale_data_looks_stale_and_the_page_recovers(page, cluster):
     page.wait_for_selector(".stale", state="detached")
 
 
+def test_a_page_that_is_loaded_again_without_a_quorum_still_names_the_others(page, cluster):
+    script(cluster, GetStatus=KEPT)
+    visit(page, cluster)
+    wait_for(page, "#headline", "Promise being kept")
+    cluster.answer(lambda _: NO_LEADER)
+    cluster.controllers[0].confirmed = NO_LEADER
+    page.reload()
+    assert "c0 answers" in wait_for(page, "#verdict", "No fresh data")
+    wait_for(page, "#peers", "c1")
+
+
 def test_names_stay_text_and_nothing_is_asked_of_another_host(page, cluster):
     jobs = [replace(JOB, id=name, why=MARKUP) for name in NAMES]
     script(cluster, GetStatus=KEPT, ListJobs=views.Page(jobs, 9), GetTrace=trace(id=MARKUP))
