@@ -60,9 +60,6 @@ class Tokens:
     def save(self, path: Path) -> None:
         write_private(path, msgspec.json.encode(self._file))
 
-    def identify(self, secret: str) -> Identity | None:
-        return self._listed().get(hashed(secret))
-
     def add(self, identity: Identity) -> str:
         """Make a token and return its secret, which is kept nowhere here."""
         if any(listed.name == identity.name for listed in self.identities):
