@@ -153,6 +153,7 @@ def test_the_probes_need_no_token_and_no_quorum(cluster, http):
     del http.headers["Authorization"]
     cluster.answer(lambda _: NO_LEADER)
     assert http.get("/readiness").status_code == 200
+    assert http.get("/liveness").json() == {"alive": True, "leader": "c0"}
     cluster.controllers[0].leader = None
     assert http.get("/readiness").status_code == 503
     assert http.get("/liveness").status_code == 200

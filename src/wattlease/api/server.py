@@ -75,7 +75,7 @@ def build_app(controller: ControllerPort, limits: Mapping[Lane, RateLimit]) -> w
         most_bytes = occupancy_bytes(controller.site) if large else MAX_BODY_BYTES
         app.router.add_route(route.method, path, partial(_answer, route, most_bytes))
     app.router.add_get("/v1/whoami", _whoami)
-    app.router.add_get("/liveness", _liveness)
+    app.router.add_get("/liveness", partial(_liveness, controller.health))
     app.router.add_get("/readiness", partial(_readiness, controller.health))
     app.router.add_get("/metrics", metrics.scrape)
     app.router.add_get("/openapi.json", _description)
@@ -149,8 +149,8 @@ async def _whoami(http: web.Request) -> web.Response:
     return _json(Identity(caller.name, caller.role))
 
 
-async def _liveness(_: web.Request) -> web.Response:
-    return _json({"alive": True})
+async def _liveness(health: Callable[[], HealthPort], _: web.Request) -> web.Response:
+    return _json({"alive": True, "leader": health().leader})
 
 
 async def _readiness(health: Callable[[], HealthPort], _: web.Request) -> web.Response:
