@@ -126,7 +126,7 @@ async def test_noise_is_counted_and_an_old_report_gets_no_lease():
                 other.send(datagram)
             _, answer = codec.open(await asyncio.to_thread(other.recv, 2000))
             assert (answer.term, answer.lease_s) == (0, 0)
-            assert relay.sources[0] != other.getsockname()
+            assert relay.sources["n0"] != other.getsockname()
         assert [relay.links.drops[why] for why in ("garbled", "unknown_sender", "bad_mac")] == [
             1
         ] * 3

@@ -25,8 +25,7 @@ class Capper:
 
     def __init__(self, ratings: Ratings, power: Power) -> None:
         self._power = power
-        self._check_s = ratings.cap_check_s
-        self._tolerance = ratings.meter_bias + 3.5 * ratings.meter_noise + 0.001
+        self.rate(ratings)
         self._failures = 0
         self._reassert_at = 0.0
         self.cap_w = 0.0
@@ -35,6 +34,10 @@ class Capper:
         self.over = False
         self.uncappable = False
         self.unmetered = False
+
+    def rate(self, ratings: Ratings) -> None:
+        self._check_s = ratings.cap_check_s
+        self._tolerance = ratings.meter_bias + 3.5 * ratings.meter_noise + 0.001
 
     @property
     def stuck(self) -> bool:

@@ -14,6 +14,7 @@ from wattlease.model import leases
 from wattlease.model.leases import Lease, Phase, Report
 from wattlease.model.ports import DeviceError, Power, Runner, Shipper, Watchdog
 from wattlease.model.release import THIS
+from wattlease.model.roster import Assignment
 from wattlease.model.site import ServerType
 from wattlease.model.tasks import LogText, ReadLog, Release, Save, ShutDown, Start, Stop, Task
 from wattlease.model.timing import LeaseTime, Ratings, Timing
@@ -48,6 +49,9 @@ class Agent:
     ) -> None:
         self._kind = kind
         self._ratings = ratings
+        self.assignment: Assignment | None = None
+        """From the log. The first lease brings it, so no lease is held on a file's numbers."""
+        self._checksum = 0
         self._timing = timing
         self._relays = relays
         self._ports = ports
@@ -110,10 +114,20 @@ class Agent:
                 self._report(relay, 0, now)
         elif lease.term >= self._term:
             self._answered_by = relay
+            if lease.assignment is not None:
+                self._follow(lease.assignment, now)
             self._obey(lease, now)
             if lease.answer or self._lifecycle.replies or self._news() != self._told:
                 self._report(relay, leases.UNASKED, now)
         self._schedule(now)
+
+    def _follow(self, assignment: Assignment, now: LeaseTime) -> None:
+        self.assignment, self._checksum = assignment, assignment.checksum
+        self._kind, self._ratings = assignment.kind, assignment.ratings
+        self._capper.rate(assignment.ratings)
+        if self._lease_end is None and self._capper.cap_w > self._kind.leaseless_cap_w:
+            self._capper.set(self._kind.leaseless_cap_w, now)
+            self._version += 1
 
     def _obey(self, lease: Lease, now: LeaseTime) -> None:
         began = self._counts_from(lease, now)
@@ -267,6 +281,7 @@ class Agent:
             self._profiler.peak_w,
             self._profiler.watched_s,
             self.release.build,
+            self._checksum,
         )
         self._send(relay, report)
 

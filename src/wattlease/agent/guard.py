@@ -38,6 +38,10 @@ class Guard:
         self._capper: Capper | None = None
         self.wake_at: LeaseTime = 0.0
 
+    def follow(self, kind: ServerType, ratings: Ratings) -> None:
+        """These count from the next time that it acts."""
+        self._kind, self._ratings = kind, ratings
+
     def tick(self, now: LeaseTime) -> None:
         attended_until = self._watchdog.read()
         act_at = attended_until + self._timing.guard_s

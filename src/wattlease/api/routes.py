@@ -8,6 +8,7 @@ from typing import Any
 from wattlease.model import api, views
 from wattlease.model.access import EnrolmentView, Role, TokenView
 from wattlease.model.lanes import HANDLING, Lane, Resend
+from wattlease.model.site_changes import SitePlan, SiteRevision
 from wattlease.model.views import Page
 
 LEADER_HEADER = "Wattlease-Leader"
@@ -175,6 +176,13 @@ ROUTES = (
         api.RemoveMember,
         list[views.ControllerView],
         "Remove a controller",
+    ),
+    Route("GET /v1/site", api.GetSite, SiteRevision, "The inventory in force", roles=STAFF),
+    Route(
+        "POST /v1/site",
+        api.ApplySite,
+        SitePlan,
+        "Change the inventory. A refusal is also a 200: see `refusals`",
     ),
     Route(
         "GET /v1/audit",

@@ -19,7 +19,7 @@ def command(
     ] = Format.TEXT,
 ) -> None:
     """Check a site file and its inventory, and show what they describe."""
-    from wattlease.config.sitefile.rules import warnings
+    from wattlease.model.site_rules import warnings
 
     site = load_site(site_file)
     for warning in warnings(site):

@@ -24,6 +24,7 @@ from wattlease.cli import (
     override,
     restore,
     run,
+    site,
     slurm,
     status,
     token,
@@ -63,6 +64,7 @@ app.command("slurm")(slurm.command)
 app.add_typer(event.app, name="event")
 app.add_typer(job.app, name="job")
 app.add_typer(node.app, name="node")
+app.add_typer(site.app, name="site")
 app.add_typer(member.app, name="member")
 app.add_typer(token.app, name="token")
 app.add_typer(enrolment.app, name="enrolment")

@@ -11,6 +11,7 @@ from uuid import UUID
 import msgspec
 
 from wattlease.cli import places
+from wattlease.daemons.assignments import AssignmentFile
 from wattlease.daemons.watchdog import FileWatchdog
 from wattlease.devices.factory import open_power
 from wattlease.model.ports import DeviceError, Power
@@ -32,7 +33,7 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
     from wattlease.shards.shipper import StoreShipper
 
     keys = load_node_keys(keys_folder, "agent")
-    site = _own_part(site_file, keys.name)
+    site = _own_part(site_file, keys)
     _require_relay_keys(site, keys)
     log, loop, runner = Log(keys.name), Loop(), _runner(site, state)
     log.capture_logging()
@@ -43,7 +44,8 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         agents.rekey()
 
     with _power(site, log) as power, closing(StoreShipper(site, keys)) as shipper:
-        agents.add(keys, Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int))
+        ports = Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int)
+        agents.add(keys, ports, file=AssignmentFile(state))
         log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
         log.tally(agents.drops, loop.call_later)
         loop.run(lambda: reload_safely(log, reload))
@@ -53,12 +55,12 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
 def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -> None:
     from wattlease.daemons.guard import Guards
 
-    name = load_node_keys(keys_folder, "agent").name
-    site = _own_part(site_file, name)
+    keys = load_node_keys(keys_folder, "agent")
+    name, site = keys.name, _own_part(site_file, keys)
     log, loop, runner = Log(name), Loop(), _runner(site, state)
     log.capture_logging()
     with _power(site, log) as power:
-        Guards(loop, site).add(name, power, runner, FileWatchdog(watchdog))
+        Guards(loop, site).add(name, power, runner, FileWatchdog(watchdog), AssignmentFile(state))
         log("started", role="guard")
         loop.run()
     log("stopped")
@@ -89,14 +91,14 @@ def _main(run: Callable[[Path, Path, Path, Path], None], description: str) -> No
         sys.exit(BAD_SETUP)
 
 
-def _own_part(site_file: Path, name: str) -> Site:
+def _own_part(site_file: Path, keys: Keyring) -> Site:
     """Read in a child, since a heap that has held a large inventory does not shrink again."""
     reader, writer = os.pipe()
     child = os.fork()
     if child == 0:
         try:
             with open(writer, "wb") as pipe:
-                pipe.write(msgspec.msgpack.encode(_read_own_part(site_file, name)))
+                pipe.write(msgspec.msgpack.encode(_read_own_part(site_file, keys)))
         finally:
             os._exit(0)
     os.close(writer)
@@ -111,11 +113,13 @@ def _own_part(site_file: Path, name: str) -> Site:
     return site
 
 
-def _read_own_part(site_file: Path, name: str) -> Site | str:
+def _read_own_part(site_file: Path, keys: Keyring) -> Site | str:
     from wattlease.config import sitefile
 
     try:
-        return sitefile.load_for_server(site_file, name)
+        return sitefile.load_for_server(
+            site_file, keys.name, lambda relay: keys.pair("relay", relay, keys.current) is not None
+        )
     except sitefile.SiteFileError as error:
         return str(error)
 

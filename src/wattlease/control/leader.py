@@ -238,9 +238,6 @@ class Leader:
 
     def on_digest(self, relay: str, digest: Digest, now: LeaseTime) -> None:
         office = self.office
-        if digest.site != office.inventory.site.digest:
-            office.host.log("relay ignored: its site file lists other servers", relay=relay)
-            return
         if not office.grants.receive(relay, digest, now):
             return
         if not self.ready:

@@ -5,25 +5,29 @@ from random import Random
 
 from wattlease import raft
 from wattlease.control import wire
-from wattlease.control.arrays import LONG_AGO
+from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.clock import CLOCK_SAMPLE_S, CalendarClock
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.host import Health, Host
 from wattlease.control.leader import Leader
 from wattlease.control.metering.history import BaselineSync, History
+from wattlease.control.metering.rescoping import rescoped
 from wattlease.control.office import Reply
 from wattlease.control.proposals import Proposals
 from wattlease.control.requests.handler import RequestHandler
 from wattlease.control.requests.router import LeaderTerm, RequestRouter
 from wattlease.ledger import entries, state
 from wattlease.ledger.records import State
+from wattlease.model import packing
 from wattlease.model.api import Caller, Request, Role
 from wattlease.model.copies import Fetched, Synced
 from wattlease.model.lanes import Lane
 from wattlease.model.leases import Digest
 from wattlease.model.release import THIS
 from wattlease.model.site import Site
+from wattlease.model.site_changes import SiteRevision
+from wattlease.model.site_diff import SiteDiff
 from wattlease.model.timing import LeaseTime
 
 COMPACT_BYTES = 4 << 20
@@ -51,7 +55,12 @@ class Replica:
         self.node = self.node_type(
             name, stored, peers, timing.heartbeat_s, timing.election_s, rng, now
         )
+        self._filed = site
         self._inventory = Inventory(site, host.has_switches)
+        self._followed: SiteRevision | None = None
+        self._adopting_term = 0
+        self._changing = False
+        """An inventory entry is on its way, and requests wait to be judged by it."""
         self._allocations = Allocations(self._inventory, self.ledger_type(State()))
         self._history = History(self._inventory.halls)
         self._clock = CalendarClock(host.calendar(), now)
@@ -89,7 +98,8 @@ class Replica:
         wake_at = min(self._node_wake_at, self._clock_sample_at, self._requests.wake_at)
         if self.leader is None:
             return wake_at
-        return min(wake_at, self.leader.wake_at, self._requests.backlog.wake_at)
+        serve_at = NEVER if self._changing else self._requests.backlog.wake_at
+        return min(wake_at, self.leader.wake_at, serve_at)
 
     @property
     def _node_wake_at(self) -> LeaseTime:
@@ -163,8 +173,8 @@ class Replica:
         self.node.suspect(peer, now)
 
     def switch_read(self, server: str, on: bool | None, now: LeaseTime) -> None:
-        if self.leader:
-            self.leader.sleep.switch_read(self._inventory.site.index_of[server], on, now)
+        if self.leader and (index := self.site.index_of.get(server)) is not None:
+            self.leader.sleep.switch_read(index, on, now)
 
     def site_meter(self, power_w: float, now: LeaseTime) -> None:
         if self.leader:
@@ -183,6 +193,15 @@ class Replica:
             self._advance(now)
         else:
             self._proposals.raise_format(self.leader.upgrades.tick(self.release.build, now), now)
+            if self.ledger.state.inventory is None and not self._changing:
+                self._adopt(self.leader, now)
+
+    def _adopt(self, leader: Leader, now: LeaseTime) -> None:
+        """Log the site file, once a server has shown that it is one that works."""
+        untried = self._adopting_term != leader.term
+        if untried and leader.settled and leader.recent(now).responsive.any():
+            self._adopting_term = leader.term
+            self._append(entries.InventoryChanged(0, packing.pack(self.site)), "", lambda: None)
 
     def _check_site(self) -> None:
         known, self._fault = self._fault, None
@@ -199,8 +218,8 @@ class Replica:
             return
         backlog, due_at = self._requests.backlog, self.leader.wake_at
         if now < due_at:
-            lane = backlog.next_lane(now)
-        elif self._served_at < due_at and backlog.is_ready("event", now):
+            lane = None if self._changing else backlog.next_lane(now)
+        elif self._served_at < due_at and not self._changing and backlog.is_ready("event", now):
             lane = "event"  # Only the grid goes before the power loop, and only for one step.
         else:
             self.leader.tick(now)
@@ -215,7 +234,9 @@ class Replica:
                 self._host.send(member.name, message)
 
     def _append(self, change: entries.Change, actor: str, applied: Callable[[], None]) -> bool:
-        return self._proposals.append(change, actor, applied, self._now)
+        appended = self._proposals.append(change, actor, applied, self._now)
+        self._changing |= appended and isinstance(change, entries.InventoryChanged)
+        return appended
 
     def _advance(self, now: LeaseTime) -> None:
         """Carry out the log's effects, until they cause no more."""
@@ -226,8 +247,7 @@ class Replica:
             for to, message in effects.sends:
                 self._host.send(to, message)
             if self.leader and (self.node.role != "leader" or self.node.term != self.leader.term):
-                self.leader = self._handler = None
-                self._proposals.clear()
+                self._leave_office()
             if effects.restore is not None:
                 self._restore(effects.restore)
             for entry in effects.committed:
@@ -242,10 +262,37 @@ class Replica:
                 self._requests.backlog.log_full = self._proposals.full
                 return
 
+    def _leave_office(self) -> None:
+        self.leader = self._handler = None
+        self._changing = False
+        self._proposals.clear()
+
+    def _follow_inventory(self, ledger: state.Ledger) -> bool:
+        """Take up the ledger's inventory. True if there is now another `Inventory`."""
+        logged, self._changing = ledger.state.inventory, False
+        if logged == self._followed:
+            return False
+        site = packing.unpack(logged.packed, self._filed) if logged else self._filed
+        self._followed = logged
+        if site.digest == self.site.digest and not SiteDiff(self.site, site).lines:
+            return False
+        self._history = rescoped(self._history, self._allocations, site)
+        self._inventory = Inventory(site, self._host.has_switches)
+        self._host.log("inventory", revision=ledger.revision, servers=len(site.servers))
+        return True
+
+    def _inventory_changed(self, now: LeaseTime) -> None:
+        """A leader's arrays are all made anew in each term, and a new term lapses no lease."""
+        if self._follow_inventory(self.ledger):
+            self._allocations = Allocations(self._inventory, self.ledger)
+            if self.leader:
+                self._leave_office()
+                self.node.stand_again(now)
+
     def _restore(self, snapshot: bytes) -> None:
-        self._allocations = Allocations(
-            self._inventory, self.ledger_type(state.decode(snapshot, self.release))
-        )
+        ledger = self.ledger_type(state.decode(snapshot, self.release))
+        self._follow_inventory(ledger)
+        self._allocations = Allocations(self._inventory, ledger)
         self._snapshot_bytes, self._logged_bytes = len(snapshot), 0
 
     def _compact(self, index: int) -> None:
@@ -267,6 +314,8 @@ class Replica:
         if self.leader:
             self.leader.applied(change, jobs, now)
         self._proposals.applied(entry.index)
+        if isinstance(change, entries.InventoryChanged):
+            self._inventory_changed(now)
 
     def _follow_role(self, now: LeaseTime) -> bool:
         """Take office if elected. True if that may have caused more effects."""

@@ -2,11 +2,14 @@
 
 import socket
 from collections import Counter
+from contextlib import suppress
 from functools import cache
 from random import SystemRandom
 
 from wattlease.agent.core import Agent, Ports
+from wattlease.daemons.assignments import AssignmentFile, best_known
 from wattlease.model.leases import Lease, Report
+from wattlease.model.roster import Assignment
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
 from wattlease.system import addresses, clock
@@ -21,18 +24,23 @@ class Agents:
         self.loop, self.site, self.open_endpoint = loop, site, open_endpoint
         # Session ids must never repeat, even in forked processes, so there is no seed.
         self.rng = SystemRandom()
-        address_of = {relay.name: relay.address for relay in site.relays}
-        self.resolve = cache(lambda relay: addresses.resolve(address_of[relay]))
+        self.resolve = cache(addresses.resolve)
         self._hosted: dict[str, _Hosted] = {}
 
     def __contains__(self, name: str) -> bool:
         return name in self._hosted
 
-    def add(self, keys: Keyring, ports: Ports, bind_host: str | None = None) -> None:
+    def add(
+        self,
+        keys: Keyring,
+        ports: Ports,
+        bind_host: str | None = None,
+        file: AssignmentFile | None = None,
+    ) -> None:
         """Start an agent, as a new process would: with a new session and a new socket."""
         if keys.name in self._hosted:
             raise ValueError(f"{keys.name} already has an agent")
-        self._hosted[keys.name] = _Hosted(self, keys, ports, bind_host)
+        self._hosted[keys.name] = _Hosted(self, keys, ports, bind_host, file)
 
     def remove(self, name: str) -> None:
         """What SIGKILL does to an agent that has a process to itself."""
@@ -54,21 +62,31 @@ class Agents:
 
 
 class _Hosted:
-    __slots__ = ("_addresses", "_alarm", "_core", "_loop", "endpoint")
+    __slots__ = ("_addresses", "_alarm", "_core", "_file", "_host", "_loop", "endpoint")
 
-    def __init__(self, host: Agents, keys: Keyring, ports: Ports, bind_host: str | None) -> None:
-        site, self._loop = host.site, host.loop
-        index = site.index_of[keys.name]
-        relays = site.relays_of(index)
-        self._addresses = {relay: host.resolve(relay)[1] for relay in relays}
-        bound = socket.socket(host.resolve(relays[0])[0], socket.SOCK_DGRAM)
+    def __init__(
+        self,
+        host: Agents,
+        keys: Keyring,
+        ports: Ports,
+        bind_host: str | None,
+        file: AssignmentFile | None,
+    ) -> None:
+        site, self._loop, self._host, self._file = host.site, host.loop, host, file
+        relays = site.relays_of(site.index_of[keys.name])
+        found = [host.resolve(site.relay_named[relay].address) for relay in relays]
+        self._addresses = {relay: {at} for relay, (_, at) in zip(relays, found, strict=True)}
+        """Until a lease says where each relay is, both the site file and the disk are tried."""
+        known = best_known(site, keys.name, file)
+        for relay, address in self._look_up(known).items():
+            self._addresses[relay].add(address)
+        bound = socket.socket(found[0][0], socket.SOCK_DGRAM)
         bound.bind((bind_host or "", 0))
         codec = agent_codec(keys, list(relays))
         self.endpoint: Endpoint[Lease] = host.open_endpoint(bound, codec, host.drops)
         self._alarm = Alarm(self._loop, self._tick)
-        kind = site.type_named[site.servers[index].type]
         self._core = Agent(
-            kind, site.ratings, site.timing, relays, ports, self._send, host.rng, clock.now()
+            known.kind, known.ratings, site.timing, relays, ports, self._send, host.rng, clock.now()
         )
         self.thaw()
 
@@ -82,14 +100,31 @@ class _Hosted:
         self._alarm.ring_at(self._core.wake_at)
 
     def _send(self, relay: str, report: Report) -> None:
-        self.endpoint.send(relay, self._addresses[relay], report)
+        for address in self._addresses[relay]:
+            self.endpoint.send(relay, address, report)
+
+    def _look_up(self, assignment: Assignment) -> dict[str, SocketAddress]:
+        found = {}
+        for relay in assignment.relays:
+            with suppress(OSError):  # It goes on with the address that it has.
+                if relay.name in self._addresses:
+                    found[relay.name] = self._host.resolve(relay.address)[1]
+        return found
+
+    def _follow(self, assignment: Assignment) -> None:
+        self._addresses |= {relay: {at} for relay, at in self._look_up(assignment).items()}
+        if self._file is not None:
+            self._file.write(assignment)
 
     def _read(self) -> None:
         # There is seldom a second one, and epoll will say so for less than a failed read costs.
         self.endpoint.drain(self._on_lease, most=1)
 
     def _on_lease(self, relay: str, lease: Lease, _: SocketAddress) -> None:
+        known = self._core.assignment
         self._core.receive(relay, lease, clock.now())
+        if (assignment := self._core.assignment) is not known and assignment is not None:
+            self._follow(assignment)
         self._alarm.ring_at(self._core.wake_at)
 
     def _tick(self) -> None:

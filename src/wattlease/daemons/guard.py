@@ -1,6 +1,7 @@
 """Runs guards: one on a real server, or many in a drill."""
 
 from wattlease.agent.guard import Guard
+from wattlease.daemons.assignments import AssignmentFile, best_known
 from wattlease.model.ports import Power, Runner, Watchdog
 from wattlease.model.site import Site
 from wattlease.system import clock
@@ -15,15 +16,25 @@ class Guards:
     def __contains__(self, name: str) -> bool:
         return name in self._alarms
 
-    def add(self, name: str, power: Power, runner: Runner, watchdog: Watchdog) -> None:
+    def add(
+        self,
+        name: str,
+        power: Power,
+        runner: Runner,
+        watchdog: Watchdog,
+        file: AssignmentFile | None = None,
+    ) -> None:
         """Start a guard. Its first tick is made at once, so that a booting server is capped."""
         if name in self._alarms:
             raise ValueError(f"{name} already has a guard")
         site = self._site
-        kind = site.type_named[site.servers[site.index_of[name]].type]
-        guard = Guard(kind, site.ratings, site.timing, power, runner, watchdog)
+        known = best_known(site, name, file)
+        guard = Guard(known.kind, known.ratings, site.timing, power, runner, watchdog)
 
         def tick() -> None:
+            if file is not None:
+                known = best_known(site, name, file)
+                guard.follow(known.kind, known.ratings)
             guard.tick(clock.now())
             alarm.ring_at(guard.wake_at)
 

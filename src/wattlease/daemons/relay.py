@@ -15,7 +15,7 @@ from wattlease.system import addresses, clock
 from wattlease.system.addresses import SocketAddress
 from wattlease.system.logs import Log
 from wattlease.system.service import Ticker, run_service
-from wattlease.transport.datagrams import Endpoint, relay_codec
+from wattlease.transport.datagrams import Codec, Endpoint, relay_codec
 
 SOCKET_BUFFER_BYTES = 8 << 20
 READ_BATCH = 256
@@ -26,17 +26,16 @@ GATHER_S = 0.05
 
 class RelayDaemon:
     def __init__(self, site: Site, keys: Keyring, log: Log, network: Network = DIRECT) -> None:
-        self._site = site
         index = [relay.name for relay in site.relays].index(keys.name)
         self._address = site.relays[index].address
-        self._index_of = {site.servers[server].name: server for server in site.served_by(index)}
-        self.sources: dict[int, SocketAddress] = {}
-        codec = relay_codec(keys, list(self._index_of))
-        self.links = network.links(keys, {"controller": Grant}, self._on_grant, log)
-        self.endpoint: Endpoint[Report] = network.endpoint(self._bind(), codec, self.links.drops)
+        self._keys = keys
         self._core = RelayCore(
             site, index, self._to_agent, self._to_controller, SystemRandom(), clock.now()
         )
+        self.sources: dict[str, SocketAddress] = {}
+        codec = self._follow_roster()
+        self.links = network.links(keys, {"controller": Grant}, self._on_grant, log)
+        self.endpoint: Endpoint[Report] = network.endpoint(self._bind(), codec, self.links.drops)
         self._read_at, self._hurried_s = -math.inf, site.news_s / 2
         self._ticker = Ticker(self)
 
@@ -67,25 +66,35 @@ class RelayDaemon:
         bound.bind(address)
         return bound
 
+    def _follow_roster(self) -> Codec[Report]:
+        rows = self._core.roster.rows
+        self._number_of = {row.name: row.server for row in rows}
+        self._name_of = {row.server: row.name for row in rows}
+        self.sources = {name: at for name, at in self.sources.items() if name in self._number_of}
+        return relay_codec(self._keys, list(self._number_of))
+
     def _on_report(self, name: str, report: Report, source: SocketAddress) -> None:
         # The answer goes to this datagram's source, but a replay must not redirect later pushes.
-        server = self._index_of[name]
-        trusted = self.sources.get(server)
-        self.sources[server] = source
-        if self._core.on_report(server, report, clock.now()):
+        trusted = self.sources.get(name)
+        self.sources[name] = source
+        if self._core.on_report(self._number_of[name], report, clock.now()):
             return
         if trusted is None:
-            del self.sources[server]
+            del self.sources[name]
         else:
-            self.sources[server] = trusted
+            self.sources[name] = trusted
 
     def _on_grant(self, controller: str, grant: Grant) -> None:
+        roster = self._core.roster
         self._core.on_grant(controller, grant, clock.now())
+        if self._core.roster is not roster:
+            self.endpoint.codec = self._follow_roster()
         self._ticker.rearm()
 
     def _to_agent(self, server: int, lease: Lease) -> None:
-        if source := self.sources.get(server):
-            self.endpoint.send(self._site.servers[server].name, source, lease)
+        name = self._name_of[server]
+        if source := self.sources.get(name):
+            self.endpoint.send(name, source, lease)
 
     def _to_controller(self, controller: str, digest: Digest) -> None:
         self.links.send(controller, digest)

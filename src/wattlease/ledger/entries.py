@@ -135,6 +135,15 @@ class ServiceChanged(_Entry, frozen=True):
     service: Service | None
 
 
+class InventoryChanged(_Entry, frozen=True):
+    """Revision 0 adopts the leader's site file. Each later one replaces the one before it."""
+
+    revision: int
+    packed: bytes
+    start_caps_w: dict[str, float] = {}
+    summary: str = ""
+
+
 class Noted(_Entry, frozen=True):
     """Only for the audit record."""
 
@@ -160,6 +169,7 @@ Change = (
     | CopiesMoved
     | SleepChanged
     | ServiceChanged
+    | InventoryChanged
     | Noted
     | AccessChange
 )

@@ -9,6 +9,7 @@ from wattlease.ledger.access import Access
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.release import THIS
+from wattlease.model.site_changes import SiteRevision
 from wattlease.model.views import AuditLine, Departures, Figures, JobState, Period
 
 FORMAT = THIS.newest
@@ -187,3 +188,7 @@ class State(Struct):
     finished_jobs: list[int] = []
     """The numbers of the finished jobs that are still kept, in the order in which they ended."""
     access: Access = field(default_factory=Access)
+    inventory: SiteRevision | None = None
+    """Until there is one, each controller goes by its site file."""
+    start_caps_w: dict[str, float] = {}
+    """By server type: the highest `min_cap_w` of any earlier revision."""

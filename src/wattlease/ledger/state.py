@@ -13,9 +13,11 @@ from wattlease.ledger import entries
 from wattlease.ledger.access import AccessEntry
 from wattlease.ledger.records import EventRecord, JobRecord, State
 from wattlease.ledger.traces import add_points, drop_trace
+from wattlease.model import packing
 from wattlease.model.copies import Relocation
 from wattlease.model.formats import FIRST_ROLLING_FORMAT, Release
 from wattlease.model.release import THIS
+from wattlease.model.site_changes import SiteRevision
 from wattlease.model.views import AuditLine, JobState
 
 KEPT_FINISHED_JOBS = 20_000
@@ -49,6 +51,10 @@ def _first_closed(events: Iterator[EventRecord], count: int) -> list[EventRecord
     return list(islice((event for event in events if event.closed), count))
 
 
+def _fits(job: JobRecord, servers: tuple[str, ...], listed: packing.Contents) -> bool:
+    return job.spec.workload in listed.workloads and listed.servers.issuperset(servers)
+
+
 class Ledger:
     """The state, with the indexes that the leader needs."""
 
@@ -70,6 +76,12 @@ class Ledger:
             self._index(event)
         traced = (event for event in self._accepted if event.closed and event.points)
         self._traced = sorted(traced, key=_by_end)
+        self._listed = packing.contents(state.inventory.packed) if state.inventory else None
+
+    @property
+    def revision(self) -> int:
+        """Of the inventory."""
+        return self.state.inventory.number if self.state.inventory else 0
 
     def newest_closed(self, count: int) -> list[EventRecord]:
         """Refused events and those that are over, the latest answer first."""
@@ -108,6 +120,8 @@ class Ledger:
                 self._sleep(change)
             case entries.ServiceChanged():
                 self._service(change, record)
+            case entries.InventoryChanged():
+                self._inventory(change, record)
             case entries.Noted():
                 self._audit(record, change.action, change.subject)
             case AccessEntry():
@@ -286,6 +300,8 @@ class Ledger:
         state = self.state
         if any(name in self.job_on or name in state.asleep for name in placed.servers):
             return False
+        if self._listed and not _fits(job, placed.servers, self._listed):
+            return False
         state.last_token += 1
         job.token, job.servers, job.sessions = state.last_token, placed.servers, placed.sessions
         job.checkpoint_at, job.started_at, job.hall, job.lent_s = at, at, None, 0.0
@@ -328,3 +344,20 @@ class Ledger:
         else:
             self.state.service[change.server] = change.service
         self._audit(record, f"server {change.service or 'back in service'}", change.server)
+
+    def _inventory(self, change: entries.InventoryChanged, record: entries.Record) -> None:
+        """A job or an event may have got in first, and no controller could lead without it."""
+        state = self.state
+        if change.revision != self.revision + 1 and (change.revision or state.inventory):
+            return
+        listed = packing.contents(change.packed)
+        halls = {event.request.hall for event in self.open_events.values()} - {None}
+        placed = (job for job in state.jobs.values() if job.placed)
+        if not (halls <= listed.halls and all(_fits(job, job.servers, listed) for job in placed)):
+            return
+        state.inventory = SiteRevision(change.revision, change.packed, record.actor, record.at)
+        state.start_caps_w, self._listed = change.start_caps_w, listed
+        for marks in (state.asleep, state.service):
+            for name in marks.keys() - listed.servers:
+                del marks[name]
+        self._audit(record, "site changed", f"revision {change.revision}: {change.summary}")

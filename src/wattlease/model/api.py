@@ -325,6 +325,20 @@ AccessRequest = (
     | OwnRequest
 )
 
+class GetSite(_Request, frozen=True):
+    """Answered by `SiteRevision`."""
+
+
+class ApplySite(_Request, frozen=True):
+    """Answered by `SitePlan`. A conflict, unless `revision` is in force or nothing would change."""
+
+    revision: int
+    packed: bytes
+    fixed: dict[str, str]
+    """Fingerprints of the settings that only a restart changes."""
+    dry_run: bool = False
+
+
 Request = (
     SubmitEvent
     | PreviewEvent
@@ -354,6 +368,8 @@ Request = (
     | RemoveMember
     | ListAudit
     | AccessRequest
+    | GetSite
+    | ApplySite
 )
 
 ProblemCode = Literal[

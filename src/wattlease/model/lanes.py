@@ -53,5 +53,7 @@ HANDLING: dict[type[api.Request], Handling] = {
     api.ListJobs: Handling("read"),
     api.GetLog: Handling("read", light=True),
     api.ListNodes: Handling("read"),
+    api.GetSite: Handling("read"),
+    api.ApplySite: Handling("change"),
     api.ListAudit: Handling("read"),
 }

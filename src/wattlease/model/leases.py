@@ -3,10 +3,12 @@
 A duration counts from when the receiver sent the message that is quoted beside it.
 """
 
+import struct
 from enum import IntEnum
 
 from msgspec import Struct
 
+from wattlease.model.roster import Assignment, Roster
 from wattlease.model.tasks import Reply, Task
 
 MEAN_SAMPLES = 30
@@ -77,6 +79,8 @@ class Report(Struct, array_like=True, gc=False):
     watched_s: float = 0.0
     """The longest time for which it was seen so without a break."""
     build: int = 0
+    assignment: int = 0
+    """The checksum of the one that a lease last brought; 0 if none has."""
 
 
 class Lease(Struct, array_like=True, gc=False):
@@ -99,39 +103,46 @@ class Lease(Struct, array_like=True, gc=False):
     tasks: tuple[Task, ...] = ()
     format: int = 0
     """The one in use; 0 if the relay does not know."""
+    assignment: Assignment | None = None
+    """Sent until a report quotes it."""
 
 
 READING_FIELDS = [
-    ("server", "<u4"),
-    ("heard", "<f8"),
-    ("session", "<u8"),
-    ("counter", "<u4"),
-    ("term", "<u4"),
-    ("sequence", "<u4"),
-    ("version", "<u4"),
-    ("cap_w", "<f4"),
-    ("draw_w", "<f4"),
-    ("want_w", "<f4"),
-    ("peak_w", "<f4"),
-    ("watched_s", "<f4"),
-    ("speed", "<f4"),
-    ("token", "<u4"),
-    ("phase", "u1"),
-    ("flags", "u1"),
-    ("lapses", "<u2"),
-    ("build", "<u8"),
+    ("server", "<I"),
+    ("heard", "<d"),
+    ("session", "<Q"),
+    ("counter", "<I"),
+    ("term", "<I"),
+    ("sequence", "<I"),
+    ("version", "<I"),
+    ("cap_w", "<f"),
+    ("draw_w", "<f"),
+    ("want_w", "<f"),
+    ("peak_w", "<f"),
+    ("watched_s", "<f"),
+    ("speed", "<f"),
+    ("token", "<I"),
+    ("phase", "<B"),
+    ("flags", "<B"),
+    ("lapses", "<H"),
+    ("build", "<Q"),
 ]
 """One row of `Digest.readings`. `heard` is on the relay's clock."""
 
 ORDER_FIELDS = [
-    ("sequence", "<u4"),
-    ("cap_w", "<f4"),
-    ("raise_from", "<u4"),
-    ("raise_s", "<f4"),
-    ("run", "?"),
-    ("push", "?"),
+    ("sequence", "<I"),
+    ("cap_w", "<f"),
+    ("raise_from", "<I"),
+    ("raise_s", "<f"),
+    ("run", "<?"),
+    ("push", "<?"),
 ]
 """One row of `Grant.table`. With `push` the relay does not wait for the agent to ask."""
+
+
+def row_layout(fields: list[tuple[str, str]]) -> struct.Struct:
+    """For one row at a time. Each field's code means the same to `struct` and to numpy."""
+    return struct.Struct("<" + "".join(code.removeprefix("<") for _, code in fields))
 
 
 class Tally(Struct, array_like=True, gc=False):
@@ -149,6 +160,7 @@ class Digest(Struct, array_like=True, tag=True):
     """Relay to leader: what it has heard since the last digest that a grant quoted."""
 
     site: bytes
+    """Names the roster by which it numbers its servers."""
     term: int
     boot: int
     stamp: float
@@ -173,3 +185,5 @@ class Grant(Struct, array_like=True, tag=True):
     tasks: list[tuple[int, Task]] = []
     format: int = 0
     """The one in use."""
+    roster: Roster | None = None
+    """In answer to a digest that named another."""

@@ -1,8 +1,10 @@
 """A site, as every daemon sees it once the site file has been read."""
 
+from collections import Counter
 from functools import cached_property
 from typing import Any
 
+import msgspec
 from msgspec import Struct, field, structs
 
 from wattlease.model.timing import Ratings, Timing
@@ -105,27 +107,42 @@ class Site(Struct, frozen=True, dict=True):
         return {workload.name: workload for workload in self.workloads}
 
     @cached_property
+    def relay_named(self) -> dict[str, Relay]:
+        return {relay.name: relay for relay in self.relays}
+
+    @cached_property
+    def most_in_a_hall(self) -> dict[str, int]:
+        """By server type: the largest gang that fits."""
+        most = dict.fromkeys(self.type_named, 0)
+        for (kind, _), count in Counter((x.type, x.hall) for x in self.servers).items():
+            most[kind] = max(most[kind], count)
+        return most
+
+    @cached_property
     def digest(self) -> bytes:
-        """Differs between two sites that would number their servers or relays differently."""
+        """Differs between two sites whose relays would be given different rosters."""
         from hashlib import blake2s  # It loads 4 MB of OpenSSL, for which the guard has no use.
 
-        names = [server.name for server in self.servers] + [relay.name for relay in self.relays]
-        return blake2s("\n".join(names).encode(), digest_size=8).digest()
+        rows = [(x.name, x.type, x.hall, self.relays_of(n)) for n, x in enumerate(self.servers)]
+        told = msgspec.msgpack.encode((rows, self.server_types, self.relays, self.ratings))
+        return blake2s(told, digest_size=8).digest()
 
     @property
     def news_s(self) -> float:
         """How long a relay holds news: longer where many relays share the leader's time."""
         return min(max(0.012, 0.0006 * len(self.relays)), self.timing.relay_s / 3)
 
-    def group(self, relay: int) -> range:
-        """The servers for which a relay comes first. The next relay is their second."""
-        count, relays = len(self.servers), len(self.relays)
-        relay %= relays
-        return range(-(-relay * count // relays), -(-(relay + 1) * count // relays))
-
     def served_by(self, relay: int) -> list[int]:
         """A relay's servers, in the order of the rows of its table."""
-        return [*self.group(relay), *self.group(relay - 1)]
+        return self._served[self.relays[relay].name]
+
+    @cached_property
+    def _served(self) -> dict[str, list[int]]:
+        served: dict[str, list[int]] = {name: [] for name in self.relay_named}
+        for server in range(len(self.servers)):
+            for relay in self.relays_of(server):
+                served[relay].append(server)
+        return served
 
     def relays_of(self, server: int) -> tuple[str, str]:
         if (named := self.servers[server].relays) is not None:
@@ -137,6 +154,5 @@ class Site(Struct, frozen=True, dict=True):
         """The site as one server needs it: with no other server, and only its own two relays."""
         index = self.index_of[name]
         server = structs.replace(self.servers[index], relays=self.relays_of(index))
-        relay_named = {relay.name: relay for relay in self.relays}
-        relays = tuple(relay_named[relay] for relay in self.relays_of(index))
+        relays = tuple(self.relay_named[relay] for relay in self.relays_of(index))
         return structs.replace(self, servers=(server,), relays=relays)

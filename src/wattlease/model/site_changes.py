@@ -1,8 +1,12 @@
 """What the API says of the inventory, and of a change to it."""
 
+import zlib
 from datetime import datetime
 
+import msgspec
 from msgspec import Struct
+
+from wattlease.model.site import Site
 
 MAX_PACKED_BYTES = 3 << 20
 """A packed inventory is one log entry, and one message on a link."""
@@ -24,3 +28,17 @@ class SitePlan(Struct, frozen=True):
     refusals: list[str]
     """If there is any, nothing is changed."""
     applied: bool
+
+
+def fixed_settings(site: Site) -> dict[str, str]:
+    """Fingerprints of what controllers take from their site files, and only as they start."""
+    settings = {
+        "name": site.name,
+        "[timing]": site.timing,
+        "[[stores]]": site.stores,
+        **{f"[{name}]": site.sections.get(name) for name in ("devices", "slurm")},
+    }
+    return {
+        key: f"{zlib.crc32(msgspec.json.encode(value, order='sorted')):08x}"
+        for key, value in settings.items()
+    }

@@ -1,6 +1,7 @@
 """A relay hands the leader's table to its agents, and their reports to the leader.
 
-It decides nothing and stores nothing. No lease that it gives outlasts its own grant.
+It decides nothing and stores nothing. No lease that it gives outlasts its own grant. It starts
+with the servers of its site file, and grants nothing unless its roster is the leader's.
 """
 
 import struct
@@ -18,8 +19,10 @@ from wattlease.model.leases import (
     Grant,
     Lease,
     Report,
+    row_layout,
 )
 from wattlease.model.release import THIS
+from wattlease.model.roster import Roster
 from wattlease.model.site import Site
 from wattlease.model.tasks import Reply, Task
 from wattlease.model.timing import LeaseTime
@@ -27,8 +30,8 @@ from wattlease.relay.tallies import Tallies
 
 READING = np.dtype(READING_FIELDS)
 ORDER = np.dtype(ORDER_FIELDS)
-_PACK_READING = struct.Struct("<IdQIIIIffffffIBBHQ").pack
-_UNPACK_ORDER = struct.Struct("<IfIf?").unpack_from
+_PACK_READING = row_layout(READING_FIELDS).pack
+_UNPACK_ORDER = row_layout(ORDER_FIELDS).unpack_from
 
 PUSH_BATCH = 64
 PUSH_AGAIN_S = 0.15
@@ -53,35 +56,50 @@ class RelayCore:
         now: LeaseTime,
     ) -> None:
         self._timing = site.timing
-        self._site_digest = site.digest
-        self._news_s = site.news_s
         self._to_agent = to_agent
         self._to_controller = to_controller
         self._boot = rng.getrandbits(63) | 1
         self._born = now
-        self._servers = site.served_by(index)
-        self._slot_of = {server: slot for slot, server in enumerate(self._servers)}
-        self._packed = bytearray(READING.itemsize * len(self._servers))
-        self._readings = np.frombuffer(self._packed, READING)
-        self._readings["heard"] = -NEVER
-        self._last = [(0, 0, -NEVER)] * len(self._servers)
-        self._replies: list[tuple[int, Reply]] = []
-        self._tallies = Tallies(site, index)
         self._leader: str | None = None
         self._leader_term = self._format = 0
-        self._leader_has = -NEVER
-        self._table_term = self._table_number = 0
-        self._table_stamp = self._grant_end = -NEVER
-        self._table = np.zeros(len(self._servers), ORDER)
-        self._orders = b""
-        self._first_pushed_at = np.zeros(len(self._servers))
-        self._again_at = np.zeros(len(self._servers))
-        self._pushed = np.zeros(len(self._servers), np.uint32)
-        self._pushes: deque[int] = deque()
-        self._push_at = NEVER
+        self._grant_end = -NEVER
         self._digest_at = now
         self.expecting_until = -NEVER
         """Until then answers to pushes and tasks may arrive, and the leader waits for them."""
+        self._begin(Roster.of(site, index))
+
+    def _begin(self, roster: Roster) -> None:
+        """Set up all that goes by servers' numbers or rows."""
+        self.roster, count = roster, len(roster.rows)
+        self._slot_of = {row.server: slot for slot, row in enumerate(roster.rows)}
+        self._checksums = [assignment.checksum for assignment in roster.assignments]
+        self._quoted = [0] * count
+        self._packed = bytearray(READING.itemsize * count)
+        self._readings = np.frombuffer(self._packed, READING)
+        self._readings["heard"] = -NEVER
+        self._last = [(0, 0, -NEVER)] * count
+        self._replies: list[tuple[int, Reply]] = []
+        self._tallies = Tallies(roster, self._timing)
+        self._leader_has = self._table_stamp = -NEVER
+        self._table_term = self._table_number = 0
+        self._table = np.zeros(count, ORDER)
+        self._orders = b""
+        self._first_pushed_at = np.zeros(count)
+        self._again_at = np.zeros(count)
+        self._pushed = np.zeros(count, np.uint32)
+        self._pushes: deque[int] = deque()
+        self._push_at = NEVER
+
+    def _take_roster(self, roster: Roster) -> None:
+        """Those that stay keep their sessions and readings, so they can be given leases at once."""
+        was_at = {row.name: slot for slot, row in enumerate(self.roster.rows)}
+        readings, last, quoted = self._readings, self._last, self._quoted
+        self._begin(roster)
+        for slot, row in enumerate(roster.rows):
+            if (old := was_at.get(row.name)) is not None:
+                self._readings[slot] = readings[old]
+                self._last[slot], self._quoted[slot] = last[old], quoted[old]
+        self._readings["server"] = [row.server for row in roster.rows]
 
     @property
     def wake_at(self) -> LeaseTime:
@@ -107,7 +125,7 @@ class RelayCore:
         if report.replies and len(self._replies) < MAX_REPLIES:
             self._replies.extend((server, reply) for reply in report.replies)
         if report.replies or report.flags & UNASKED:
-            self._digest_at = min(self._digest_at, now + self._news_s)
+            self._digest_at = min(self._digest_at, now + self.roster.news_s)
         if not report.flags & UNASKED:
             self._grant(slot, now)
         return True
@@ -119,6 +137,8 @@ class RelayCore:
         self._format = grant.format
         if grant.term > self._leader_term:
             self._leader, self._leader_term, self._leader_has = controller, grant.term, -NEVER
+        if grant.roster is not None and grant.roster.site != self.roster.site:
+            self._take_roster(grant.roster)
         if grant.boot != self._boot:
             self._digest_at = now
             return
@@ -168,6 +188,7 @@ class RelayCore:
             return False
         self._packed[slot * len(row) : (slot + 1) * len(row)] = row
         self._last[slot] = report.session, report.counter, now
+        self._quoted[slot] = report.assignment
         return True
 
     def _take_table(self, grant: Grant, table: bytes, now: LeaseTime) -> None:
@@ -176,11 +197,11 @@ class RelayCore:
             self._pushed[:] = 0
         self._table_term, self._table_number = grant.term, grant.table_number
         self._table_stamp = grant.stamp
-        self._table = np.frombuffer(table, ORDER, len(self._servers))
+        self._table = np.frombuffer(table, ORDER, len(self.roster.rows))
         self._orders = table
         self._pushes.clear()
         self._push_at = now
-        self._digest_at = min(self._digest_at, now + self._news_s)
+        self._digest_at = min(self._digest_at, now + self.roster.news_s)
 
     def _grant(
         self, slot: int, now: LeaseTime, answer: bool = False, tasks: tuple[Task, ...] = ()
@@ -192,14 +213,17 @@ class RelayCore:
         if answer:
             self.expecting_until = now + ANSWER_S
         lease = Lease(session, counter, self._boot, now, format=self._format)
+        row = self.roster.rows[slot]
         if self._orders:
             order = _UNPACK_ORDER(self._orders, slot * ORDER.itemsize)
-            lease.sequence, lease.cap_w, raise_from, raise_s, lease.run = order
+            lease.sequence, lease.cap_w, raise_from, raise_s, lease.run, _ = order
             lease.term, lease.answer, lease.tasks = self._table_term, answer, tasks
             lease.lease_s = max(0.0, min(self._grant_end - heard, self._timing.lease_s))
             if raise_from and now < self._table_stamp + raise_s:
                 lease.raise_from, lease.raise_s = raise_from, self._table_stamp + raise_s - heard
-        self._to_agent(self._servers[slot], lease)
+            if self._quoted[slot] != self._checksums[row.assignment]:
+                lease.assignment = self.roster.assignments[row.assignment]
+        self._to_agent(row.server, lease)
 
     def _push(self, now: LeaseTime) -> None:
         if not self._pushes:
@@ -239,7 +263,7 @@ class RelayCore:
         heard = self._readings["heard"]
         news = self._readings[(heard >= self._leader_has) & (heard > -NEVER)]
         digest = Digest(
-            self._site_digest,
+            self.roster.site,
             self._leader_term,
             self._boot,
             now,

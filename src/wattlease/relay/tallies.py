@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wattlease.model.leases import Tally
-from wattlease.model.site import Site
-from wattlease.model.timing import LeaseTime
+from wattlease.model.roster import Roster
+from wattlease.model.timing import LeaseTime, Timing
 
 KEPT_S = 300.0
 EVERY_S = 0.5
@@ -16,18 +16,16 @@ LEAD_IN_S = 15.0
 
 
 class Tallies:
-    def __init__(self, site: Site, relay: int) -> None:
-        servers = [site.servers[server] for server in site.served_by(relay)]
-        groups = [relay] * len(site.group(relay))
-        groups += [(relay - 1) % len(site.relays)] * (len(servers) - len(groups))
+    def __init__(self, roster: Roster, timing: Timing) -> None:
         parts: dict[tuple[int, int], int] = {}
-        keys = zip(groups, (site.halls.index(server.hall) for server in servers), strict=True)
+        keys = ((row.group, row.hall) for row in roster.rows)
         self._part = np.array([parts.setdefault(key, len(parts)) for key in keys], int)
         self._parts = list(parts)
-        self._safe_w = np.array([site.type_named[each.type].leaseless_cap_w for each in servers])
-        self._lapsed_s = site.timing.lease_s + site.ratings.cap_settle_s / 2
-        self._lag_s = site.ratings.meter_lag_s
-        self._fresh_s = 2.5 * site.timing.renew_s
+        kinds = (roster.assignments[row.assignment].kind for row in roster.rows)
+        self._safe_w = np.array([kind.leaseless_cap_w for kind in kinds])
+        self._lapsed_s = timing.lease_s + roster.ratings.cap_settle_s / 2
+        self._lag_s = roster.ratings.meter_lag_s
+        self._fresh_s = 2.5 * timing.renew_s
         self._kept: deque[tuple[LeaseTime, NDArray[np.float64]]] = deque()
         self._next_at = 0.0
 

@@ -7,10 +7,9 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
-MAX_FILE_BYTES = 64 << 20
+from wattlease.model.site_rules import Place
 
-Place = tuple[str | int, ...]
-"""The keys and indexes that lead to a value."""
+MAX_FILE_BYTES = 64 << 20
 
 
 class SiteFileError(ValueError):

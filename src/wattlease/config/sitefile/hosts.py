@@ -4,23 +4,11 @@ import itertools
 import math
 import re
 
-MAX_SERVERS = 500_000
-MAX_NAME_LENGTH = 63
+from wattlease.model.names import MAX_SERVERS
 
-_NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9_.-]{{0,{MAX_NAME_LENGTH - 1}}}")
-HOST = re.compile(r"[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}")
 _ITEM = re.compile(r"(?:[^\[\],\s]|\[[^\[\]]*\])+")
 _BRACKETS = re.compile(r"\[([^\]]*)\]")
 _SPAN = re.compile(r"\s*([0-9]{1,9})\s*(?:-\s*([0-9]{1,9})\s*)?")
-
-
-def check_name(name: str) -> None:
-    """A node's name is also a folder's name, and travels in every datagram."""
-    if not _NAME.fullmatch(name):
-        raise ValueError(
-            f"{name[:80]!r} cannot name a node: use up to {MAX_NAME_LENGTH} ASCII letters, digits, "
-            "dots, hyphens and underscores"
-        )
 
 
 def expand(text: str) -> list[str]:

@@ -7,11 +7,14 @@ from typing import Literal
 
 from msgspec import Struct, structs
 
-from wattlease.config.sitefile import rules
+from wattlease.config.sitefile import pairs
 from wattlease.config.sitefile.document import Document, SiteFileError
 from wattlease.config.sitefile.inventory import read_inventory
 from wattlease.config.sitefile.servers import Block, BlockError, ServerCollector
-from wattlease.config.sitefile.tables import hint, read_table, read_tables
+from wattlease.config.sitefile.tables import read_table, read_tables
+from wattlease.model import site_rules
+from wattlease.model.names import hint
+from wattlease.model.relay_pairs import with_relays
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
 from wattlease.model.timing import Ratings, Timing
 from wattlease.security.keys import roles
@@ -36,11 +39,17 @@ class _Top(Struct):
 
 def load(path: Path, checks: Mapping[str, SectionCheck] | None = None) -> Site:
     """Raises `SiteFileError`. Each of `checks` is run if the file has the section of its name."""
+    site, known = load_as_written(path, checks), pairs.read(path)
+    return site if known is None else with_relays(site, known)
+
+
+def load_as_written(path: Path, checks: Mapping[str, SectionCheck] | None = None) -> Site:
+    """Without the relays that `site apply` has chosen."""
     document = Document(path)
     top = _read_top(document)
     site = _read_all_but_servers(document, top)
     site = structs.replace(site, servers=_read_servers(document, top, site))
-    for place, cause in rules.breaches(site):
+    for place, cause in site_rules.breaches(site):
         raise document.error(place, cause)
     for section, check in (checks or {}).items():
         if section in site.sections:
@@ -48,10 +57,16 @@ def load(path: Path, checks: Mapping[str, SectionCheck] | None = None) -> Site:
     return site
 
 
-def load_for_server(path: Path, name: str) -> Site:
+def load_for_server(
+    path: Path, name: str, has_key: Callable[[str], bool] = lambda _: False
+) -> Site:
+    """`Site.part_for`. The relays for which it holds keys come before those of the file."""
     site = load(path)
-    if name not in site.index_of:
+    if (index := site.index_of.get(name)) is None:
         raise SiteFileError(path, None, f"there is no server named {name!r}")
+    keyed = tuple(filter(has_key, site.relay_named))
+    if len(keyed) == 2 and set(keyed) != set(site.relays_of(index)):
+        site = structs.replace(site, servers=(structs.replace(site.servers[index], relays=keyed),))
     return site.part_for(name)
 
 
@@ -89,7 +104,7 @@ def _read_all_but_servers(document: Document, top: _Top) -> Site:
 def _read_servers(document: Document, top: _Top, site: Site) -> tuple[Server, ...]:
     if not site.server_types:
         raise document.error((), "there are no [[server_types]]")
-    collector = ServerCollector(site.type_named, roles(site))
+    collector = ServerCollector(site.type_named, site.relay_named, roles(site))
     servers: list[Server] = []
     for at, block in enumerate(read_tables(document, "servers", Block)):
         try:

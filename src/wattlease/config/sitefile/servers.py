@@ -7,10 +7,9 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from wattlease.config.sitefile import hosts
-from wattlease.config.sitefile.tables import hint
+from wattlease.model.names import HOST, MAX_SERVERS, check_label, check_name, hint
 from wattlease.model.site import Server
-
-MAX_LABEL_LENGTH = 100
+from wattlease.model.site_rules import check_relays
 
 
 class Block(Struct, frozen=True):
@@ -32,21 +31,11 @@ class BlockError(ValueError):
         self.key = key
 
 
-def check_label(what: str, label: str) -> None:
-    if "\N{REPLACEMENT CHARACTER}" in label:
-        raise ValueError(
-            f"the {what} {label!r} has a byte that is not UTF-8: save the file as UTF-8"
-        )
-    if not (0 < len(label) <= MAX_LABEL_LENGTH and label.isprintable() and label == label.strip()):
-        raise ValueError(
-            f"the {what} {label[:MAX_LABEL_LENGTH]!r} must be 1 to {MAX_LABEL_LENGTH} printable "
-            "characters, with no space at either end"
-        )
-
-
 class ServerCollector:
-    def __init__(self, types: Collection[str], other_nodes: Collection[str]) -> None:
-        self._types = types
+    def __init__(
+        self, types: Collection[str], relays: Collection[str], other_nodes: Collection[str]
+    ) -> None:
+        self._types, self._relays = types, relays
         # Host names ignore case, so two that differ only in it are one machine listed twice.
         self._taken = {name.lower() for name in other_nodes}
         self._halls: dict[str, str] = {}
@@ -64,6 +53,9 @@ class ServerCollector:
             racks = _racks(block, names)
             key = "hosts"
             addresses = _hosts(block.hosts, names)
+            key = "relays"
+            if block.relays is not None:
+                check_relays(block.relays, self._relays)
         except ValueError as error:
             raise BlockError(key, str(error)) from error
         rows = zip(names, racks, addresses, strict=True)
@@ -84,12 +76,12 @@ class ServerCollector:
     def _names(self, text: str) -> list[str]:
         names = hosts.expand(text)
         for name in names:
-            hosts.check_name(name)
+            check_name(name)
             if name.lower() in self._taken:
                 raise ValueError(f"the name {name!r} is used twice")
             self._taken.add(name.lower())
-        if len(self._taken) > hosts.MAX_SERVERS:
-            raise ValueError(f"a site has at most {hosts.MAX_SERVERS} nodes")
+        if len(self._taken) > MAX_SERVERS:
+            raise ValueError(f"a site has at most {MAX_SERVERS} nodes")
         return names
 
 
@@ -107,6 +99,6 @@ def _hosts(text: str | None, names: list[str]) -> list[str]:
     if len(found) not in (1, len(names)):
         raise ValueError(f"there are {len(found)} hosts for {len(names)} names")
     for host in found:
-        if not hosts.HOST.fullmatch(host):
+        if not HOST.fullmatch(host):
             raise ValueError(f"{host[:80]!r} is not a host name or an IP address")
     return found * (len(names) // len(found))

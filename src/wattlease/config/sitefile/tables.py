@@ -1,8 +1,7 @@
 """Turns one TOML table into a struct. A key's ending says which units its value may carry."""
 
 import math
-from collections.abc import Callable, Collection
-from difflib import get_close_matches
+from collections.abc import Callable
 from functools import cache
 from typing import Any, TypeVar, get_args
 
@@ -10,8 +9,10 @@ import msgspec
 from msgspec import Struct, structs
 
 from wattlease.config import quantities
-from wattlease.config.sitefile.document import Document, Place
+from wattlease.config.sitefile.document import Document
+from wattlease.model.names import hint
 from wattlease.model.site import Site
+from wattlease.model.site_rules import Place
 
 Table = TypeVar("Table", bound=Struct)
 
@@ -23,12 +24,6 @@ _PARSERS: dict[str, Callable[[str], float]] = {
     "_s": quantities.seconds,
     **dict.fromkeys(("_rate", "_share", "_noise", "_bias", "swing", "drift"), quantities.share),
 }
-
-
-def hint(word: str, known: Collection[str]) -> str:
-    """The end of a message about an unknown word."""
-    close = get_close_matches(word.lower(), known, n=1)
-    return f"did you mean {close[0]!r}?" if close else f"use one of: {', '.join(known)}"
 
 
 def section(site: Site, name: str, kind: type[Table]) -> Table | None:

@@ -4,16 +4,21 @@ from collections.abc import Callable
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.state import Fleet
 from wattlease.model.leases import ORDER_FIELDS, Digest, Grant
+from wattlease.model.roster import Roster
 from wattlease.model.tasks import Task
 from wattlease.model.timing import LeaseTime
 
 ORDER = np.dtype(ORDER_FIELDS)
 SECOND_RELAY_S = 0.1
 """A relay that has not taken a table by then is backed up by its servers' second relay."""
+
+
+def _distinct(relays: Ints) -> set[int]:
+    return set(np.flatnonzero(np.bincount(relays)).tolist())
 
 
 class RelayLink:
@@ -25,7 +30,7 @@ class RelayLink:
         self.stamp = LONG_AGO
         self.offset_s = 0.0
         self.heard_at = LONG_AGO
-        self.sent_at = LONG_AGO
+        self.sent_at = self.introduced_at = LONG_AGO
         self.blind_before = now
         """It may have extended leases up to this time without our hearing of it."""
         self.table_number = 1
@@ -53,7 +58,7 @@ class Grants:
         self.links = [RelayLink(relay.name, now) for relay in inventory.site.relays]
         self._index_of = {link.name: index for index, link in enumerate(self.links)}
         self._backed = np.zeros(inventory.count, bool)
-        self._most_backed = len(inventory.served[0]) + 1
+        self._most_backed = max(map(len, inventory.served)) + 1
         """At one time: two relays' own servers. More are late only in an overload."""
         self._flushed_number = 0
 
@@ -63,6 +68,9 @@ class Grants:
         if index is None or digest.term != self._fleet.term:
             return False
         link = self.links[index]
+        if digest.site != self._inventory.site.digest:
+            self._introduce(index, now)
+            return False
         if digest.boot != link.boot:
             link.boot, link.offset_s = digest.boot, now - digest.stamp
             link.blind_before = now - digest.up_s
@@ -82,7 +90,7 @@ class Grants:
         relay = int(self._fleet.via[server])
         if self.links[relay].behind_since + self._patience_s < self.links[relay].sent_at:
             first = int(self._inventory.first_relay[server])
-            relay = first if relay != first else (first + 1) % len(self.links)
+            relay = first if relay != first else int(self._inventory.second_relay[server])
         self.links[relay].tasks.append((server, task))
 
     def offset_s(self, relay: str) -> float:
@@ -100,8 +108,10 @@ class Grants:
                 for link in self.links
             ]
         )
-        either = np.maximum(unseen, np.roll(unseen, -1))
-        return np.maximum(self._fleet.readings["heard"], either[self._inventory.first_relay])
+        either = np.maximum(
+            unseen[self._inventory.first_relay], unseen[self._inventory.second_relay]
+        )
+        return np.maximum(self._fleet.readings["heard"], either)
 
     def flush(self, now: LeaseTime) -> None:
         """Send new orders and tasks."""
@@ -109,8 +119,8 @@ class Grants:
         changed: set[int] = set()
         if self._flushed_number != fleet.table_number:
             self._flushed_number = fleet.table_number
-            groups = np.flatnonzero(np.bincount(self._inventory.first_relay[fleet.changed]))
-            changed = {*groups.tolist(), *((groups + 1) % len(self.links)).tolist()}
+            for relays in (self._inventory.first_relay, self._inventory.second_relay):
+                changed |= _distinct(relays[fleet.changed])
             self._backed &= fleet.owed_since < now
             fleet.changed[:] = False
         for index, link in enumerate(self.links):
@@ -128,7 +138,7 @@ class Grants:
         late = now - self._fleet.owed_since[owing] > self._timing.reach_s / 2
         newly = np.append(owing[stranded], owing[late & ~stranded])[: self._most_backed]
         self._backed[newly] = True
-        backers = set(((self._inventory.first_relay[newly] + 1) % len(self.links)).tolist())
+        backers = _distinct(self._inventory.second_relay[newly])
         for index, link in enumerate(self.links):
             if index in backers:
                 self._renumber(link, now)
@@ -137,6 +147,13 @@ class Grants:
                 stalled[index] or not self.up(link, now)
             ):
                 self._grant(index, now)
+
+    def _introduce(self, index: int, now: LeaseTime) -> None:
+        link = self.links[index]
+        if now - link.introduced_at > self._patience_s:
+            link.introduced_at = link.sent_at = now
+            roster = Roster.of(self._inventory.site, index)
+            self._send(link.name, Grant(self._fleet.term, roster=roster))
 
     def _renumber(self, link: RelayLink, now: LeaseTime) -> None:
         link.table_number += 1

@@ -1,4 +1,4 @@
-"""The site's fixed facts as arrays."""
+"""The site's servers as arrays. A change to the inventory makes a new one, and a new term."""
 
 import numpy as np
 
@@ -37,11 +37,10 @@ class Inventory:
         self.boot_s = self._by_type("boot_s")
         self.checkpoint_w = self._by_type("checkpoint_w")
         self.served = [np.array(site.served_by(relay), int) for relay in range(len(site.relays))]
-        self.first_relay = np.arange(self.count) * len(site.relays) // self.count
-        self.most_in_a_hall = {
-            name: int(self.by_hall(self.type == index).max())
-            for name, index in self.type_index.items()
-        }
+        relay_index = {name: index for index, name in enumerate(site.relay_named)}
+        pairs = [relay_index[name] for n in range(self.count) for name in site.relays_of(n)]
+        self.first_relay, self.second_relay = np.array(pairs[::2]), np.array(pairs[1::2])
+        self.most_in_a_hall = site.most_in_a_hall
         self.may_sleep = has_switches and "slurm" not in site.sections
         """Another scheduler would go on giving work to servers that we had switched off."""
         slurm = site.sections.get("slurm")

@@ -15,6 +15,7 @@ from wattlease.control.power.event_views import event_view
 from wattlease.control.requests.access import AccessHandler
 from wattlease.control.requests.membership import change_members
 from wattlease.control.requests.privacy import visible
+from wattlease.control.requests.site_changes import change_site
 from wattlease.control.requests.status import Reports
 from wattlease.control.requests.traces import Traces
 from wattlease.ledger import entries
@@ -123,6 +124,8 @@ class RequestHandler:
                 server = self._server(request.name)
                 change = self._service(request, server, now)
                 return change, lambda: self._reports.servers(now).node(server)
+            case api.GetSite() | api.ApplySite():
+                return change_site(request, self._leader, now)
             case api.AddMember() | api.RemoveMember():
                 noted = change_members(request, self._node, office.inventory.site, now)
                 return noted, lambda: self._controllers(now)

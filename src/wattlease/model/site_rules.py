@@ -1,27 +1,58 @@
 """What must hold between a site's values. Each rule yields the place and cause of any breach."""
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from itertools import pairwise
+from math import inf
 
-from wattlease.config.sitefile.document import Place
-from wattlease.config.sitefile.hosts import check_name
-from wattlease.config.sitefile.servers import check_label
-from wattlease.config.sitefile.tables import hint
+from msgspec import structs
+
+from wattlease.model import addresses
+from wattlease.model.names import HOST, MAX_SERVERS, check_label, check_name, hint
 from wattlease.model.site import SERVERS_PER_RELAY, Site
-from wattlease.system import addresses
 
 MAX_CONTROLLERS = 7
 MAX_PEAK_W = 1e6
 
 _DAEMONS = ("controllers", "relays", "stores")
 
+Place = tuple[str | int, ...]
+"""The keys and indexes that lead to a value."""
 Breaches = Iterator[tuple[Place, str]]
 
 
 def breaches(site: Site) -> Breaches:
     for rule in (_names, _addresses, _server_types, _workloads, _counts, _rates, _timing):
         yield from rule(site)
+
+
+def check_relays(pair: tuple[str, str], known: Collection[str]) -> None:
+    for relay in pair:
+        if relay not in known:
+            raise ValueError(f"unknown relay {relay[:80]!r}: {hint(relay, known)}")
+    if pair[0] == pair[1]:
+        raise ValueError("a server needs two different relays")
+
+
+def check_unread(site: Site) -> None:
+    """Raise `ValueError` for a site that has come from a client, and not through the reader."""
+    for table in (site, site.ratings, *site.server_types, *site.workloads):
+        for key, value in structs.asdict(table).items():
+            if isinstance(value, float) and not 0 <= value < inf:
+                raise ValueError(f"{key} is negative or not finite")
+    for _, cause in breaches(site):
+        raise ValueError(cause)
+    names = [node.name.lower() for key in ("servers", *_DAEMONS) for node in getattr(site, key)]
+    if not len(names) == len(set(names)) <= MAX_SERVERS:
+        raise ValueError(f"a site has at most {MAX_SERVERS} nodes, each with a name of its own")
+    for server in site.servers:
+        check_name(server.name)
+        if server.type not in site.type_named or not HOST.fullmatch(server.host):
+            raise ValueError(f"{server.name} has an unknown type, or no valid host")
+    for label in {label for server in site.servers for label in (server.hall, server.rack)}:
+        check_label("hall or rack", label)
+    for pair in set(map(site.relays_of, range(len(site.servers)))):
+        check_relays(pair, site.relay_named)
 
 
 def warnings(site: Site) -> Iterator[str]:

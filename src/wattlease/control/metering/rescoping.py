@@ -1,0 +1,50 @@
+"""Carrying recent power and baselines over to a changed inventory."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from wattlease.control.arrays import Floats
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.metering.history import History, Second
+from wattlease.model.site import Site
+
+_BY_SCOPE = ("power_w", "estimated_w", "least_w", "most_w")
+
+
+def rescoped(history: History, old: Allocations, site: Site) -> History:
+    """Halls are renumbered, and free baselines lose what has left, lest it be sold as a drop."""
+    was_at = [*(old.inventory.hall_index.get(hall) for hall in site.halls), -1]
+    told = history.baseline_sync(0)
+    gone_w = _gone_w(old, site) * ~np.append(history.held, history.held.any())
+
+    def moved(values: list[float]) -> list[float]:
+        return [0.0 if at is None else values[at] for at in was_at] if values else []
+
+    def second(each: Second) -> Second:
+        return replace(each, **{name: moved(getattr(each, name)) for name in _BY_SCOPE})
+
+    free = [
+        [] if at is None else [(*when, w - float(gone_w[at])) for *when, w in told.free[at]]
+        for at in was_at
+    ]
+    carried = History(len(site.halls))
+    carried.follow(
+        replace(
+            told,
+            seconds=[second(each) for each in history.seconds],
+            free=free,
+            held=[all(told.held) if at is None else told.held[at] for at in was_at[:-1]],
+            contact=told.contact and replace(told.contact, power_w=moved(told.contact.power_w)),
+        )
+    )
+    return carried
+
+
+def _gone_w(old: Allocations, site: Site) -> Floats:
+    """By hall and for the site: the power of servers that it no longer has. They were empty."""
+    inventory = old.inventory
+    rest_w = np.where(old.confirmed_off, inventory.off_w, inventory.idle_w)
+    hall_of = {server.name: server.hall for server in site.servers}
+    left_hall = np.array([hall_of.get(x.name) != x.hall for x in inventory.site.servers])
+    left_site = np.array([name not in hall_of for name in inventory.names])
+    return np.append(inventory.by_hall(rest_w * left_hall), rest_w[left_site].sum())

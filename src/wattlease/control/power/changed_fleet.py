@@ -1,0 +1,54 @@
+"""The schedule that a leader would make if the site had another inventory."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from wattlease.control.clock import CalendarClock
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.estimator import Estimator
+from wattlease.control.fleet.grants import Grants
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.fleet.state import Fleet
+from wattlease.control.power.arrivals import Arrivals
+from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.power.limits import Limit
+from wattlease.control.power.schedule import Schedule
+from wattlease.model.site import Site
+
+_CARRIED = ("readings", "cap_w", "run", "sequence", "owed_since", "off_at", "dark", "unswitched")
+"""Of a `Fleet`: what a successor would soon know too."""
+
+
+def schedule_for(site: Site, present: Schedule, fleet: Fleet, clock: CalendarClock) -> Schedule:
+    """An added server counts as on and idle. The site must have every job's and event's names."""
+    seen, rates = present.floor_cache.snapshot, present.floor_cache.rates
+    snapshot, old = _snapshot(site, seen, fleet, clock), seen.inventory.site
+    rates = rates._replace(
+        storage_gb_per_s=rates.storage_gb_per_s * site.storage_gb_per_s / old.storage_gb_per_s,
+        ramp_w_per_s=rates.ramp_w_per_s * site.ramp_mw_per_s / old.ramp_mw_per_s,
+    )
+    arrivals = Arrivals(snapshot.allocations, seen.now)
+    floor_cache = FloorCache(snapshot, rates, lambda _: (), arrivals.returning)
+    limits = [_rescoped(limit, old, snapshot.inventory) for limit in present.limits]
+    return present.under(floor_cache).of(limits)
+
+
+def _snapshot(site: Site, seen: FleetSnapshot, fleet: Fleet, clock: CalendarClock) -> FleetSnapshot:
+    now, inventory = seen.now, Inventory(site, seen.inventory.may_sleep)
+    allocations = Allocations(inventory, seen.allocations.ledger)
+    changed = Fleet(inventory, fleet.term, fleet.since)
+    was_at = np.array([seen.inventory.site.index_of.get(name, -1) for name in inventory.names])
+    for name in _CARRIED:
+        getattr(changed, name)[was_at >= 0] = getattr(fleet, name)[was_at[was_at >= 0]]
+    grants = Grants(inventory, changed, lambda *_: None, lambda: now, now)
+    estimator = Estimator(inventory, allocations, changed, grants, clock)
+    snapshot = estimator.look(now, seen.overhead_w, seen.meter_fault)
+    return replace(snapshot, ends_at=np.where(was_at >= 0, seen.ends_at[was_at], snapshot.ends_at))
+
+
+def _rescoped(limit: Limit, old: Site, inventory: Inventory) -> Limit:
+    if limit.scope == WHOLE_SITE:
+        return limit
+    return replace(limit, scope=inventory.scope(old.halls[limit.scope]))

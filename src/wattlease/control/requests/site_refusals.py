@@ -1,0 +1,104 @@
+"""Why a change to the inventory cannot be made now. Each rule yields its reasons."""
+
+from collections.abc import Iterable, Iterator
+
+from wattlease.control.arrays import Mask
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.power.schedule import Schedule
+from wattlease.ledger.state import Ledger
+from wattlease.model.site import Site
+from wattlease.model.site_diff import SiteDiff, some
+
+
+def start_caps_w(ledger: Ledger, site: Site) -> dict[str, float]:
+    """By type: the highest cap that an agent with an old site file and no disk could start at."""
+    earlier = ledger.state.start_caps_w
+    return {x.name: max(x.min_cap_w, earlier.get(x.name, 0.0)) for x in site.server_types}
+
+
+class Refusals:
+    def __init__(self, diff: SiteDiff, schedule: Schedule) -> None:
+        self._diff, self._schedule = diff, schedule
+        self._snapshot = schedule.floor_cache.snapshot
+        self._ledger = self._snapshot.allocations.ledger
+
+    def __iter__(self) -> Iterator[str]:
+        rules = self._servers, self._jobs, self._events, self._safe_caps, self._relays
+        for rule in rules:
+            yield from rule()
+
+    def _among(self, names: Iterable[str], chosen: Mask) -> list[str]:
+        return [name for name in names if chosen[self._diff.old.index_of[name]]]
+
+    def _servers(self) -> Iterator[str]:
+        diff, snapshot = self._diff, self._snapshot
+        leaving = [
+            *diff.removed,
+            *(x for key in ("type", "hall", "host") for x in diff.altered[key]),
+        ]
+        if busy := self._among(dict.fromkeys(leaving), snapshot.taken):
+            yield f"it would strand the jobs on {some(busy)}: drain each, and move or end its job"
+        for key in ("type", "relays"):
+            if live := self._among(diff.altered[key], snapshot.responsive):
+                yield f"the {key} of {some(live)} cannot be changed while running: stop its agent"
+
+    def _jobs(self) -> Iterator[str]:
+        old, new = self._diff.old, self._diff.new
+        stranded = []
+        for job in self._ledger.state.jobs.values():
+            if job.finished or (was := old.workload_named.get(job.spec.workload)) is None:
+                continue
+            workload = new.workload_named.get(was.name)
+            if workload is None or workload.server_type != was.server_type:
+                stranded.append(job.id)
+            elif not job.placed and not job.spec.external:
+                most = (site.most_in_a_hall.get(was.server_type, 0) for site in (old, new))
+                if next(most) >= job.spec.servers > next(most):
+                    stranded.append(job.id)
+        if stranded:
+            yield f"it would strand {some(stranded)}: a job needs its workload, and a hall to fit"
+
+    def _events(self) -> Iterator[str]:
+        """A server that left the count and went on drawing would be sold as part of a drop."""
+        diff, snapshot, schedule = self._diff, self._snapshot, self._schedule
+        for name, event in self._ledger.open_events.items():
+            if event.request.hall not in (None, *diff.new.halls):
+                yield f"event {name!r} is for hall {event.request.hall!r}, which would go"
+        lit = ~snapshot.off & ~(snapshot.allocations.dead & ~snapshot.responsive)
+        for name, scope in dict.fromkeys(
+            (x.id, x.scope) for x in schedule.limits if schedule.is_near(x)
+        ):
+            inside = snapshot.inventory.within(scope)
+            if on := self._among(diff.removed, lit & inside):
+                yield (
+                    f"event {name!r} counts the power of {some(on)}: switch each off and "
+                    "declare it dead, or wait until the event is over"
+                )
+            if diff.altered["hall"] and scope != WHOLE_SITE:
+                yield f"no server can change halls until event {name!r} is over"
+
+    def _safe_caps(self) -> Iterator[str]:
+        old, new, snapshot = self._diff.old, self._diff.new, self._snapshot
+        least_w = start_caps_w(self._ledger, old)
+        for kind in old.server_types:
+            changed = new.type_named.get(kind.name, kind)
+            if changed.leaseless_cap_w >= kind.leaseless_cap_w:
+                continue
+            staying = [
+                x.name for x in new.servers if x.type == kind.name and x.name in old.index_of
+            ]
+            if staying and changed.leaseless_cap_w < least_w[kind.name]:
+                yield (
+                    f"the safe cap of {kind.name} cannot go under {least_w[kind.name]:g} W, at "
+                    "which an agent with an older site file starts: set safe_cap_w to that"
+                )
+            elif silent := self._among(staying, snapshot.silent & ~snapshot.allocations.dead):
+                yield f"{some(silent)} cannot be told of a lower safe cap while silent"
+
+    def _relays(self) -> Iterator[str]:
+        old, new = self._diff.old, self._diff.new
+        moved = {x.name for x in old.relays if new.relay_named.get(x.name, x) != x}
+        if len(moved) > 1:
+            both = (x.name for n, x in enumerate(old.servers) if moved >= set(old.relays_of(n)))
+            if cut_off := self._among(both, self._snapshot.responsive):
+                yield f"both relays of {some(cut_off)} would move: change one address at a time"

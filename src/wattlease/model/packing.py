@@ -1,0 +1,90 @@
+"""The part of a site that the log holds, as bytes: servers, types, relays, workloads and ratings.
+
+Servers are kept a column at a time, so that runs of like values and numbered names compress well.
+"""
+
+import zlib
+from itertools import groupby
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct, structs
+
+from wattlease.model.relay_pairs import Pair
+from wattlease.model.site import Relay, Server, ServerType, Site, Workload
+from wattlease.model.timing import Ratings
+
+MAX_UNPACKED_BYTES = 128 << 20
+
+
+class _Shared(Struct):
+    """Each is a field of `Site`."""
+
+    server_types: tuple[ServerType, ...]
+    workloads: tuple[Workload, ...]
+    relays: tuple[Relay, ...]
+    ratings: Ratings
+    ramp_mw_per_s: float
+    storage_gb_per_s: float
+
+
+class Contents(NamedTuple):
+    """The names that jobs and events may use."""
+
+    servers: frozenset[str]
+    halls: frozenset[str]
+    workloads: frozenset[str]
+
+
+class _Packed(Struct):
+    names: list[str]
+    shared: _Shared
+    hosts: list[str]
+    """Empty for a host that is the server's name."""
+    runs: list[tuple[int, str, str, str]]
+    """A count of servers in a row, and their type, hall and rack."""
+    pairs: list[Pair]
+    pair_of: list[int]
+
+
+def pack(site: Site) -> bytes:
+    pairs: dict[Pair, int] = {}
+    servers = site.servers
+    pair_of = [pairs.setdefault(site.relays_of(n), len(pairs)) for n in range(len(servers))]
+    runs = groupby(servers, lambda server: (server.type, server.hall, server.rack))
+    packed = _Packed(
+        [server.name for server in servers],
+        _Shared(*(getattr(site, key) for key in _Shared.__struct_fields__)),
+        [server.host if server.host != server.name else "" for server in servers],
+        [(len(list(run)), *place) for place, run in runs],
+        list(pairs),
+        pair_of,
+    )
+    return zlib.compress(msgspec.msgpack.encode(packed))
+
+
+def unpack(data: bytes, rest: Site) -> Site:
+    """`rest` gives what the log does not hold. Raises `ValueError`."""
+    try:
+        packed = _decode(data)
+        places = (place for count, *place in packed.runs for _ in range(count))
+        rows = zip(packed.names, places, packed.hosts, packed.pair_of, strict=True)
+        servers = tuple(
+            Server(name, kind, hall, rack, host or name, packed.pairs[pair])
+            for name, (kind, hall, rack), host, pair in rows
+        )
+    except (zlib.error, ValueError, IndexError) as error:
+        raise ValueError(f"this is no packed inventory: {error}") from error
+    return structs.replace(rest, servers=servers, **structs.asdict(packed.shared))
+
+
+def contents(data: bytes) -> Contents:
+    packed = _decode(data)
+    halls = frozenset(hall for _, _, hall, _ in packed.runs)
+    workloads = frozenset(workload.name for workload in packed.shared.workloads)
+    return Contents(frozenset(packed.names), halls, workloads)
+
+
+def _decode(data: bytes) -> _Packed:
+    plain = zlib.decompressobj().decompress(data, MAX_UNPACKED_BYTES)
+    return msgspec.msgpack.decode(plain, type=_Packed)

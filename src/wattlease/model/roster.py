@@ -1,0 +1,61 @@
+"""What a relay knows of its servers, and what each server is told of itself."""
+
+import zlib
+from typing import Self
+
+import msgspec
+from msgspec import Struct
+
+from wattlease.model.site import Relay, ServerType, Site
+from wattlease.model.timing import Ratings
+
+
+class Assignment(Struct, frozen=True):
+    kind: ServerType
+    ratings: Ratings
+    relays: tuple[Relay, ...]
+
+    @classmethod
+    def of(cls, site: Site, server: int) -> Self:
+        relays = tuple(site.relay_named[name] for name in site.relays_of(server))
+        return cls(site.type_named[site.servers[server].type], site.ratings, relays)
+
+    @property
+    def checksum(self) -> int:
+        """Never 0."""
+        return zlib.crc32(msgspec.msgpack.encode(self)) + 1
+
+
+class RosterRow(Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    server: int
+    """The leader's number for it, as are `group` for its first relay and `hall`."""
+    group: int
+    hall: int
+    assignment: int
+    """An index into the roster's."""
+
+
+class Roster(Struct, frozen=True):
+    site: bytes
+    """The digest of the site that it is from."""
+    news_s: float
+    ratings: Ratings
+    assignments: list[Assignment]
+    rows: list[RosterRow]
+    """In the order of the rows of the relay's table."""
+
+    @classmethod
+    def of(cls, site: Site, relay: int) -> Self:
+        group_of = {name: index for index, name in enumerate(site.relay_named)}
+        hall_of = {name: index for index, name in enumerate(site.halls)}
+        shared: dict[tuple[str, ...], int] = {}
+        assignments, rows = list[Assignment](), list[RosterRow]()
+        for index in site.served_by(relay):
+            server, relays = site.servers[index], site.relays_of(index)
+            at = shared.setdefault((server.type, *relays), len(shared))
+            if at == len(assignments):
+                assignments.append(Assignment.of(site, index))
+            group, hall = group_of[relays[0]], hall_of[server.hall]
+            rows.append(RosterRow(server.name, index, group, hall, at))
+        return cls(site.digest, site.news_s, site.ratings, assignments, rows)

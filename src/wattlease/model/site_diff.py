@@ -1,0 +1,74 @@
+"""How one inventory differs from another."""
+
+from collections.abc import Collection, Iterator, Mapping
+from functools import cached_property
+from itertools import islice
+
+from msgspec import Struct, structs
+
+from wattlease.model.site import Server, Site
+
+MOST_NAMED = 5
+_SERVER_FIELDS = ("type", "hall", "rack", "host", "relays")
+
+
+def some(names: Collection[str]) -> str:
+    more = f" and {len(names) - MOST_NAMED} more" if len(names) > MOST_NAMED else ""
+    return ", ".join(islice(names, MOST_NAMED)) + more
+
+
+class SiteDiff:
+    """The order of rows is no difference."""
+
+    def __init__(self, old: Site, new: Site) -> None:
+        self.old, self.new = old, new
+        self.added = [name for name in new.index_of if name not in old.index_of]
+        self.removed = [name for name in old.index_of if name not in new.index_of]
+        self.altered: dict[str, list[str]] = {field: [] for field in _SERVER_FIELDS}
+        """By field: the servers that stay, and have another value in it."""
+        for index, server in enumerate(new.servers):
+            was_at = old.index_of.get(server.name)
+            if was_at is not None and old.servers[was_at] != server:
+                self._compare(_pinned(old, was_at), _pinned(new, index))
+
+    def _compare(self, old: Server, new: Server) -> None:
+        for field, names in self.altered.items():
+            if getattr(old, field) != getattr(new, field):
+                names.append(new.name)
+
+    @cached_property
+    def lines(self) -> list[str]:
+        old, new = self.old, self.new
+        servers = {"add": self.added, "remove": self.removed}
+        servers |= {f"change the {field} of": names for field, names in self.altered.items()}
+        return [
+            *(f"{verb} {_counted(names)}" for verb, names in servers.items() if names),
+            *_tables("relay", old.relay_named, new.relay_named),
+            *_tables("server type", old.type_named, new.type_named),
+            *_tables("workload", old.workload_named, new.workload_named),
+            *_values("ratings", old.ratings, new.ratings, old.ratings.__struct_fields__),
+            *_values("the site", old, new, ("ramp_mw_per_s", "storage_gb_per_s")),
+        ]
+
+
+def _pinned(site: Site, index: int) -> Server:
+    return structs.replace(site.servers[index], relays=site.relays_of(index))
+
+
+def _counted(names: list[str]) -> str:
+    return f"server {names[0]}" if len(names) == 1 else f"{len(names)} servers: {some(names)}"
+
+
+def _tables(what: str, old: Mapping[str, Struct], new: Mapping[str, Struct]) -> Iterator[str]:
+    yield from (f"add {what} {name}" for name in new if name not in old)
+    for name, table in old.items():
+        if name in new:
+            yield from _values(f"{what} {name}", table, new[name], table.__struct_fields__)
+        else:
+            yield f"remove {what} {name}"
+
+
+def _values(what: str, old: Struct, new: Struct, keys: Collection[str]) -> Iterator[str]:
+    for key in keys:
+        if (was := getattr(old, key)) != (value := getattr(new, key)):
+            yield f"change {key} of {what} from {was} to {value}"
