@@ -153,7 +153,7 @@ class Grants:
         if now - link.introduced_at > self._patience_s:
             link.introduced_at = link.sent_at = now
             roster = Roster.of(self._inventory.site, index)
-            self._send(link.name, Grant(self._fleet.term, roster=roster))
+            self._send(link.name, Grant(self._fleet.term, format=self._fleet.format, roster=roster))
 
     def _renumber(self, link: RelayLink, now: LeaseTime) -> None:
         link.table_number += 1

@@ -30,8 +30,9 @@ class Grown(Struct):
     apply_s: float
     """The whole command, with Python's start."""
     lapses: int
-    leased_before: int
-    leased_after: int
+    servers_before: int
+    servers_after: int
+    """None of them is silent, though the event may have switched empty ones off."""
     held_after_s: float
     """What was left of the window once every added server had its lease."""
     verdict: str
@@ -95,8 +96,8 @@ class _Growing:
             printed,
             apply_s,
             last.lapses - first.lapses,
-            _leased(first),
-            _leased(last),
+            _leased(first) + first.servers.off,
+            _leased(last) + last.servers.off,
             held_after_s,
             event.verdict,
             (event.target_mw or 0.0) * 1e6,
