@@ -6,8 +6,10 @@ from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 
 from wattlease.api.errors import ApiError
+from wattlease.model import api
 from wattlease.model.lanes import Lane
 from wattlease.model.site import Site
+from wattlease.model.site_changes import MAX_PACKED_BYTES
 
 MAX_BODY_BYTES = 256 * 1024
 OCCUPIED_BYTES = 80
@@ -54,6 +56,21 @@ LIMITS: Mapping[Lane, RateLimit] = {
 def occupancy_bytes(site: Site) -> int:
     """The largest body of an occupancy report, which may name every server."""
     return MAX_BODY_BYTES + sum(len(it.name.encode()) + OCCUPIED_BYTES for it in site.servers)
+
+
+class BodyLimits:
+    def __init__(self, site: Callable[[], Site]) -> None:
+        self._site = site
+        self._occupancy = site(), occupancy_bytes(site())
+
+    def most_bytes(self, request: type[api.Request]) -> int:
+        if request is api.ApplySite:
+            return MAX_BODY_BYTES + MAX_PACKED_BYTES * 4 // 3  # In base64.
+        if request is not api.ReportOccupancy:
+            return MAX_BODY_BYTES
+        if (site := self._site()) is not self._occupancy[0]:
+            self._occupancy = site, occupancy_bytes(site)
+        return self._occupancy[1]
 
 
 class Allowance:

@@ -19,9 +19,9 @@ from wattlease.api.gateway import CALLER, CONFIRMED, GATEWAY, ControllerPort, Ga
 from wattlease.api.limits import (
     LIMITS,
     MAX_BODY_BYTES,
+    BodyLimits,
     RateLimit,
     TurnLimiter,
-    occupancy_bytes,
 )
 from wattlease.api.metrics import Metrics
 from wattlease.api.parsing import parse, read_body
@@ -68,11 +68,11 @@ def build_app(controller: ControllerPort, limits: Mapping[Lane, RateLimit]) -> w
     front = _Front(controller, metrics)
     app = web.Application(middlewares=[front.around], client_max_size=MAX_BODY_BYTES)
     app[GATEWAY] = Gateway(controller, limits, time.monotonic)
+    bodies = BodyLimits(lambda: controller.site)
     for route in ROUTES:
         # aiohttp's own pattern for a path segment leaves out braces, which an id may hold.
         path = re.sub(r"\{(\w+)\}", r"{\1:[^/]+}", route.path)
-        large = route.lane == "occupancy"
-        most_bytes = occupancy_bytes(controller.site) if large else MAX_BODY_BYTES
+        most_bytes = partial(bodies.most_bytes, route.request)
         app.router.add_route(route.method, path, partial(_answer, route, most_bytes))
     app.router.add_get("/v1/whoami", _whoami)
     app.router.add_get("/liveness", partial(_liveness, controller.health))
@@ -136,10 +136,10 @@ def _render(http: web.Request, error: Exception) -> web.Response:
     return response
 
 
-async def _answer(route: Route, most_bytes: int, http: web.Request) -> web.Response:
+async def _answer(route: Route, most_bytes: Callable[[], int], http: web.Request) -> web.Response:
     gateway = http.app[GATEWAY]
     async with gateway.admit(http, route) as caller:
-        body = await read_body(http, most_bytes) if route.has_body else b""
+        body = await read_body(http, most_bytes()) if route.has_body else b""
         request = parse(route, http.match_info, http.query.items(), body)
         return _ready_json(await gateway.forward(request, caller))
 

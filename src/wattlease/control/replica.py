@@ -274,7 +274,8 @@ class Replica:
             return False
         site = packing.unpack(logged.packed, self._filed) if logged else self._filed
         self._followed = logged
-        if site.digest == self.site.digest and not SiteDiff(self.site, site).lines:
+        same_rows = (site.index_of, site.relays) == (self.site.index_of, self.site.relays)
+        if same_rows and not SiteDiff(self.site, site).lines:
             return False
         self._history = rescoped(self._history, self._allocations, site)
         self._inventory = Inventory(site, self._host.has_switches)

@@ -22,8 +22,9 @@ class Assignment(Struct, frozen=True):
 
     @property
     def checksum(self) -> int:
-        """Never 0."""
-        return zlib.crc32(msgspec.msgpack.encode(self)) + 1
+        """Never 0. It is of the assignment as received, in which 300 W has become 300.0."""
+        received = msgspec.msgpack.decode(msgspec.msgpack.encode(self), type=Assignment)
+        return zlib.crc32(msgspec.msgpack.encode(received)) + 1
 
 
 class RosterRow(Struct, frozen=True, array_like=True, gc=False):
