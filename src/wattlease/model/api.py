@@ -325,6 +325,7 @@ AccessRequest = (
     | OwnRequest
 )
 
+
 class GetSite(_Request, frozen=True):
     """Answered by `SiteRevision`."""
 
