@@ -18,6 +18,7 @@ from wattlease.model import api, views
 from wattlease.model.access import EnrolmentView, Identity, TokenView
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Controller, Site
+from wattlease.model.site_changes import SitePlan, SiteRevision
 from wattlease.security import certificates
 from wattlease.security.profile import Profile
 from wattlease.security.tokens import hashed, new_token
@@ -108,6 +109,8 @@ VIEWS = {
     views.NodeView: NODE,
     views.Page[views.NodeView]: views.Page([NODE], 1),
     list[views.ControllerView]: MEMBERS,
+    SiteRevision: SiteRevision(1, b"\x00\xff"),
+    SitePlan: SitePlan(1, [NASTY], [], applied=False),
     views.Page[views.AuditLine]: views.Page([views.AuditLine(NOON, "grid", "submit", NASTY)], 1),
 }
 

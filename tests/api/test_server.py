@@ -116,7 +116,7 @@ def test_each_role_may_do_this_much_and_no_more(cluster, http):
 
     power = {"GetStatus", "GetOffer", "GetPower", "GetRacks"}
     power |= {"PreviewEvent", "GetEvent", "ListEvents", "GetTrace"}
-    assert allowed("read") == power | {"GetJob", "ListJobs", "ListNodes", "ListAudit"}
+    assert allowed("read") == power | {"GetJob", "ListJobs", "ListNodes", "ListAudit", "GetSite"}
     assert allowed("grid") == power | {"SubmitEvent", "AmendEvent", "CancelEvent"}
     assert len(allowed("operator")) == len(ROUTES)
 

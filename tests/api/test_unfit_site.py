@@ -1,8 +1,9 @@
-"""A controller whose site file lacks something that the ledger uses."""
+"""A controller whose site file lacks something that the ledger uses, before it holds one."""
 
 import pytest
 from msgspec.structs import replace
 
+from tests.control.growing import NO_INVENTORY
 from tests.control.simulated import Simulated
 from wattlease.model import api
 
@@ -26,7 +27,7 @@ def edit(request):
 
 @pytest.fixture
 def site():
-    site = Simulated()
+    site = Simulated(NO_INVENTORY)
     start = site.world.calendar(86_400)
     booking = api.EventRequest("e", 10, 10, limit_mw=1, start=start, hall="0")
     assert site.ask(api.SubmitEvent(booking))["result"] == "accepted"
@@ -78,6 +79,13 @@ def test_if_all_are_unfit_none_dies_and_one_mended_is_enough(site, edit):
     assert site.ask(api.GetStatus(), controllers[0]).code == "unavailable"
     restart(site, controllers[:1])
     assert site.ask(api.GetStatus(), controllers[1])["leader"] == controllers[0].name
+
+
+def test_once_the_log_holds_the_inventory_the_file_does_no_harm(edit):
+    site = Simulated()
+    restart(site, site.cluster.controllers, edit)
+    assert all(each.health.ready for each in site.cluster.controllers)
+    assert site.leader.core.site.index_of == site.cluster.site.index_of
 
 
 def test_readiness_gives_the_cause(cluster, http):

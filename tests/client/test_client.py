@@ -21,6 +21,7 @@ SPEC = JobSpec("train", ("sleep", "1"))
 AMENDMENT = api.AmendEvent("e", 1, hold_s=90)
 OCCUPIED = (api.Occupied(("a", "b"), 60), api.Occupied(("c",), None))
 ABC_SHA256 = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"
+CHANGE = api.ApplySite(1, b"\x00\xff", {"name": "0"})
 CALLS = [
     (lambda c: c.submit_event(EVENT), api.SubmitEvent(EVENT)),
     (lambda c: c.preview_event(EVENT), api.PreviewEvent(EVENT)),
@@ -48,6 +49,8 @@ CALLS = [
     (lambda c: c.declare_dead("n"), api.DeclareDead("n")),
     (lambda c: c.add_member("c", "h:1"), api.AddMember("c", "h:1")),
     (lambda c: c.remove_member("c"), api.RemoveMember("c")),
+    (lambda c: c.site(), api.GetSite()),
+    (lambda c: c.apply_site(CHANGE), CHANGE),
     (lambda c: c.audit(offset=1), api.ListAudit(1)),
     (lambda c: c.create_token("t", "grid", "abc"), api.CreateToken("t", "grid", ABC_SHA256)),
     (lambda c: c.tokens(), api.ListTokens()),

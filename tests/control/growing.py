@@ -34,6 +34,15 @@ class PlantNumberedRelay(RelayCore):
         return bool(numbers) and super().on_report(numbers[0], report, now)
 
 
+class _Unadopting(Replica):
+    def _adopt(self, leader, now):
+        pass
+
+
+NO_INVENTORY = Parts(replica=_Unadopting)
+"""Leaves a log as the first release did."""
+
+
 class GrowingSite:
     def __init__(self, seed=1, servers=40, added=4, removed=2, **tables):
         genesis = growth.Growth(site(servers, seed, **tables), added, removed)

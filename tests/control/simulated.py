@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from wattlease.model.api import ListAudit, Problem
+from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, Scenario, ServerGroup, SiteLayout
@@ -21,8 +22,8 @@ WARM_UP_S = 12
 
 
 class Simulated:
-    def __init__(self, **changes):
-        run = Run(SimPlan(replace(SCENARIO, **changes)))
+    def __init__(self, parts=PRODUCTION, **changes):
+        run = Run(SimPlan(replace(SCENARIO, **changes)), parts)
         self.world, self.cluster = run.world, run.cluster
         self.world.run_for(WARM_UP_S)
 

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from tests.control.growing import NO_INVENTORY
 from tests.control.test_small_sites import SITE
 from wattlease.model import api
 from wattlease_lab.backends.simulated.clients import Clients
@@ -17,7 +18,7 @@ def started():
         workloads=(*SITE.workloads, JobProfile("old", "gpu", busy_w=6000, slowdown=0.3)),
         jobs=(JobGroup("work", 2), JobGroup("old", 1)),
     )
-    run = Run(SimPlan(scenario))
+    run = Run(SimPlan(scenario), NO_INVENTORY)
     run.world.run_for(10)
     (old,) = (job for job in run.cluster.genesis.running if job.spec.workload == "old")
     return run.world, run.cluster, Clients(run.cluster, lambda _: None), old

@@ -35,7 +35,7 @@ def command(
     import asyncio
 
     from wattlease.client.enrolment import enrol
-    from wattlease.config.sitefile.hosts import check_name
+    from wattlease.model.names import check_name
     from wattlease.security.enrolment import Application, pin_of
     from wattlease.system import addresses
 

@@ -11,7 +11,6 @@ from wattlease.cli.setup import SiteArgument, explaining_errors, load_site
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, plain, show, warn
 
 if TYPE_CHECKING:
-    from wattlease.client.blocking import Client
     from wattlease.model.api import ApplySite
     from wattlease.model.site import Site
     from wattlease.model.site_changes import SitePlan, SiteRevision
@@ -42,10 +41,10 @@ def apply(
     load_site(site_file)
     with connect(config, undecided=_AGAIN, timeout_s=CHANGE_S) as client:
         with explaining_errors():
-            site, request = proposal(sitefile.load_as_written(site_file), _in_force(client))
+            site, request = proposal(sitefile.load_as_written(site_file), client.site())
         if revision is not None:
             request = replace(request, revision=revision)
-        plan = _send(client, replace(request, dry_run=dry_run or revision is None))
+        plan = client.apply_site(replace(request, dry_run=dry_run or revision is None))
         show(plan, output, _render)
         if plan.refusals:
             raise typer.Exit(Exit.REFUSED)
@@ -53,7 +52,7 @@ def apply(
             return
         if plan.changes and not plan.applied:
             _confirm(plan)
-            show(plan := _send(client, request), output, _outcome)
+            show(plan := client.apply_site(request), output, _outcome)
             if plan.refusals:
                 raise typer.Exit(Exit.REFUSED)
     _note_relays(site_file, site)
@@ -67,7 +66,7 @@ def export(site_file: SiteArgument, config: ConfigOption = None) -> None:
 
     rest = load_site(site_file)
     with connect(config) as client:
-        in_force = _in_force(client)
+        in_force = client.site()
     print(f"# Revision {in_force.number}")
     print(sitefile.dumps(packing.unpack(in_force.packed, rest)), end="")
 
@@ -81,23 +80,6 @@ def proposal(written: "Site", in_force: "SiteRevision") -> "tuple[Site, ApplySit
 
     site = with_relays(written, pairs_of(packing.unpack(in_force.packed, written)))
     return site, ApplySite(in_force.number, packing.pack(site), fixed_settings(site))
-
-
-def _in_force(client: "Client") -> "SiteRevision":
-    import msgspec
-
-    from wattlease.model.api import GetSite
-    from wattlease.model.site_changes import SiteRevision
-
-    return msgspec.json.decode(client.call(GetSite()), type=SiteRevision)
-
-
-def _send(client: "Client", request: "ApplySite") -> "SitePlan":
-    import msgspec
-
-    from wattlease.model.site_changes import SitePlan
-
-    return msgspec.json.decode(client.call(request), type=SitePlan)
 
 
 def _confirm(plan: "SitePlan") -> None:

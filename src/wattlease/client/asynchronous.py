@@ -13,6 +13,7 @@ from wattlease.client.link import HttpLink, Message, encode
 from wattlease.model import api, views
 from wattlease.model.access import NAMES_PER_REQUEST, EnrolmentView, Identity, Role, TokenView
 from wattlease.model.jobs import JobSpec
+from wattlease.model.site_changes import SitePlan, SiteRevision
 from wattlease.model.views import Page
 from wattlease.security.profile import Profile
 from wattlease.security.tokens import hashed
@@ -189,6 +190,12 @@ class AsyncClient:
 
     async def remove_member(self, name: str) -> list[views.ControllerView]:
         return await self._view(api.RemoveMember(name), list[views.ControllerView])
+
+    async def site(self) -> SiteRevision:
+        return await self._view(api.GetSite(), SiteRevision)
+
+    async def apply_site(self, request: api.ApplySite) -> SitePlan:
+        return await self._view(request, SitePlan)
 
     async def audit(self, *, offset: int = 0, limit: int = 100) -> Page[views.AuditLine]:
         return await self._view(api.ListAudit(offset, limit), Page[views.AuditLine])

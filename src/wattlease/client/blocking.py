@@ -83,6 +83,8 @@ class Client:
     declare_dead = _blocking(AsyncClient.declare_dead)
     add_member = _blocking(AsyncClient.add_member)
     remove_member = _blocking(AsyncClient.remove_member)
+    site = _blocking(AsyncClient.site)
+    apply_site = _blocking(AsyncClient.apply_site)
     audit = _blocking(AsyncClient.audit)
     create_token = _blocking(AsyncClient.create_token)
     tokens = _blocking(AsyncClient.tokens)
