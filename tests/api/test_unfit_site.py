@@ -84,6 +84,7 @@ def test_if_all_are_unfit_none_dies_and_one_mended_is_enough(site, edit):
 def test_once_the_log_holds_the_inventory_the_file_does_no_harm(edit):
     site = Simulated()
     restart(site, site.cluster.controllers, edit)
+    site.world.run_for(2)  # Each holds back until it learns that the inventory was committed.
     assert all(each.health.ready for each in site.cluster.controllers)
     assert site.leader.core.site.index_of == site.cluster.site.index_of
 

@@ -181,13 +181,14 @@ def test_a_halls_event_is_kept_when_halls_are_renumbered():
     site = GrowingSite(layout={"halls": 2})
     event = site.event(DROP_MW / 2, hold_s=20, hall="1")
     site.wait(11)
-    halls_mw = {hall.name: hall.power_mw for hall in site.status().halls}
-    assert site.apply(
-        replace(site.before, servers=site.before.servers[::-1], ramp_mw_per_s=1)
-    ).applied
-    site.wait(5)
-    assert {x.name: x.power_mw for x in site.status().halls} == pytest.approx(halls_mw, rel=0.02)
-    site.wait(25)
+    since = len(site.cluster.samples)
+    reordered = replace(site.before, servers=site.before.servers[::-1], ramp_mw_per_s=1)
+    assert site.apply(reordered).applied
+    site.wait(18)
+    free_w, held_w = zip(*(x.halls_w for x in site.cluster.samples[since:]), strict=True)
+    assert min(free_w) == pytest.approx(free_w[0], rel=0.001)
+    assert max(held_w) <= event.target_mw * 1e6 * (1 + TARGET_SLACK)
+    site.wait(12)
     assert site.ask(api.GetEvent(event.id)).verdict == "kept"
 
 
