@@ -26,7 +26,6 @@ from wattlease.model.lanes import Lane
 from wattlease.model.leases import Digest
 from wattlease.model.release import THIS
 from wattlease.model.site import Site
-from wattlease.model.site_changes import SiteRevision
 from wattlease.model.site_diff import SiteDiff
 from wattlease.model.timing import LeaseTime
 
@@ -55,9 +54,10 @@ class Replica:
         self.node = self.node_type(
             name, stored, peers, timing.heartbeat_s, timing.election_s, rng, now
         )
-        self._filed = site
+        self._filed, self._filed_packed = site, packing.pack(site)
+        """Packed now, so that adopting a large site does not hold up the heartbeats."""
         self._inventory = Inventory(site, host.has_switches)
-        self._followed: SiteRevision | None = None
+        self._followed = self._filed_packed
         self._adopting_term = 0
         self._changing = False
         """An inventory entry is on its way, and requests wait to be judged by it."""
@@ -201,7 +201,7 @@ class Replica:
         untried = self._adopting_term != leader.term
         if untried and leader.settled and leader.recent(now).responsive.any():
             self._adopting_term = leader.term
-            self._append(entries.InventoryChanged(0, packing.pack(self.site)), "", lambda: None)
+            self._append(entries.InventoryChanged(0, self._filed_packed), "", lambda: None)
 
     def _check_site(self) -> None:
         known, self._fault = self._fault, None
@@ -270,10 +270,10 @@ class Replica:
     def _follow_inventory(self, ledger: state.Ledger) -> bool:
         """Take up the ledger's inventory. True if there is now another `Inventory`."""
         logged, self._changing = ledger.state.inventory, False
-        if logged == self._followed:
+        packed = logged.packed if logged else self._filed_packed
+        if packed == self._followed:
             return False
-        site = packing.unpack(logged.packed, self._filed) if logged else self._filed
-        self._followed = logged
+        site, self._followed = packing.unpack(packed, self._filed), packed
         same_rows = (site.index_of, site.relays) == (self.site.index_of, self.site.relays)
         if same_rows and not SiteDiff(self.site, site).lines:
             return False
