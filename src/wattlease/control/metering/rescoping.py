@@ -33,7 +33,6 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
             told,
             seconds=[second(each) for each in history.seconds],
             free=free,
-            shift_w=moved(told.shift_w),
             held=[all(told.held) if at is None else told.held[at] for at in was_at[:-1]],
             contact=told.contact and replace(told.contact, power_w=moved(told.contact.power_w)),
         )
