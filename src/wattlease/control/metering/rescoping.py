@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from wattlease.control.arrays import Floats
 from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.metering.history import History, Second
+from wattlease.control.metering.history import History, Second, Span
 from wattlease.model.site import Site
 
 _BY_SCOPE = ("power_w", "estimated_w", "least_w", "most_w")
@@ -23,16 +23,20 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
     def second(each: Second) -> Second:
         return replace(each, **{name: moved(getattr(each, name)) for name in _BY_SCOPE})
 
-    free = [
-        [] if at is None else [(*when, w - float(gone_w[at])) for *when, w in told.free[at]]
-        for at in was_at
-    ]
+    def spans(at: int) -> list[Span]:
+        less_w = float(gone_w[at])
+        return [
+            (end_s, span_s, power_w - less_w, demand_w)
+            for end_s, span_s, power_w, demand_w in told.free[at]
+        ]
+
     carried = History(len(site.halls))
     carried.follow(
         replace(
             told,
             seconds=[second(each) for each in history.seconds],
-            free=free,
+            free=[[] if at is None else spans(at) for at in was_at],
+            moved_w=moved(told.moved_w),
             held=[all(told.held) if at is None else told.held[at] for at in was_at[:-1]],
             contact=told.contact and replace(told.contact, power_w=moved(told.contact.power_w)),
         )
