@@ -10,9 +10,11 @@ from msgspec.structs import replace
 from tests.daemons.rig import KIND, REPORT, IdleServer, Switch, keyrings, on_loop, small_site, until
 from wattlease.agent.core import Ports
 from wattlease.daemons.agent import Agents
+from wattlease.daemons.assignments import AssignmentFile
 from wattlease.daemons.guard import Guards
 from wattlease.daemons.relay import RelayDaemon
 from wattlease.model.leases import ORDER_FIELDS, READING_FIELDS, Digest, Grant
+from wattlease.model.roster import Assignment, Roster
 from wattlease.model.timing import Timing
 from wattlease.system import addresses
 from wattlease.system.logs import Log
@@ -36,6 +38,9 @@ class Leader:
             self.links.send(relay.name, Grant(term=1))
 
     def answer(self, relay, digest):
+        if digest.site != self.site.digest:
+            self.links.send(relay, Grant(1, roster=Roster.of(self.site, int(relay[1:]))))
+            return
         for row in np.frombuffer(digest.readings, READING_FIELDS):
             self.versions[int(row["server"])] = row["version"] * (row["cap_w"] < KIND.peak_w)
         self.sequence += 1
@@ -130,3 +135,17 @@ async def test_noise_is_counted_and_an_old_report_gets_no_lease():
         assert [relay.links.drops[why] for why in ("garbled", "unknown_sender", "bad_mac")] == [
             1
         ] * 3
+
+
+@on_loop
+async def test_an_agent_follows_a_relay_to_its_new_address_and_keeps_that_on_disk(tmp_path):
+    async with leased() as world:
+        file, server = AssignmentFile(tmp_path), world.servers["n0"]
+        world.agents.remove("n0")
+        world.agents.add(world.keys["n0"], Ports(server, server, None, server), "127.0.1.1", file)
+        relays = small_site(servers=4, relays=2).relays[0], world.site.relays[1]
+        world.leader.site = site = replace(world.site, relays=relays)
+        world.relays[0].close()
+        with closing(RelayDaemon(site, world.keys["r0"], Log("r0"))) as moved:
+            await moved.start()
+            await until(lambda: file.read() == Assignment.of(site, 0) and "n0" in moved.sources)
