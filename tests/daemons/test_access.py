@@ -9,14 +9,17 @@ from contextlib import chdir
 
 import httpx
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from tests.daemons.test_installed import Cluster, wait_for
+from tests.ports import free_address
 from wattlease.api import Profile
 from wattlease.cli.main import app
 from wattlease.cli.terminal import Exit
 from wattlease.client.enrolment import enrol
 from wattlease.config import sitefile
+from wattlease.model.site import Relay
 from wattlease.security.enrolment import Application
 
 CONTROLLERS = ("c0", "c1", "c2")
@@ -168,3 +171,20 @@ def test_nodes_enrol_once_through_a_leaders_death_and_then_serve(site):
     enrolled = [it.subject for it in site.operator.audit().items if it.action == "node enrolled"]
     assert enrolled == ["s0", "r1", "r0", "n0"]
     assert site.run("enrolment list").split()[-4:] == ["4", "of", "5", "n1"]
+
+
+def test_a_server_and_a_relay_that_are_added_to_a_running_site_enrol_and_report(site):
+    first, api = sitefile.load(site.folder / "site.toml"), site.apis["c0"]
+    server = replace(first.servers[0], name="n2", relays=("r1", "r2"))
+    relays = (*first.relays, Relay("r2", free_address()))
+    grown = replace(first, servers=(*first.servers, server), relays=relays)
+    (site.folder / "grown.toml").write_text(sitefile.dumps(grown))
+    site.run("enrolment create n2", Exit.NOT_FOUND)
+    site.run(f"site apply grown.toml --revision {site.operator.site().number}")
+    for line in site.run("enrolment create n2 r2 --each").splitlines():
+        name, token = line.split()
+        site.run(f"enrol {api} --token {token} --name {name} --keys {name} --site {name}.toml")
+    site.start("relay", "r2", "--site", "r2.toml", "--keys", "r2")
+    state = ("--state", "state", "--watchdog", "state/watchdog")
+    site.start("agent", "n2", "--site", "n2.toml", "--keys", "n2", *state)
+    wait_for(lambda: [it.name for it in site.operator.nodes().items if it.heard_s] == ["n2"])
