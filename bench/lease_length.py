@@ -95,7 +95,7 @@ class Site:
 
     def reports_per_s(self, for_s=10):
         """For each server. One whose lease is short asks again without waiting a period."""
-        readings = self.leader().core.leader.office.fleet.readings
+        readings = self.leader().core.leader.fleet.readings
         before = readings["counter"].mean()
         self.world.run_for(for_s)
         return (readings["counter"].mean() - before) / for_s
@@ -176,8 +176,9 @@ def offers(scenario, timings):
     site, rows = Site(scenario, Timing(), ramp_factor=100), []
     site.world.run_for(10)
     process = site.leader()
-    office, snapshot = process.core.leader.office, process.core.leader.look(process.clock.read())
-    schedule, baseline_w = office.schedule(snapshot), office.baseline_w(snapshot, WHOLE_SITE)
+    leader = process.core.leader
+    snapshot = leader.look(process.clock.read())
+    schedule, baseline_w = leader.schedules.current(snapshot), leader.history.baseline_w(WHOLE_SITE)
     for chosen in timings:
         inventory = Inventory(replace(site.cluster.site, timing=chosen), has_switches=True)
         retimed = dataclasses.replace(snapshot, inventory=inventory)

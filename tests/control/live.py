@@ -36,7 +36,7 @@ class LiveSite:
         return self.leader.look(self.cluster.leader().clock.read())
 
     def schedule(self):
-        return self.leader.office.schedule(self.snapshot())
+        return self.leader.schedules.current(self.snapshot())
 
     def wait(self, seconds):
         self.world.run_for(seconds)

@@ -7,6 +7,8 @@ from random import Random
 from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
+from wattlease.control.decisions import Append, Decisions, Reply
+from wattlease.control.events.answers import Events
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.estimator import Estimator
 from wattlease.control.fleet.grants import Grants
@@ -25,12 +27,11 @@ from wattlease.control.metering.history import History
 from wattlease.control.metering.outage import OutageBackfill
 from wattlease.control.metering.power_recorder import PowerRecorder
 from wattlease.control.metering.site_meter import SiteMeterValidator
-from wattlease.control.office import Append, Office, Reply
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.power.events import Events
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.ramp import Ramp
+from wattlease.control.power.schedules import ScheduleSource
 from wattlease.ledger import entries
 from wattlease.ledger.records import JobRecord
 from wattlease.model import api, views
@@ -75,41 +76,125 @@ class Leader:
         inventory, ledger = allocations.inventory, allocations.ledger
         self._timing = inventory.site.timing
         self.term = node.term
-        fleet = Fleet(inventory, node.term, now)
-        self.upgrades = Upgrades(node, allocations, fleet)
-        grants = Grants(inventory, fleet, host.send, self._vouched_at, now)
-        governor = Governor(inventory, fleet, self.make_ramp(allocations, now), now)
-        copy_manager = CopyManager(
+        self.inventory, self.ledger, self.allocations = inventory, ledger, allocations
+        self.history, self.clock, self.host = history, clock, host
+        self.decisions = Decisions(append)
+        self.fleet = fleet = Fleet(inventory, node.term, now)
+        self.grants = Grants(inventory, fleet, host.send, self._vouched_at, now)
+        self._estimator = Estimator(inventory, allocations, fleet, self.grants, clock)
+        self.governor = Governor(inventory, fleet, self.make_ramp(allocations, now), now)
+        self.copy_manager = CopyManager(
             inventory.site, ledger.state, node.term, host.send, self._relocate, rng, now
         )
-        self.office = office = Office(
+        self.site_meter = SiteMeterValidator(inventory, history)
+        self.commitments = Commitments(inventory, ledger, clock, now)
+        self.arrivals = Arrivals(allocations, now)
+        self.schedules = ScheduleSource(
+            self.commitments, self.arrivals, self.copy_manager, self.governor
+        )
+        self.upgrades = Upgrades(node, allocations, fleet)
+        self.events = Events(
+            inventory,
+            ledger,
+            fleet,
+            history,
+            self.commitments,
+            self.schedules,
+            self.decisions,
+            clock,
+            host,
+        )
+        self.power_recorder = PowerRecorder(
             inventory,
             ledger,
             allocations,
+            fleet,
             history,
+            self.site_meter,
+            self.commitments,
+            self.governor,
+            self.decisions,
+            clock,
+            now,
+        )
+        self._outage = OutageBackfill(inventory, ledger, allocations, fleet, history, clock)
+        self._instances = InstanceReconciler(
+            inventory,
+            allocations,
+            fleet,
+            self.grants,
+            self.copy_manager,
+            self.governor,
+            self.decisions,
             clock,
             host,
             rng,
-            append,
-            fleet,
-            grants,
-            governor,
-            copy_manager,
-            SiteMeterValidator(inventory, history),
-            Commitments(inventory, ledger, clock, now),
-            Arrivals(allocations, now),
         )
-        self._estimator = Estimator(inventory, allocations, fleet, grants, clock)
-        self.events = Events(office)
-        self.power_recorder = PowerRecorder(office, now)
-        self._outage = OutageBackfill(office)
-        self._instances = InstanceReconciler(office)
-        self._checkpoints = Checkpoints(office)
-        self._placement = Placement(office, now)
-        self.scheduler = OtherScheduler(office)
-        self.evacuation = Evacuation(office)
-        self.sleep = SleepManager(office, self._instances.switched_off)
-        self.jobs = JobRequestHandler(office, self._instances, self._checkpoints, self.seen)
+        self._checkpoints = Checkpoints(
+            inventory,
+            allocations,
+            fleet,
+            self.grants,
+            self.copy_manager,
+            self.governor,
+            self.decisions,
+            clock,
+            host,
+        )
+        self._placement = Placement(
+            inventory,
+            allocations,
+            fleet,
+            history,
+            self.commitments,
+            self.arrivals,
+            self.schedules,
+            self.decisions,
+            now,
+        )
+        self.scheduler = OtherScheduler(
+            inventory,
+            history,
+            self.commitments,
+            self.arrivals,
+            self.schedules,
+            self.governor,
+            clock,
+        )
+        self.evacuation = Evacuation(
+            allocations,
+            self.commitments,
+            self.schedules,
+            self.governor,
+            self.copy_manager,
+            self.decisions,
+            now,
+        )
+        self.sleep = SleepManager(
+            inventory,
+            allocations,
+            fleet,
+            self._estimator.switches,
+            self.grants,
+            self.schedules,
+            self.governor,
+            self.decisions,
+            host,
+            self._instances.switched_off,
+        )
+        self.jobs = JobRequestHandler(
+            inventory,
+            ledger,
+            allocations,
+            self.grants,
+            self.copy_manager,
+            self.commitments,
+            self.schedules,
+            rng,
+            self._instances,
+            self._checkpoints,
+            self.seen,
+        )
         self._round_s = max(ROUND_S, S_PER_SERVER * inventory.count)
         self._round_at = self._chase_at = self._look_at = now
         self._evacuated_at = self._governed_at = LONG_AGO
@@ -142,51 +227,50 @@ class Leader:
     def _vouched_at(self) -> LeaseTime:
         """A lease says that the commitments are being enforced, so a stalled round renews none."""
         quorum_at = self._node.quorum_sent_at
-        if not self.office.commitments.begun(quorum_at):
+        if not self.commitments.begun(quorum_at):
             return quorum_at
         return min(quorum_at, self._governed_at + 2 * self._round_s)
 
     def cut_off(self, now: LeaseTime) -> bool:
         """Whether it has lost most relays, so that another controller might do better."""
-        links, fleet = self.office.grants.links, self.office.fleet
+        links, fleet = self.grants.links, self.fleet
         if now < fleet.since + LEAST_TERM_S:
             return False  # The relays may all be dead, and then no leader will do.
         return 2 * sum(now - link.heard_at < RELAYS_LOST_S for link in links) < len(links)
 
     def tick(self, now: LeaseTime) -> None:
-        office = self.office
         if now >= self._round_at:
             self._round_at = now + self._round_s
-            office.commitments.advance(now)
-            office.copy_manager.tick(
+            self.commitments.advance(now)
+            self.copy_manager.tick(
                 now, yielding=self.evacuation.parking or self._checkpoints.urgent(now)
             )
             if self.settled:
                 self._round(now)
-            elif self.ready and office.fleet.since + ROLL_CALL_S <= now:
+            elif self.ready and self.fleet.since + ROLL_CALL_S <= now:
                 self.settled, self._round_at = True, now
-            elif self.ready and office.commitments.begun(now):
+            elif self.ready and self.commitments.begun(now):
                 self.govern(self.look(now))
         elif self._hurried and now >= self._look_at:
-            self._look_at = now + LOOK_S + self._round_s * office.inventory.count / 1e6
+            self._look_at = now + LOOK_S + self._round_s * self.inventory.count / 1e6
             if self.ready:
                 self.events.settle(self.look(now))
             else:
                 self._call_roll(now)
         if now >= self._chase_at:
             self._chase_at = now + CHASE_S
-            office.grants.flush(now)
-            office.grants.chase(now)
+            self.grants.flush(now)
+            self.grants.chase(now)
 
     def look(self, now: LeaseTime) -> FleetSnapshot:
-        meter = self.office.site_meter
+        meter = self.site_meter
         self._snapshot = self._estimator.look(now, meter.overhead_w, meter.fault(now))
         return self._snapshot
 
     def recent(self, now: LeaseTime) -> FleetSnapshot:
         """A snapshot that is good enough to show."""
         snapshot = self._snapshot
-        if snapshot is None or snapshot.gangs is not self.office.allocations.gangs:
+        if snapshot is None or snapshot.gangs is not self.allocations.gangs:
             return self.look(now)
         return snapshot if now - snapshot.now < 2 * self._round_s else self.look(now)
 
@@ -199,20 +283,20 @@ class Leader:
         return self._speeds
 
     def govern(self, snapshot: FleetSnapshot) -> None:
-        office, now = self.office, snapshot.now
-        commitments = office.commitments
+        now = snapshot.now
+        commitments = self.commitments
         self.events.time_shedding(snapshot)
         begun = commitments.begun(now)
-        doing = office.governor.doing
+        doing = self.governor.doing
         parking_needs = self.evacuation.parking_needs(self._checkpoints.starved)
-        office.governor.cycle(snapshot, begun, parking_needs, self.may_raise(now))
+        self.governor.cycle(snapshot, begun, parking_needs, self.may_raise(now))
         self._governed_at = now
-        office.grants.flush(now)
+        self.grants.flush(now)
         acting = [limit for name in commitments.acting for limit in commitments.of(name)]
         if self.power_recorder.hold(acting, snapshot):
             self._tell_followers()
-        if office.governor.doing.split()[0] != doing.split()[0]:
-            office.host.log("governing", doing=office.governor.doing)
+        if self.governor.doing.split()[0] != doing.split()[0]:
+            self.host.log("governing", doing=self.governor.doing)
 
     def submit(self, request: api.EventRequest, actor: str, reply: Reply, now: LeaseTime) -> None:
         if not self.events.answer_again(request, reply, now):
@@ -226,7 +310,7 @@ class Leader:
         if self.settled:
             self.sample(snapshot)
         judge(snapshot)
-        self.evacuation.spare(self.office.schedule(snapshot))
+        self.evacuation.promised.spare(self.schedules.current(snapshot))
         self.govern(snapshot)
 
     def reserve(self, request: api.ReserveStart, now: LeaseTime) -> views.Reservation:
@@ -237,11 +321,10 @@ class Leader:
         return self.scheduler.holds(self.look(now))
 
     def on_digest(self, relay: str, digest: Digest, now: LeaseTime) -> None:
-        office = self.office
-        if not office.grants.receive(relay, digest, now):
+        if not self.grants.receive(relay, digest, now):
             return
         if not self.ready:
-            self._outage.hear(digest.tallies, office.grants.offset_s(relay))
+            self._outage.hear(digest.tallies, self.grants.offset_s(relay))
         for server, reply in digest.replies:
             match reply:
                 case Saved():
@@ -253,14 +336,14 @@ class Leader:
 
     def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
         for job in jobs:
-            self.office.copy_manager.changed(job, now)
+            self.copy_manager.changed(job, now)
             if job.state == "stopping":
                 self._instances.stop(job, now)
             else:
                 self._instances.forget(job)
         match change:
             case entries.JobPlaced():
-                self.office.arrivals.applied(change.job)
+                self.arrivals.applied(change.job)
             case entries.EventAnswered():
                 self._event_changed(change.event.request.id, now)
             case entries.EventAmended() | entries.EventRebased() | entries.EventCancelled():
@@ -268,15 +351,15 @@ class Leader:
 
     def _event_changed(self, name: str, now: LeaseTime) -> None:
         self.news += 1
-        self.office.commitments.changed(name, now)
+        self.commitments.changed(name, now)
 
-    def site_meter(self, power_w: float, now: LeaseTime) -> None:
+    def read_site_meter(self, power_w: float, now: LeaseTime) -> None:
         if self._snapshot is not None and self.settled:
-            self.office.site_meter.read(power_w, self._snapshot, now)
+            self.site_meter.read(power_w, self._snapshot, now)
 
     def _call_roll(self, now: LeaseTime) -> None:
-        fleet = self.office.fleet
-        awake = ~self.office.allocations.asleep
+        fleet = self.fleet
+        awake = ~self.allocations.asleep
         answered = int((fleet.readings["term"] == self.term).sum())
         if answered > self._answered[0]:
             self._answered = answered, now
@@ -284,7 +367,7 @@ class Leader:
         lull = now - self._answered[1] > LULL_S and share > 0.5
         self.ready = share >= 0.99 - SILENT_SHARE or lull or now > fleet.since + 2 * ROLL_CALL_S
         if self.ready:
-            self._outage.fill(self.office.site_meter.overhead_w, now)
+            self._outage.fill(self.site_meter.overhead_w, now)
             self._round_at = now
 
     def _round(self, now: LeaseTime) -> None:
@@ -293,7 +376,7 @@ class Leader:
         self.events.settle(snapshot)
         self.govern(snapshot)
         self._instances.tick(snapshot)
-        limited = bool(self.office.commitments.begun(now))
+        limited = bool(self.commitments.begun(now))
         self._checkpoints.tick(snapshot, limited, self.evacuation.parking)
         if now - self._evacuated_at >= EVACUATE_S:
             self._evacuated_at = now
@@ -301,14 +384,14 @@ class Leader:
         self._placement.tick(snapshot, self.evacuation.parking, self.evacuation.staying_parked)
         self.sleep.tick(snapshot, self.evacuation.sleepy, self.may_raise(now))
         self.sample(snapshot)
-        self.office.grants.flush(now)
+        self.grants.flush(now)
 
     def sample(self, snapshot: FleetSnapshot) -> None:
-        self.office.history.correct(self._estimator.take_overcount_j())
+        self.history.correct(self._estimator.take_overcount_j())
         if self.power_recorder.sample(snapshot):
             self._estimator.learn(snapshot)
             self.power_recorder.trace(snapshot)
             self._tell_followers()
 
     def _relocate(self, relocations: list[Relocation]) -> None:
-        self.office.append(entries.CopiesMoved(relocations), "", lambda: None)
+        self.decisions.append(entries.CopiesMoved(relocations), "", lambda: None)

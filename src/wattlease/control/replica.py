@@ -7,13 +7,13 @@ from wattlease import raft
 from wattlease.control import wire
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.clock import CLOCK_SAMPLE_S, CalendarClock
+from wattlease.control.decisions import Reply
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.host import Health, Host
 from wattlease.control.leader import Leader
 from wattlease.control.metering.history import BaselineSync, History
 from wattlease.control.metering.rescoping import rescoped
-from wattlease.control.office import Reply
 from wattlease.control.proposals import Proposals
 from wattlease.control.requests.handler import RequestHandler
 from wattlease.control.requests.router import LeaderTerm, RequestRouter
@@ -141,7 +141,7 @@ class Replica:
                     self.leader.on_digest(sender, message, now)
             case Synced() | Fetched():
                 if self.leader:
-                    self.leader.office.copy_manager.receive(sender, message, now)
+                    self.leader.copy_manager.receive(sender, message, now)
             case wire.ForwardedRequest() | wire.ForwardedAnswer() | wire.AnswerChunk():
                 self._requests.receive(sender, message, now)
             case wire.ClockSample():
@@ -178,7 +178,7 @@ class Replica:
 
     def site_meter(self, power_w: float, now: LeaseTime) -> None:
         if self.leader:
-            self.leader.site_meter(power_w, now)
+            self.leader.read_site_meter(power_w, now)
 
     def _clock_sample(self, now: LeaseTime) -> None:
         self._clock_sample_at = now + CLOCK_SAMPLE_S

@@ -54,10 +54,10 @@ def test_a_new_leader_refuses_what_the_rest_of_the_site_rules_out():
 
 def test_a_failover_leaves_the_baseline_alone():
     world, cluster, _ = metered_site()
-    before_w = cluster.leader().core.leader.office.history.baseline_w(-1)
+    before_w = cluster.leader().core.leader.history.baseline_w(-1)
     cluster.leader().kill()
     world.run_for(5)
-    after_w = cluster.leader().core.leader.office.history.baseline_w(-1)
+    after_w = cluster.leader().core.leader.history.baseline_w(-1)
     assert abs(after_w / before_w - 1) < 0.005
 
 
@@ -190,7 +190,7 @@ def test_servers_that_are_shutting_down_do_not_pass_for_a_fall_in_the_overhead()
 
     def look():
         if run.world.zero and (leader := run.cluster.leader()):
-            overheads_w.append(leader.core.leader.office.site_meter.overhead_w)
+            overheads_w.append(leader.core.leader.site_meter.overhead_w)
         run.world.after(0.5, look)
 
     run.world.after(0, look)

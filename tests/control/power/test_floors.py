@@ -56,7 +56,7 @@ def test_a_real_program_is_counted_on_to_park_only_if_it_says_how_soon_it_can():
     live.submit("silent", **common)
     live.submit("stated", pause_s=20, **common)
     live.wait(5)
-    parking, allocations = floor(live).parking, live.leader.office.allocations
+    parking, allocations = floor(live).parking, live.leader.allocations
     assert [allocations.job_on(head).id for head in parking.heads] == ["stated"]
     assert parking.work_s[1] > 2 * 20, "a failover makes it wait for a second safe point"
 

@@ -101,9 +101,9 @@ def test_a_placement_counts_before_it_is_committed():
     live = LiveSite(jobs=(JobGroup("work", 10),))
     before_w = live.schedule().floor_cache.floor(-1, True).power_w
     live.submit("gang", servers=8)
-    while not live.leader.office.arrivals.placing:
+    while not live.leader.arrivals.placing:
         live.wait(0.0002)
-    assert live.leader.office.ledger.job_named["gang"].state == "queued"
+    assert live.leader.ledger.job_named["gang"].state == "queued"
     assert live.schedule().floor_cache.floor(-1, True).power_w > before_w + 8 * 3400
 
 

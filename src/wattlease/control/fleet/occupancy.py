@@ -57,7 +57,8 @@ class Occupancy:
     def taken(self) -> Mask:
         """The servers that have a job, or so much other load that they must not be given one."""
         loud = self._reported | (self._fleet.readings["draw_w"] > self._taken_w)
-        return (self._allocations.number != 0) | (self._allocations.unregistered & loud)
+        ours = (self._allocations.number != 0) | (self._fleet.readings["token"] != 0)
+        return ours | (self._allocations.unregistered & loud)
 
     def unregistered(self, off: Mask, now: LeaseTime) -> Mask:
         readings, ratings = self._fleet.readings, self._inventory.site.ratings

@@ -69,6 +69,9 @@ class FleetSnapshot:
     hot: Mask
     """Its last reading is above idle, whatever runs there."""
     taken: Mask
+    """It has an instance on it, or so much other load that it must not be given a job."""
+    returning: Mask
+    """It is asleep, and worth waiting for."""
     stays_off: Mask
     """It is off, and is not turned on while a commitment needs that."""
     switchable: Mask
@@ -84,6 +87,15 @@ class FleetSnapshot:
     @cached_property
     def has_job(self) -> Mask:
         return self.gangs.row < self.gangs.count
+
+    @cached_property
+    def staying(self) -> Mask:
+        return self.has_job & ~self.allocations.leaving & ~self.allocations.stopping
+
+    @cached_property
+    def staying_w(self) -> Floats:
+        """Each server's level with nothing held back, once the jobs that are leaving have left."""
+        return self.draws.level_w(self.inventory.peak_w, self.staying)
 
     @cached_property
     def controlled(self) -> Mask:

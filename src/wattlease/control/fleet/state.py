@@ -35,13 +35,6 @@ class Fleet:
         self.rise_cap_w = np.zeros(count, np.float32)
         """The highest cap to which an unacknowledged raise may have taken it; 0 if none."""
         self.changed = np.ones(count, bool)
-        self.off_at = np.full(count, LONG_AGO)
-        """When its power switch last read off. Nothing runs there until it reports again."""
-        self.dark = np.zeros(count, bool)
-        """Its switch read off when last asked."""
-        self.waking_since = np.full(count, NEVER)
-        self.unswitched = np.zeros(count, bool)
-        """Its switch was out of reach when last asked."""
 
     def hear(self, relay: int, packed: bytes, offset_s: float) -> None:
         """Merge a relay's readings. `offset_s` takes its clock to ours."""

@@ -7,7 +7,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.office import Office
+from wattlease.control.fleet.state import Fleet
 from wattlease.model import leases, views
 from wattlease.model.leases import Phase
 
@@ -22,18 +22,18 @@ def caps_in_force_w(snapshot: FleetSnapshot, servers: Ints) -> Floats:
 
 
 class ServerViews:
-    def __init__(self, office: Office, snapshot: FleetSnapshot) -> None:
-        self._office = office
-        self._inventory = office.inventory
+    def __init__(self, fleet: Fleet, snapshot: FleetSnapshot) -> None:
+        self._fleet = fleet
+        self._inventory = snapshot.inventory
         self.snapshot = snapshot
 
     @cached_property
     def states(self) -> Ints:
         """Each server's index into `STATES`."""
         snapshot = self.snapshot
-        cap_w = self._office.fleet.readings["cap_w"]
+        cap_w = self._fleet.readings["cap_w"]
         tests = {
-            "off": snapshot.off | (self._office.allocations.asleep & ~snapshot.responsive),
+            "off": snapshot.off | (self.snapshot.allocations.asleep & ~snapshot.responsive),
             "silent": snapshot.silent,
             "stuck": snapshot.flags & (leases.STUCK | leases.BLIND) != 0,
             "paused": snapshot.current
@@ -64,9 +64,8 @@ class ServerViews:
         ]
 
     def node(self, index: int) -> views.NodeView:
-        office = self._office
-        server, reading = self._inventory.site.servers[index], office.fleet.readings[index]
-        job, known = office.allocations.job_on(index), reading["heard"] > LONG_AGO
+        server, reading = self._inventory.site.servers[index], self._fleet.readings[index]
+        job, known = self.snapshot.allocations.job_on(index), reading["heard"] > LONG_AGO
         cap_w = reading["cap_w"]
         if self.snapshot.silent[index]:
             (cap_w,) = caps_in_force_w(self.snapshot, np.array([index]))
@@ -76,7 +75,7 @@ class ServerViews:
             hall=server.hall,
             rack=server.rack,
             state=STATES[self.states[index]],
-            service=office.ledger.state.service.get(server.name) or "in service",
+            service=self.snapshot.allocations.ledger.state.service.get(server.name) or "in service",
             job=job.id if job else None,
             cap_w=float(cap_w) if known else None,
             draw_w=float(reading["draw_w"]) if known else None,

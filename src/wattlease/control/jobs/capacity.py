@@ -9,11 +9,10 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask
 from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.office import Office
 from wattlease.control.power.arrivals import ends_at
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.load import Arrival
+from wattlease.control.power.schedule import Schedule
 from wattlease.ledger.records import JobRecord
 from wattlease.model import leases
 
@@ -21,13 +20,14 @@ from wattlease.model import leases
 class Capacity:
     """Valid for one round of decisions."""
 
-    def __init__(self, office: Office, snapshot: FleetSnapshot) -> None:
-        self._office = office
-        self._snapshot = snapshot
-        inventory, allocations = office.inventory, office.allocations
-        free = snapshot.responsive & ~snapshot.taken & (office.fleet.readings["token"] == 0)
+    def __init__(self, schedule: Schedule) -> None:
+        self._schedule = schedule
+        self._snapshot = snapshot = schedule.floor_cache.snapshot
+        self._inventory = inventory = snapshot.inventory
+        self._allocations = allocations = snapshot.allocations
+        free = snapshot.responsive & ~snapshot.taken
         free &= ~allocations.asleep & ~allocations.withdrawn & (snapshot.flags & leases.LEASED != 0)
-        if office.commitments:
+        if schedule.limits:
             free &= snapshot.flags & leases.BLIND == 0
         self._homes = self._set_homes_aside(free) if free.any() else {}
         self._free: dict[tuple[int, int], list[int]] = {}
@@ -35,8 +35,7 @@ class Capacity:
             key = int(inventory.hall[server]), int(inventory.type[server])
             self._free.setdefault(key, []).append(server)
         self._promised: Counter[tuple[int, int]] = Counter()
-        self._schedule = office.schedule(snapshot)
-        self.near = [x for x in office.commitments.near if self._schedule.is_near(x)]
+        self.near = schedule.near
         self._limited = {limit.scope for limit in self.near}
 
     @property
@@ -45,7 +44,7 @@ class Capacity:
 
     def _set_homes_aside(self, free: Mask) -> dict[int, list[int]]:
         """A parked job's servers stay its own, unless it has lost one and must find others."""
-        allocations, index_of = self._office.allocations, self._office.inventory.site.index_of
+        allocations, index_of = self._allocations, self._inventory.site.index_of
         usable = (free | allocations.asleep | self._snapshot.responsive) & ~allocations.withdrawn
         usable &= allocations.number == 0
         homes = {}
@@ -72,9 +71,9 @@ class Capacity:
 
     def keep_for_moves(self) -> None:
         """Set aside the servers that jobs already on the move are heading for."""
-        allocations, halls = self._office.allocations, self._office.inventory.hall_index
+        allocations, halls = self._allocations, self._inventory.hall_index
         for job in (*allocations.departing.values(), *allocations.interrupted.values()):
-            if job.hall in halls and job.spec.workload in self._office.inventory.workload_index:
+            if job.hall in halls and job.spec.workload in self._inventory.workload_index:
                 self.keep(job, halls[job.hall])
 
     def keep(self, job: JobRecord, hall: int) -> None:
@@ -88,10 +87,10 @@ class Capacity:
         """For a move: the first of these halls that has the servers and can bear the job."""
         if not self.has_storage_for(job):
             return None
-        left = np.zeros(self._office.inventory.count, bool)
-        left[self._office.allocations.servers_of[job.number]] = True
-        home = int(self._office.inventory.hall[left.argmax()])
-        load_w = self._office.inventory.total(self._staying_w * left, home)
+        left = np.zeros(self._inventory.count, bool)
+        left[self._allocations.servers_of[job.number]] = True
+        home = int(self._inventory.hall[left.argmax()])
+        load_w = self._inventory.total(self._staying_w * left, home)
         bound = load_w > self._spare_load_w(home, for_event)
         for hall in halls:
             if self.spare(job.spec.workload, hall) < job.spec.servers or (bound and hall != home):
@@ -100,7 +99,7 @@ class Capacity:
             there = self._free[key][self._promised[key] :][: job.spec.servers]
             if not self.objection([self.arrival(job, there)], gone=left):
                 self.keep(job, hall)
-                self._staying_w[left] = self._office.inventory.idle_w[left]
+                self._staying_w[left] = self._inventory.idle_w[left]
                 return hall
         return None
 
@@ -109,9 +108,7 @@ class Capacity:
 
     @cached_property
     def _staying_w(self) -> Floats:
-        snapshot, allocations = self._snapshot, self._office.allocations
-        staying = snapshot.has_job & ~allocations.leaving & ~allocations.stopping
-        return snapshot.draws.level_w(snapshot.inventory.peak_w, staying)
+        return self._snapshot.staying_w.copy()
 
     def _spare_load_w(self, hall: int, for_event: str) -> float:
         """The load that a hall can lose and still give its booked drops: moved jobs stay away."""
@@ -120,20 +117,20 @@ class Capacity:
         if not drops_w:
             return NEVER
         floor_w = self._schedule.floor_cache.floor(hall, False).power_w
-        return self._office.inventory.total(self._staying_w, hall) - max(drops_w) - floor_w
+        return self._inventory.total(self._staying_w, hall) - max(drops_w) - floor_w
 
     def take(self, job: JobRecord, halls: list[int]) -> Arrival | None:
         """Servers for a job, in the first of these halls that has enough."""
         count = job.spec.servers
         home = self._homes.get(job.number, [])
-        if len(home) == count and self._office.inventory.hall[home[0]] in halls:
+        if len(home) == count and self._inventory.hall[home[0]] in halls:
             return self.arrival(job, self._homes.pop(job.number))
         for hall in halls:
             if self.spare(job.spec.workload, hall) >= count:
                 key = hall, self.type_of(job.spec.workload)
                 free = self._free[key]
                 if job.why == "moved":
-                    names, left = self._office.inventory.names, set(job.servers)
+                    names, left = self._inventory.names, set(job.servers)
                     free.sort(key=lambda server: names[server] in left)
                 servers, self._free[key] = free[:count], free[count:]
                 return self.arrival(job, servers)
@@ -157,5 +154,5 @@ class Capacity:
         return schedule.eroded_in(schedule.under(floor_cache.beside(arrivals, gone), restoring_gb))
 
     def type_of(self, workload: str) -> int:
-        inventory = self._office.inventory
+        inventory = self._inventory
         return inventory.type_index[inventory.site.workload_named[workload].server_type]

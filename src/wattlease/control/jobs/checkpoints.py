@@ -5,8 +5,16 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Mask, fitting
+from wattlease.control.clock import CalendarClock
+from wattlease.control.copies.manager import CopyManager
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.grants import Grants
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.office import Office
+from wattlease.control.fleet.state import Fleet
+from wattlease.control.host import Host
+from wattlease.control.power.governor import Governor
 from wattlease.ledger.entries import JobCheckpointed, JobStaying
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import Manifest
@@ -42,13 +50,23 @@ class Attempt:
     logged: bool = False
 
 
+@dataclass(eq=False)
 class Checkpoints:
-    def __init__(self, office: Office) -> None:
-        self._office = office
-        self._number = office.fleet.term << 31
+    inventory: Inventory
+    allocations: Allocations
+    fleet: Fleet
+    grants: Grants
+    copy_manager: CopyManager
+    governor: Governor
+    decisions: Decisions
+    clock: CalendarClock
+    host: Host
+
+    def __post_init__(self) -> None:
+        self._number = self.fleet.term << 31
         self.attempts: dict[int, Attempt] = {}
         self._leaving_since: dict[int, LeaseTime] = {}
-        count = office.inventory.count
+        count = self.inventory.count
         self._not_before = np.full(count, LONG_AGO)
         self._released_at = np.full(count, LONG_AGO)
         self._requested_token = np.zeros(count, np.uint32)
@@ -57,7 +75,7 @@ class Checkpoints:
         """A leaving job is waiting for the power to write its checkpoint."""
 
     def request(self, job: JobRecord) -> None:
-        self._requested_token[self._office.allocations.servers_of[job.number][0]] = job.token
+        self._requested_token[self.allocations.servers_of[job.number][0]] = job.token
 
     def urgent(self, now: LeaseTime) -> bool:
         """Whether a leaving job is using the storage, so that all else should wait."""
@@ -92,7 +110,7 @@ class Checkpoints:
         self._release_forgotten(snapshot)
 
     def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
-        attempt = self.attempts.get(int(self._office.allocations.number[server]))
+        attempt = self.attempts.get(int(self.allocations.number[server]))
         if attempt is None or (attempt.token, attempt.number) != (saved.token, saved.number):
             return
         if attempt.logged:
@@ -106,32 +124,32 @@ class Checkpoints:
 
     def _begin(self, job: JobRecord, now: LeaseTime) -> None:
         self._number += 1
-        servers = self._office.allocations.servers_of[job.number]
+        servers = self.allocations.servers_of[job.number]
         hold = job.state == "leaving"
         self.attempts[job.number] = Attempt(job, job.token, self._number, hold, now, servers)
         self._attempting[servers] = True
 
     def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask) -> None:
-        office, now = self._office, snapshot.now
-        leaving = [job for job in office.allocations.departing.values() if job.state == "leaving"]
+        now = snapshot.now
+        leaving = [job for job in self.allocations.departing.values() if job.state == "leaving"]
         since = self._leaving_since
         self._leaving_since = {job.number: since.get(job.number, now) for job in leaving}
         for job in leaving:
-            if job.number in self.attempts or job.number in office.deciding:
+            if job.number in self.attempts or job.number in self.decisions:
                 continue
-            servers = office.allocations.servers_of[job.number]
+            servers = self.allocations.servers_of[job.number]
             if not unfit[servers[0]] and self._not_before[servers[0]] <= now:
                 self._begin(job, now)
             elif now - self._leaving_since[job.number] > RESUME_PATIENCE_S or (
                 job.why == "parked" and snapshot.silent[servers].any()
             ):
                 self._not_before[servers] = now + RETRY_S
-                office.decide(job.number, JobStaying(job.number, job.token))
+                self.decisions.decide(job.number, JobStaying(job.number, job.token))
 
     def _begin_routine(self, snapshot: FleetSnapshot, unfit: Mask, limited: bool) -> None:
-        office, now = self._office, snapshot.now
-        allocations = office.allocations
-        overdue_s = office.clock.seconds(now) - allocations.checkpoint_due
+        now = snapshot.now
+        allocations = self.allocations
+        overdue_s = self.clock.seconds(now) - allocations.checkpoint_due
         requested = self._requested_token == allocations.token
         # Under a limit, or while jobs wait for their restores, it waits one more period.
         wanted = requested | (overdue_s > (allocations.checkpoint_every_s if limited else 0))
@@ -143,11 +161,11 @@ class Checkpoints:
             | self.resting(now)
         )
         heads = np.flatnonzero(wanted & snapshot.has_job)
-        if not len(heads) or len(office.copy_manager.choose(now)) < 2:
+        if not len(heads) or len(self.copy_manager.choose(now)) < 2:
             return
         heads = heads[np.lexsort((-overdue_s[heads], ~requested[heads]))]
         flying = self._flying(now)
-        room_gb = ROUTINE_S * office.inventory.site.storage_gb_per_s
+        room_gb = ROUTINE_S * self.inventory.site.storage_gb_per_s
         room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
         count = max(fitting(allocations.checkpoint_gb[heads], room_gb), not flying)
         for head in heads[: min(count, MAX_ATTEMPTS - len(self.attempts))].tolist():
@@ -156,7 +174,7 @@ class Checkpoints:
 
     def _ask(self, snapshot: FleetSnapshot) -> None:
         """Ask the ranks that have not been asked, as far as there is power for their writes."""
-        office, now = self._office, snapshot.now
+        now = snapshot.now
         unasked = [
             (attempt, server)
             for attempt in self.attempts.values()
@@ -169,15 +187,13 @@ class Checkpoints:
             return
         servers = np.array([server for _, server in unasked])
         under_cap_w = np.maximum(snapshot.cap_w[servers] - snapshot.draws.low_w[servers], 0)
-        extra_w = np.minimum(office.inventory.checkpoint_w[servers], under_cap_w)
-        count = office.governor.claim(servers, extra_w, now)
+        extra_w = np.minimum(self.inventory.checkpoint_w[servers], under_cap_w)
+        count = self.governor.claim(servers, extra_w, now)
         self.starved = any(attempt.hold for attempt, _ in unasked[count:])
         for attempt, server in unasked[:count]:
-            save = Save(
-                attempt.token, attempt.number, attempt.hold, office.copy_manager.choose(now)
-            )
+            save = Save(attempt.token, attempt.number, attempt.hold, self.copy_manager.choose(now))
             attempt.asked[server], attempt.asked_at = save, now
-            office.grants.give(server, save)
+            self.grants.give(server, save)
 
     def _go_on(self, attempt: Attempt, unfit: bool, now: LeaseTime) -> None:
         job = attempt.job
@@ -189,7 +205,7 @@ class Checkpoints:
             self._log(attempt, now)
         elif unfit:
             self._give_up(attempt, "a rank is paused or silent", now)
-        elif now - attempt.began > PATIENCE_S + self._office.allocations.save_s[
+        elif now - attempt.began > PATIENCE_S + self.allocations.save_s[
             attempt.servers[0]
         ] + self._transfer_s(job):
             self._give_up(attempt, "it took too long", now)
@@ -197,17 +213,16 @@ class Checkpoints:
             attempt.asked_at = now
             for server, save in attempt.asked.items():
                 if server not in attempt.saved:
-                    self._office.grants.give(server, save)
+                    self.grants.give(server, save)
 
     def _transfer_s(self, job: JobRecord) -> float:
-        site = self._office.inventory.site
+        site = self.inventory.site
         return 2 * len(site.stores) * job.spec.checkpoint_gb / site.storage_gb_per_s
 
     def _log(self, attempt: Attempt, now: LeaseTime) -> None:
-        office = self._office
         attempt.whole_at = attempt.whole_at or now
         parts = [attempt.saved[server] for server in attempt.servers]
-        if not all(x.shard and office.copy_manager.vouches(x.shard, x.boots, now) for x in parts):
+        if not all(x.shard and self.copy_manager.vouches(x.shard, x.boots, now) for x in parts):
             if now - attempt.whole_at > VOUCH_S:
                 self._give_up(attempt, "a store that holds a shard has gone", now)
             return
@@ -215,7 +230,7 @@ class Checkpoints:
         progress_s = min(part.progress_s for part in parts)
         manifest = Manifest(attempt.number, attempt.token, progress_s, shards)
         change = JobCheckpointed(attempt.job.number, manifest, attempt.hold)
-        attempt.logged = office.append(change, "", lambda: self._acknowledge(attempt))
+        attempt.logged = self.decisions.append(change, "", lambda: self._acknowledge(attempt))
 
     def _acknowledge(self, attempt: Attempt) -> None:
         self._end(attempt)
@@ -225,7 +240,7 @@ class Checkpoints:
 
     def _give_up(self, attempt: Attempt, why: str, now: LeaseTime, rest_s: float = RETRY_S) -> None:
         job = attempt.job
-        self._office.host.log("checkpoint given up", job=job.id, why=why)
+        self.host.log("checkpoint given up", job=job.id, why=why)
         self._end(attempt)
         self._not_before[attempt.servers] = now + rest_s
         self._release(job, attempt.servers, attempt.number)
@@ -237,11 +252,11 @@ class Checkpoints:
     def _release(self, job: JobRecord, servers: list[int], number: int) -> None:
         release = Release(job.token, number, job.checkpoint.number if job.checkpoint else 0)
         for server in servers:
-            self._office.grants.give(server, release)
+            self.grants.give(server, release)
 
     def _release_forgotten(self, snapshot: FleetSnapshot) -> None:
         """Let go of ranks that wait on an attempt that is over, or was another leader's."""
-        allocations, now = self._office.allocations, snapshot.now
+        allocations, now = self.allocations, snapshot.now
         waiting = (snapshot.phase == Phase.HELD) | (snapshot.phase == Phase.SAVING)
         waiting &= (
             snapshot.responsive & snapshot.current & ~self._attempting & ~allocations.stopping
@@ -249,5 +264,5 @@ class Checkpoints:
         servers = np.flatnonzero(waiting & (self._released_at < now - ASK_AGAIN_S))
         self._released_at[servers] = now
         for server in servers.tolist():
-            if (job := allocations.job_on(server)) and job.number not in self._office.deciding:
+            if (job := allocations.job_on(server)) and job.number not in self.decisions:
                 self._release(job, [server], self._number)

@@ -1,22 +1,31 @@
 """Answering requests about jobs."""
 
 from collections.abc import Callable, Collection
+from dataclasses import dataclass
 from functools import partial
 from itertools import islice
+from random import Random
 
 import msgspec
 import numpy as np
 
 from wattlease.control.arrays import Floats
+from wattlease.control.copies.manager import CopyManager
+from wattlease.control.decisions import Reply
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.grants import Grants
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.views import caps_in_force_w
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.checkpoints import Checkpoints
 from wattlease.control.jobs.instances import InstanceReconciler
 from wattlease.control.jobs.validation import check_job
-from wattlease.control.office import Office, Reply
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.schedules import ScheduleSource
 from wattlease.ledger import entries
 from wattlease.ledger.records import JobRecord
+from wattlease.ledger.state import Ledger
 from wattlease.model import api, views
 from wattlease.model.api import ProblemError
 from wattlease.model.leases import PAUSING, Phase
@@ -26,33 +35,36 @@ MAX_LOG_READS = 100
 FULL_SPEED = 0.999
 
 
+@dataclass(eq=False)
 class JobRequestHandler:
-    def __init__(
-        self,
-        office: Office,
-        instances: InstanceReconciler,
-        checkpoints: Checkpoints,
-        seen: Callable[[], tuple[FleetSnapshot, Floats]],
-    ) -> None:
-        self._office = office
-        self._instances = instances
-        self._checkpoints = checkpoints
-        self._seen = seen
+    inventory: Inventory
+    ledger: Ledger
+    allocations: Allocations
+    grants: Grants
+    copy_manager: CopyManager
+    commitments: Commitments
+    schedules: ScheduleSource
+    rng: Random
+    instances: InstanceReconciler
+    checkpoints: Checkpoints
+    seen: Callable[[], tuple[FleetSnapshot, Floats]]
+
+    def __post_init__(self) -> None:
         self._log_reads: dict[int, Callable[[str], None]] = {}
         self._binding_in: FleetSnapshot | None = None
         self._binding: dict[int, str | None] = {}
 
     def find(self, name: str) -> JobRecord:
-        if (job := self._office.ledger.job_named.get(name)) is None:
+        if (job := self.ledger.job_named.get(name)) is None:
             raise ProblemError("not_found", f"there is no job {name!r}")
         return job
 
     def submission(self, request: api.SubmitJob) -> entries.Change | None:
         """The change that a submission calls for; None if it has been made."""
-        ledger = self._office.ledger
+        ledger = self.ledger
         if request.id in ledger.job_named:
             return None
-        check_job(request, self._office.inventory)
+        check_job(request, self.inventory)
         if taken := [name for name in request.servers if name in ledger.job_on]:
             raise ProblemError("conflict", f"{taken[0]} runs job {ledger.job_on[taken[0]].id!r}")
         counts = ledger.job_counts
@@ -72,20 +84,20 @@ class JobRequestHandler:
 
     def checkpoint(self, job: JobRecord) -> None:
         self._check_saves(job)
-        self._checkpoints.request(job)
+        self.checkpoints.request(job)
 
     def move(self, request: api.MoveJob) -> entries.Change | None:
-        office, job = self._office, self.find(request.id)
-        inventory = office.inventory
+        job = self.find(request.id)
+        inventory = self.inventory
         scope = inventory.scope(request.hall)
         if job.state in ("leaving", "stopping") and job.why == "moved":
             return None
         self._check_saves(job)
         if job.spec.pause == "never" or job.spec.external:
             raise ProblemError("conflict", f"job {job.id!r} may not be paused, so it may not move")
-        capacity = Capacity(office, self._seen()[0])
+        capacity = Capacity(self.schedules.current(self.seen()[0]))
         capacity.keep_for_moves()
-        home = int(inventory.hall[office.allocations.servers_of[job.number][0]])
+        home = int(inventory.hall[self.allocations.servers_of[job.number][0]])
         others = sorted(
             range(inventory.halls), key=lambda hall: (hall == home, capacity.limited(hall))
         )
@@ -99,32 +111,30 @@ class JobRequestHandler:
         return entries.JobLeaving(job.number, job.token, "moved", inventory.site.halls[hall])
 
     def read_log(self, request: api.GetLog, reply: Reply) -> None:
-        office, job = self._office, self.find(request.id)
+        job = self.find(request.id)
         if not 0 <= request.rank < len(job.servers):
             raise ProblemError("not_found", f"job {job.id!r} has not run a rank {request.rank}")
         name = job.servers[request.rank]
-        server = office.inventory.site.index_of.get(name)
-        if server is None or not self._seen()[0].responsive[server]:
+        server = self.inventory.site.index_of.get(name)
+        if server is None or not self.seen()[0].responsive[server]:
             raise ProblemError("conflict", f"the log is on {name}, which is silent or off")
-        challenge = office.rng.getrandbits(62)
+        challenge = self.rng.getrandbits(62)
         view = partial(views.JobLog, job.id, request.rank, name)
         self._log_reads[challenge] = lambda text: reply(msgspec.json.encode(view(text)))
         if len(self._log_reads) > MAX_LOG_READS:
             del self._log_reads[next(iter(self._log_reads))]
-        office.grants.give(server, ReadLog(job.number, challenge))
+        self.grants.give(server, ReadLog(job.number, challenge))
 
     def log_read(self, log: LogText) -> None:
         if answer := self._log_reads.pop(log.challenge, None):
             answer(log.text)
 
     def page(self, request: api.ListJobs) -> views.Page[views.JobView]:
-        jobs: Collection[JobRecord] = self._office.ledger.state.jobs.values()
+        jobs: Collection[JobRecord] = self.ledger.state.jobs.values()
         if request.affected:
             jobs = self._costliest()
         if request.state == "stranded":
-            jobs = [
-                job for job in self._office.allocations.departing.values() if self.stranded_on(job)
-            ]
+            jobs = [job for job in self.allocations.departing.values() if self.stranded_on(job)]
         elif request.state is not None:
             jobs = [job for job in jobs if job.state == request.state]
         chosen = islice(jobs, request.offset, request.offset + request.limit)
@@ -132,8 +142,8 @@ class JobRequestHandler:
 
     def _costliest(self) -> list[JobRecord]:
         """The jobs that are held back, by the value that each loses in a second."""
-        allocations, jobs = self._office.allocations, self._office.ledger.state.jobs
-        snapshot, speeds = self._seen()
+        allocations, jobs = self.allocations, self.ledger.state.jobs
+        snapshot, speeds = self.seen()
         rows = np.flatnonzero(speeds < FULL_SPEED)
         heads = snapshot.gangs.heads[rows]
         costs = allocations.weight[heads] * snapshot.gangs.size[rows] * (1 - speeds[rows])
@@ -145,11 +155,11 @@ class JobRequestHandler:
         return [jobs[number] for number in numbers if number in jobs]
 
     def stranded_on(self, job: JobRecord) -> list[str]:
-        silent, names = self._seen()[0].silent, self._office.inventory.names
-        return sorted(names[server] for server in self._instances.unproved(job) if silent[server])
+        silent, names = self.seen()[0].silent, self.inventory.names
+        return sorted(names[server] for server in self.instances.unproved(job) if silent[server])
 
     def view(self, job: JobRecord) -> views.JobView:
-        office, saved = self._office, job.checkpoint
+        saved = job.checkpoint
         view = views.JobView(
             id=job.id,
             spec=job.spec,
@@ -169,7 +179,7 @@ class JobRequestHandler:
         if saved is not None:
             size, copies = (
                 sum(shard.size for shard in saved.shards),
-                office.copy_manager.copies(job),
+                self.copy_manager.copies(job),
             )
             view.checkpoint = views.CheckpointView(saved.number, saved.progress_s, size, copies)
         if job.placed:
@@ -181,12 +191,11 @@ class JobRequestHandler:
         return view
 
     def _describe(self, job: JobRecord, view: views.JobView) -> None:
-        office = self._office
-        snapshot, speeds = self._seen()
-        servers = np.array(office.allocations.servers_of[job.number])
+        snapshot, speeds = self.seen()
+        servers = np.array(self.allocations.servers_of[job.number])
         head = servers[0]
-        hall = int(office.inventory.hall[head])
-        view.hall = office.inventory.site.halls[hall]
+        hall = int(self.inventory.hall[head])
+        view.hall = self.inventory.site.halls[hall]
         view.cap_w = float(caps_in_force_w(snapshot, servers).min())
         view.draw_kw = float(snapshot.estimate_w[servers].sum()) / 1e3
         row = snapshot.gangs.row[head]
@@ -201,7 +210,7 @@ class JobRequestHandler:
                 f"no proof that it has stopped on {', '.join(stranded[:5])}: restore contact, "
                 "power the server off, or run `wattlease node declare-dead` once it is surely dead"
             )
-        elif job.number in self._checkpoints.attempts or job.state == "leaving":
+        elif job.number in self.checkpoints.attempts or job.state == "leaving":
             view.action = "saving"
             view.why = f"to be {job.why}" if job.state == "leaving" else "a checkpoint"
         elif job.state == "stopping":
@@ -218,7 +227,7 @@ class JobRequestHandler:
         if snapshot is not self._binding_in:
             self._binding_in, self._binding = snapshot, {}
         if hall not in self._binding:
-            commitments = self._office.commitments
+            commitments = self.commitments
             covering = (limit for limit in commitments.near if limit.covers(hall))
             acting = [limit for limit in covering if commitments.is_acting(limit.id, snapshot.now)]
             self._binding[hall] = min(acting, key=lambda x: x.target_w).id if acting else None

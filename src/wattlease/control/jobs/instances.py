@@ -5,12 +5,21 @@ answering a new challenge, by its power switch reading off, or by an operator's 
 """
 
 from dataclasses import dataclass, field
+from random import Random
 
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
+from wattlease.control.clock import CalendarClock
+from wattlease.control.copies.manager import CopyManager
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.grants import Grants
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.office import Office
+from wattlease.control.fleet.state import Fleet
+from wattlease.control.host import Host
+from wattlease.control.power.governor import Governor
 from wattlease.ledger.entries import JobStopped, JobStopping
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
@@ -28,11 +37,22 @@ class Proof:
     asked_at: LeaseTime = LONG_AGO
 
 
+@dataclass(eq=False)
 class InstanceReconciler:
-    def __init__(self, office: Office) -> None:
-        self._office = office
+    inventory: Inventory
+    allocations: Allocations
+    fleet: Fleet
+    grants: Grants
+    copy_manager: CopyManager
+    governor: Governor
+    decisions: Decisions
+    clock: CalendarClock
+    host: Host
+    rng: Random
+
+    def __post_init__(self) -> None:
         self._proofs: dict[int, Proof] = {}
-        count = office.inventory.count
+        count = self.inventory.count
         self._asked_at = np.full(count, LONG_AGO)
         self._absent_since = np.full(count, NEVER)
         self._gone_token = np.zeros(count, np.uint32)
@@ -41,34 +61,33 @@ class InstanceReconciler:
         self._end_broken(snapshot)
         self._stop_strays(snapshot)
         self._start(snapshot)
-        for job in self._office.allocations.departing.values():
+        for job in self.allocations.departing.values():
             if job.state == "stopping":
                 self.stop(job, snapshot.now)
 
     def stopped(self, server: int, reply: Stopped, now: LeaseTime) -> None:
-        job = self._office.allocations.job_on(server)
+        job = self.allocations.job_on(server)
         if job is None or job.token != reply.token:
             return
         if reply.challenge == 0:
-            self._break(job, f"its rank on {self._office.inventory.names[server]} vanished")
+            self._break(job, f"its rank on {self.inventory.names[server]} vanished")
         elif (proof := self._proofs.get(job.number)) and proof.challenge == reply.challenge:
             proof.missing.discard(server)
             self._conclude(job, proof)
 
     def switched_off(self, server: int) -> None:
-        self._gone_token[server] = self._office.allocations.token[server]
+        self._gone_token[server] = self.allocations.token[server]
 
     def unproved(self, job: JobRecord) -> set[int]:
         proof = self._proofs.get(job.number)
         return proof.missing if proof and job.state == "stopping" else set()
 
     def stop(self, job: JobRecord, now: LeaseTime) -> None:
-        office = self._office
         proof = self._proofs.get(job.number)
         if proof is None or proof.token != job.token:
-            servers = set(office.allocations.servers_of[job.number])
+            servers = set(self.allocations.servers_of[job.number])
             proof = self._proofs[job.number] = Proof(
-                job.token, office.rng.getrandbits(62) | 1, servers
+                job.token, self.rng.getrandbits(62) | 1, servers
             )
         if now - proof.asked_at < ASK_AGAIN_S:
             return
@@ -76,21 +95,21 @@ class InstanceReconciler:
         proof.missing -= {server for server in proof.missing if self._is_gone(server, job.token)}
         acknowledged = job.checkpoint.number if job.checkpoint else 0
         for server in proof.missing:
-            office.grants.give(server, Stop(job.token, job.why, proof.challenge, acknowledged))
+            self.grants.give(server, Stop(job.token, job.why, proof.challenge, acknowledged))
         self._conclude(job, proof)
 
     def forget(self, job: JobRecord) -> None:
         self._proofs.pop(job.number, None)
 
     def _is_gone(self, server: int, token: int) -> bool:
-        return bool(self._gone_token[server] == token or self._office.allocations.dead[server])
+        return bool(self._gone_token[server] == token or self.allocations.dead[server])
 
     def _conclude(self, job: JobRecord, proof: Proof) -> None:
         if not proof.missing:
-            self._office.decide(job.number, JobStopped(job.number, job.token))
+            self.decisions.decide(job.number, JobStopped(job.number, job.token))
 
     def _jobs_on(self, servers: Mask) -> list[tuple[int, JobRecord]]:
-        allocations = self._office.allocations
+        allocations = self.allocations
         pairs = (
             (server, allocations.job_on(server)) for server in np.flatnonzero(servers).tolist()
         )
@@ -99,25 +118,25 @@ class InstanceReconciler:
     def _break(self, job: JobRecord, note: str, failed: bool = False) -> None:
         if job.state not in ("running", "leaving"):
             return
-        self._office.host.log("instance broken", job=job.id, token=job.token, why=note)
+        self.host.log("instance broken", job=job.id, token=job.token, why=note)
         change = JobStopping(job.number, job.token, "crashed", "queued", note, failed)
         if job.spec.external:
             change = JobStopping(job.number, job.token, "done", "done", note)
-        self._office.decide(job.number, change)
+        self.decisions.decide(job.number, change)
 
     def _end_broken(self, snapshot: FleetSnapshot) -> None:
-        office, gangs = self._office, snapshot.gangs
-        allocations, names = office.allocations, office.inventory.names
+        gangs = snapshot.gangs
+        allocations, names = self.allocations, self.inventory.names
         live = (allocations.number > 0) & ~allocations.stopping
         for server, job in self._jobs_on(live & (self._gone_token == allocations.token)):
             self._break(job, f"{names[server]} lost power")
         for server, job in self._jobs_on(live & allocations.dead):
             self._break(job, f"{names[server]} was declared dead")
-        for _, job in self._jobs_on(
-            live & (allocations.ends_s < office.clock.seconds(snapshot.now))
-        ):
+        for _, job in self._jobs_on(live & (allocations.ends_s < self.clock.seconds(snapshot.now))):
             note = "it ran past its time limit"
-            office.decide(job.number, JobStopping(job.number, job.token, "done", "failed", note))
+            self.decisions.decide(
+                job.number, JobStopping(job.number, job.token, "done", "failed", note)
+            )
         reporting = live & snapshot.current & snapshot.responsive
         for server, job in self._jobs_on(reporting & (snapshot.phase == Phase.FAILED)):
             self._break(job, f"its rank on {names[server]} failed: see its log", failed=True)
@@ -125,7 +144,7 @@ class InstanceReconciler:
         if done.any():
             for head in gangs.heads[gangs.tally(done) == gangs.size].tolist():
                 if ended := allocations.job_on(head):
-                    office.decide(
+                    self.decisions.decide(
                         ended.number, JobStopping(ended.number, ended.token, "done", "done")
                     )
 
@@ -133,16 +152,15 @@ class InstanceReconciler:
         return np.flatnonzero(servers & (self._asked_at < now - ASK_AGAIN_S))
 
     def _stop_strays(self, snapshot: FleetSnapshot) -> None:
-        office = self._office
-        token = office.fleet.readings["token"]
+        token = self.fleet.readings["token"]
         strays = self._due(snapshot.responsive & ~snapshot.current & (token != 0), snapshot.now)
         self._asked_at[strays] = snapshot.now
         for server in strays.tolist():
-            office.grants.give(server, Stop(int(token[server]), "fenced", 1, 0))
+            self.grants.give(server, Stop(int(token[server]), "fenced", 1, 0))
 
     def _start(self, snapshot: FleetSnapshot) -> None:
-        office, now = self._office, snapshot.now
-        allocations, readings = office.allocations, office.fleet.readings
+        now = snapshot.now
+        allocations, readings = self.allocations, self.fleet.readings
         absent = (allocations.number > 0) & snapshot.responsive & ~allocations.stopping
         absent &= readings["token"] == 0
         self._absent_since[~absent] = NEVER
@@ -154,27 +172,26 @@ class InstanceReconciler:
             return
         servers = np.array([server for server, _ in starts])
         reads = np.array([start.shard is not None for _, start in starts])
-        count = office.governor.claim(servers, office.inventory.checkpoint_w[servers] * reads, now)
+        count = self.governor.claim(servers, self.inventory.checkpoint_w[servers] * reads, now)
         self._asked_at[servers[:count]] = now
         for server, start in starts[:count]:
-            office.grants.give(server, start)
+            self.grants.give(server, start)
 
     def _order(self, job: JobRecord, server: int, now: LeaseTime) -> Start | None:
-        office = self._office
-        site, servers = office.inventory.site, office.allocations.servers_of[job.number]
-        rank, session = servers.index(server), int(office.fleet.readings["session"][server])
+        site, servers = self.inventory.site, self.allocations.servers_of[job.number]
+        rank, session = servers.index(server), int(self.fleet.readings["session"][server])
         # Within one boot a rank that has run leaves its record, so an empty server never ran it.
         if not (job.spec.external or (job.sessions and same_boot(job.sessions[rank], session))):
             # It may have run before the server lost power, so this token cannot start again.
             # Waiting for a second report rules out one that was overtaken on its way.
             self._absent_since[server] = min(self._absent_since[server], now)
-            if office.fleet.readings["heard"][server] > self._absent_since[server]:
+            if self.fleet.readings["heard"][server] > self._absent_since[server]:
                 self._break(job, f"{site.servers[server].name} came back without it")
             return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
         if (saved := job.checkpoint) is None:
             return Start(*place)
-        if not office.copy_manager.fenced(job, now):
+        if not self.copy_manager.fenced(job, now):
             return None
         return Start(*place, saved.number, saved.shards[rank], saved.progress_s)

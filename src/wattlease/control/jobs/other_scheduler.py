@@ -1,13 +1,18 @@
 """Another scheduler's starts, which must pass the same test as our own."""
 
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 from wattlease.control.arrays import LONG_AGO
+from wattlease.control.clock import CalendarClock
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.validation import server_type
-from wattlease.control.office import Office
-from wattlease.control.power.arrivals import GRANTED_S
+from wattlease.control.metering.history import History
+from wattlease.control.power.arrivals import GRANTED_S, Arrivals
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.governor import Governor
 from wattlease.control.power.schedule import RECOVERY_S, Schedule
+from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.power.slots import merged
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
@@ -16,30 +21,38 @@ BACKLOG_S = 600.0
 """The jobs that queued up during an event start within the ramp limit, for this long after it."""
 
 
+@dataclass(eq=False)
 class OtherScheduler:
-    def __init__(self, office: Office) -> None:
-        self._office = office
+    inventory: Inventory
+    history: History
+    commitments: Commitments
+    arrivals: Arrivals
+    schedules: ScheduleSource
+    governor: Governor
+    clock: CalendarClock
+
+    def __post_init__(self) -> None:
         self._held_at = LONG_AGO
 
     def reserve(
         self, request: api.ReserveStart, snapshot: FleetSnapshot, may_raise: bool
     ) -> views.Reservation:
-        office, now = self._office, snapshot.now
-        kind = server_type(request.workload, office.inventory.site)
-        schedule = office.schedule(snapshot)
-        with_it = replace(schedule.floor_cache, arrivals=office.arrivals.let_in(snapshot, request))
+        now = snapshot.now
+        kind = server_type(request.workload, self.inventory.site)
+        schedule = self.schedules.current(snapshot)
+        with_it = replace(schedule.floor_cache, arrivals=self.arrivals.let_in(snapshot, request))
         if eroded := schedule.eroded_in(schedule.under(with_it)):
             return views.Reservation(False, f"event {eroded.id!r} could not bear it")
         # Long after an event it starts jobs as it likes, so the ramp is no reason to wait.
         if self._is_held(now) or now < self._held_at + BACKLOG_S:
             rise_w = request.servers * (kind.min_cap_w - kind.idle_w)
-            if not may_raise or not office.governor.claim_anywhere(rise_w, now, GRANTED_S):
+            if not may_raise or not self.governor.claim_anywhere(rise_w, now, GRANTED_S):
                 return views.Reservation(False, "there is no room under the limit or the ramp now")
-        office.arrivals.granted(request, now)
+        self.arrivals.granted(request, now)
         return views.Reservation(True, "start it now")
 
     def holds(self, snapshot: FleetSnapshot) -> views.Holds:
-        calendar = self._office.clock.calendar
+        calendar = self.clock.calendar
         holds = [views.Hold(*map(calendar, span)) for span in self.spans(snapshot)]
         return views.Holds(calendar(snapshot.now), holds)
 
@@ -47,10 +60,10 @@ class OtherScheduler:
         """When jobs may run only if they were let in: merged, and in order."""
         now = snapshot.now
         spans = [(now, now + RECOVERY_S)] if self._is_held(now) else []
-        return merged([*spans, *_guarded(self._office.schedule(snapshot))])
+        return merged([*spans, *_guarded(self.schedules.current(snapshot))])
 
     def _is_held(self, now: LeaseTime) -> bool:
-        if held := bool(self._office.history.held.any() or self._office.commitments.begun(now)):
+        if held := bool(self.history.held.any() or self.commitments.begun(now)):
             self._held_at = now
         return held
 

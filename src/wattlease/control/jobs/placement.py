@@ -1,17 +1,23 @@
 """Giving servers to waiting jobs: those that have run before go first, the rest in order."""
 
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
+from dataclasses import InitVar, dataclass
 from itertools import islice
 from math import log2
 
 from wattlease.control.arrays import NEVER
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.fleet.state import Fleet
 from wattlease.control.jobs.capacity import Capacity
-from wattlease.control.office import Office
-from wattlease.control.power.arrivals import ends_at
+from wattlease.control.metering.history import History
+from wattlease.control.power.arrivals import Arrivals, ends_at
+from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.load import Arrival
+from wattlease.control.power.schedules import ScheduleSource
 from wattlease.ledger.entries import JobPlaced
 from wattlease.ledger.records import JobRecord
 from wattlease.model.timing import LeaseTime
@@ -59,9 +65,19 @@ def _gb_per_value(job: JobRecord) -> float:
     return job.spec.checkpoint_gb / (job.spec.weight * job.spec.servers)
 
 
+@dataclass(eq=False)
 class Placement:
-    def __init__(self, office: Office, now: LeaseTime) -> None:
-        self._office = office
+    inventory: Inventory
+    allocations: Allocations
+    fleet: Fleet
+    history: History
+    commitments: Commitments
+    arrivals: Arrivals
+    schedules: ScheduleSource
+    decisions: Decisions
+    now: InitVar[LeaseTime]
+
+    def __post_init__(self, now: LeaseTime) -> None:
         self._restoring_until = now
         self._batch = MOST_A_ROUND
         """How many starts are put to the schedule at once. It shrinks until one is to blame."""
@@ -70,14 +86,14 @@ class Placement:
         """By type of server: the job for which free ones are kept, and since when."""
 
     def tick(self, snapshot: FleetSnapshot, storage_taken: bool, staying: Collection[int]) -> None:
-        office, now = self._office, snapshot.now
+        now = snapshot.now
         # Free servers are only known once the last round is in the ledger.
-        if office.arrivals.placing:
+        if self.arrivals.placing:
             return
-        for job in islice(office.allocations.adopting.values(), MOST_A_ROUND):
+        for job in islice(self.allocations.adopting.values(), MOST_A_ROUND):
             self._adopt(job)
-        batch = self._choose(snapshot, storage_taken, staying) if office.allocations.waiting else []
-        ready = office.arrivals.announce({job.number: arrival for job, arrival in batch}, now)
+        batch = self._choose(snapshot, storage_taken, staying) if self.allocations.waiting else []
+        ready = self.arrivals.announce({job.number: arrival for job, arrival in batch}, now)
         if ready:
             self._batch = min(self._batch * BATCH_STEP, MOST_A_ROUND)
         for job, arrival in batch:
@@ -88,16 +104,16 @@ class Placement:
         self, snapshot: FleetSnapshot, storage_taken: bool, staying: Collection[int]
     ) -> list[tuple[JobRecord, Arrival]]:
         """The next jobs that have servers, if every commitment can bear them all."""
-        office, now = self._office, snapshot.now
+        now = snapshot.now
         self._backoffs = [
-            x for x in self._backoffs if now < x.until and x.limit.id in office.commitments
+            x for x in self._backoffs if now < x.until and x.limit.id in self.commitments
         ]
-        capacity = Capacity(office, snapshot)
+        capacity = Capacity(self.schedules.current(snapshot))
         if capacity.empty:
             return []
         restoring_until = NEVER if storage_taken else self._restoring_until
         back = sorted(
-            (job for job in office.allocations.interrupted.values() if job.number not in staying),
+            (job for job in self.allocations.interrupted.values() if job.number not in staying),
             key=lambda job: (job.hall is None, _gb_per_value(job)),
         )
         batch = list(islice(self._returns(back, capacity, restoring_until, now), self._batch))
@@ -133,7 +149,7 @@ class Placement:
     def _starts(
         self, capacity: Capacity, snapshot: FleetSnapshot
     ) -> Iterator[tuple[JobRecord, Arrival]]:
-        allocations = self._office.allocations
+        allocations = self.allocations
         roomless: set[tuple[str, int]] = set()
         first_waiting: set[int] = set()
         for job in islice(allocations.waiting.values(), LOOK_AHEAD + len(allocations.interrupted)):
@@ -158,7 +174,7 @@ class Placement:
         self, job: JobRecord, halls: list[int], capacity: Capacity, now: LeaseTime
     ) -> bool:
         """Keep a hall's free servers for a job that would fit, but for jobs that passed it."""
-        inventory, allocations = self._office.inventory, self._office.allocations
+        inventory, allocations = self.inventory, self.allocations
         kind = capacity.type_of(job.spec.workload)
         passed = (allocations.number > job.number) & (inventory.type == kind)
         if job.token:
@@ -182,7 +198,10 @@ class Placement:
         snapshot: FleetSnapshot,
         in_turn: bool,
     ) -> None:
-        schedule, passed = self._office.schedule(snapshot), snapshot.allocations.number > job.number
+        schedule, passed = (
+            self.schedules.current(snapshot),
+            snapshot.allocations.number > job.number,
+        )
         last_end = next(end for each, end in schedule.last_ends() if each is limit)
         queue = in_turn and bool(passed.any()) and not capacity.objection([arrival], gone=passed)
         self._backoffs.append(
@@ -190,21 +209,21 @@ class Placement:
         )
 
     def _known(self, job: JobRecord) -> bool:
-        return job.spec.workload in self._office.inventory.workload_index
+        return job.spec.workload in self.inventory.workload_index
 
     def _restore_s(self, job: JobRecord) -> float:
-        storage_gb_per_s = self._office.inventory.site.storage_gb_per_s
+        storage_gb_per_s = self.inventory.site.storage_gb_per_s
         return job.spec.checkpoint_gb / storage_gb_per_s if job.checkpoint else 0.0
 
     def _home(self, job: JobRecord) -> int | None:
-        inventory = self._office.inventory
+        inventory = self.inventory
         if job.hall is not None:
             return inventory.hall_index.get(job.hall)
         server = inventory.site.index_of.get(job.servers[0]) if job.servers else None
         return None if server is None else int(inventory.hall[server])
 
     def _halls(self, job: JobRecord, capacity: Capacity, now: LeaseTime) -> list[int]:
-        inventory, home = self._office.inventory, self._home(job)
+        inventory, home = self.inventory, self._home(job)
         halls = list(range(inventory.halls))
         if job.state == "parked":
             halls = [hall for hall in halls if not capacity.kept_down(hall)]
@@ -223,23 +242,21 @@ class Placement:
         )
 
     def _adopt(self, job: JobRecord) -> None:
-        office = self._office
-        servers = [office.inventory.site.index_of.get(name, -1) for name in job.servers]
-        if min(servers) >= 0 and self._known(job) and not office.allocations.number[servers].any():
+        servers = [self.inventory.site.index_of.get(name, -1) for name in job.servers]
+        if min(servers) >= 0 and self._known(job) and not self.allocations.number[servers].any():
             self._log(job, servers)
 
     def _place(self, job: JobRecord, arrival: Arrival, snapshot: FleetSnapshot) -> None:
-        inventory, now = self._office.inventory, snapshot.now
+        inventory, now = self.inventory, snapshot.now
         if self._log(job, arrival.servers):
             if job.token and (left := inventory.site.index_of.get(job.servers[0])) is not None:
                 old, new = inventory.hall[[left, arrival.servers[0]]].tolist()
-                self._office.history.note_move(old, new, snapshot.demand_w(job.spec, left))
-            self._office.arrivals.appended(job.number, arrival)
+                self.history.note_move(old, new, snapshot.demand_w(job.spec, left))
+            self.arrivals.appended(job.number, arrival)
             self._restoring_until = max(self._restoring_until, now) + self._restore_s(job)
 
     def _log(self, job: JobRecord, servers: list[int]) -> bool:
-        office = self._office
-        names = tuple(office.inventory.names[server] for server in servers)
-        sessions = tuple(office.fleet.readings["session"][servers].tolist())
-        office.decide(job.number, JobPlaced(job.number, job.token, names, sessions))
-        return job.number in office.deciding
+        names = tuple(self.inventory.names[server] for server in servers)
+        sessions = tuple(self.fleet.readings["session"][servers].tolist())
+        self.decisions.decide(job.number, JobPlaced(job.number, job.token, names, sessions))
+        return job.number in self.decisions

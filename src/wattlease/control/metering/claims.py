@@ -1,9 +1,11 @@
 """For each second on record, how much of each open event's drop other events claim."""
 
+from dataclasses import dataclass
+
 import numpy as np
 
-from wattlease.control.metering.history import Second
-from wattlease.control.office import Office
+from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.metering.history import History, Second
 from wattlease.ledger import overlaps
 from wattlease.ledger.figures import counted_from_w
 from wattlease.ledger.records import EventRecord
@@ -12,16 +14,19 @@ MOMENTS_S = np.linspace(-0.45, 0.45, 10)
 """About a sample's time. A window can open or close inside its second."""
 
 
+@dataclass(eq=False)
 class Claims:
-    def __init__(self, office: Office) -> None:
-        self._office = office
+    inventory: Inventory
+    history: History
+
+    def __post_init__(self) -> None:
         self._events: list[EventRecord] = []
         self._shared_w: dict[float, dict[str, float]] = {}
 
     def among(self, events: list[EventRecord]) -> None:
         """The events that are being traced, in order of acceptance."""
         self._events = events
-        seconds = self._office.history.seconds
+        seconds = self.history.seconds
         oldest_s = seconds[0].calendar_s if seconds and events else np.inf
         self._shared_w = {at_s: w for at_s, w in self._shared_w.items() if at_s >= oldest_s}
 
@@ -47,5 +52,5 @@ class Claims:
         owed_drop_w = np.full_like(at_s, np.nan)
         for since, until, owed_w in event.spans():
             owed_drop_w[(since.timestamp() <= at_s) & (at_s < until.timestamp())] = from_w - owed_w
-        drop_w = from_w - second.power_w[self._office.inventory.scope(hall)]
+        drop_w = from_w - second.power_w[self.inventory.scope(hall)]
         return overlaps.Claimant(hall, np.full_like(at_s, drop_w), owed_drop_w)

@@ -1,14 +1,16 @@
 """What events cost jobs: progress lost, moves and parks."""
 
 from collections import Counter
+from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.office import Office
+from wattlease.control.clock import CalendarClock
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.ledger.records import JobRecord
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import Departures
@@ -58,17 +60,21 @@ class Departure(NamedTuple):
         return self.from_hall == scope != self.to_hall
 
 
+@dataclass(eq=False)
 class Exits:
     """Finds the jobs that have stopped in order to move or be parked."""
 
-    def __init__(self, office: Office) -> None:
-        self._office = office
+    inventory: Inventory
+    allocations: Allocations
+    clock: CalendarClock
+
+    def __post_init__(self) -> None:
         self._leaving: dict[tuple[int, int], tuple[JobRecord, str, str | None]] = {}
         """By job and token: the job, its first server and the hall that it is to go to."""
 
     def poll(self, now: LeaseTime) -> list[Departure]:
         was, self._leaving = self._leaving, {}
-        for job in self._office.allocations.departing.values():
+        for job in self.allocations.departing.values():
             if job.why in ("moved", "parked"):
                 self._leaving[job.number, job.token] = job, job.servers[0], job.hall
         return [
@@ -80,7 +86,7 @@ class Exits:
     def _departure(
         self, job: JobRecord, server: str, hall: str | None, now: LeaseTime
     ) -> Departure:
-        inventory, at = self._office.inventory, self._office.clock.calendar(now)
+        inventory, at = self.inventory, self.clock.calendar(now)
         count = Departures(
             "parked" if job.why == "parked" else "moved", 1, job.spec.servers, at, at
         )

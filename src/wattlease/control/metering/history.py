@@ -9,10 +9,10 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from wattlease.control.arrays import NEVER, Floats, Mask
+from wattlease.control.power.limits import BASELINE_S
 from wattlease.ledger.arithmetic import RECOVERED_SHARE
 from wattlease.model.views import Period
 
-BASELINE_S = 10.0
 KEPT_SECONDS = 900
 REPEATED_SECONDS = 5
 KEPT_SPANS = 1000

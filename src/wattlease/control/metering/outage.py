@@ -1,12 +1,17 @@
 """Filling in the seconds that no leader saw, from the relays' tallies or the leases' terms."""
 
+from dataclasses import dataclass
+
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.metering.history import BASELINE_S, History, Second, with_site
-from wattlease.control.office import Office
-from wattlease.control.power.limits import lead_s
+from wattlease.control.clock import CalendarClock
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.fleet.state import Fleet
+from wattlease.control.metering.history import History, Second, with_site
+from wattlease.control.power.limits import BASELINE_S, lead_s
+from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Tally
 from wattlease.model.timing import LeaseTime
 
@@ -20,9 +25,16 @@ Told = tuple[LeaseTime, float, float]
 """A tally's time, its power and the fresh part of that."""
 
 
+@dataclass(eq=False)
 class OutageBackfill:
-    def __init__(self, office: Office) -> None:
-        self._office = office
+    inventory: Inventory
+    ledger: Ledger
+    allocations: Allocations
+    fleet: Fleet
+    history: History
+    clock: CalendarClock
+
+    def __post_init__(self) -> None:
         self._series: dict[tuple[int, int], list[Told]] = {}
 
     def hear(self, tallies: list[Tally], offset_s: float) -> None:
@@ -36,8 +48,7 @@ class OutageBackfill:
 
     def fill(self, overhead_w: float, now: LeaseTime) -> None:
         """Call once, before this leader's first reading."""
-        office = self._office
-        inventory, history, clock = office.inventory, office.history, office.clock
+        inventory, history, clock = self.inventory, self.history, self.clock
         last_at = history.last_s - clock.seconds(0)
         if now - last_at < GAP_S:
             return
@@ -61,30 +72,37 @@ class OutageBackfill:
 
     def _switched_off_w(self) -> Floats:
         """A tally goes on counting the last draw of a server that has been switched off."""
-        inventory, readings = self._office.inventory, self._office.fleet.readings
+        inventory, readings = self.inventory, self.fleet.readings
         tallied_w = np.minimum(readings["draw_w"], inventory.safe_cap_w)
         above_off_w = np.maximum(tallied_w - inventory.off_w, 0)
-        return with_site(inventory.by_hall(above_off_w * self._office.allocations.confirmed_off))
+        return with_site(inventory.by_hall(above_off_w * self.allocations.confirmed_off))
 
     def _held_from(self) -> Floats:
         """For each hall, when an open event first held it down."""
-        office, inventory = self._office, self._office.inventory
+        inventory = self.inventory
         lead = lead_s(inventory.site.timing, inventory.site.ratings)
         held_from = np.full(inventory.halls, NEVER)
-        for event in office.ledger.open_events.values():
+        for event in self.ledger.open_events.values():
             if event.cancelled_at is None or (event.due - event.end).total_seconds() < lead:
                 scope = inventory.scope(event.request.hall)
                 halls = held_from[slice(None) if scope == WHOLE_SITE else slice(scope, scope + 1)]
-                np.minimum(halls, office.clock.lease_time(event.due) - lead, out=halls)
+                np.minimum(halls, self.clock.lease_time(event.due) - lead, out=halls)
         return held_from
 
 
-def run_down_w(office: Office, capped_w: Floats, now: LeaseTime) -> Floats:
+def run_down_w(
+    history: History,
+    inventory: Inventory,
+    clock: CalendarClock,
+    beyond_w: float,
+    capped_w: Floats,
+    now: LeaseTime,
+) -> Floats:
     """Each scope's power for a leader that has heard nobody, as its predecessor's leases run out.
 
     The time since the last reading is filled in the same way.
     """
-    history, site, now_s = office.history, office.inventory.site, office.clock.seconds(now)
+    site, now_s = inventory.site, clock.seconds(now)
     if (contact := history.contact) is None:
         return capped_w
     # Relays went on renewing leases after the last digest that the predecessor got.
@@ -95,7 +113,7 @@ def run_down_w(office: Office, capped_w: Floats, now: LeaseTime) -> Floats:
         done = float(np.interp(at_s, course_s, (0, 1)))
         return capped_w * done + np.array(contact.power_w) * (1 - done)
 
-    overhead_w = np.append(np.zeros(office.inventory.halls), office.site_meter.overhead_w)
+    overhead_w = np.append(np.zeros(inventory.halls), beyond_w)
     first_s = max(history.last_s, now_s - BASELINE_S) + STEP_S
     for at_s in np.arange(first_s, now_s, STEP_S).tolist():
         _add(history, at_s, power_w(at_s) + overhead_w, np.zeros_like(capped_w))

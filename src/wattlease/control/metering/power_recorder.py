@@ -1,14 +1,25 @@
 """Keeping the record of power: which seconds are free for baselines, and what each one showed."""
 
+from dataclasses import InitVar, dataclass
+
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats
+from wattlease.control.clock import CalendarClock
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.fleet.state import Fleet
+from wattlease.control.metering.history import History
 from wattlease.control.metering.sampling import Sampler
+from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.metering.trace_recorder import MAX_RECOVERY_S, TraceRecorder
-from wattlease.control.office import Office
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.governor import Governor
 from wattlease.control.power.limits import Limit
+from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
@@ -18,39 +29,63 @@ IDLE_WORK_S = 1.0
 """How often jobs' speeds are worked out while no event is being traced."""
 
 
+@dataclass(eq=False)
 class PowerRecorder:
-    def __init__(self, office: Office, now: LeaseTime) -> None:
-        self._office = office
-        office.site_meter.take_over(now)
-        site = office.inventory.site
+    inventory: Inventory
+    ledger: Ledger
+    allocations: Allocations
+    fleet: Fleet
+    history: History
+    site_meter: SiteMeterValidator
+    commitments: Commitments
+    governor: Governor
+    decisions: Decisions
+    clock: CalendarClock
+    now: InitVar[LeaseTime]
+
+    def __post_init__(self, now: LeaseTime) -> None:
+        self.site_meter.take_over(now)
+        site = self.inventory.site
         self._settle_s = site.ratings.cap_check_s + site.timing.renew_s
         """From a last raise until readings show its whole effect."""
-        self._limited_at = np.full(office.inventory.halls, now)
+        self._limited_at = np.full(self.inventory.halls, now)
         self._busy_at = self._limited_at.copy()
-        self._last_held_token = office.ledger.state.last_token
-        self._sampler = Sampler(office)
-        self._throughput = Throughput(office)
+        self._last_held_token = self.ledger.state.last_token
+        self._sampler = Sampler(
+            self.inventory, self.allocations, self.fleet, self.history, self.site_meter, self.clock
+        )
+        self._throughput = Throughput(self.inventory, self.ledger, self.allocations, self.fleet)
         self._worked_at = self._demanded_at = LONG_AGO
-        self.recorder = TraceRecorder(office, now)
-        self.work_share = office.history.work_share
+        self.recorder = TraceRecorder(
+            self.inventory,
+            self.ledger,
+            self.allocations,
+            self.history,
+            self.site_meter,
+            self.commitments,
+            self.decisions,
+            self.clock,
+            now,
+        )
+        self.work_share = self.history.work_share
 
     def hold(self, acting: list[Limit], snapshot: FleetSnapshot) -> bool:
         """Mark the halls that are held down or coming back. True if one has just become so."""
-        office, now = self._office, snapshot.now
-        inventory, history = office.inventory, office.history
+        now = snapshot.now
+        inventory, history = self.inventory, self.history
         limited = np.array([any(x.covers(hall) for x in acting) for hall in range(inventory.halls)])
-        limited |= office.governor.holding
+        limited |= self.governor.holding
         begins = bool((limited & ~history.held).any())
         if limited.any() or history.held.any():
             if limited.any():
-                self._last_held_token = office.ledger.state.last_token
+                self._last_held_token = self.ledger.state.last_token
             # Jobs that have started since are no part of coming back, and may never stop coming.
-            held = (office.allocations.token <= self._last_held_token) | office.allocations.unparked
-            waiting_w = inventory.by_hall(office.governor.waiting_w * held)
+            held = (self.allocations.token <= self._last_held_token) | self.allocations.unparked
+            waiting_w = inventory.by_hall(self.governor.waiting_w * held)
             rising = waiting_w > RECOVERED * inventory.by_hall(snapshot.estimate_w)
-            away = inventory.by_hall(office.returning(now)) > 0
+            away = inventory.by_hall(snapshot.returning) > 0
             self._limited_at[limited] = now
-            self._busy_at[limited | rising | away | (office.ledger.job_counts["parked"] > 0)] = now
+            self._busy_at[limited | rising | away | (self.ledger.job_counts["parked"] > 0)] = now
             unsettled = now - self._busy_at <= self._settle_s
             history.held = limited | (
                 history.held & unsettled & (now - self._limited_at < MAX_RECOVERY_S)
@@ -59,7 +94,7 @@ class PowerRecorder:
 
     def _demand_w(self, snapshot: FleetSnapshot) -> Floats:
         """By hall. A job that is parked or has crashed still counts where it last was."""
-        allocations, inventory = self._office.allocations, self._office.inventory
+        allocations, inventory = self.allocations, self.inventory
         done = (snapshot.phase == Phase.DONE) & snapshot.current
         busy_w = (
             np.minimum(snapshot.profiles.declared_w[allocations.workload], inventory.peak_w)
@@ -73,7 +108,7 @@ class PowerRecorder:
 
     def sample(self, snapshot: FleetSnapshot) -> bool:
         """True if that completes a second."""
-        history, now = self._office.history, snapshot.now
+        history, now = self.history, snapshot.now
         if now - self._demanded_at >= IDLE_WORK_S:
             self._demanded_at = now
             history.note_demand(self._demand_w(snapshot), snapshot.profiles.understated)

@@ -1,16 +1,19 @@
 """Each scope's power at one moment: the best estimate, and the bounds that readings put on it."""
 
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.clock import CalendarClock
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.metering.history import Contact, Second, with_site
+from wattlease.control.fleet.state import Fleet
+from wattlease.control.metering.history import Contact, History, Second, with_site
 from wattlease.control.metering.outage import run_down_w
-from wattlease.control.metering.site_meter import Servers
-from wattlease.control.office import Office
+from wattlease.control.metering.site_meter import Servers, SiteMeterValidator
 from wattlease.model import leases
 
 FRESH_RENEWALS = 1.5
@@ -28,33 +31,39 @@ class Bounds(NamedTuple):
     most_w: Floats
 
 
+@dataclass(eq=False)
 class Sampler:
-    def __init__(self, office: Office) -> None:
-        self._office = office
-        self._inventory = office.inventory
-        self._timing, self._ratings = office.inventory.site.timing, office.inventory.site.ratings
+    inventory: Inventory
+    allocations: Allocations
+    fleet: Fleet
+    history: History
+    site_meter: SiteMeterValidator
+    clock: CalendarClock
+
+    def __post_init__(self) -> None:
+        self._timing, self._ratings = self.inventory.site.timing, self.inventory.site.ratings
 
     def take(self, snapshot: FleetSnapshot, work_share: float) -> Second:
-        office, now = self._office, snapshot.now
+        now = snapshot.now
         power_w = self._by_scope(snapshot.estimate_w)
         estimated_w = self._by_scope(snapshot.estimate_w * ~snapshot.metered)
         least_w, most_w = self._bounds(snapshot)
-        awake = ~snapshot.off & ~office.allocations.asleep
-        fresh = office.fleet.readings["heard"] > now - FRESH_RENEWALS * self._timing.renew_s
-        off = office.allocations.confirmed_off
+        awake = ~snapshot.off & ~self.allocations.asleep
+        fresh = self.fleet.readings["heard"] > now - FRESH_RENEWALS * self._timing.renew_s
+        off = self.allocations.confirmed_off
         unread = self._by_scope((fresh & awake) | off) < LEAST_READ * self._by_scope(awake | off)
         if not unread[-1]:
             self._note_contact(power_w, awake)
-        elif office.fleet.readings["heard"].max() == LONG_AGO:
-            power_w = estimated_w = run_down_w(office, power_w, now)
-        guessed = (
-            snapshot.silent | snapshot.draws.blind | (office.allocations.asleep & ~snapshot.off)
-        )
-        unread_w = self._inventory.total(
-            (snapshot.estimate_w - self._inventory.off_w) * guessed, WHOLE_SITE
+        elif self.fleet.readings["heard"].max() == LONG_AGO:
+            power_w = estimated_w = run_down_w(
+                self.history, self.inventory, self.clock, self.site_meter.overhead_w, power_w, now
+            )
+        guessed = snapshot.silent | snapshot.draws.blind | (self.allocations.asleep & ~snapshot.off)
+        unread_w = self.inventory.total(
+            (snapshot.estimate_w - self.inventory.off_w) * guessed, WHOLE_SITE
         )
         least, power, most = (float(each_w[WHOLE_SITE]) for each_w in (least_w, power_w, most_w))
-        office.site_meter.compare_with(Servers(now, least, power, most, unread_w))
+        self.site_meter.compare_with(Servers(now, least, power, most, unread_w))
         most_w[unread] = NEVER
         columns = (
             power_w.tolist(),
@@ -63,12 +72,12 @@ class Sampler:
             least_w.tolist(),
             most_w.tolist(),
         )
-        sample = Second(office.clock.seconds(now), *columns)
-        office.site_meter.correct(sample, now)
+        sample = Second(self.clock.seconds(now), *columns)
+        self.site_meter.correct(sample, now)
         return sample
 
     def _by_scope(self, values: Floats | Mask) -> Floats:
-        return with_site(self._inventory.by_hall(values))
+        return with_site(self.inventory.by_hall(values))
 
     def _bounds(self, snapshot: FleetSnapshot) -> Bounds:
         estimate_w = snapshot.estimate_w
@@ -82,9 +91,9 @@ class Sampler:
 
     def _unmetered(self, snapshot: FleetSnapshot, servers: Ints) -> Bounds:
         """A changing server is between its last reading and its order. A silent one runs on."""
-        inventory, readings = self._inventory, self._office.fleet.readings[servers]
+        inventory, readings = self.inventory, self.fleet.readings[servers]
         estimate_w, draw_w = snapshot.estimate_w[servers], readings["draw_w"]
-        dark = snapshot.off[servers] | self._office.allocations.asleep[servers]
+        dark = snapshot.off[servers] | self.allocations.asleep[servers]
         heard = ~dark & ~snapshot.silent[servers] & (readings["flags"] & leases.BLIND == 0)
         rest_w = np.where(dark, inventory.off_w[servers], inventory.idle_w[servers])
         running = heard & (readings["flags"] & leases.RUN != 0)
@@ -94,7 +103,7 @@ class Sampler:
 
     def _running_on_w(self, snapshot: FleetSnapshot, servers: Ints) -> Floats:
         """The least that jobs add on silent servers, unless an order to pause may have landed."""
-        inventory, fleet, now = self._inventory, self._office.fleet, snapshot.now
+        inventory, fleet, now = self.inventory, self.fleet, snapshot.now
         readings = fleet.readings[servers]
         silent_since = readings["heard"] + self._timing.silent_s
         runs_on = (snapshot.silent & snapshot.current & (snapshot.ends_at > now))[servers]
@@ -106,7 +115,7 @@ class Sampler:
 
     def _stuck_w(self, snapshot: FleetSnapshot) -> Floats | float:
         """What silent servers may draw beyond their safe caps: past the fault budget, anything."""
-        inventory, readings = self._inventory, self._office.fleet.readings
+        inventory, readings = self.inventory, self.fleet.readings
         if not (silent := int(snapshot.silent.sum())):
             return 0.0
         paused = (readings["heard"] > LONG_AGO) & (readings["flags"] & leases.RUN == 0)
@@ -115,7 +124,6 @@ class Sampler:
         return self._by_scope(room_w) * min(unbudgeted + self._ratings.cap_stuck_share, 1.0)
 
     def _note_contact(self, power_w: Floats, awake: Mask) -> None:
-        office = self._office
-        if len(heard := office.fleet.readings["heard"][awake]):
-            heard_s = office.clock.seconds(float(np.median(heard[:: 1 + len(heard) // SAMPLED])))
-            office.history.contact = Contact(heard_s, power_w.tolist())
+        if len(heard := self.fleet.readings["heard"][awake]):
+            heard_s = self.clock.seconds(float(np.median(heard[:: 1 + len(heard) // SAMPLED])))
+            self.history.contact = Contact(heard_s, power_w.tolist())

@@ -1,13 +1,17 @@
 """How fast each job is going, and so how much of the site's work is being lost."""
 
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.office import Office
+from wattlease.control.fleet.state import Fleet
 from wattlease.ledger.records import JobRecord
+from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Phase
 
 
@@ -26,21 +30,26 @@ class JobProgress(NamedTuple):
         return float((self.values * self.speeds).sum()) / full if full else 1.0
 
 
+@dataclass(eq=False)
 class Throughput:
-    def __init__(self, office: Office) -> None:
-        self._office = office
-        inventory = office.inventory
+    inventory: Inventory
+    ledger: Ledger
+    allocations: Allocations
+    fleet: Fleet
+
+    def __post_init__(self) -> None:
+        inventory = self.inventory
         self._cap_w = np.zeros(inventory.count, np.float32)
         self._from_w = np.zeros(inventory.count, np.float32)
         self._capped_at = np.full(inventory.count, LONG_AGO)
         self._placed = np.zeros(0, int)
-        self._away = {job.number: job for job in office.allocations.waiting.values() if job.token}
+        self._away = {job.number: job for job in self.allocations.waiting.values() if job.token}
         """Jobs that have run and are waiting to run again."""
 
     def measure(self, snapshot: FleetSnapshot) -> JobProgress:
         allocations, inventory, gangs = (
-            self._office.allocations,
-            self._office.inventory,
+            self.allocations,
+            self.inventory,
             snapshot.gangs,
         )
         numbers = allocations.number[gangs.heads]
@@ -65,8 +74,8 @@ class Throughput:
         saving = (phase == Phase.SAVING) & ~snapshot.silent
         stalled = ~snapshot.running | saving | (phase == Phase.HELD)
         slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~draws.capless))
-        idle_w, cap_w = self._office.inventory.idle_w[slowed], cap_w[slowed]
-        slowdown = snapshot.profiles.slowdown[self._office.allocations.workload[slowed]]
+        idle_w, cap_w = self.inventory.idle_w[slowed], cap_w[slowed]
+        slowdown = snapshot.profiles.slowdown[self.allocations.workload[slowed]]
         low, high = (
             np.clip((cap_w - idle_w) / np.maximum(want_w[slowed] - idle_w, 1), 0, 1) ** slowdown
             for want_w in (draws.low_w, draws.high_w)
@@ -75,7 +84,7 @@ class Throughput:
 
     def _effective_cap_w(self, snapshot: FleetSnapshot) -> Floats:
         """A cap moves to its new value in a straight line. A lapse sets the safe cap."""
-        inventory, readings, now = self._office.inventory, self._office.fleet.readings, snapshot.now
+        inventory, readings, now = self.inventory, self.fleet.readings, snapshot.now
         timing, heard = inventory.site.timing, readings["heard"]
         cap_w = np.where(heard > LONG_AGO, readings["cap_w"], inventory.peak_w)
         lapse_s = timing.lease_s - timing.spread_s / 2
@@ -93,13 +102,13 @@ class Throughput:
         return cap_w
 
     def _course_w(self, servers: Ints, at: Floats | float) -> Floats:
-        settle_s = max(self._office.inventory.site.ratings.cap_settle_s, 1e-3)
+        settle_s = max(self.inventory.site.ratings.cap_settle_s, 1e-3)
         done = np.clip((at - self._capped_at[servers]) / settle_s, 0, 1)
         return self._from_w[servers] * (1 - done) + self._cap_w[servers] * done
 
     def _not_at_work(self, snapshot: FleetSnapshot, numbers: Ints) -> Mask:
         """The placed jobs that have finished, or have yet to run for the first time."""
-        gangs, jobs, phase = snapshot.gangs, self._office.ledger.state.jobs, snapshot.phase
+        gangs, jobs, phase = snapshot.gangs, self.ledger.state.jobs, snapshot.phase
         idle = gangs.tally(phase == Phase.DONE) > 0
         absent = gangs.tally((phase < Phase.RUNNING) & ~snapshot.running) > 0
         for row in np.flatnonzero(absent & (numbers > 0)).tolist():
@@ -108,7 +117,7 @@ class Throughput:
         return idle
 
     def _waiting(self, placed: Ints) -> list[JobRecord]:
-        waiting = self._office.allocations.waiting
+        waiting = self.allocations.waiting
         if not np.array_equal(placed, self._placed):
             left = np.setdiff1d(self._placed, placed).tolist()
             self._away |= {number: waiting[number] for number in left if number in waiting}

@@ -1,18 +1,23 @@
 """Logging each event's trace, from before anything is done for it until its scope is back."""
 
-from dataclasses import dataclass, field
+from dataclasses import InitVar, dataclass, field
 from datetime import datetime, timedelta
 
 from wattlease.control.arrays import LONG_AGO
-from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.clock import CalendarClock
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.metering.claims import Claims
 from wattlease.control.metering.costs import Costs, Departure, Exits
-from wattlease.control.metering.history import BASELINE_S, Second
+from wattlease.control.metering.history import History, Second
+from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.metering.throughput import JobProgress
-from wattlease.control.office import Office
-from wattlease.control.power.limits import lead_s
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.limits import BASELINE_S, lead_s
 from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.records import EventRecord, Point, StartLoad
+from wattlease.ledger.state import Ledger
 from wattlease.ledger.traces import summed
 from wattlease.ledger.verdicts import READING_AGE_S, SAMPLE_S
 from wattlease.model.timing import LeaseTime
@@ -43,14 +48,24 @@ class Recording:
     departures: list[Departures] = field(default_factory=list)
 
 
+@dataclass(eq=False)
 class TraceRecorder:
-    def __init__(self, office: Office, now: LeaseTime) -> None:
-        self._office = office
-        site = office.inventory.site
+    inventory: Inventory
+    ledger: Ledger
+    allocations: Allocations
+    history: History
+    site_meter: SiteMeterValidator
+    commitments: Commitments
+    decisions: Decisions
+    clock: CalendarClock
+    now: InitVar[LeaseTime]
+
+    def __post_init__(self, now: LeaseTime) -> None:
+        site = self.inventory.site
         self._lead = timedelta(seconds=lead_s(site.timing, site.ratings))
         self._recordings: dict[str, Recording] = {}
-        self._claims = Claims(office)
-        self._exits = Exits(office)
+        self._claims = Claims(self.inventory, self.history)
+        self._exits = Exits(self.inventory, self.allocations, self.clock)
         self._departed: list[Departure] = []
         self._progress: JobProgress | None = None
         self._ticked_at = now
@@ -64,7 +79,7 @@ class TraceRecorder:
         self._departed += self._exits.poll(now)
 
     def tick(self, now: LeaseTime) -> None:
-        calendar = self._office.clock.calendar(now)
+        calendar = self.clock.calendar(now)
         traced, unbegun = self._sort_out(calendar, now)
         self._recordings = {x.request.id: self._recording(x, calendar, now) for x in traced}
         self._claims.among(traced)
@@ -85,30 +100,29 @@ class TraceRecorder:
             return []
         origin_s = event.origin.timestamp()
         logged_s = origin_s + event.points[-1].offset_s if event.points else 0.0
-        seconds = self._office.history.since(max(recording.from_s, logged_s + SAME_S))
+        seconds = self.history.since(max(recording.from_s, logged_s + SAME_S))
         return [self._point(event, recording.scope, origin_s, second) for second in seconds]
 
     def recovery_s(self, event: EventRecord) -> float | None:
         end_s = event.end.timestamp()
         if event.recovery_s is not None or event.end <= event.due:
             return event.recovery_s
-        full_s = (second.full_work_s for second in self._office.history.since(end_s))
+        full_s = (second.full_work_s for second in self.history.since(end_s))
         return next((max(at_s - end_s, 0.0) for at_s in full_s if at_s is not None), None)
 
     def _sort_out(
         self, calendar: datetime, now: LeaseTime
     ) -> tuple[list[EventRecord], list[EventRecord]]:
         """The open events to trace, and those that were cancelled before anything was done."""
-        office = self._office
         traced: list[EventRecord] = []
         unbegun: list[EventRecord] = []
-        horizon, held = calendar + self._lead, office.history.held.any()
-        for name, event in office.ledger.open_events.items():
+        horizon, held = calendar + self._lead, self.history.held.any()
+        for name, event in self.ledger.open_events.items():
             if event.cancelled_at is not None:
                 begun = event.points or name in self._recordings or self._begins(event) < event.end
                 (traced if begun else unbegun).append(event)
             elif (event.start <= horizon and self._begins(event) <= calendar) or (
-                held and office.is_acting(name, now)
+                held and self.commitments.is_acting(name, now)
             ):
                 traced.append(event)
         return traced, unbegun
@@ -120,7 +134,7 @@ class TraceRecorder:
         if known := self._recordings.get(event.request.id):
             return known
         from_s = min(calendar, self._begins(event)).timestamp() - SAMPLE_S - BASELINE_S
-        return Recording(self._office.inventory.scope(event.request.hall), from_s, now)
+        return Recording(self.inventory.scope(event.request.hall), from_s, now)
 
     def _charge(self, traced: list[EventRecord], calendar: datetime, elapsed_s: float) -> None:
         """Each lost second goes to one event: a live one first, and a hall's before the site's."""
@@ -146,14 +160,14 @@ class TraceRecorder:
         name = event.request.id
         to_judge = not event.judged and (calendar - event.end).total_seconds() > JUDGED_AFTER_S
         its_turn = now - self._recordings[name].logged_at >= LOG_EVERY_S
-        waiting = ("watch", name) in self._office.deciding
+        waiting = ("watch", name) in self.decisions
         return not waiting and (its_turn or to_judge or self._is_over(event, calendar))
 
     def _is_over(self, event: EventRecord, calendar: datetime) -> bool:
         name, after_s = event.request.id, (calendar - event.end).total_seconds()
-        if after_s <= JUDGED_AFTER_S or name in self._office.commitments:
+        if after_s <= JUDGED_AFTER_S or name in self.commitments:
             return False
-        held, scope = self._office.history.held, self._recordings[name].scope
+        held, scope = self.history.held, self._recordings[name].scope
         back = not (held.any() if scope == WHOLE_SITE else held[scope])
         timed = (
             event.end <= event.due or after_s > WORK_BACK_S or self.recovery_s(event) is not None
@@ -171,7 +185,7 @@ class TraceRecorder:
             self.points(event),
             lost_s,
             blur_s=SAMPLE_S / 2,
-            site_meter=recording.scope == WHOLE_SITE and self._office.site_meter.fresh(now),
+            site_meter=recording.scope == WHOLE_SITE and self.site_meter.fresh(now),
             closed=closed and recording.costs.all_taken,
             origin=event.origin,
             start_load=self._start_load(event, recording.scope, calendar),
@@ -181,13 +195,13 @@ class TraceRecorder:
         self._decide(watched)
 
     def _decide(self, watched: EventWatched) -> None:
-        self._office.decide(("watch", watched.id), watched)
+        self.decisions.decide(("watch", watched.id), watched)
 
     def _start_load(self, event: EventRecord, scope: int, calendar: datetime) -> StartLoad | None:
         logged = event.start_load is not None and event.start_load.start == event.start
         if logged or not event.start <= calendar:
             return None
-        periods = self._office.history.baseline_periods(scope, event.start.timestamp())
+        periods = self.history.baseline_periods(scope, event.start.timestamp())
         return StartLoad(event.start, periods)
 
     def _point(self, event: EventRecord, scope: int, origin_s: float, second: Second) -> Point:

@@ -9,9 +9,8 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.metering.history import BASELINE_S
 from wattlease.control.power.floors import Floor
-from wattlease.control.power.limits import Limit
+from wattlease.control.power.limits import BASELINE_S, Limit
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.slots import NEAR_S, Need
 

@@ -26,8 +26,8 @@ class Commitments:
     ) -> None:
         self._inventory = inventory
         self._ledger = ledger
-        self._clock = clock
-        self._lead_s = lead_s(inventory.site.timing, inventory.site.ratings)
+        self.clock = clock
+        self.lead_s = lead_s(inventory.site.timing, inventory.site.ratings)
         self._offset_s = clock.seconds(0)
         self._proposed: dict[str, EventRecord] = {}
         self._parts: dict[str, list[Limit]] = {}
@@ -53,11 +53,15 @@ class Commitments:
         return [limit for limit in self.near if self.has_begun(limit, now)]
 
     def has_begun(self, limit: Limit, now: LeaseTime) -> bool:
-        return max(limit.due - self._lead_s, limit.waits_until) <= now < limit.end
+        return max(limit.due - self.lead_s, limit.waits_until) <= now < limit.end
 
     def is_acting(self, name: str, now: LeaseTime) -> bool:
         """Whether jobs are being held back, moved or parked for a live event."""
         return name in self.acting or any(self.has_begun(limit, now) for limit in self.of(name))
+
+    def act_for(self, name: str) -> None:
+        self.version += name not in self.acting
+        self.acting.add(name)
 
     def propose(self, event: EventRecord, now: LeaseTime) -> None:
         """Keep these terms from now on, beside any that the ledger has under the same id."""
@@ -73,8 +77,8 @@ class Commitments:
 
     def advance(self, now: LeaseTime) -> None:
         """Follow the calendar, and drop what has ended."""
-        if abs(self._clock.seconds(0) - self._offset_s) > CALENDAR_SLIP_S:
-            self._offset_s = self._clock.seconds(0)
+        if abs(self.clock.seconds(0) - self._offset_s) > CALENDAR_SLIP_S:
+            self._offset_s = self.clock.seconds(0)
             self._rebuild([*self._ledger.open_events, *self._proposed], now)
         elif ended := [limit.id for limit in self.near if limit.end <= now]:
             self._rebuild(ended, now)
@@ -94,7 +98,7 @@ class Commitments:
 
     def parts(self, event: EventRecord) -> list[Limit]:
         """An event's window on this leader's clock: one limit for each target in it."""
-        lease_time, scope = self._clock.lease_time, self._inventory.scope(event.request.hall)
+        lease_time, scope = self.clock.lease_time, self._inventory.scope(event.request.hall)
         baseline_w = event.baseline_w - ((event.target_w or 0.0) - event.owed_w)
         return [
             Limit(
@@ -122,7 +126,7 @@ class Commitments:
                     new += self._carried_on(self.parts(event), old, now)
             if new := [limit for limit in new if now < limit.end]:
                 self._parts[name] = new
-            if not new or (old and new[0].due > max(old[0].due + POSTPONED_S, now + self._lead_s)):
+            if not new or (old and new[0].due > max(old[0].due + POSTPONED_S, now + self.lead_s)):
                 self.acting.discard(name)
         self.limits = sorted(
             (x for each in self._parts.values() for x in each), key=lambda x: x.due
@@ -137,7 +141,7 @@ class Commitments:
             if len(same_terms) >= back:
                 known = same_terms[-back]
                 limit.credit_j, limit.waits_until = known.credit_j, known.waits_until
-                if known.due - self._lead_s <= now:
+                if known.due - self.lead_s <= now:
                     limit.due, limit.end = min(limit.due, known.due), max(limit.end, known.end)
         return new
 

@@ -35,6 +35,14 @@ def _hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
     return hidden_w
 
 
+def aims_w(wanted: list[Levels], halls: int) -> tuple[Floats, float]:
+    """The lowest aim for each hall, and for the site."""
+    lowest_w = np.full(halls + 1, NEVER)
+    for each in wanted:
+        lowest_w[each.limit.scope] = min(lowest_w[each.limit.scope], each.aim_w)
+    return lowest_w[:WHOLE_SITE], float(lowest_w[WHOLE_SITE])
+
+
 def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
     """A gang that is asked for a checkpoint steps up too, whenever it reaches a safe point."""
     waiting = (snapshot.phase == Phase.SAVING) & (snapshot.allocations.save_s > 0)
@@ -118,13 +126,6 @@ class Governor:
     def sure_ramp_w(self, snapshot: FleetSnapshot) -> float:
         return self._ramp.sure_w_per_s(_full_swings_w(snapshot), snapshot.job_period_s)
 
-    def aims_w(self, wanted: list[Levels]) -> tuple[Floats, float]:
-        """The lowest aim for each hall, and for the site."""
-        aims_w = np.full(self._inventory.halls + 1, NEVER)
-        for each in wanted:
-            aims_w[each.limit.scope] = min(aims_w[each.limit.scope], each.aim_w)
-        return aims_w[:WHOLE_SITE], float(aims_w[WHOLE_SITE])
-
     def claim(self, servers: Ints, each_w: Floats, now: LeaseTime) -> int:
         """Room for a rise that takes no lease, such as a boot. Returns how many servers get it."""
         count = len(servers)
@@ -153,7 +154,7 @@ class Governor:
         """A job that the plan resumes brings its swing with it, which lowers the aim."""
         gangs, wanted, swings_w = snapshot.gangs, now, snapshot.job_swing_w
         for _ in range(REPLANS):
-            plan = planner.solve(*self.aims_w(wanted))
+            plan = planner.solve(*aims_w(wanted, self._inventory.halls))
             planned_w = snapshot.draws.swing_w(
                 gangs.spread(plan.cap_w), gangs.servers(~plan.paused)
             )
@@ -200,15 +201,14 @@ class Governor:
             shed.toward(plan, these, needed_w, urgent=False)
         if not shed.caps_can_land(these):
             return
-        hall_aims_w, site_aim_w = self.aims_w(wanted)
-        aims_w = np.append(hall_aims_w, site_aim_w)
+        deeper_w = np.append(*aims_w(wanted, self._inventory.halls))
         # Cover comes from caps: a silent server caps itself, so more pauses would need more cover.
         for attempt in range(2):
             if (excess_w := shed.excess_w(these)) <= 0:
                 return
             needed_w = excess_w * 1.1 * 1.5**attempt + these.band_w
-            aims_w[these.limit.scope] = shed.settled_w(these) - needed_w
-            deeper = planner.solve_caps(aims_w[:WHOLE_SITE], aims_w[WHOLE_SITE], plan.paused)
+            deeper_w[these.limit.scope] = shed.settled_w(these) - needed_w
+            deeper = planner.solve_caps(deeper_w[:WHOLE_SITE], deeper_w[WHOLE_SITE], plan.paused)
             shed.toward(deeper, these, needed_w, urgent=True)
         shed.bridge(planner, these)
 

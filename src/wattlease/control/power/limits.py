@@ -10,6 +10,7 @@ from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import LeaseTime, Ratings, Timing
 
+BASELINE_S = 10.0
 FULL_SLACK_HOLD_S = 30.0
 EARN_SLACK_S = 3.0
 """The slack over the target is of use only in a window that has had time to be under it."""

@@ -26,8 +26,6 @@ from wattlease.control.power.slots import (
 )
 from wattlease.model.timing import LeaseTime
 
-__all__ = ["RECOVERY_S", "Schedule", "Slot"]
-
 RECOVERY_S = 60.0
 """How long jobs are taken to be held back after a window."""
 WAIT_SLACK = 0.003
@@ -104,13 +102,17 @@ class Schedule:
         return [self._place(finder, need) for need in reversed(self.needs)][::-1]
 
     @cached_property
+    def near(self) -> list[Limit]:
+        soon = takewhile(lambda limit: limit.due < self.now + PARK_HORIZON_S, self.limits)
+        return [limit for limit in soon if self.is_near(limit)]
+
+    @cached_property
     def kept_down(self) -> set[int]:
         """The scopes in which servers that are off must stay off."""
         return {
             limit.scope
-            for limit in takewhile(lambda x: x.due < self.now + PARK_HORIZON_S, self.limits)
-            if self.is_near(limit)
-            and self.floor_cache.floor(limit.scope, False).power_w > limit.target_w
+            for limit in self.near
+            if self.floor_cache.floor(limit.scope, False).power_w > limit.target_w
         }
 
     @cached_property

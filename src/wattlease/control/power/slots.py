@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from wattlease.control.arrays import NEVER, Ints
+from wattlease.control.fleet.allocations import Gangs
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import Limit
 from wattlease.model.timing import LeaseTime
@@ -31,9 +32,10 @@ class Need:
     """How many jobs of the floor's parking order it takes."""
     horizon_s: float = PARK_HORIZON_S
 
-    @property
-    def heads(self) -> Ints:
-        return self.floor.parking.heads[: self.count]
+    def rows(self, gangs: Gangs) -> Ints:
+        """Its jobs, but for those that are only about to be placed."""
+        rows = gangs.row[self.floor.parking.heads[: self.count]]
+        return rows[rows < gangs.count]
 
     @property
     def short_w(self) -> float:

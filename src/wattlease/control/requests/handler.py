@@ -8,10 +8,10 @@ from traceback import format_exc
 import msgspec
 import numpy as np
 
+from wattlease.control.decisions import Reply
+from wattlease.control.events.views import event_view
 from wattlease.control.fleet.views import STATES
 from wattlease.control.leader import Leader
-from wattlease.control.office import Reply
-from wattlease.control.power.event_views import event_view
 from wattlease.control.requests.access import AccessHandler
 from wattlease.control.requests.membership import change_members
 from wattlease.control.requests.privacy import visible
@@ -33,17 +33,22 @@ encode = msgspec.json.Encoder().encode
 class RequestHandler:
     def __init__(self, leader: Leader, node: Node, name: str) -> None:
         self._leader = leader
-        self._office = leader.office
         self._node = node
         self._name = name
         self._reports = Reports(leader)
-        self._traces = Traces(leader.office, leader.power_recorder)
+        self._traces = Traces(
+            leader.inventory,
+            leader.ledger,
+            leader.history,
+            leader.commitments,
+            leader.power_recorder,
+        )
         self._access = AccessHandler(
-            leader.office.ledger.state.access,
-            leader.office.append,
-            leader.office.clock,
+            leader.ledger.state.access,
+            leader.decisions.append,
+            leader.clock,
             node,
-            lambda: leader.office.inventory.site,
+            lambda: leader.inventory.site,
         )
         self._status = -1, 0.0, b""
 
@@ -65,11 +70,11 @@ class RequestHandler:
             # A client would send the same request to each successor, and so cap the whole site.
             # Only its kind is logged, since a job's description may hold secrets.
             kind = type(request).__name__
-            self._office.host.log(REQUEST_CRASHED, request=kind, error=format_exc())
+            self._leader.host.log(REQUEST_CRASHED, request=kind, error=format_exc())
             reply(Problem("unavailable", "the request hit a fault in the controller: see its log"))
 
     def _handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
-        leader, office, jobs = self._leader, self._office, self._leader.jobs
+        leader, jobs = self._leader, self._leader.jobs
         actor = caller.name
         match request:
             case api.GetStatus():
@@ -90,21 +95,21 @@ class RequestHandler:
 
                 if change is None:
                     answer()
-                elif not office.append(change, actor, answer):
+                elif not leader.decisions.append(change, actor, answer):
                     reply(Problem("unavailable", "the log is busy"))
 
     def _change(
         self, request: api.Request, now: LeaseTime
     ) -> tuple[entries.Change | None, Callable[[], object]]:
         """What a request adds to the log, and how to make its answer after that."""
-        office, jobs = self._office, self._leader.jobs
+        jobs = self._leader.jobs
         self._leader.recent(now)
         match request:
             case api.CancelEvent():
                 event = self._event(request.id)
                 live = not event.closed and event.cancelled_at is None
                 cancelled = entries.EventCancelled(request.id) if live else None
-                return cancelled, lambda: event_view(event, office, now)
+                return cancelled, lambda: event_view(event, self._leader.commitments, now)
             case api.SubmitJob():
                 return jobs.submission(request), lambda: jobs.submitted(request)
             case api.CancelJob():
@@ -127,17 +132,17 @@ class RequestHandler:
             case api.GetSite() | api.ApplySite():
                 return change_site(request, self._leader, now)
             case api.AddMember() | api.RemoveMember():
-                noted = change_members(request, self._node, office.inventory.site, now)
+                noted = change_members(request, self._node, self._leader.inventory.site, now)
                 return noted, lambda: self._controllers(now)
         return None, lambda: self._read(request, now)
 
     def _read(self, request: api.Request, now: LeaseTime) -> object:
-        office, leader, reports = self._office, self._leader, self._reports
+        leader, reports = self._leader, self._reports
         match request:
             case api.PreviewEvent():
                 return reports.preview(request.event, now)
             case api.GetEvent():
-                return event_view(self._event(request.id), office, now)
+                return event_view(self._event(request.id), leader.commitments, now)
             case api.ListEvents():
                 return self._events(request, now)
             case api.GetTrace():
@@ -159,7 +164,7 @@ class RequestHandler:
             case api.ListNodes():
                 return self._nodes(request, now)
             case api.ListAudit():
-                lines = office.ledger.state.audit
+                lines = leader.ledger.state.audit
                 chosen = islice(reversed(lines), request.offset, request.offset + request.limit)
                 return views.Page(list(chosen), len(lines))
         raise ProblemError("invalid", f"{type(request).__name__} is not a read")
@@ -173,21 +178,23 @@ class RequestHandler:
         return self._status[2]
 
     def _event(self, name: str) -> EventRecord:
-        if (event := self._office.ledger.state.events.get(name)) is None:
-            if name in self._office.commitments:
+        if (event := self._leader.ledger.state.events.get(name)) is None:
+            if name in self._leader.commitments:
                 raise ProblemError("unavailable", f"event {name!r} is being decided")
             raise ProblemError("not_found", f"there is no event {name!r}")
         return event
 
     def _events(self, request: api.ListEvents, now: LeaseTime) -> views.Page[views.EventView]:
-        events = self._office.ledger.state.events
+        events = self._leader.ledger.state.events
         if request.prefix:
             events = {name: it for name, it in events.items() if name.startswith(request.prefix)}
         chosen = islice(reversed(events.values()), request.offset, request.offset + request.limit)
-        return views.Page([event_view(event, self._office, now) for event in chosen], len(events))
+        return views.Page(
+            [event_view(event, self._leader.commitments, now) for event in chosen], len(events)
+        )
 
     def _server(self, name: str) -> int:
-        if (server := self._office.inventory.site.index_of.get(name)) is None:
+        if (server := self._leader.inventory.site.index_of.get(name)) is None:
             raise ProblemError("not_found", f"there is no server {name!r}")
         return server
 
@@ -201,7 +208,7 @@ class RequestHandler:
         return entries.ServiceChanged(request.name, "dead")
 
     def _nodes(self, request: api.ListNodes, now: LeaseTime) -> views.Page[views.NodeView]:
-        inventory, servers = self._office.inventory, self._reports.servers(now)
+        inventory, servers = self._leader.inventory, self._reports.servers(now)
         wanted = inventory.within(inventory.scope(request.hall))
         if request.state is not None:
             if request.state not in STATES:
@@ -212,7 +219,7 @@ class RequestHandler:
         return views.Page([servers.node(server) for server in chosen], len(found))
 
     def _controllers(self, now: LeaseTime) -> list[views.ControllerView]:
-        node, patience_s = self._node, 2 * self._office.inventory.site.timing.election_s
+        node, patience_s = self._node, 2 * self._leader.inventory.site.timing.election_s
         listed = [views.ControllerView(x.name, x.address, "follower") for x in node.members]
         for view in listed:
             if view.name == self._name:

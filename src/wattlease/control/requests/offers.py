@@ -4,8 +4,11 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER
 from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.jobs.savings import foresee
 from wattlease.control.leader import Leader
+from wattlease.control.metering.baselines import baseline_now_w
 from wattlease.control.power.admission import Admission
+from wattlease.control.power.governor import aims_w
 from wattlease.control.power.limits import Limit, binding, levels
 from wattlease.control.power.planner import Planner
 from wattlease.control.power.slots import Need
@@ -20,17 +23,15 @@ FRESH_S = 0.25
 class Offers:
     def __init__(self, leader: Leader) -> None:
         self._leader = leader
-        self._office = leader.office
         self._standing: dict[str | None, tuple[LeaseTime, tuple[int, int], views.Offer]] = {}
 
     def standing(self, hall: str | None, now: LeaseTime) -> views.Offer:
-        office = self._office
-        versions = office.commitments.version, office.arrivals.version
+        versions = self._leader.commitments.version, self._leader.arrivals.version
         made_at, made_for, offer = self._standing.get(hall, (-NEVER, None, None))
         if offer is None or now - made_at > FRESH_S or made_for != versions:
             offer = self._offer(hall, self._leader.recent(now))
             self._standing[hall] = now, versions, offer
-        office.arrivals.offered(now)
+        self._leader.arrivals.offered(now)
         return offer
 
     def preview(self, request: api.EventRequest, now: LeaseTime) -> views.Preview:
@@ -43,18 +44,25 @@ class Offers:
         megawatts = event.baseline_w / 1e6, limit.target_w / 1e6, feasible_w / 1e6
         view = views.Preview(accepted, *megawatts, reason, 0, 0, 0, 0, 0.0)
         if accepted:
-            need = events.admission(event, limit, self._office.schedule(snapshot)).need()
+            need = events.admission(event, limit, self._leader.schedules.current(snapshot)).need()
             self._cost(view, limit, need, snapshot)
         return view
 
     def _offer(self, hall: str | None, snapshot: FleetSnapshot) -> views.Offer:
-        office = self._office
-        baseline_w = office.baseline_w(snapshot, office.inventory.scope(hall))
+        baseline_w = baseline_now_w(
+            self._leader.history,
+            self._leader.commitments.near,
+            snapshot,
+            self._leader.inventory.scope(hall),
+        )
         offer = views.Offer(hall, baseline_w / 1e6, [])
-        schedule, start = office.offering(snapshot), office.clock.calendar(snapshot.now)
+        schedule, start = (
+            self._leader.schedules.for_offer(snapshot),
+            self._leader.clock.calendar(snapshot.now),
+        )
         for deadline_s in views.OFFER_DEADLINES_S:
             request = api.EventRequest("", deadline_s, offer.hold_s, baseline_w / 1e6, hall=hall)
-            [limit] = office.commitments.parts(
+            [limit] = self._leader.commitments.parts(
                 EventRecord(request, start, baseline_w, "", target_w=0.0)
             )
             firm_w, limited_by = Admission(schedule, limit).offer()
@@ -64,13 +72,14 @@ class Offers:
     def _cost(
         self, view: views.Preview, limit: Limit, need: Need | None, snapshot: FleetSnapshot
     ) -> None:
-        office = self._office
-        others = [x for x in office.commitments.limits if x.due < limit.end and limit.due < x.end]
+        others = [
+            x for x in self._leader.commitments.limits if x.due < limit.end and limit.due < x.end
+        ]
         wanted = [levels(each, snapshot) for each in (limit, *binding(others, NEVER))]
-        moved, parked, freed_w = self._leader.evacuation.foresee(wanted[0], snapshot, need)
+        moved, parked, freed_w = foresee(wanted[0], self._leader.schedules.current(snapshot), need)
         wanted[0].aim_w += freed_w
         planner = Planner(snapshot, wanted[0].at, gone=moved | parked)
-        plan = planner.solve(*office.governor.aims_w(wanted))
+        plan = planner.solve(*aims_w(wanted, snapshot.inventory.halls))
         speed = np.where(moved, 1.0, np.where(parked, 0.0, plan.speed))
         view.jobs_moved, view.jobs_parked = int(moved.sum()), int(parked.sum())
         view.jobs_paused = int(((speed == 0) & ~parked).sum())

@@ -10,8 +10,8 @@ from wattlease import raft
 from wattlease.control import wire
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.clock import CalendarClock
+from wattlease.control.decisions import Reply
 from wattlease.control.forwarding import Answers
-from wattlease.control.office import Reply
 from wattlease.control.requests.backlog import ANSWER_BYTES_PER_S, Backlog, Ticket
 from wattlease.model import api
 from wattlease.model.api import Caller, Outcome, Problem, Request

@@ -74,11 +74,10 @@ def _require_revision(revision: int, ledger: Ledger) -> None:
 def _refusals(diff: SiteDiff, leader: Leader, now: LeaseTime) -> list[str]:
     if not leader.settled:
         raise ProblemError("unavailable", "the leader is still hearing from the servers")
-    office = leader.office
-    present = office.schedule(leader.look(now))
+    present = leader.schedules.current(leader.look(now))
     if (refusals := list(Refusals(diff, present))) or not present.limits:
         return refusals
-    return _broken(present, schedule_for(diff.new, present, office.fleet, office.clock))
+    return _broken(present, schedule_for(diff.new, present, leader.fleet, leader.clock))
 
 
 def _broken(present: Schedule, changed: Schedule) -> list[str]:
@@ -93,6 +92,5 @@ def _broken(present: Schedule, changed: Schedule) -> list[str]:
 
 def _require_calm(leader: Leader, now: LeaseTime) -> None:
     """The new term must not use up the time that an event has kept for a failover."""
-    office = leader.office
-    if leader.events.awaiting_servers or any(now < x.due for x in office.commitments.begun(now)):
+    if leader.events.awaiting_servers or any(now < x.due for x in leader.commitments.begun(now)):
         raise ProblemError("unavailable", "an event is being answered, or load shed for it")

@@ -5,14 +5,15 @@ from heapq import nsmallest
 from msgspec.structs import astuple
 
 from wattlease.control.arrays import NEVER
+from wattlease.control.events.views import event_view
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.views import ServerViews
 from wattlease.control.leader import Leader
-from wattlease.control.power.event_views import event_view
+from wattlease.control.metering.baselines import baseline_now_w
 from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import Limit
-from wattlease.control.power.schedule import Slot
+from wattlease.control.power.slots import Slot
 from wattlease.control.requests.offers import Offers
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
@@ -27,7 +28,6 @@ FRESH_S = 1.0
 class Reports:
     def __init__(self, leader: Leader) -> None:
         self._leader = leader
-        self._office = leader.office
         self._servers: ServerViews | None = None
         self._offers = Offers(leader)
         self._forecast_at, self._forecast_version = -NEVER, -1
@@ -37,7 +37,7 @@ class Reports:
     def servers(self, now: LeaseTime) -> ServerViews:
         snapshot = self._leader.recent(now)
         if self._servers is None or self._servers.snapshot is not snapshot:
-            self._servers = ServerViews(self._office, snapshot)
+            self._servers = ServerViews(self._leader.fleet, snapshot)
         return self._servers
 
     def offer(self, hall: str | None, now: LeaseTime) -> views.Offer:
@@ -47,25 +47,28 @@ class Reports:
         return self._offers.preview(request, now)
 
     def status(self, controllers: list[views.ControllerView], now: LeaseTime) -> views.Status:
-        office, leader = self._office, self._leader
-        inventory, governor, ledger = office.inventory, office.governor, office.ledger
+        leader = self._leader
+        inventory, governor, ledger = leader.inventory, leader.governor, leader.ledger
         servers = self.servers(now)
         snapshot, site = servers.snapshot, inventory.site
         hall_w = inventory.by_hall(snapshot.estimate_w).tolist()
         counts = servers.counts(inventory.hall, inventory.halls)
-        single, lost = office.copy_manager.counts()
+        single, lost = leader.copy_manager.counts()
         live = nsmallest(LISTED_EVENTS, ledger.open_events.values(), key=lambda event: event.start)
         risks, holding = self._forecast(snapshot)
         calm_at = governor.raised_at + site.ratings.cap_settle_s + site.timing.raise_s
         return views.Status(
             site=site.name,
-            at=office.clock.calendar(now),
+            at=leader.clock.calendar(now),
             leader=next(each.name for each in controllers if each.role == "leader"),
             term=leader.term,
             power_mw=(sum(hall_w) + snapshot.overhead_w) / 1e6,
             estimated_mw=float(snapshot.estimate_w[snapshot.silent | snapshot.draws.blind].sum())
             / 1e6,
-            baseline_mw=office.baseline_w(snapshot, WHOLE_SITE) / 1e6,
+            baseline_mw=baseline_now_w(
+                leader.history, leader.commitments.near, snapshot, WHOLE_SITE
+            )
+            / 1e6,
             target_mw=self._target_mw(WHOLE_SITE, now),
             steady=leader.settled and not governor.waiting and now > calm_at,
             at_risk=bool(risks),
@@ -73,58 +76,60 @@ class Reports:
             doing=governor.doing,
             work_share=leader.power_recorder.work_share,
             servers=views.ServerCounts(*map(sum, zip(*map(astuple, counts), strict=True))),
-            lapses=int(office.fleet.readings["lapses"].sum()),
+            lapses=int(leader.fleet.readings["lapses"].sum()),
             halls=[
                 views.HallView(name, hall_w[hall] / 1e6, self._target_mw(hall, now), counts[hall])
                 for hall, name in enumerate(site.halls)
             ],
             jobs={state: count for state, count in ledger.job_counts.items() if count},
             stranded_jobs=sum(
-                bool(leader.jobs.stranded_on(x)) for x in office.allocations.departing.values()
+                bool(leader.jobs.stranded_on(x)) for x in leader.allocations.departing.values()
             ),
             single_copies=single,
             lost_copies=lost,
             controllers=controllers,
-            relays=[views.PeerView(x.name, office.grants.up(x, now)) for x in office.grants.links],
-            stores=[views.PeerView(*pair) for pair in office.copy_manager.up(now).items()],
+            relays=[views.PeerView(x.name, leader.grants.up(x, now)) for x in leader.grants.links],
+            stores=[views.PeerView(*pair) for pair in leader.copy_manager.up(now).items()],
             accepted_ids=ledger.accepted_ids(RECENT_IDS),
             events=[
-                event_view(x, office, now) for x in (*live, *ledger.newest_closed(RECENT_EVENTS))
+                event_view(x, leader.commitments, now)
+                for x in (*live, *ledger.newest_closed(RECENT_EVENTS))
             ],
             risks=risks,
-            unregistered_servers=int(office.allocations.unregistered.sum()),
+            unregistered_servers=int(leader.allocations.unregistered.sum()),
             scheduler_silent=snapshot.scheduler_silent,
             site_meter_fault=snapshot.meter_fault,
             versions=leader.upgrades.versions(now),
         )
 
     def _target_mw(self, scope: int, now: LeaseTime) -> float | None:
-        limits = self._office.commitments.begun(now)
+        limits = self._leader.commitments.begun(now)
         return min(
             (x.target_w / 1e6 for x in limits if x.scope == scope and x.due <= now), default=None
         )
 
     def _forecast(self, snapshot: FleetSnapshot) -> tuple[list[views.Risk], bool]:
         """The commitments that the schedule cannot vouch for, and whether any start needs leave."""
-        office, version = self._office, self._office.commitments.version
+        version = self._leader.commitments.version
         if snapshot.now - self._forecast_at > FRESH_S or version != self._forecast_version:
             self._forecast_at, self._forecast_version = snapshot.now, version
-            slots = office.schedule(snapshot).slots
+            slots = self._leader.schedules.current(snapshot).slots
             self._risks = [
                 self._risk(slot.need.limit, _why_unsure(slot))
                 for slot in slots
-                if not slot.holds and slot.need.limit.due - office.lead_s > snapshot.now
+                if not slot.holds
+                and slot.need.limit.due - self._leader.commitments.lead_s > snapshot.now
             ][:LISTED_EVENTS]
             self._holding = bool(self._leader.scheduler.spans(snapshot))
         over = [
             self._risk(limit, "power may be over its target now")
-            for name in sorted(office.governor.over)
-            for limit in office.commitments.of(name)[:1]
+            for name in sorted(self._leader.governor.over)
+            for limit in self._leader.commitments.of(name)[:1]
         ]
         return [*over, *self._risks], self._holding
 
     def _risk(self, limit: Limit, why: str) -> views.Risk:
-        hall = None if limit.scope == WHOLE_SITE else self._office.inventory.site.halls[limit.scope]
+        hall = None if limit.scope == WHOLE_SITE else self._leader.inventory.site.halls[limit.scope]
         return views.Risk(limit.id, hall, why)
 
 

@@ -1,23 +1,30 @@
 """Recent power and events' traces, as clients see them."""
 
+from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
+from wattlease.control.events.views import event_view
+from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.metering.history import History
 from wattlease.control.metering.power_recorder import PowerRecorder
-from wattlease.control.office import Office
-from wattlease.control.power.event_views import event_view
+from wattlease.control.power.commitments import Commitments
 from wattlease.ledger.figures import figures_of
 from wattlease.ledger.records import EventRecord, Point
+from wattlease.ledger.state import Ledger
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
 
+@dataclass(eq=False)
 class Traces:
-    def __init__(self, office: Office, power_recorder: PowerRecorder) -> None:
-        self._office = office
-        self._power_recorder = power_recorder
+    inventory: Inventory
+    ledger: Ledger
+    history: History
+    commitments: Commitments
+    power_recorder: PowerRecorder
 
     def power(self, request: api.GetPower) -> list[views.Sample]:
-        scope = self._office.inventory.scope(request.hall)
+        scope = self.inventory.scope(request.hall)
         return [
             views.Sample(
                 datetime.fromtimestamp(second.calendar_s, UTC),
@@ -25,12 +32,12 @@ class Traces:
                 second.estimated_w[scope] / 1e6,
                 second.work_share,
             )
-            for second in self._office.history.recent(request.seconds)
+            for second in self.history.recent(request.seconds)
         ]
 
     def trace(self, event: EventRecord, now: LeaseTime) -> views.Trace:
-        office, recorder = self._office, self._power_recorder.recorder
-        view, points = event_view(event, office, now), event.points
+        recorder = self.power_recorder.recorder
+        view, points = event_view(event, self.commitments, now), event.points
         if not event.closed:
             points = [*points, *recorder.points(event)]
         figures = event.figures or figures_of(event, points, view.state in views.LIVE_STATES)
@@ -44,7 +51,7 @@ class Traces:
             self._costs(event),
             complete=event.closed and not lost,
             site_meter=event.site_meter,
-            site=office.inventory.site.name,
+            site=self.inventory.site.name,
             figures=figures,
             baseline_periods=event.baseline_periods,
             start_periods=event.start_load.periods if event.start_load else [],
@@ -55,7 +62,7 @@ class Traces:
         return [
             views.JobCost(job.id, job.spec.servers, job.spec.weight, lost_s)
             for number, lost_s in event.lost_s.items()
-            if (job := self._office.ledger.state.jobs.get(number))
+            if (job := self.ledger.state.jobs.get(number))
         ]
 
 

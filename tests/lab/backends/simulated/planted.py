@@ -25,7 +25,7 @@ class OneCopyShipper(SimShipper):
 class OneCopyLeader(Leader):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.office.copy_manager.vouches = lambda *_: True
+        self.copy_manager.vouches = lambda *_: True
 
 
 class ReceiptTimedAgent(Agent):
@@ -53,11 +53,11 @@ class RestartingLeader(Leader):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        for job in list(self.office.allocations.departing.values()):
+        for job in list(self.allocations.departing.values()):
             if job.why == "moved":
                 stopping = JobStopping(job.number, job.token, "moved", "queued")
                 for change in (stopping, JobStopped(job.number, job.token)):
-                    self.office.append(change, "", lambda: None)
+                    self.decisions.append(change, "", lambda: None)
 
 
 class BoundlessRamp(Ramp):

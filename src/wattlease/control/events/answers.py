@@ -5,16 +5,25 @@ from datetime import timedelta
 
 import msgspec
 
+from wattlease.control.clock import CalendarClock
+from wattlease.control.decisions import Decisions, Reply
+from wattlease.control.events.amending import amended, asks_more, is_repeat
+from wattlease.control.events.views import event_view
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.office import Office, Reply
+from wattlease.control.fleet.state import Fleet
+from wattlease.control.host import Host
+from wattlease.control.metering.baselines import baseline_now_w
+from wattlease.control.metering.history import History
 from wattlease.control.power.admission import Admission, FirmOffer
-from wattlease.control.power.amending import amended, asks_more, is_repeat
-from wattlease.control.power.event_views import event_view
+from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import Limit, levels
 from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.schedules import ScheduleSource
 from wattlease.ledger import entries
 from wattlease.ledger.records import EventRecord
+from wattlease.ledger.state import Ledger
 from wattlease.model import api, views
 from wattlease.model.api import MAX_LIVE_EVENTS, MAX_NOTICE_S, EventRequest, ProblemError
 from wattlease.model.timing import LeaseTime
@@ -40,10 +49,19 @@ class Pending:
     logged: bool = False
 
 
+@dataclass(eq=False)
 class Events:
-    def __init__(self, office: Office) -> None:
-        self._office = office
-        self._commitments = office.commitments
+    inventory: Inventory
+    ledger: Ledger
+    fleet: Fleet
+    history: History
+    commitments: Commitments
+    schedules: ScheduleSource
+    decisions: Decisions
+    clock: CalendarClock
+    host: Host
+
+    def __post_init__(self) -> None:
         self._pending: dict[str, Pending] = {}
 
     @property
@@ -52,33 +70,33 @@ class Events:
 
     def time_shedding(self, snapshot: FleetSnapshot) -> None:
         """Decide which of the events that are within their lead can still wait."""
-        for limit in self._commitments.near:
-            if limit.due - self._office.lead_s <= snapshot.now < limit.start:
-                limit.waits_until = self._office.schedule(snapshot).waits_until(limit)
+        for limit in self.commitments.near:
+            if limit.due - self.commitments.lead_s <= snapshot.now < limit.start:
+                limit.waits_until = self.schedules.current(snapshot).waits_until(limit)
 
     def follow_load(self, snapshot: FleetSnapshot) -> None:
         """A booked drop is owed from the load at its start, which the log is then told."""
-        office, now = self._office, snapshot.now
+        now = snapshot.now
         loads_w: dict[tuple[int, float], float | None] = {}
-        for event, limit in self._commitments.unstarted(now):
-            key = limit.scope, office.clock.seconds(min(limit.start, now))
+        for event, limit in self.commitments.unstarted(now):
+            key = limit.scope, self.clock.seconds(min(limit.start, now))
             if key not in loads_w:
-                loads_w[key] = office.history.load_w(*key)
+                loads_w[key] = self.history.load_w(*key)
             fall_w = max(event.baseline_w - (loads_w[key] or event.baseline_w), 0.0)
-            self._commitments.follow_fall(event, limit, fall_w)
+            self.commitments.follow_fall(event, limit, fall_w)
             if limit.start <= now and limit.id not in self._pending:
-                office.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
+                self.decisions.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
 
     def answer_again(self, request: EventRequest, reply: Reply, now: LeaseTime) -> bool:
         """Deal with an id that is already known. False if it is new."""
-        logged, pending = self._office.ledger.state.events.get(request.id), self._pending
+        logged, pending = self.ledger.state.events.get(request.id), self._pending
         event = logged or (pending[request.id].event if request.id in pending else None)
         if event is None:
             return False
         if request not in (event.request, event.first_request):
             raise ProblemError("conflict", f"event {request.id!r} exists with a different body")
         if logged:
-            reply(encode(event_view(event, self._office, now)))
+            reply(encode(event_view(event, self.commitments, now)))
         else:
             self._wait(pending[request.id], reply)
         return True
@@ -86,7 +104,7 @@ class Events:
     def submit(
         self, request: EventRequest, actor: str, reply: Reply, snapshot: FleetSnapshot
     ) -> None:
-        if len(self._commitments) >= MAX_LIVE_EVENTS:
+        if len(self.commitments) >= MAX_LIVE_EVENTS:
             raise ProblemError("over_limit", f"{MAX_LIVE_EVENTS} events are already booked")
         if sum(not pending.logged for pending in self._pending.values()) >= MAX_UNCONFIRMED:
             raise ProblemError("unavailable", f"{MAX_UNCONFIRMED} events are being shed for")
@@ -97,29 +115,31 @@ class Events:
         self, request: EventRequest, actor: str, snapshot: FleetSnapshot
     ) -> tuple[EventRecord, Limit]:
         """The answer that a request would get, and the limit that it asks for."""
-        office, now = self._office, snapshot.now
-        scope, calendar = office.inventory.scope(request.hall), office.clock.calendar(now)
+        now = snapshot.now
+        scope, calendar = self.inventory.scope(request.hall), self.clock.calendar(now)
         start = request.start or calendar
         # A request that had to wait for a leader was sent no later than its start.
         baseline_w = (request.baseline_mw or 0) * 1e6
-        baseline_w = baseline_w or office.baseline_w(snapshot, scope, start.timestamp())
+        baseline_w = baseline_w or baseline_now_w(
+            self.history, self.commitments.near, snapshot, scope, start.timestamp()
+        )
         event = EventRecord(request, start, baseline_w, actor)
         if not request.baseline_mw:
-            event.baseline_periods = office.history.baseline_periods(scope, start.timestamp())
+            event.baseline_periods = self.history.baseline_periods(scope, start.timestamp())
         self._check_times(event, now)
         event.target_w = (request.limit_mw or 0) * 1e6 or baseline_w - (request.drop_mw or 0) * 1e6
         if request.baseline_mw or start <= calendar + timedelta(seconds=RECHECK_S):
             event.fallen_w = 0.0
-        limit = self._commitments.parts(event)[-1]
+        limit = self.commitments.parts(event)[-1]
         self._admit(event, limit, snapshot)
         return event, limit
 
     def amend(
         self, request: api.AmendEvent, actor: str, reply: Reply, snapshot: FleetSnapshot
     ) -> None:
-        office, now = self._office, snapshot.now
-        calendar = office.clock.calendar(now)
-        old, pending = office.ledger.state.events.get(request.id), self._pending.get(request.id)
+        now = snapshot.now
+        calendar = self.clock.calendar(now)
+        old, pending = self.ledger.state.events.get(request.id), self._pending.get(request.id)
         if pending and pending.event.revision and is_repeat(request, pending.event, calendar):
             self._wait(pending, reply)
             return
@@ -128,12 +148,12 @@ class Events:
         if old is None:
             raise ProblemError("not_found", f"there is no event {request.id!r}")
         if is_repeat(request, old, calendar):
-            reply(encode(views.Amendment(True, None, None, event_view(old, office, now))))
+            reply(encode(views.Amendment(True, None, None, event_view(old, self.commitments, now))))
             return
         event = amended(old, request, calendar)
         self._check_times(event, now, late=event.due != old.due)
         if deeper := asks_more(old, event):
-            self._admit(event, self._commitments.parts(event)[-1], snapshot)
+            self._admit(event, self.commitments.parts(event)[-1], snapshot)
         elif event.end > old.end:
             self._admit_longer(event, snapshot)
         self._begin(Pending(event, actor, now, [reply], deeper), snapshot)
@@ -149,7 +169,7 @@ class Events:
                 pass
             elif limit is None or now > limit.due:
                 self._refuse(event, 0.0, "too few servers confirmed their orders in time")
-            elif not self._commitments.has_begun(limit, now):
+            elif not self.commitments.has_begun(limit, now):
                 pass
             elif snapshot.bound_w(limit.due, limit.scope) > levels(limit, snapshot).ceiling_w:
                 if now - pending.since < RECHECK_S or self._still_feasible(
@@ -163,37 +183,37 @@ class Events:
         pending.replies = [*pending.replies[-MAX_WAITING_CLIENTS:], reply]
 
     def _asked(self, pending: Pending) -> Limit | None:
-        parts = self._commitments.of(pending.event.request.id)
+        parts = self.commitments.of(pending.event.request.id)
         return parts[-1] if parts and parts[-1].revision == pending.event.revision else None
 
     def _begin(self, pending: Pending, snapshot: FleetSnapshot) -> None:
         """From here on the terms count, though they are not yet in the log."""
         event, now = pending.event, snapshot.now
         self._pending[event.request.id] = pending
-        self._commitments.propose(event, now)
+        self.commitments.propose(event, now)
         self.time_shedding(snapshot)
         limit = self._asked(pending)
-        if not (pending.confirm and limit and self._commitments.has_begun(limit, now)):
+        if not (pending.confirm and limit and self.commitments.has_begun(limit, now)):
             self._log(pending, now)
 
     def offer(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> FirmOffer:
-        return self.admission(event, limit, self._office.offering(snapshot)).offer()
+        return self.admission(event, limit, self.schedules.for_offer(snapshot)).offer()
 
     def admission(self, event: EventRecord, limit: Limit, schedule: Schedule) -> Admission:
         """Beside every other commitment, and the earlier parts of its own window."""
         if event.revision or limit.id in self._pending:
-            earlier = [x for x in self._commitments.parts(event)[:-1] if x.end > schedule.now]
+            earlier = [x for x in self.commitments.parts(event)[:-1] if x.end > schedule.now]
             schedule = schedule.of([*(x for x in schedule.limits if x.id != limit.id), *earlier])
-        load_w = self._office.history.load_w(limit.scope) if limit.floating else None
+        load_w = self.history.load_w(limit.scope) if limit.floating else None
         return Admission(schedule, limit, load_w)
 
     def _fits(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> bool:
-        admission = self.admission(event, limit, self._office.schedule(snapshot))
+        admission = self.admission(event, limit, self.schedules.current(snapshot))
         return admission.accepts(drop=event.request.drop_mw is not None)
 
     def _admit(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> None:
         now = snapshot.now
-        just_elected = now < self._office.fleet.since + LATE_S
+        just_elected = now < self.fleet.since + LATE_S
         if limit.due <= now:
             self._refuse(event, 0.0, f"the deadline passed {now - limit.due:.1f} s ago")
         elif fault := snapshot.unmetered(limit.scope):
@@ -207,11 +227,11 @@ class Events:
 
     def _admit_longer(self, event: EventRecord, snapshot: FleetSnapshot) -> None:
         """The target is promised already, so only the added time is in question."""
-        schedule, name = self._office.schedule(snapshot), event.request.id
+        schedule, name = self.schedules.current(snapshot), event.request.id
         longer = schedule.of(
-            [*(x for x in schedule.limits if x.id != name), *self._commitments.parts(event)]
+            [*(x for x in schedule.limits if x.id != name), *self.commitments.parts(event)]
         )
-        limit = self._commitments.parts(event)[-1]
+        limit = self.commitments.parts(event)[-1]
         if fault := snapshot.unmetered(limit.scope):
             self._refuse(event, 0.0, fault)
         elif other := schedule.eroded_in(longer):
@@ -224,14 +244,14 @@ class Events:
         return self._fits(pending.event, afresh, snapshot)
 
     def _check_times(self, event: EventRecord, now: LeaseTime, late: bool = True) -> None:
-        calendar = self._office.clock.calendar(now)
+        calendar = self.clock.calendar(now)
         if event.start - calendar > timedelta(seconds=MAX_NOTICE_S):
             raise ProblemError("invalid", "start is more than a year away")
         if event.end <= event.due:
             raise ProblemError("invalid", "hold_s must be a microsecond or more")
         late_s = (calendar - event.start).total_seconds() - event.request.deadline_s
         # A request that waited for the cluster is owed an answer. One sent late is a mistake.
-        just_back = now - self._office.fleet.since < 2 * LATE_S
+        just_back = now - self.fleet.since < 2 * LATE_S
         if late and late_s > (OUTAGE_S if just_back else LATE_S):
             raise ProblemError("invalid", f"the deadline passed {late_s:.0f} s ago: check start")
 
@@ -245,29 +265,29 @@ class Events:
         event.target_w, event.feasible_w, event.reason = None, feasible_w, reason
 
     def _log(self, pending: Pending, now: LeaseTime) -> None:
-        office, event, name = self._office, pending.event, pending.event.request.id
+        event, name = pending.event, pending.event.request.id
         if event.target_w is None:
-            self._commitments.withdraw(name, now)
+            self.commitments.withdraw(name, now)
 
         def answer() -> None:
             del self._pending[name]
-            self._commitments.withdraw(name, now)
+            self.commitments.withdraw(name, now)
             body = self._answer(event, now)
             for reply in pending.replies:
                 reply(body)
 
-        pending.logged = office.append(_entry(event), pending.actor, answer)
+        pending.logged = self.decisions.append(_entry(event), pending.actor, answer)
 
     def _answer(self, event: EventRecord, now: LeaseTime) -> bytes:
-        office, name = self._office, event.request.id
-        logged = office.ledger.state.events.get(name, event)
-        view = event_view(logged, office, now)
+        name = event.request.id
+        logged = self.ledger.state.events.get(name, event)
+        view = event_view(logged, self.commitments, now)
         if not event.revision:
-            office.host.log("event answered", id=name, result=view.result, reason=view.reason)
+            self.host.log("event answered", id=name, result=view.result, reason=view.reason)
             return encode(view)
         accepted = logged.revision == event.revision
         reason = None if accepted else event.reason or "it was cancelled or ended meanwhile"
-        office.host.log("amendment answered", id=name, accepted=accepted, reason=reason)
+        self.host.log("amendment answered", id=name, accepted=accepted, reason=reason)
         feasible_mw = None if accepted else (event.feasible_w or 0.0) / 1e6
         return encode(views.Amendment(accepted, feasible_mw, reason, view))
 

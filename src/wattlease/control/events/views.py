@@ -1,18 +1,18 @@
 """Events as clients see them."""
 
-from wattlease.control.office import Office
+from wattlease.control.power.commitments import Commitments
 from wattlease.ledger.records import EventRecord
 from wattlease.model import views
 from wattlease.model.timing import LeaseTime
 
 
-def event_view(event: EventRecord, office: Office, now: LeaseTime) -> views.EventView:
+def event_view(event: EventRecord, commitments: Commitments, now: LeaseTime) -> views.EventView:
     accepted = event.target_w is not None
     return views.EventView(
         id=event.request.id,
         request=event.request,
         result="accepted" if accepted else "refused",
-        state=_event_state(event, office, now),
+        state=_event_state(event, commitments, now),
         baseline_mw=event.baseline_w / 1e6,
         target_mw=None if event.target_w is None else event.target_w / 1e6,
         feasible_mw=None if event.feasible_w is None else event.feasible_w / 1e6,
@@ -35,16 +35,16 @@ def event_view(event: EventRecord, office: Office, now: LeaseTime) -> views.Even
     )
 
 
-def _event_state(event: EventRecord, office: Office, now: LeaseTime) -> views.EventState:
+def _event_state(event: EventRecord, commitments: Commitments, now: LeaseTime) -> views.EventState:
     if event.target_w is None:
         return "refused"
     if event.cancelled_at is not None:
         return "cancelled"
-    if event.closed or now >= office.clock.lease_time(event.end):
+    if event.closed or now >= commitments.clock.lease_time(event.end):
         return "ended"
-    if office.clock.lease_time(event.due) <= now:
+    if commitments.clock.lease_time(event.due) <= now:
         return "holding"
-    return "shedding" if office.is_acting(event.request.id, now) else "booked"
+    return "shedding" if commitments.is_acting(event.request.id, now) else "booked"
 
 
 def _verdict(event: EventRecord) -> views.Verdict:

@@ -1,0 +1,1 @@
+"""Answering and amending grid events."""

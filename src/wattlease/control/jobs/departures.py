@@ -1,0 +1,50 @@
+"""Asking jobs to checkpoint and leave, no faster than the storage takes them."""
+
+from wattlease.control.arrays import Ints, Mask
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.power.parking import MOST_LEAVING
+from wattlease.ledger.entries import JobLeaving
+from wattlease.ledger.records import JobRecord
+from wattlease.model.jobs import StopReason
+
+BACKLOG_S = 3.0
+"""Checkpoints for leaving jobs may add up to this many seconds of the storage's bandwidth."""
+
+
+class DepartureQueue:
+    """Valid for one round of decisions. `leaving` is by server, and `able` by job."""
+
+    def __init__(self, decisions: Decisions, snapshot: FleetSnapshot, unfit: Mask) -> None:
+        self._decisions = decisions
+        self._snapshot = snapshot
+        allocations, gangs = snapshot.allocations, snapshot.gangs
+        # A job that is cut off is not using the storage.
+        self.leaving = allocations.leaving & ~gangs.servers(gangs.tally(snapshot.silent) > 0)
+        heads = gangs.heads[self.leaving[gangs.heads]]
+        self._count = len(heads)
+        self._room_gb = BACKLOG_S * snapshot.inventory.site.storage_gb_per_s
+        self._room_gb -= float(allocations.checkpoint_gb[heads].sum())
+        unfit = unfit | allocations.leaving | allocations.stopping
+        unfit |= ~(snapshot.controlled & snapshot.current)
+        self.able = allocations.movable[gangs.heads] & (gangs.tally(unfit) == 0)
+
+    def has_room(self, job: JobRecord, whatever_its_size: bool = False) -> bool:
+        if job.number in self._decisions or self._count >= MOST_LEAVING:
+            return False
+        return whatever_its_size or self._room_gb > 0
+
+    def send(self, job: JobRecord, why: StopReason, hall: int | None = None) -> None:
+        snapshot = self._snapshot
+        self._room_gb -= job.spec.checkpoint_gb
+        self._count += 1
+        self.able[snapshot.gangs.row[snapshot.allocations.servers_of[job.number][0]]] = False
+        to = None if hall is None else snapshot.inventory.site.halls[hall]
+        self._decisions.decide(job.number, JobLeaving(job.number, job.token, why, to))
+
+
+def jobs_in(snapshot: FleetSnapshot, rows: Ints) -> list[tuple[int, JobRecord]]:
+    """The first of these rows of the gangs, each with its job."""
+    rows = rows[:MOST_LEAVING]
+    pairs = zip(rows.tolist(), snapshot.gangs.heads[rows].tolist(), strict=True)
+    return [(row, job) for row, head in pairs if (job := snapshot.allocations.job_on(head))]

@@ -1,0 +1,61 @@
+"""Parking the jobs that the schedule names, when it says."""
+
+import numpy as np
+
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.jobs.departures import DepartureQueue, jobs_in
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.governor import Governor
+from wattlease.control.power.parking import PROMPT_S
+from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.slots import Need
+
+
+class PromisedParking:
+    """Each mask is by server."""
+
+    def __init__(self, commitments: Commitments, governor: Governor, servers: int) -> None:
+        self._commitments = commitments
+        self._governor = governor
+        self.sleepy, self.spared, self.next_up = np.zeros((3, servers), bool)
+
+    def spare(self, schedule: Schedule) -> None:
+        """Keep running the jobs that will have to be parked before they could all resume."""
+        snapshot, now = schedule.floor_cache.snapshot, schedule.now
+        inventory = snapshot.inventory
+        ends = [x.end for x in self._commitments.near if x.due - schedule.lead_s <= now]
+        self.spared[:] = False
+        if ends and len(schedule.limits) > 1:
+            full_w = inventory.total(inventory.peak_w - inventory.idle_w, WHOLE_SITE)
+            until = max(ends) + full_w / schedule.floor_cache.rates.ramp_w_per_s
+            for slot in schedule.slots:
+                if slot.need.count and slot.since < until and now < slot.until:
+                    self.spared |= inventory.within(slot.need.limit.scope)
+            self.spared &= snapshot.allocations.parkable
+
+    def rest(self) -> None:
+        self.sleepy[:] = self.next_up[:] = False
+
+    def tick(self, schedule: Schedule, queue: DepartureQueue) -> None:
+        snapshot, now = schedule.floor_cache.snapshot, schedule.now
+        self.spare(schedule)
+        for slot in schedule.slots if snapshot.inventory.may_sleep else ():
+            limit = slot.need.limit
+            if now >= (slot.free_from if limit.id in self._commitments.acting else slot.begins_at):
+                self._commitments.act_for(limit.id)
+                self.sleepy |= snapshot.inventory.within(limit.scope)
+                if now <= limit.due or limit.id in self._governor.over:
+                    self._ask(slot.need, snapshot, queue)
+
+    def _ask(self, need: Need, snapshot: FleetSnapshot, queue: DepartureQueue) -> None:
+        gangs, rows = snapshot.gangs, need.rows(snapshot.gangs)
+        named = np.zeros(gangs.count, bool)
+        named[rows[queue.able[rows] | queue.leaving[gangs.heads[rows]]]] = True
+        self.next_up |= gangs.servers(named)
+        slow_ones = False
+        for row, job in jobs_in(snapshot, rows[queue.able[rows]]):
+            slow = snapshot.allocations.save_s[gangs.heads[row]] > PROMPT_S
+            if queue.has_room(job, whatever_its_size=slow and slow_ones):
+                slow_ones |= slow
+                queue.send(job, "parked")

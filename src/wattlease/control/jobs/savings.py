@@ -1,0 +1,123 @@
+"""The moves, parks and sleeps that no promise needs, but whose watts are worth their time."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.jobs.capacity import Capacity
+from wattlease.control.jobs.departures import jobs_in
+from wattlease.control.power.governor import aims_w
+from wattlease.control.power.limits import Levels
+from wattlease.control.power.planner import Planner
+from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.slots import PARK_FINISH_S, Need
+from wattlease.ledger.records import JobRecord
+
+HALT_S = 5.0
+"""What a move stops a job for, beside its bytes."""
+TRANSFERS = 3
+"""Its bytes are written and read, and wait about as long again for their turns."""
+WORTH_SLEEP_BOOTS = 5
+OVERSHOOT_BANDS = 4
+
+
+class Savings(NamedTuple):
+    moves: Ints
+    parks: Ints
+    """With `moves`: rows of the gangs, the best first."""
+    sleepy: Mask
+
+
+def sleep_w(snapshot: FleetSnapshot) -> Floats:
+    return snapshot.inventory.idle_w - snapshot.inventory.off_w
+
+
+def worthwhile(wanted: Levels, snapshot: FleetSnapshot, able: Mask) -> Savings:
+    inventory, limit, gangs = snapshot.inventory, wanted.limit, snapshot.gangs
+    site, heads = inventory.site, gangs.heads
+    left_s = limit.end - wanted.at
+    sleepy = (left_s > WORTH_SLEEP_BOOTS * inventory.boot_s) & inventory.within(limit.scope)
+    sleepy &= inventory.may_sleep
+    if limit.scope == WHOLE_SITE and not sleepy.any():
+        return Savings(heads[:0], heads[:0], sleepy)
+    planner = Planner(snapshot, wanted.at)
+    plan = planner.solve(*aims_w([wanted], inventory.halls))
+    sleepy &= plan.hall_price[inventory.hall] > 0
+    size_gb = snapshot.allocations.checkpoint_gb[heads]
+    stores = np.minimum(2 * gangs.size / max(len(site.stores), 1), 1)
+    halt_s = HALT_S + TRANSFERS * size_gb / (site.storage_gb_per_s * stores)
+    worth_s = able * plan.hall_price[snapshot.job_hall] * left_s / planner.value
+    move_gain = worth_s * _busy_w(snapshot) / halt_s * (limit.scope != WHOLE_SITE)
+    away_s = halt_s + inventory.boot_s[heads] + PARK_FINISH_S
+    park_gain = worth_s * gangs.sum(sleep_w(snapshot)) / away_s * (plan.paused & sleepy[heads])
+    if (park_gain > 1).any():
+        park_gain *= _paused_regardless(wanted, snapshot, sleepy, park_gain > 1)
+    # Storage bandwidth is what runs out, so the most saved for each gigabyte goes first.
+    per_gb = planner.value / (size_gb + 0.01)
+    moves, parks = (
+        np.argsort(-(gain - 1) * cost_s * per_gb, kind="stable")[: (gain > 1).sum()]
+        for gain, cost_s in ((move_gain, halt_s), (park_gain, away_s))
+    )
+    return Savings(moves, parks, sleepy)
+
+
+def find_halls(
+    wanted: Levels, savings: Savings, snapshot: FleetSnapshot, capacity: Capacity
+) -> Iterator[tuple[int, JobRecord, int]]:
+    """Rows, their jobs and other halls for them, until the rest can run at full speed."""
+    inventory, scope, sleepy = snapshot.inventory, wanted.limit.scope, savings.sleepy
+    if not len(savings.moves):
+        return
+    level_w = np.where(sleepy & ~snapshot.staying, inventory.off_w, snapshot.staying_w)
+    excess_w = inventory.total(level_w, scope) + snapshot.offset_w(scope) - wanted.aim_w
+    limited = {scope, *(limit.scope for limit in capacity.near)}
+    halls = [hall for hall in range(inventory.halls) if hall not in limited]
+    freed_w = _busy_w(snapshot) + snapshot.gangs.sum(sleep_w(snapshot) * sleepy)
+    for row, job in jobs_in(snapshot, savings.moves):
+        if excess_w <= 0:
+            return
+        # Caps shed a remainder for less than moving a much larger job would overshoot by.
+        if freed_w[row] > excess_w + OVERSHOOT_BANDS * wanted.band_w:
+            continue
+        hall = capacity.promise(job, capacity.roomiest(job, halls), wanted.limit.id)
+        if hall is not None:
+            excess_w -= freed_w[row]
+            yield row, job, hall
+
+
+def foresee(wanted: Levels, schedule: Schedule, need: Need | None) -> tuple[Mask, Mask, float]:
+    """For a preview: the jobs that would be moved and parked, and the idle watts freed."""
+    snapshot, scope = schedule.floor_cache.snapshot, wanted.limit.scope
+    gangs, allocations = snapshot.gangs, snapshot.allocations
+    moved, parked = np.zeros((2, gangs.count), bool)
+    asleep = ~snapshot.has_job & ~allocations.asleep
+    if need:
+        parked[need.rows(gangs)] = True
+    else:
+        able = allocations.movable[gangs.heads] & snapshot.jobs_within(scope)
+        savings = worthwhile(wanted, snapshot, able)
+        moved[[row for row, *_ in find_halls(wanted, savings, snapshot, Capacity(schedule))]] = True
+        parked[savings.parks] = not moved.any()
+        asleep &= savings.sleepy
+    freed_w = sleep_w(snapshot) * (asleep | gangs.servers(parked))
+    return moved, parked, snapshot.inventory.total(freed_w, scope)
+
+
+def _busy_w(snapshot: FleetSnapshot) -> Floats:
+    idle_w = snapshot.inventory.idle_w[snapshot.gangs.heads]
+    return snapshot.gangs.size * (snapshot.job_want_w - idle_w)
+
+
+def _paused_regardless(wanted: Levels, snapshot: FleetSnapshot, sleepy: Mask, parks: Mask) -> Mask:
+    """The jobs that would still be paused once these parks, and those begun, are done."""
+    gangs, inventory = snapshot.gangs, snapshot.inventory
+    emptied = (~snapshot.staying | gangs.servers(parks)) & ~snapshot.allocations.confirmed_off
+    freed_w = inventory.total(sleep_w(snapshot) * (sleepy & emptied), wanted.limit.scope)
+    eased = replace(wanted, aim_w=wanted.aim_w + freed_w)
+    planner = Planner(snapshot, wanted.at, gone=~snapshot.staying[gangs.heads])
+    return planner.solve(*aims_w([eased], inventory.halls)).paused

@@ -1,0 +1,79 @@
+"""Making the schedule from all that has been promised or let in, whether logged yet or not."""
+
+from dataclasses import dataclass, replace
+
+from wattlease.control.copies.manager import CopyManager
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.power.arrivals import Arrivals
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.power.governor import Governor
+from wattlease.control.power.parking import Rates
+from wattlease.control.power.schedule import Schedule
+from wattlease.model.leases import Phase
+
+USABLE_BANDWIDTH = 0.7
+
+
+@dataclass(eq=False)
+class ScheduleSource:
+    commitments: Commitments
+    arrivals: Arrivals
+    copy_manager: CopyManager
+    governor: Governor
+    _floor_cache: tuple[int, FloorCache] | None = None
+    _schedule: tuple[int, Schedule] | None = None
+
+    def current(self, snapshot: FleetSnapshot) -> Schedule:
+        floor_cache, commitments = self._floors(snapshot), self.commitments
+        version, schedule = self._schedule or (-1, None)
+        if (
+            not schedule
+            or schedule.floor_cache is not floor_cache
+            or version != commitments.version
+        ):
+            acting = frozenset(commitments.acting)
+            schedule = Schedule(floor_cache, commitments.limits, acting, _storage_busy_s(snapshot))
+            self._schedule = commitments.version, schedule
+        return schedule
+
+    def for_offer(self, snapshot: FleetSnapshot) -> Schedule:
+        """An offer must outlast the starts and boots that are imminent."""
+        schedule, waking = self.current(snapshot), snapshot.allocations.waking
+        self.arrivals.offered(snapshot.now)
+        if not (self.arrivals.announced or waking.any()):
+            return schedule
+        lit = replace(
+            snapshot,
+            stays_off=snapshot.stays_off & ~waking,
+            switchable=snapshot.switchable & ~waking,
+        )
+        floor_cache = schedule.floor_cache.beside(self.arrivals.announced)
+        return schedule.under(replace(floor_cache, snapshot=lit))
+
+    def _floors(self, snapshot: FleetSnapshot) -> FloorCache:
+        arrivals = self.arrivals
+        version, floors = self._floor_cache or (-1, None)
+        if not floors or floors.snapshot is not snapshot or version != arrivals.version:
+            rates = self._rates(snapshot)
+            floors = FloorCache(snapshot, rates, arrivals.let_in(snapshot), arrivals.returning)
+            self._floor_cache = arrivals.version, floors
+        return floors
+
+    def _rates(self, snapshot: FleetSnapshot) -> Rates:
+        site = snapshot.inventory.site
+        # One store may be lost, or already is, and a checkpoint needs two.
+        stores = min(sum(self.copy_manager.up(snapshot.now).values()), len(site.stores) - 1)
+        share = stores / len(site.stores) if stores >= 2 else 0.0
+        gb_per_s = site.storage_gb_per_s * share * USABLE_BANDWIDTH
+        return Rates(gb_per_s, self.governor.sure_ramp_w(snapshot))
+
+
+def _storage_busy_s(snapshot: FleetSnapshot) -> float:
+    """The time that the moves and restores under way will take."""
+    allocations, gangs = snapshot.allocations, snapshot.gangs
+    fetching = gangs.heads[gangs.tally(snapshot.phase == Phase.FETCHING) > 0]
+    moving = (job for job in allocations.departing.values() if job.why == "moved")
+    size_gb = sum(job.spec.checkpoint_gb for job in moving if job.state == "leaving")
+    size_gb += float(allocations.checkpoint_gb[fetching].sum())
+    return size_gb / snapshot.inventory.site.storage_gb_per_s
