@@ -4,9 +4,11 @@ from datetime import timedelta, timezone
 from typing import get_args
 
 import msgspec
+from msgspec.structs import replace
 
-from wattlease.model import api
+from wattlease.model import api, packing
 from wattlease.model.jobs import JobSpec
+from wattlease.model.site_changes import fixed_settings
 
 KINDS = tuple(kind for kind in get_args(api.Request) if kind not in get_args(api.OwnRequest))
 OFTEN = (api.SubmitEvent, api.SubmitJob, api.AmendEvent, api.CancelEvent)
@@ -94,6 +96,12 @@ class Oddities:
             api.Occupied: {"servers": ([], self._servers, [self._servers[0]] * 2, ["nobody"])},
             api.CreateToken: {"name": ("new", "other")},
             api.RevokeToken: {"name": ("new", "nobody")},
+            api.ApplySite: {
+                "revision": (0, 1, 1, 2),
+                "packed": self._packed,
+                "fixed": ({}, *[fixed_settings(site)] * 3),
+                "dry_run": (True, False),
+            },
             api.AddMember: {"name": members},
             api.RemoveMember: {"name": members},
             JobSpec: {
@@ -111,6 +119,12 @@ class Oddities:
             },
         }
         return common | own.get(kind, {})
+
+    def _packed(self):
+        site = self._site
+        changed = (site, replace(site, servers=site.servers[:-1]), replace(site, workloads=()))
+        whole = packing.pack(self._rng.choice(changed))
+        return self._rng.choice((whole, whole, whole[: len(whole) // 2], b""))
 
     def _spec(self):
         spec = self._draw(JobSpec)

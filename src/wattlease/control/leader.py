@@ -174,7 +174,6 @@ class Leader:
             inventory,
             allocations,
             fleet,
-            self._estimator.switches,
             self.grants,
             self.schedules,
             self.governor,

@@ -12,7 +12,6 @@ from wattlease.control.fleet.occupancy import Occupancy
 from wattlease.control.fleet.profiles import Profiles
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
-from wattlease.control.fleet.switches import SwitchStates
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
@@ -35,7 +34,6 @@ class Estimator:
         clock: CalendarClock,
     ) -> None:
         self._clock = clock
-        self.switches = SwitchStates(inventory)
         self.occupancy = Occupancy(allocations, fleet)
         self._inventory = inventory
         self._allocations = allocations
@@ -64,7 +62,7 @@ class Estimator:
         readings = fleet.readings
         heard, flags, phase = (readings[name].copy() for name in ("heard", "flags", "phase"))
         in_term = readings["term"] == fleet.term
-        off = (self.switches.off_at > heard) | allocations.confirmed_off
+        off = (self._fleet.switches.off_at > heard) | allocations.confirmed_off
         responsive = (
             in_term
             & ~off
@@ -96,7 +94,7 @@ class Estimator:
         # Its level is unknown until its cap is seen to work, so there is no error to learn.
         self._error_w[capless] = self._error_samples[capless] = 0
         rest_w = np.where(
-            (off & self.switches.dark) | allocations.confirmed_off,
+            (off & self._fleet.switches.dark) | allocations.confirmed_off,
             inventory.off_w,
             inventory.idle_w,
         )
@@ -127,7 +125,7 @@ class Estimator:
         error_w = self._errors(
             level_w, swing_w, steady & ~allocations.unregistered, responsive, heard
         )
-        booting = allocations.waking & ~self.switches.dark
+        booting = allocations.waking & ~self._fleet.switches.dark
         lost = off & ~allocations.asleep
         return FleetSnapshot(
             now=now,
@@ -162,10 +160,11 @@ class Estimator:
             estimate_w=self._estimate(draws, level_w, running, metered, silent, heard, now),
             metered=metered,
             hot=self.occupancy.hot(),
-            returning=allocations.asleep & self.switches.worth_waiting_for(now),
+            returning=allocations.asleep & self._fleet.switches.worth_waiting_for(now),
             taken=self.occupancy.taken(),
-            stays_off=allocations.confirmed_off | (allocations.waking & self.switches.dark & off),
-            switchable=~((self.switches.unreachable & responsive) | booting | lost)
+            stays_off=allocations.confirmed_off
+            | (allocations.waking & self._fleet.switches.dark & off),
+            switchable=~((self._fleet.switches.unreachable & responsive) | booting | lost)
             & inventory.may_sleep,
             ends_at=np.minimum(allocations.ends_s - self._clock.seconds(0), self.occupancy.ends_at),
             scheduler_silent=self.occupancy.scheduler_silent(now),

@@ -4,6 +4,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.fleet.switches import SwitchStates
 from wattlease.model import leases
 from wattlease.model.timing import LeaseTime
 
@@ -34,6 +35,7 @@ class Fleet:
         self.raise_until = np.zeros(count)
         self.rise_cap_w = np.zeros(count, np.float32)
         """The highest cap to which an unacknowledged raise may have taken it; 0 if none."""
+        self.switches = SwitchStates(inventory)
         self.changed = np.ones(count, bool)
 
     def hear(self, relay: int, packed: bytes, offset_s: float) -> None:

@@ -13,7 +13,6 @@ from wattlease.control.fleet.grants import Grants
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
-from wattlease.control.fleet.switches import SwitchStates
 from wattlease.control.host import Host
 from wattlease.control.power.arrivals import OFFER_LIFE_S
 from wattlease.control.power.governor import Governor
@@ -38,7 +37,6 @@ class SleepManager:
     inventory: Inventory
     allocations: Allocations
     fleet: Fleet
-    switches: SwitchStates
     grants: Grants
     schedules: ScheduleSource
     governor: Governor
@@ -64,20 +62,24 @@ class SleepManager:
         needed = sleepy.copy()
         for scope in self.schedules.current(snapshot).kept_down:
             needed |= self.inventory.within(scope)
-        self.switches.note_waking(allocations.waking, now)
+        self.fleet.switches.note_waking(allocations.waking, now)
         # An order to shut down can still arrive for as long as a lease lasts.
         awake = allocations.waking & snapshot.responsive
         awake &= (
             fleet.readings["heard"]
-            > self.switches.waking_since + self.inventory.site.timing.lease_s
+            > self.fleet.switches.waking_since + self.inventory.site.timing.lease_s
         )
         # Someone else may have turned one on.
-        lit = fleet.readings["heard"] > np.maximum(self.switches.off_at, fleet.since) + ASK_AGAIN_S
+        lit = (
+            fleet.readings["heard"]
+            > np.maximum(self.fleet.switches.off_at, fleet.since) + ASK_AGAIN_S
+        )
         self._log(
             (empty & sleepy & ~allocations.asleep) | (allocations.confirmed_off & lit), "stopping"
         )
         self._log(
-            (stopping | allocations.waking) & self.switches.dark & snapshot.off & needed, "off"
+            (stopping | allocations.waking) & self.fleet.switches.dark & snapshot.off & needed,
+            "off",
         )
         self._log(allocations.asleep & ~allocations.waking & ~needed, "waking")
         self._log(awake, None)
@@ -89,13 +91,13 @@ class SleepManager:
             self.grants.give(server, ShutDown(int(fleet.readings["version"][server])))
         if may_raise:
             # An offer made before they were to wake counted on their being off.
-            due = self.switches.waking_since + OFFER_LIFE_S <= now
-            self._turn_on(self._untold(due & self.switches.dark & ~needed, now), now)
+            due = self.fleet.switches.waking_since + OFFER_LIFE_S <= now
+            self._turn_on(self._untold(due & self.fleet.switches.dark & ~needed, now), now)
 
     def switch_read(self, server: int, on: bool | None, now: LeaseTime) -> None:
         asked = self._reading.pop(server, None)
         fleet = self.fleet
-        self.switches.answered(server, on is not None)
+        self.fleet.switches.answered(server, on is not None)
         if asked is None or on is None:
             return
         self._reached_at[server] = now
@@ -104,7 +106,7 @@ class SleepManager:
         since = max(fleet.readings["heard"][server], self._told_at[server])
         if since > asked_at or self.allocations.token[server] != token:
             return
-        self.switches.read(server, on, now)
+        self.fleet.switches.read(server, on, now)
         if not on:
             self.switched_off(server)
 
@@ -119,10 +121,10 @@ class SleepManager:
 
     def _read_switches(self, snapshot: FleetSnapshot) -> None:
         now = snapshot.now
-        self.switches.lit(snapshot.responsive)
+        self.fleet.switches.lit(snapshot.responsive)
         overdue = self.fleet.readings["heard"] < now - 1.5 * self.inventory.site.timing.renew_s
         unsure = overdue | ~snapshot.responsive | self.allocations.asleep
-        unsure = (unsure | self.switches.unreachable) & ~self.allocations.confirmed_off
+        unsure = (unsure | self.fleet.switches.unreachable) & ~self.allocations.confirmed_off
         servers = np.flatnonzero(unsure & (self._read_at < now - ASK_AGAIN_S))
         servers = servers[np.argsort(self._read_at[servers], kind="stable")]
         if self.inventory.may_sleep:
@@ -142,5 +144,5 @@ class SleepManager:
         rise_w = inventory.idle_w[servers] - inventory.off_w[servers]
         for server in servers[: self.governor.claim(servers, rise_w, now)].tolist():
             self._told_at[server] = now
-            self.switches.lit(server)
+            self.fleet.switches.lit(server)
             self.host.turn_on(inventory.names[server])

@@ -17,7 +17,8 @@ from wattlease.control.power.limits import Limit
 from wattlease.control.power.schedule import Schedule
 from wattlease.model.site import Site
 
-_CARRIED = ("readings", "cap_w", "run", "sequence", "owed_since", "off_at", "dark", "unswitched")
+_CARRIED = ("readings", "cap_w", "run", "sequence", "owed_since")
+_CARRIED_SWITCHES = ("off_at", "dark", "unreachable")
 """Of a `Fleet`: what a successor would soon know too."""
 
 
@@ -40,12 +41,17 @@ def _snapshot(site: Site, seen: FleetSnapshot, fleet: Fleet, clock: CalendarCloc
     allocations = Allocations(inventory, seen.allocations.ledger)
     changed = Fleet(inventory, fleet.term, fleet.since)
     was_at = np.array([seen.inventory.site.index_of.get(name, -1) for name in inventory.names])
-    for name in _CARRIED:
-        getattr(changed, name)[was_at >= 0] = getattr(fleet, name)[was_at[was_at >= 0]]
+    kept = was_at >= 0
+    for old, new, names in (
+        (fleet, changed, _CARRIED),
+        (fleet.switches, changed.switches, _CARRIED_SWITCHES),
+    ):
+        for name in names:
+            getattr(new, name)[kept] = getattr(old, name)[was_at[kept]]
     grants = Grants(inventory, changed, lambda *_: None, lambda: now, now)
     estimator = Estimator(inventory, allocations, changed, grants, clock)
     snapshot = estimator.look(now, seen.overhead_w, seen.meter_fault)
-    return replace(snapshot, ends_at=np.where(was_at >= 0, seen.ends_at[was_at], snapshot.ends_at))
+    return replace(snapshot, ends_at=np.where(kept, seen.ends_at[was_at], snapshot.ends_at))
 
 
 def _rescoped(limit: Limit, old: Site, inventory: Inventory) -> Limit:
