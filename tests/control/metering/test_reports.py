@@ -24,9 +24,9 @@ JOBS = (
 )
 
 
-def play(*events, duration_s=55, seed=1, layout=None, plan=None, **tables):
+def play(*events, duration_s=55, seed=1, servers=40, layout=None, plan=None, **tables):
     tables = {"workloads": (replace(WORK, swing=0.03),), "jobs": JOBS} | tables
-    scenario = site(40, seed, layout, events=events, **tables)
+    scenario = site(servers, seed, layout, events=events, **tables)
     run = Run(SimPlan(replace(scenario, duration_s=duration_s), **plan or {}))
     return run, run.play()
 
@@ -102,11 +102,22 @@ def test_a_window_in_which_nothing_was_read_is_not_kept(hold_s):
     assert report(run).trace.event.verdict == "unknown"
 
 
-def test_leases_run_on_in_the_baseline_of_a_leader_that_has_heard_nobody():
+def baseline_error_with_no_relay(**options):
     dead = ScenarioFault("kill", "relay", at_s=11, share=1.0, for_s=9)
-    _, outcome = play(replace(EVENT, at_s=22), faults=(dead,), duration_s=25)
+    _, outcome = play(replace(EVENT, at_s=22), faults=(dead,), duration_s=25, **options)
     (event,) = outcome.figures.events
-    assert event.baseline_mw == pytest.approx(event.true_baseline_mw, rel=0.01)
+    return event.baseline_mw / event.true_baseline_mw - 1
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_leases_run_on_in_the_baseline_of_a_leader_that_has_heard_nobody(seed):
+    jobs = tuple(replace(group, count=10 * group.count) for group in JOBS)
+    assert abs(baseline_error_with_no_relay(seed=seed, servers=400, jobs=jobs)) < 0.01
+
+
+def test_that_baseline_is_unbiased_on_a_site_so_small_that_chance_moves_it_by_a_percent():
+    errors = [baseline_error_with_no_relay(seed=seed) for seed in range(1, 17)]
+    assert abs(sum(errors) / len(errors)) < 0.005
 
 
 @pytest.mark.parametrize("hall", [None, 0])
