@@ -1,6 +1,7 @@
 """What a machine learns through the public API, since nothing sends it orders."""
 
 import asyncio
+import json
 import time
 from contextlib import suppress
 
@@ -16,12 +17,11 @@ from wattlease_lab.scenario.schema import ScenarioEvent
 ASK_S = 0.5
 POLL_S = 0.02
 CLOCK_READS = 50
-_WHOAMI = Message("GET", "/v1/whoami")
+_LIVENESS = Message("GET", "/liveness")
 
 
 class StatusPoller:
     def __init__(self, site: Site, machine: Machine, profile: Profile) -> None:
-        self._name_of: dict[str | None, str] = {node.api: node.name for node in site.controllers}
         self._own = [site.controllers[number].api for number in machine.controllers]
         self._link = HttpLink(profile)
         self._client = AsyncClient(profile, timeout_s=ASK_S)
@@ -33,9 +33,10 @@ class StatusPoller:
         """As this machine's own controllers see it, which takes no quorum."""
         for address in self._own:
             with suppress(TimeoutError):
-                answer = await asyncio.wait_for(self._link.send(address, _WHOAMI), ASK_S)
-                if answer.leader in self._name_of:
-                    return self._name_of[answer.leader]
+                answer = await asyncio.wait_for(self._link.send(address, _LIVENESS), ASK_S)
+                body = answer.outcome
+                if isinstance(body, bytes) and (name := json.loads(body)["leader"]):
+                    return str(name)
         return None
 
     async def until_accepted(self, event: ScenarioEvent) -> None:
