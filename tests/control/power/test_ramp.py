@@ -48,3 +48,9 @@ def test_a_slow_swing_has_room_for_its_whole_step():
     ramp = Ramp(SITE, 0.0)
     ramp.leave_room(np.array([0.2e6]), np.array([600.0]))
     assert ramp.budget_w <= SITE.ramp_mw_per_s * 1e6 - 0.4e6
+
+
+def test_rises_slow_down_to_leave_room_for_a_swing_that_nearly_fills_the_limit():
+    ramp = Ramp(SITE, 0.0)
+    ramp.leave_room(np.array([0.425e6]), np.array([600.0]))
+    assert 0 < ramp.budget_w <= SITE.ramp_mw_per_s * 1e6 - 0.85e6

@@ -21,6 +21,8 @@ SUSTAINED = 0.5
 """Rises come in whole servers and whole rounds, which can waste up to the rest of the budget."""
 LEAST = 0.2
 """Jobs come back at this share of the limit even if their own swings could fill it."""
+SLOWEST = 0.05
+"""They come back slower, down to this share, where that leaves room for the largest swing."""
 
 
 def _unseen_w(site: Site, limit_w: float) -> float:
@@ -81,6 +83,8 @@ class Ramp:
         # A slow swing adds little to the deviation, and yet comes all at once.
         most_w, wild_w = float(steps_w.sum()), float(steps_w.max(initial=2 * sigma_w))
         usable_w, least_w = min(USABLE * self._limit_w, self._sure_w), LEAST * self._limit_w
+        if (beside_w := USABLE * self._limit_w - min(wild_w, most_w)) > SLOWEST * self._limit_w:
+            least_w = min(least_w, beside_w)
         budget_w = max(usable_w - min(2 * sigma_w + wild_w, most_w), least_w)
         # Raises that all land as late as they may, during a wild swing, take two rare things.
         return budget_w, max(self._limit_w - min(wild_w, most_w), budget_w)
