@@ -263,7 +263,7 @@ class Leader:
 
     def look(self, now: LeaseTime) -> FleetSnapshot:
         meter = self.site_meter
-        self._snapshot = self._estimator.look(now, meter.overhead_w, meter.fault(now))
+        self._snapshot = self._estimator.look(now, meter.most_overhead_w, meter.fault(now))
         return self._snapshot
 
     def recent(self, now: LeaseTime) -> FleetSnapshot:

@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from tests.control.metering.test_reports import ask, report
 from tests.control.test_small_sites import SITE
 from tests.lab.backends.simulated.sites import offer, site
-from wattlease.control.metering.site_meter import UNREAD
+from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.metering.history import History, MeterTrust, Second
+from wattlease.control.metering.site_meter import UNREAD, Servers, SiteMeterValidator
 from wattlease.model import api, views
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.draw import finish
@@ -197,3 +199,24 @@ def test_servers_that_are_shutting_down_do_not_pass_for_a_fall_in_the_overhead()
     assert run.play().violations == []
     assert max(sample.off_servers for sample in run.cluster.samples) == 30
     assert min(overheads_w) > 0.97 * 30e3
+
+
+def test_a_meters_error_at_full_load_is_not_taken_for_room_at_a_low_one():
+    metered = Metered(lambda true_w: 0.985 * true_w)
+    metered.shown = lambda _: None
+    request = api.EventRequest("e", deadline_s=5, hold_s=60, limit_mw=0.09)
+    assert ask(metered.run, api.SubmitEvent(request), views.EventView).result == "accepted"
+    metered.world.run_for(50)
+    assert 0.985 * metered.cluster.samples[-1].site_w <= 90e3
+
+
+def test_a_predecessors_reading_does_not_pass_a_successors_guess_as_measured():
+    history = History(halls=1)
+    history.meter = MeterTrust(overhead_w=5e3, unread_s=0.5)
+    fitted = replace(Run(SimPlan(SITE)).cluster.site, sections={"devices": {"site_meter": {}}})
+    validator = SiteMeterValidator(Inventory(fitted, has_switches=False), history)
+    validator.take_over(now=100.0)
+    validator.compare_with(Servers(100.0, 20e3, power_w=90e3, most_w=90e3, unread_w=70e3))
+    sample = Second(0.0, [90e3] * 2, [70e3] * 2, 1.0, [20e3] * 2, [90e3] * 2)
+    validator.correct(sample, now=100.0)
+    assert (sample.least_w[-1], sample.power_w[-1]) == (20e3, 95e3)

@@ -11,6 +11,8 @@ from wattlease.model.timing import Ratings
 
 SIGMAS = 4.0
 """Random effects are covered to this many standard deviations."""
+OVERHEAD_ERROR = 0.01
+"""The overhead is a difference of two large readings, so it is off by this share of the load."""
 
 
 def cap_course(ratings: Ratings, elapsed_s: Floats | float) -> tuple[Floats, Floats]:
@@ -41,6 +43,11 @@ def swing_margin_w(swings_w: Floats) -> float:
 def meter_margin_w(ratings: Ratings, level_w: Floats) -> float:
     deviation = np.hypot(ratings.meter_bias / np.sqrt(3), ratings.meter_noise / 3)
     return float(3 * deviation * np.sqrt((level_w * level_w).sum(dtype=np.float64)))
+
+
+def overhead_margin_w(fallen_w: float) -> float:
+    """Cover for an overhead that was measured when the servers drew this much more."""
+    return OVERHEAD_ERROR * max(fallen_w, 0.0)
 
 
 @dataclass

@@ -47,6 +47,8 @@ class MeterTrust(Struct, frozen=True, array_like=True):
     contradiction: str | None = None
     period_s: float = 1.0
     """Between readings."""
+    load_w: float = 0.0
+    """The servers' power while the overhead was measured."""
 
 
 class Contact(Struct, frozen=True, array_like=True):

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER
+from wattlease.control.fleet.descent import overhead_margin_w
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.history import History, MeterTrust, Second
@@ -51,8 +52,9 @@ class SiteMeterValidator:
         self._read_at: deque[LeaseTime] = deque(maxlen=TIMED_READINGS)
         self._servers: deque[Servers] = deque()
         self.overhead_w = 0.0
-        self._beyond_w = 0.0
-        """The same by the last reading alone."""
+        self._load_w = 0.0
+        self._beyond_w: float | None = None
+        """The same by this leader's last reading alone."""
         self._calm_w: float | None = None
         """The same by the last reading under a steady load, when lag made no difference."""
         self._averaged = AVERAGED_READINGS
@@ -65,8 +67,8 @@ class SiteMeterValidator:
     def take_over(self, now: LeaseTime) -> None:
         """Requests are judged before this leader has read the meter, if it ever can."""
         trust = self._history.meter if self._fitted else MeterTrust()
-        self.overhead_w = self._beyond_w = trust.overhead_w
-        self._period_s = trust.period_s
+        self.overhead_w = trust.overhead_w
+        self._period_s, self._load_w = trust.period_s, trust.load_w
         if trust.unread_s is not None:
             self._believed_at, self._calm_w = now - trust.unread_s, trust.overhead_w
         if trust.contradiction:
@@ -82,6 +84,12 @@ class SiteMeterValidator:
             return f"the site meter has given no usable reading for {now - self._believed_at:.0f} s"
         return None
 
+    @property
+    def most_overhead_w(self) -> float:
+        """Until it has been measured again at a load that has fallen."""
+        fallen_w = self._load_w - self._servers[-1].power_w if self._servers else 0.0
+        return self.overhead_w + overhead_margin_w(fallen_w)
+
     def fresh(self, now: LeaseTime) -> bool:
         believed_at = self._believed_at
         recent = believed_at is not None and now - believed_at < self._period_s + LATE_S
@@ -96,7 +104,7 @@ class SiteMeterValidator:
             self._servers.popleft()
         unread_s = None if self._believed_at is None else now - self._believed_at
         self._history.meter = MeterTrust(
-            self.overhead_w, unread_s, self._contradiction, self._period_s
+            self.overhead_w, unread_s, self._contradiction, self._period_s, self._load_w
         )
 
     def read(self, power_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
@@ -118,7 +126,8 @@ class SiteMeterValidator:
         """Put the meter's word for the site in place of the servers' sum."""
         if not self._fitted:
             return
-        if not self.fresh(now):
+        # A predecessor's reading does not vouch for this leader's guesses.
+        if self._beyond_w is None or not self.fresh(now):
             sample.power_w[WHOLE_SITE] += self.overhead_w
             sample.estimated_w[WHOLE_SITE] += max(self.overhead_w, 0.0)
             sample.most_w[WHOLE_SITE] = NEVER
@@ -156,13 +165,14 @@ class SiteMeterValidator:
 
     def _believe(self, beyond_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
         if self.fault(now):
-            self.overhead_w, self._averaged = beyond_w, 0
+            self.overhead_w, self._load_w, self._averaged = beyond_w, self._servers[-1].power_w, 0
         if (snapshot.responsive & ~snapshot.metered).mean() < CHANGING_SHARE:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
             # A guess that is too high would hide overhead, which returns once the guess is mended.
             most_w = beyond_w + max(each.unread_w for each in self._servers)
             seen_w = min(max(self.overhead_w, beyond_w), most_w)
             self.overhead_w += (seen_w - self.overhead_w) / self._averaged
+            self._load_w += (self._servers[-1].power_w - self._load_w) / self._averaged
         if self._moving_w < MOVED * self._servers[-1].power_w:
             self._calm_w = beyond_w
         self._beyond_w, self._believed_at, self._contradiction = beyond_w, now, None

@@ -9,7 +9,12 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, largest, largest_sum
-from wattlease.control.fleet.descent import Descent, meter_margin_w, swing_margin_w
+from wattlease.control.fleet.descent import (
+    Descent,
+    meter_margin_w,
+    overhead_margin_w,
+    swing_margin_w,
+)
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
@@ -63,6 +68,10 @@ class Floor:
         )
         swing_w = descent.cut_w(full_swing_w, least_swing_w)
         running_w = float(self._reached_w[running].sum(dtype=float))
+        rest_w = 0.0
+        if scope == WHOLE_SITE and inventory.site_metered:
+            # Parking can go on to take nearly all of the load.
+            rest_w = snapshot.overhead_w + overhead_margin_w(inventory.total(full_w, scope))
         self._parts = {
             "jobs that cannot be paused in time": running_w,
             "paused, idle and switched-off servers": inventory.total(self._reached_w, scope)
@@ -76,7 +85,7 @@ class Floor:
             )
             + meter_margin_w(inventory.site.ratings, self._reached_w * inside),
             "cover for jobs' swings": swing_margin_w(load.gangs.sum(swing_w)),
-            "the rest of the site": snapshot.overhead_w if scope == WHOLE_SITE else 0.0,
+            "the rest of the site": rest_w,
         }
         self.power_w = sum(self._parts.values())
 
