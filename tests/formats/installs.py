@@ -11,6 +11,13 @@ from pathlib import Path
 REPOSITORY = Path(__file__).parents[2]
 
 
+def in_history(commit):
+    if shutil.which("git") is None:
+        return False
+    lookup = subprocess.run(["git", "cat-file", "-e", commit], cwd=REPOSITORY, capture_output=True)
+    return lookup.returncode == 0
+
+
 class Install:
     """A keeper starts in isolated mode, so `PYTHONPATH` could not choose its release."""
 

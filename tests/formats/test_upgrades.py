@@ -12,7 +12,7 @@ from statistics import mean
 import psutil
 import pytest
 
-from tests.formats.installs import Install
+from tests.formats.installs import Install, in_history
 from tests.formats.later import successor
 from tests.formats.loopback import BUSY_W, CONTROLLERS, MIN_CAP_W, RELAYS, STORES, Site
 from tests.runner.harness import eventually, job_python
@@ -22,7 +22,7 @@ from wattlease.persistence import logdisk
 
 pytestmark = pytest.mark.full
 
-RELEASE_0_1 = "53c26d2"
+RELEASE_0_1 = "53c26d28179f316f713412383d1f06147108543c"
 LATER = successor(THIS)
 BASELINE_S = 12
 
@@ -79,6 +79,10 @@ def fields_of(old, new):
     return new
 
 
+@pytest.mark.skipif(
+    not in_history(RELEASE_0_1),
+    reason="the upgrade from 0.1.0 was not tested: it needs git, and a clone with its history",
+)
 def test_a_site_of_the_first_release_loses_nothing(folder):
     install = Install(folder / "install").put_commit(RELEASE_0_1)
     with closing(Site(folder, servers=3)) as site:
