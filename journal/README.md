@@ -1,0 +1,97 @@
+# Journal
+
+One entry for each design decision: the problem, the options, what was measured, and the wrong guesses. An entry's figures, names and
+paths are those of its time, and [the manual](../README.md#manual) has today's. **Superseded** marks what a later entry replaced.
+
+## The whole
+
+- [starting-point](starting-point.md): the measurements, made before any code, that gave the system its shape.
+- [layout](layout.md): packages and their import rules, the test rig apart, and the leader without a shared object.
+- [formats](formats.md): one format number, raised through the log, for rolling upgrades.
+- [ledger-format-2](ledger-format-2.md): why an old entry keeps its old effect.
+- [live-inventory](live-inventory.md): servers and relays in the log, changed while the site runs.
+- [site-file](site-file.md): line numbers, units and spreadsheets. That a row decides a server's relays is **superseded** by [live-inventory](live-inventory.md).
+
+## Promising and shedding
+
+- [one-schedule](one-schedule.md): one schedule both admits events and acts on them.
+- [admission](admission.md): the floor, and the worst 5%. Its parking order and its rule for overlapping events are **superseded** by [one-schedule](one-schedule.md).
+- [planner](planner.md): one price for a watt, and a plan that does not flap.
+- [hard-bound](hard-bound.md): feedback, against a hard bound on the sum of caps.
+- [early-cancel](early-cancel.md): a window's mean is kept from its first second.
+- [readback](readback.md): holding a target when many caps fail.
+- [ramp-budget](ramp-budget.md): a forecast in place of a token bucket.
+- [calendar](calendar.md): windows that one stepped clock cannot move.
+
+## Leases and relays
+
+- [lease-length](lease-length.md): a sweep of the lease and the election timeout.
+- [grants](grants.md): whole tables to relays, and who pushes an order.
+- [plan-in-relays](plan-in-relays.md): planning when the event arrives, against a plan held ready.
+- [links](links.md): connections that come back as soon as a partition heals.
+
+## The log
+
+- [restart-rule](restart-rule.md): a restart that trusts no disk.
+- [log-speed](log-speed.md): split votes, and the cost of a commit. [slow-disk-elections](slow-disk-elections.md) adds to its rule for slow disks.
+- [failover](failover.md): standing at once when the leader's connection closes.
+- [slow-disk-elections](slow-disk-elections.md): letting one election finish before the next.
+- [override](override.md): starting again from a log that may be behind.
+
+## Jobs and checkpoints
+
+- [job-keeper](job-keeper.md): a parent process, so that a job outlives its agent.
+- [gang-waiting](gang-waiting.md): paused ranks wait outside the program's collectives.
+- [shard-digest](shard-digest.md): why BLAKE3.
+- [archive-format](archive-format.md): why checkpoints are not packed by a library.
+- [store-deletes](store-deletes.md): the leader never tells a store to delete.
+- [store-repairs](store-repairs.md): every store shares a repair.
+
+## Baselines and proof
+
+- [baseline-across-outages](baseline-across-outages.md): the relays' sums fill the seconds that no leader saw.
+- [verdicts](verdicts.md): `kept` and `missed` come from bounds, not from one estimate.
+- [event-report](event-report.md): one arithmetic for reports, and its accuracy.
+- [site-meter-trust](site-meter-trust.md): when the site meter is believed.
+- [web-page](web-page.md): the page polls its own controller; what it said that was untrue.
+
+## Clients and security
+
+- [request-lanes](request-lanes.md): each kind of request has a bounded share of the leader's time.
+- [api-limits](api-limits.md): spacing requests on the way in, and fuzzing. Its defence against floods is **superseded** by [request-lanes](request-lanes.md).
+- [client-failover](client-failover.md): a client that does not wait for a frozen leader.
+- [keys](keys.md): one root, and a key for every pair. That nothing is encrypted is **superseded** by [encryption](encryption.md).
+- [encryption](encryption.md): TLS 1.3 under the pair keys, and AES-GCM-SIV for datagrams.
+- [access](access.md): API tokens in the log, and enrolment.
+
+## Devices, the grid and Slurm
+
+- [cap-split](cap-split.md): dividing a server's cap among its chips.
+- [device-threads](device-threads.md): waiting on hardware without holding up a lease.
+- [redfish-differences](redfish-differences.md): BMCs that differ, and why `doctor` writes.
+- [openadr](openadr.md): an adapter with no state. Replacing a modified event is mostly **superseded** by [openadr-modifications](openadr-modifications.md).
+- [openadr-modifications](openadr-modifications.md): a grid's modification amends our events.
+- [slurm-hold](slurm-hold.md): starts are held by reservations.
+- [slurm-limits](slurm-limits.md): time is lent against every limit that ends a job.
+- [slurm-processes](slurm-processes.md): finding a job's processes as Slurm does.
+
+## Testing
+
+- [plant](plant.md): one simulated site for drills and the simulator.
+- [one-driver](one-driver.md): one driver for three back ends, and no fault code in the daemons.
+- [drill-harness](drill-harness.md): a whole cluster on one machine.
+- [drill-checker](drill-checker.md): what a checker can know from a record.
+- [separate-machines](separate-machines.md): drills across machines. Its open case of repeated elections is **superseded** by [slow-disk-elections](slow-disk-elections.md).
+- [simulator](simulator.md): planted bugs, to show that the simulator can catch things.
+- [simulator-bugs](simulator-bugs.md): what its first draw found. That draw is **superseded** by [wider-draw](wider-draw.md).
+- [wider-draw](wider-draw.md): a draw that finds events accepted and then missed.
+- [long-run-faults](long-run-faults.md): what short runs do not show. Two of its open cases are **superseded** by [one-schedule](one-schedule.md) and [slow-disk-elections](slow-disk-elections.md).
+- [independent-check](independent-check.md): checkers that share nothing with the project's own.
+
+## Speed
+
+- [baseline](baseline.md): the first commit that passed, timed against a later one.
+- [campus-speed](campus-speed.md): 120,000 servers on one machine.
+- [daemon-cost](daemon-cost.md): what relays, agents and guards cost. Its two waits are **superseded** by [campus-speed](campus-speed.md).
+- [etcd-comparison](etcd-comparison.md): orders and failover, against etcd.
+- [simpler-policies](simpler-policies.md): work lost, against three simpler policies and a bound.
