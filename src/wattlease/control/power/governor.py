@@ -79,7 +79,7 @@ class Governor:
         """The events that may be over their targets, or will be with all that can be shed."""
         self.holding: Mask = np.zeros(inventory.halls, bool)
         """The halls in which a limit is taking power from jobs."""
-        self.doing = "taking over"
+        self.doing = "nothing since it took over"
 
     def cycle(
         self, snapshot: FleetSnapshot, limits: list[Limit], parking: ParkingNeeds, may_raise: bool
