@@ -32,7 +32,7 @@ cover for the worst 5% is a sum of the largest losses, which changes with each j
 plan was to bisect on whole floors. But for any threshold t, the m largest losses add up to at most
 m t plus each loss's excess over t, and that adds up job by job. Three thresholds and three cumulative
 sums give the whole curve. It is an upper bound: against brute force on 40 servers it is never under,
-and never over by a gang (`tests/control/test_floors.py`).
+and never over by a gang (`tests/control/power/test_floors.py`).
 
 The leader now parks in that same order. Before, it promised by firm watts and parked by plain watts
 for each gigabyte, on the argument that this "can only do better". That was one more pair of estimates.
@@ -73,3 +73,35 @@ limit that is safe is the event's beginning less the length of all events before
   looser line only decides whether a server may be given a job, since a wrong `idle_w` must not idle a site.
 - **That a gang's turn can simply be kept.** With endless jobs in the way, free servers stayed idle for
   ever (seeds 453, 552). The wait now has gaps at doubling intervals, so both kinds of job get through.
+
+## What was still missed after the first version
+
+The first version passed the seven inputs. Someone who had not written it then aimed at it, and found 19
+faults. One model ends disagreements between estimates, but not the things that the model leaves out:
+
+| left out | now |
+| --- | --- |
+| A start uses ramp and storage itself, just when parking needs them | a start is judged with its own rise and restore in the schedule |
+| A job that is cut off outlives its time limit | near a booking it counts as one that may linger, in the cover for the 5% |
+| A parked job's servers went to others, and a move's destination too | each is kept for its job |
+| Moves took away the load that a hall's booked drop was to come from | no such move is made |
+| Jobs ended while an earlier event froze the baseline | the fall comes from the jobs that there are, so it also survives a failover |
+| A postponed event went on parking; a limit above the load kept jobs parked | parking follows the schedule, and nothing else |
+
+One stays open. Each new cut of 5% restarts the checkpoints that it touches, so a partition that keeps
+moving can outlast a slot. The budget is one set of 5%, and `docs/guarantees.md` says so.
+
+Making the schedule afresh had a cost that I had not counted. With a year of parking bookings under an
+hour apart, one offer laid them all out a hundred times, and caused an election. Slots are laid out
+backward from each deadline, so a request can move only those near it, and only those are laid out again.
+
+A sweep of 6,000 simulated runs then had 27 findings, and the next 6,000 had 7. Three of the seven:
+
+- **A miss of 3.5% on 33 servers (seed 13780).** I blamed a stuck cap on a resumed job, but that was
+  covered. The site meter's overhead had been measured at 34 kW, as -250 W of noise, and was still
+  believed at 12 kW after the meter went silent. Shrinking a negative overhead with the load would have
+  mended this seed, but not the same error hidden in a real cooling load. So any overhead now counts 1% of
+  the fall in load higher, until it is measured again. Offers on a metered site lose 1% of the load.
+- **A false `missed` (12037).** A successor took its predecessor's fresh meter reading as proof of its own
+  guesses about servers that it had not heard.
+- **The ramp 0.7% over (13148).** A gang's own step was 82% of the limit, and the least pace of 20% came on top.
