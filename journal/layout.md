@@ -47,9 +47,9 @@ modules and two store tools in the product's column.
 | `53c26d2`, 0.1.0 | 24,970 | 5,596 | 9,505 | 14,780 |
 | `387cdc8`, just before the move | 32,261 | 8,940 | 10,999 | 20,797 |
 | `76b9aed`, after the move and the names | 31,682 | 9,109 | 12,026 | 20,915 |
-| 0.2.0 | 35,319 | 10,521 | 12,742 | 23,651 |
+| `a6df506`, 0.2.0 | 35,351 | 10,553 | 12,742 | 23,691 |
 
 The move and the names added 448 lines to the source. The rest of the growth is other work: the schedule, request lanes, verdicts and the adapters
 before it, and encryption, formats, the live inventory and enrolment after it.
 
-Nothing checks that class names stay unique, and that later work has repeated nine.
+Nothing checks that class names stay unique, and by `a6df506` nine were repeated again.
