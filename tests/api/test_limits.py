@@ -1,7 +1,7 @@
 import asyncio
 import json
 from collections import Counter
-from contextlib import closing
+from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from itertools import pairwise
 from types import SimpleNamespace
@@ -26,6 +26,8 @@ from wattlease.api.limits import (
 )
 from wattlease.api.parsing import parse
 from wattlease.api.routes import ROUTE_OF
+from wattlease.client.asynchronous import MAX_CALLS
+from wattlease.client.failover import TRIES_EACH
 from wattlease.client.link import encode
 from wattlease.model.api import EventRequest, Occupied, ReportOccupancy
 from wattlease.model.jobs import JobSpec
@@ -63,7 +65,10 @@ def test_requests_under_way_are_bounded():
 
 def test_a_whole_campus_of_jobs_fits_in_one_burst():
     allowance = Allowance("change", LIMITS["change"], lambda: 0.0)
-    assert granted(allowance, 40_000) == 40_000
+    with ExitStack() as under_way:
+        for _ in range(MAX_CALLS * TRIES_EACH):  # The most that one client has at a controller.
+            under_way.enter_context(allowance.spend())
+        assert granted(allowance, 40_000) == 40_000
 
 
 def test_a_crowd_passes_a_few_in_each_turn_of_the_loop():
@@ -79,20 +84,26 @@ def test_a_crowd_passes_a_few_in_each_turn_of_the_loop():
     assert max(after - before for before, after in pairwise(passed)) == PER_TURN
 
 
-def test_a_flood_of_reads_locks_out_neither_events_nor_other_tokens(tmp_path):
-    limits = {**LIMITS, "read": RateLimit(per_s=1e-9, burst=3, under_way=10)}
+@pytest.mark.parametrize(
+    ("lane", "read", "in_another_lane"),
+    [("read", Client.racks, Client.status), ("status", Client.status, Client.racks)],
+)
+def test_a_flood_of_reads_locks_out_neither_events_nor_other_tokens(
+    tmp_path, lane, read, in_another_lane
+):
+    limits = {**LIMITS, lane: RateLimit(per_s=1e-9, burst=3, under_way=10)}
     with (
         closing(FakeCluster(tmp_path, 1, limits)) as cluster,
         Client(cluster.profile("grid"), retry=False) as grid,
         Client(cluster.profile("read")) as other,
     ):
         for _ in range(3):
-            grid.racks()
-        with pytest.raises(ApiError, match="too many read requests"):
-            grid.racks()
+            read(grid)
+        with pytest.raises(ApiError, match=f"too many {lane} requests"):
+            read(grid)
         assert grid.submit_event(EventRequest("e", 10, 60, drop_mw=6)).result == "accepted"
-        assert grid.status().leader == "c0"
-        assert other.racks()
+        assert in_another_lane(grid)
+        assert read(other)
 
 
 @pytest.mark.full

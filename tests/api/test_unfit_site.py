@@ -1,5 +1,7 @@
 """A controller whose site file lacks something that the ledger uses, before it holds one."""
 
+import re
+
 import pytest
 from msgspec.structs import replace
 
@@ -20,7 +22,14 @@ def without_hall(site):
     return replace(site, servers=tuple(replace(server, hall="north") for server in site.servers))
 
 
-@pytest.fixture(params=[without_workload, without_server, without_hall])
+NAMED = {
+    without_workload: r"job 'job-\d'.*'rare'",
+    without_server: r"job 'job-\d'.*'gpu-00000'",
+    without_hall: "event 'e'.*'0'",
+}
+
+
+@pytest.fixture(params=NAMED)
 def edit(request):
     return request.param
 
@@ -55,7 +64,7 @@ def test_it_is_not_ready_and_the_good_one_is_always_elected(site, edit):
     assert site.ask(api.GetEvent("e"), unfit[0])["state"] == "booked"
     for controller in unfit:
         assert not controller.health.ready
-        assert "put it back" in controller.health.fault
+        assert re.search(f"{NAMED[edit]}.*put it back", controller.health.fault)
 
 
 def test_it_hands_on_entries_that_only_it_holds(site, edit):

@@ -10,7 +10,8 @@ from wattlease.model import api, packing
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site_changes import fixed_settings
 
-KINDS = tuple(kind for kind in get_args(api.Request) if kind not in get_args(api.OwnRequest))
+KINDS = get_args(api.Request)
+ROUTED = tuple(kind for kind in KINDS if kind not in get_args(api.OwnRequest))
 OFTEN = (api.SubmitEvent, api.SubmitJob, api.AmendEvent, api.CancelEvent)
 NAMES = ("job-1", "job-2", "a", "b", "c", " ", "é/\u202e%s{}", "x" * 200)
 BAD_ADDRESSES = ("no-port", "host:0", "host:99999", ":1", "a..b:1", "é:1", "[::1]", "a:1:2")
@@ -28,8 +29,8 @@ class Oddities:
         self._site, self._calendar, self._address, self._rng = site, calendar, address, rng
         self._servers = [server.name for server in site.servers]
 
-    def requests(self, count):
-        kinds = [*KINDS, *self._rng.choices((*KINDS, *OFTEN * 3), k=count - len(KINDS))]
+    def requests(self, count, of=KINDS):
+        kinds = [*of, *self._rng.choices((*of, *OFTEN * 3), k=count - len(of))]
         self._rng.shuffle(kinds)
         return (msgspec.convert(self._draw(kind), kind) for kind in kinds)
 
@@ -82,6 +83,8 @@ class Oddities:
             "occupied": lambda: [self._draw(api.Occupied) for _ in range(rng.randrange(3))],
             "left_s": (None, 0, TINY, 60, 1e308),
             "sha256": ("0" * 64, "1" * 64),
+            "claim": ("a" * 64, "b" * 64),
+            "news": self._news,
             "role": ("read", "grid", "operator"),
             "names": ([self._servers[0]] * 2, self._servers[:9], ["nobody"]),
             "valid_s": (TINY, 60, 30 * 86_400),
@@ -102,6 +105,7 @@ class Oddities:
                 "fixed": ({}, *[fixed_settings(site)] * 3),
                 "dry_run": (True, False),
             },
+            api.Enrol: {"name": (self._servers[0], site.relays[0].name, *NAMES[4:])},
             api.AddMember: {"name": members},
             api.RemoveMember: {"name": members},
             JobSpec: {
@@ -125,6 +129,16 @@ class Oddities:
         changed = (site, replace(site, servers=site.servers[:-1]), replace(site, workloads=()))
         whole = packing.pack(self._rng.choice(changed))
         return self._rng.choice((whole, whole, whole[: len(whole) // 2], b""))
+
+    def _news(self):
+        pick, token = self._rng.choice, {"1" * 64: {"name": "new", "role": "read"}}
+        news = {
+            "controller": pick((self._site.controllers[0].name, "nobody")),
+            "first": pick((None, {}, token)),
+            "added": pick(({}, token)),
+            "revoked": pick(([], ["0" * 64, "1" * 64])),
+        }
+        return pick((None, news, news))
 
     def _spec(self):
         spec = self._draw(JobSpec)

@@ -7,7 +7,7 @@ from random import Random
 import msgspec
 import pytest
 
-from tests.audit.oddities import KINDS, Oddities
+from tests.audit.oddities import KINDS, ROUTED, Oddities
 from wattlease.api import ApiError, Client
 from wattlease.api.routes import ROUTE_OF
 from wattlease.control.requests.handler import REQUEST_CRASHED
@@ -38,7 +38,7 @@ def check_answers(answers):
     assert len(answers) > REQUESTS / 4
     # A NaN is sent as null, which no client can decode as a number.
     for kind, answer in answers:
-        msgspec.json.decode(answer, type=ROUTE_OF[kind].view)
+        msgspec.json.decode(answer, type=ROUTE_OF[kind].view if kind in ROUTED else object)
 
 
 @pytest.mark.parametrize(
@@ -48,7 +48,7 @@ def check_answers(answers):
 def test_odd_requests_are_answered_and_crash_nothing(seed):
     run, rng = Run(SimPlan(msgspec.structs.replace(SCENARIO, seed=seed))), Random(seed)
     requests = Oddities(run.cluster.site, run.world.calendar, "simulated:1", rng).requests(REQUESTS)
-    outcomes, sent = [], set()
+    outcomes, sent, killed = [], set(), []
 
     def ask(left):
         if left:
@@ -62,8 +62,10 @@ def test_odd_requests_are_answered_and_crash_nothing(seed):
                 request,
                 lambda outcome: outcomes.append((type(request), outcome)),
             )
-        if left == REQUESTS // 2:
-            (leader := run.cluster.leader()).kill()
+        # A request may have just removed the leader, or begun a new term.
+        if left <= REQUESTS // 2 and not killed and (leader := run.cluster.leader()):
+            killed.append(leader)
+            leader.kill()
             leader.revive()
 
     for server in run.cluster.servers:
@@ -73,7 +75,7 @@ def test_odd_requests_are_answered_and_crash_nothing(seed):
     violations = run.play().violations
     assert run.world.t_s >= SCENARIO.duration_s, violations[0]
     assert [each.message for each in violations if each.rule in ("process", "instances")] == []
-    assert sent == set(KINDS)
+    assert killed and sent == set(KINDS)
     check_answers([(kind, outcome) for kind, outcome in outcomes if isinstance(outcome, bytes)])
 
 
@@ -91,7 +93,7 @@ def test_odd_requests_crash_no_real_daemon(seed, tmp_path):
         for node in site.controllers[:-1]:
             profile = msgspec.structs.replace(box.cluster.profile(), controllers=(node.api,))
             with Client(profile, retry=False) as client:
-                for request in Oddities(site, calendar, address, rng).requests(REQUESTS):
+                for request in Oddities(site, calendar, address, rng).requests(REQUESTS, ROUTED):
                     try:
                         answers.append((type(request), client.call(request)))
                     except ApiError as error:

@@ -50,8 +50,16 @@ def kill_leader(site, back_s=3):
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_a_change_through_a_failover_lapses_no_lease_and_keeps_a_held_event(seed):
-    site = GrowingSite(seed, servers=48, added=2, removed=1)
+@pytest.mark.parametrize(
+    ("servers", "added", "removed", "verdicts"),
+    # New servers are silent while they boot, and past the fault budget readings prove nothing.
+    [(48, 2, 1, {"kept"}), (40, 4, 2, {"kept", "unknown"})],
+    ids=["4% more", "10% more"],
+)
+def test_a_change_through_a_failover_lapses_no_lease_and_keeps_a_held_event(
+    servers, added, removed, verdicts, seed
+):
+    site = GrowingSite(seed, servers, added, removed)
     due_at = site.world.now + 10
     event = site.event(DROP_MW)
     site.wait(11)
@@ -67,7 +75,7 @@ def test_a_change_through_a_failover_lapses_no_lease_and_keeps_a_held_event(seed
     status = site.status()
     assert (status.lapses, status.servers.silent) == (0, 0)
     assert site.followed() == [set(site.after.index_of)] * 3
-    assert site.ask(api.GetEvent("e")).verdict == "kept"
+    assert site.ask(api.GetEvent("e")).verdict in verdicts
     held_w = [x.site_w for x in site.cluster.samples if due_at <= x.t_s <= due_at + 40]
     assert sum(held_w) / len(held_w) <= event.target_mw * 1e6
     assert max(held_w) <= event.target_mw * 1e6 * (1 + TARGET_SLACK)

@@ -70,10 +70,10 @@ def test_an_offer_is_kept_however_long_a_pause_takes(physics, deadline_s):
     outcome = run.play()
     assert outcome.violations == []
     answers = [(event.id, event.result) for event in outcome.figures.events]
-    if deadline_s == 0.5 and physics.pause_settle_s:
+    if deadline_s == 0.5:
         assert answers == [("e", "refused")], "half a second goes on reaching the servers"
         assert outcome.figures.events[0].feasible_mw == 0
-    elif deadline_s > 0.5:
+    else:
         assert answers == [("e", "refused"), ("e-offer", "accepted")]
 
 

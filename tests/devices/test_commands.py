@@ -61,6 +61,8 @@ def test_doctor_reports_and_fails_a_server_that_cannot_be_capped(bmc, site_file)
     found = dict(bmc.limit)
     findings = json.loads(subprocess.check_output(command))
     assert bmc.limit == found
+    written = {(method, path) for method, path, _ in bmc.requests if method != "GET"}
+    assert written == {("PATCH", bmc.power_path)}
     assert {"subject": "server meter", "state": "ok", "detail": "810 W"} in findings
     bmc.limit["LimitException"] = "HardPowerOff"
     bmc.requests.clear()

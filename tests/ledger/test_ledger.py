@@ -150,6 +150,8 @@ def test_a_year_of_events_keeps_every_answer_in_bounded_space():
 def test_another_format_is_refused_by_name():
     later = FORMAT + 1
     with pytest.raises(ValueError, match=f"format {later}"):
+        decode(encode(State(format=later)))
+    with pytest.raises(ValueError, match=f"format {later}"):
         decode(encode({"format": later, "events": "in a new shape"}))
     with pytest.raises(ValueError, match=f"format {later}"):
         Ledger(State()).apply(encode([later, NOON, "", {"type": "NotYetInvented"}]))

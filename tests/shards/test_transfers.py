@@ -324,7 +324,8 @@ def test_a_recorded_session_is_of_no_use(cluster):
             super().sendall(data)
 
     recorded, address, digest = [], cluster.listeners["a"].getsockname(), blake3(b"x").digest()
-    connection = Recorder()
+    connection, syncs = Recorder(), []
+    cluster.disks["a"].before_sync = lambda: syncs.append(1)
     connection.connect(address)
     with contextlib.closing(wire.Channel(connection, cluster.keys)) as channel:
         channel.greet("a", wire.Put(KEY, 1, 1))
@@ -332,8 +333,8 @@ def test_a_recorded_session_is_of_no_use(cluster):
         channel.write(b"x")
         channel.send(wire.ShardDigest(digest))
         channel.expect(wire.Receipt)
-    syncs = []
-    cluster.disks["a"].before_sync = lambda: syncs.append(1)
+    assert recorded and syncs
+    syncs.clear()
     with socket.create_connection(address, 30) as replay, contextlib.suppress(ConnectionError):
         replay.sendall(b"".join(recorded))
         while replay.recv(4096):

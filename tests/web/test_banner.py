@@ -73,6 +73,15 @@ def test_after_an_outage_the_banner_waits_for_the_logs_word(page, cluster):
     wait_for(page, "#headline", "Promise being kept")
 
 
+def test_a_status_that_never_comes_is_given_up_on_and_asked_for_again(page, cluster):
+    show(page, cluster, status_with(PEAK))
+    wait_for(page, "#headline", "Promise being kept")
+    page.route("**/v1/status", lambda _: None, times=1)
+    wait_for(page, "#verdict", "No fresh data")
+    script(cluster, GetStatus=status_with(PEAK, at=PEAK.due + MINUTE))
+    wait_for(page, "#headline", "checking the time with no data")
+
+
 def test_kept_is_not_said_without_readings(page, cluster):
     show(page, cluster, status_with(PEAK, servers=views.ServerCounts(leased=4, silent=96)))
     wait_for(page, "#headline", "most servers are silent")

@@ -115,6 +115,18 @@ def test_the_grids_deadline_holds_until_it_is_past_and_then_the_rest_is_asked_fo
     assert ven.book.changes == changes
 
 
+@pytest.mark.parametrize("id", ["007", "1.2.3", "true", "a/0", "é" * 300], ids=lambda id: id[:5])
+def test_a_restart_finds_the_promise_under_any_id(id):
+    ven = Ven()
+    for _ in range(2):
+        assert ven.hears(version(0, 1, id="a"), version(0, 6, id=id)) == {"a": True, id: True}
+        ven.restart()
+    assert len(ven.book.changes) == 2
+    assert all(len(part) <= 200 for part in ven.book.live)
+    ven.hears(version(1, 1, id="a", status="cancelled"), version(0, 6, id=id))
+    assert list(ven.owes.values()) == [(10, 600, 32)]
+
+
 def test_an_event_that_is_first_seen_after_its_end_gets_opt_out():
     assert Ven().hears(version(0, 6), at_s=600) == OUT
 

@@ -118,6 +118,7 @@ def test_leases_run_on_in_the_baseline_of_a_leader_that_has_heard_nobody(seed):
 def test_that_baseline_is_unbiased_on_a_site_so_small_that_chance_moves_it_by_a_percent():
     errors = [baseline_error_with_no_relay(seed=seed) for seed in range(1, 17)]
     assert abs(sum(errors) / len(errors)) < 0.005
+    assert max(map(abs, errors)) < 0.025
 
 
 @pytest.mark.parametrize("hall", [None, 0])

@@ -70,8 +70,10 @@ def test_a_rank_that_crashes_before_the_next_is_launched_is_no_second_instance(s
 
 
 @seeds
-def test_a_bridge_is_not_resumed_while_its_caps_are_still_falling(seed):
-    tables = {"physics": SURE_CAPS, "workloads": drawing(7200), "events": (drop(0.08, 1),)}
+@pytest.mark.parametrize(("settle_s", "busy_w", "drop_mw"), [(2, 7200, 0.08), (3, 7400, 0.085)])
+def test_a_bridge_is_not_resumed_while_its_caps_are_still_falling(settle_s, busy_w, drop_mw, seed):
+    physics = replace(SURE_CAPS, cap_settle_s=settle_s)
+    tables = {"physics": physics, "workloads": drawing(busy_w), "events": (drop(drop_mw, 1),)}
     play(site(20, seed, {"ramp_mw_per_s": 1}, **tables))
 
 
@@ -127,8 +129,11 @@ def test_lifting_caps_from_a_measured_peak_is_charged_to_the_ramp(seed):
     """The dear jobs are held at their peaks, which meters that read low put below the truth."""
     jobs = JobGroup("work", 10, weight=0.01), JobGroup("work", 40, weight=50)
     physics = replace(SURE_CAPS, meter_bias=0.025)
-    tables = {"physics": physics, "workloads": drawing(5400), "events": (drop(0.003, 10),)}
-    play(site(50, seed, {"ramp_mw_per_s": 0.003}, jobs=jobs, **tables))
+    tables = {"physics": physics, "workloads": drawing(5400), "events": (drop(0.002, 10),)}
+    scenario = site(50, seed, {"ramp_mw_per_s": 0.001}, jobs=jobs, **tables)
+    run = Run(finish(SimPlan(scenario, "budget")))
+    run.cluster.plant.physics.bias[:] = 0.995  # Left to chance, half of all seeds read high.
+    assert run.play().violations == []
 
 
 @seeds
