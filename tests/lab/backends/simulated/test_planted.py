@@ -65,5 +65,10 @@ def test_faults_aimed_at_a_bug_catch_it(bug):
 @pytest.mark.full
 @pytest.mark.parametrize("bug", BUGS)
 def test_the_ordinary_random_runs_catch_it_too(bug):
-    plan = first_catch(bug, map(draw_plan, range(1, 301)))
+    likely = {fault.kind for fault in CHANCES[bug][1].get("sim_faults", ())}
+    plans = sorted(  # Only to save time: any of them may catch it.
+        map(draw_plan, range(1, 301)),
+        key=lambda plan: likely.isdisjoint(fault.kind for fault in plan.sim_faults),
+    )
+    plan = first_catch(bug, plans)
     assert Run(plan).play().violations == []
