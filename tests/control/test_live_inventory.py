@@ -214,6 +214,21 @@ def test_an_agent_learns_its_safe_cap_and_ratings_through_its_lease(site):
     assert refusal == f"{server.name} cannot be told of a lower safe cap while silent"
 
 
+def test_a_safe_cap_is_not_lowered_under_a_job_whose_server_may_just_have_been_cut_off(site):
+    assert site.apply(with_type(site.before, safe_cap_w=7400)).applied
+    site.wait(4)
+    (refusal,) = site.apply(site.before).refusals
+    assert refusal.endswith("cannot be lowered under a job: drain each")
+
+
+def test_no_change_restarts_the_checkpoints_that_an_event_is_waiting_for(site):
+    offer_mw = site.ask(api.SubmitEvent(api.EventRequest("all", 200, 20, drop_mw=9))).feasible_mw
+    event = site.ask(api.SubmitEvent(api.EventRequest("e", 200, 20, drop_mw=offer_mw)))
+    assert event.result == "accepted"
+    (refusal,) = site.apply(with_last_server(site.before, rack="other")).refusals
+    assert refusal.startswith("jobs are being parked for event 'e'")
+
+
 @pytest.mark.parametrize("disk", ["kept", "old", "empty"])
 def test_daemons_that_start_from_another_file_or_disk_follow_the_log(site, disk):
     old_disks = {each.name: each.disk.copy() for each in site.cluster.controllers}

@@ -1,10 +1,12 @@
 """The asyncio client."""
 
 import asyncio
+import secrets
 from collections.abc import Sequence
 from typing import Literal, Self, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from wattlease.api.errors import ApiError
 from wattlease.api.routes import ROUTE_OF, Route
@@ -97,7 +99,8 @@ class AsyncClient:
         return await self._view(api.PreviewEvent(event), views.Preview)
 
     async def amend_event(self, amendment: api.AmendEvent) -> views.Amendment:
-        return await self._view(amendment, views.Amendment)
+        named = replace(amendment, attempt=amendment.attempt or secrets.token_urlsafe())
+        return await self._view(named, views.Amendment)
 
     async def cancel_event(self, id: str) -> views.EventView:
         return await self._view(api.CancelEvent(id), views.EventView)

@@ -29,6 +29,11 @@ class EventAmended(_Entry, frozen=True):
     steps: list[Step]
 
 
+class AmendmentRefused(_Entry, frozen=True):
+    id: str
+    attempt: str
+
+
 class EventRebased(_Entry, frozen=True):
     """A booked drop has begun, from a load that is this far under the stated baseline."""
 
@@ -154,6 +159,7 @@ class Noted(_Entry, frozen=True):
 Change = (
     EventAnswered
     | EventAmended
+    | AmendmentRefused
     | EventRebased
     | EventCancelled
     | EventWatched

@@ -97,6 +97,8 @@ class EventRecord(Struct, gc=False):
     recovery_s: float | None = None
     figures: Figures | None = None
     """Set as its trace is dropped."""
+    refused_attempts: list[str] = []
+    """The newest attempts at the next revision."""
 
     @property
     def origin(self) -> datetime:

@@ -26,6 +26,7 @@ BATCH = 1.1
 """Finished jobs are forgotten once they pass a limit by this factor."""
 KEPT_REFUSALS = 20_000
 """For each submitter, so that one client's flood cannot change the answer to another's retry."""
+KEPT_ATTEMPTS = 100
 KEPT_TRACES = 100
 KEPT_AUDIT_LINES = 20_000
 MAX_FAILURES = 3
@@ -105,6 +106,8 @@ class Ledger:
                 self._answer(change.event, record)
             case entries.EventAmended():
                 self._amend(change, record)
+            case entries.AmendmentRefused():
+                self._refuse_amendment(change, record)
             case entries.EventRebased():
                 if (event := self.open_events.get(change.id)) and event.fallen_w is None:
                     event.fallen_w = change.fallen_w
@@ -169,6 +172,11 @@ class Ledger:
         if len(refused) > KEPT_REFUSALS:
             del self.state.events[refused.popleft()]
 
+    def _refuse_amendment(self, refused: entries.AmendmentRefused, record: entries.Record) -> None:
+        if refused.attempt and (event := self.open_events.get(refused.id)):
+            event.refused_attempts = [*event.refused_attempts, refused.attempt][-KEPT_ATTEMPTS:]
+        self._audit(record, "amendment refused", refused.id)
+
     def _amend(self, amended: entries.EventAmended, record: entries.Record) -> None:
         event = self.open_events.get(amended.id)
         if event is None or event.cancelled_at is not None:
@@ -179,7 +187,7 @@ class Ledger:
             if amended.start != event.start and amended.start > record.at:
                 event.fallen_w = None
             event.start, event.target_w = amended.start, amended.target_w
-            event.steps = amended.steps
+            event.steps, event.refused_attempts = amended.steps, []
             self._audit(record, "event amended", amended.id)
 
     def _cancel_event(self, name: str, record: entries.Record) -> None:

@@ -82,6 +82,8 @@ class AmendEvent(_Request, frozen=True):
     start: Instant | None = None
     deadline_s: DeadlineSeconds | None = None
     """This and `start` can change only until the window opens."""
+    attempt: Annotated[str, Meta(max_length=64)] = ""
+    """Once an attempt of this name is refused, so is any late copy. The client makes one up."""
 
     def __post_init__(self) -> None:
         if self.drop_mw is not None and self.limit_mw is not None:

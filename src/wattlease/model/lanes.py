@@ -54,6 +54,6 @@ HANDLING: dict[type[api.Request], Handling] = {
     api.GetLog: Handling("read", light=True),
     api.ListNodes: Handling("read"),
     api.GetSite: Handling("read"),
-    api.ApplySite: Handling("change"),
+    api.ApplySite: Handling("change", "after_failure"),
     api.ListAudit: Handling("read"),
 }

@@ -1,6 +1,7 @@
 """Extending, shortening, moving and deepening an event under its own id."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from wattlease.model import api
@@ -32,6 +33,16 @@ def test_a_refused_amendment_leaves_the_event_as_it_was_and_says_what_is_feasibl
     assert not answer.accepted
     assert (answer.event.revision, answer.event.targets) == (0, live.first.targets)
     assert live.ask(AmendEvent("e", 1, drop_mw=answer.feasible_mw)).accepted
+
+
+def test_a_late_copy_of_a_refused_amendment_is_refused_by_the_next_leader_too(live):
+    asked = AmendEvent("e", 1, drop_mw=0.06, within_s=2, attempt="first")
+    assert not live.ask(replace(asked, within_s=0.01)).accepted
+    live.cluster.leader().kill()
+    live.wait(4)
+    late = live.ask(asked)
+    assert (late.accepted, late.event.revision) == (False, 0)
+    assert live.ask(replace(asked, attempt="second")).accepted
 
 
 def test_a_repeat_is_harmless_and_a_late_copy_undoes_nothing(live):

@@ -46,6 +46,7 @@ class Pending:
     replies: list[Reply] = field(default_factory=list)
     confirm: bool = True
     """Whether it is deeper than what was promised before, so that servers must confirm it."""
+    attempt: str = ""
     logged: bool = False
 
 
@@ -147,6 +148,10 @@ class Events:
             raise ProblemError("unavailable", f"event {request.id!r} is being decided")
         if old is None:
             raise ProblemError("not_found", f"there is no event {request.id!r}")
+        if request.attempt in old.refused_attempts:
+            view = event_view(old, self.commitments, now)
+            reply(encode(views.Amendment(False, 0.0, "this attempt was refused before", view)))
+            return
         if is_repeat(request, old, calendar):
             reply(encode(views.Amendment(True, None, None, event_view(old, self.commitments, now))))
             return
@@ -156,7 +161,7 @@ class Events:
             self._admit(event, self.commitments.parts(event)[-1], snapshot)
         elif event.end > old.end:
             self._admit_longer(event, snapshot)
-        self._begin(Pending(event, actor, now, [reply], deeper), snapshot)
+        self._begin(Pending(event, actor, now, [reply], deeper, request.attempt), snapshot)
 
     def settle(self, snapshot: FleetSnapshot) -> None:
         """Log the acceptances that acknowledgements now cover, and refuse those out of time."""
@@ -276,7 +281,7 @@ class Events:
             for reply in pending.replies:
                 reply(body)
 
-        pending.logged = self.decisions.append(_entry(event), pending.actor, answer)
+        pending.logged = self.decisions.append(_entry(pending), pending.actor, answer)
 
     def _answer(self, event: EventRecord, now: LeaseTime) -> bytes:
         name = event.request.id
@@ -292,12 +297,12 @@ class Events:
         return encode(views.Amendment(accepted, feasible_mw, reason, view))
 
 
-def _entry(event: EventRecord) -> entries.Change:
-    name = event.request.id
+def _entry(pending: Pending) -> entries.Change:
+    event, name = pending.event, pending.event.request.id
     if not event.revision:
         return entries.EventAnswered(event)
     if event.target_w is None:
-        return entries.Noted("amendment refused", name)
+        return entries.AmendmentRefused(name, pending.attempt)
     return entries.EventAmended(
         name, event.revision, event.request, event.start, event.target_w, event.steps
     )

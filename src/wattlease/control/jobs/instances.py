@@ -93,7 +93,8 @@ class InstanceReconciler:
             return
         proof.asked_at = now
         proof.missing -= {server for server in proof.missing if self._is_gone(server, job.token)}
-        acknowledged = job.checkpoint.number if job.checkpoint else 0
+        fresh = job.checkpoint if job.why in ("moved", "parked") else None
+        acknowledged = fresh.number if fresh else 0
         for server in proof.missing:
             self.grants.give(server, Stop(job.token, job.why, proof.challenge, acknowledged))
         self._conclude(job, proof)

@@ -23,7 +23,14 @@ class Refusals:
         self._ledger = self._snapshot.allocations.ledger
 
     def __iter__(self) -> Iterator[str]:
-        rules = self._servers, self._jobs, self._events, self._safe_caps, self._relays
+        rules = (
+            self._servers,
+            self._jobs,
+            self._events,
+            self._parking,
+            self._safe_caps,
+            self._relays,
+        )
         for rule in rules:
             yield from rule()
 
@@ -77,6 +84,13 @@ class Refusals:
             if diff.altered["hall"] and scope != WHOLE_SITE:
                 yield f"no server can change halls until event {name!r} is over"
 
+    def _parking(self) -> Iterator[str]:
+        """A change begins a new term, which restarts the checkpoints that are under way."""
+        schedule = self._schedule
+        parking = (x.limit for x in schedule.needs if x.count and x.limit.due > schedule.now)
+        for name in dict.fromkeys(x.id for x in parking if schedule.is_near(x)):
+            yield f"jobs are being parked for event {name!r}, or soon: wait until its window opens"
+
     def _safe_caps(self) -> Iterator[str]:
         old, new, snapshot = self._diff.old, self._diff.new, self._snapshot
         least_w = start_caps_w(self._ledger, old)
@@ -94,6 +108,9 @@ class Refusals:
                 )
             elif silent := self._among(staying, snapshot.silent & ~snapshot.allocations.dead):
                 yield f"{some(silent)} cannot be told of a lower safe cap while silent"
+            elif busy := self._among(staying, snapshot.taken):
+                # One that is cut off before it hears would run on at the old cap, uncounted.
+                yield f"the safe cap of {some(busy)} cannot be lowered under a job: drain each"
 
     def _relays(self) -> Iterator[str]:
         old, new = self._diff.old, self._diff.new
