@@ -27,7 +27,8 @@ public-key work.
 
 A counter as nonce would need a disk that can be trusted, and none is. So nonces are random. A relay answers replays too, so an outsider can make it
 spend them; GCM-SIV bears that, and a repeat shows only that two messages are equal. Sealing 90 bytes took 1.3 µs with it and 0.9 µs with GCM or
-ChaCha20-Poly1305. Making the cipher anew for each datagram costs 1 µs more, and saves 1.3 kB a key.
+ChaCha20-Poly1305. Making the cipher anew for each datagram costs 1 µs more, and saves 1.3 kB a key. The table below has that design. It was dropped
+when `fast` took 89 ms to accept, against 69 ms before encryption: an order and its answer pass through four ciphers, and 5 MB a relay is nothing.
 
 ## What it costs
 

@@ -45,9 +45,9 @@ def _sender(generation: int, name: str) -> bytes:
     return _PREFIX.pack(generation, len(raw)) + raw
 
 
-def _key(pair: bytes, sender: Role) -> bytes:
+def _cipher(pair: bytes, sender: Role) -> AESGCMSIV:
     """One for each direction, so that a datagram cannot be reflected to its sender."""
-    return derive(pair, "datagram", sender)
+    return AESGCMSIV(derive(pair, "datagram", sender))
 
 
 class Codec(Generic[Inbound]):
@@ -80,28 +80,27 @@ class Codec(Generic[Inbound]):
         return self._keys.name
 
     def rekey(self) -> None:
-        """Work out every key ahead, but keep no ciphers: each would take 1.3 kB."""
         keys = self._keys
         role: Role = "relay" if keys.role == "agent" else "agent"
         self._sender = _sender(keys.current, keys.name)
-        self._by_sender: dict[bytes, tuple[str, bytes]] = {}
-        self._by_name: dict[str, bytes] = {}
+        self._by_sender: dict[bytes, tuple[str, AESGCMSIV]] = {}
+        self._by_name: dict[str, AESGCMSIV] = {}
         for peer in self._peers:
             for generation in keys.generations:
                 if pair := keys.pair(role, peer, generation):
-                    self._by_sender[_sender(generation, peer)] = (peer, _key(pair, role))
+                    self._by_sender[_sender(generation, peer)] = (peer, _cipher(pair, role))
                     if generation == keys.current:
-                        self._by_name[peer] = _key(pair, keys.role)
+                        self._by_name[peer] = _cipher(pair, keys.role)
 
     def seal(self, peer: str, message: Report | Lease) -> bytes | None:
         """None if no key is shared with that peer."""
-        key = self._by_name.get(peer)
-        if key is None:
+        cipher = self._by_name.get(peer)
+        if cipher is None:
             return None
         chosen = self._format_for(peer)
         header, nonce = bytes([chosen]) + self._sender, os.urandom(NONCE_BYTES)
         body = self._release.codecs[chosen].encode(message)
-        return header + nonce + AESGCMSIV(key).encrypt(nonce, body, header)
+        return header + nonce + cipher.encrypt(nonce, body, header)
 
     def open(self, datagram: bytes) -> tuple[str, Inbound] | str:
         """The sender and its message, or one word for why the datagram is dropped."""
@@ -116,10 +115,10 @@ class Codec(Generic[Inbound]):
             return "garbled"
         if known is None:
             return "unknown_sender"
-        peer, key = known
+        peer, cipher = known
         nonce, sealed = datagram[nonce_at:sealed_at], datagram[sealed_at:]
         try:
-            body = AESGCMSIV(key).decrypt(nonce, sealed, header)
+            body = cipher.decrypt(nonce, sealed, header)
             message: Inbound = self._release.decoder(found, self._kind)(body)
         except InvalidTag:
             return "bad_mac"
