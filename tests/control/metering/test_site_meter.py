@@ -185,8 +185,11 @@ def test_a_window_is_kept_by_the_site_meter_through_a_failover():
     assert (own.trace.event.verdict, own.source) == ("kept", "the site meter")
 
 
-def test_servers_that_are_shutting_down_do_not_pass_for_a_fall_in_the_overhead():
-    scenario = site(40, jobs=(JobGroup("work", 10),), events=(offer("e", 10, 10, hold_s=60),))
+@pytest.mark.parametrize(
+    ("jobs", "off"), [(JobGroup("work", 10), 30), (JobGroup("work", 40, registered=False), 0)]
+)
+def test_servers_that_shut_down_or_are_capped_do_not_pass_for_a_fall_in_the_overhead(jobs, off):
+    scenario = site(40, jobs=(jobs,), events=(offer("e", 10, 10, hold_s=60),))
     run = Run(finish(SimPlan(scenario, "budget", site_meter=SiteMeterPlan(overhead_mw=0.03))))
     overheads_w = []
 
@@ -197,7 +200,7 @@ def test_servers_that_are_shutting_down_do_not_pass_for_a_fall_in_the_overhead()
 
     run.world.after(0, look)
     assert run.play().violations == []
-    assert max(sample.off_servers for sample in run.cluster.samples) == 30
+    assert max(sample.off_servers for sample in run.cluster.samples) == off
     assert min(overheads_w) > 0.97 * 30e3
 
 
@@ -220,3 +223,15 @@ def test_a_predecessors_reading_does_not_pass_a_successors_guess_as_measured():
     sample = Second(0.0, [90e3] * 2, [70e3] * 2, 1.0, [20e3] * 2, [90e3] * 2)
     validator.correct(sample, now=100.0)
     assert (sample.least_w[-1], sample.power_w[-1]) == (20e3, 95e3)
+
+
+def test_a_lagging_meter_proves_nothing_to_a_leader_that_did_not_see_the_load_fall():
+    metered = Metered()
+    leader, now = metered.cluster.leader().core.leader, metered.cluster.leader().clock.read()
+    validator = SiteMeterValidator(leader.inventory, History(halls=1))
+    validator.take_over(now)
+    validator.compare_with(Servers(now, 99e3, power_w=100e3, most_w=100e3, unread_w=0))
+    validator.read(150e3, leader.look(now), now)
+    sample = Second(0.0, [100e3] * 2, [0.0] * 2, 1.0, [99e3] * 2, [100e3] * 2)
+    validator.correct(sample, now)
+    assert (sample.least_w[-1], sample.power_w[-1]) == (99e3, 150e3)

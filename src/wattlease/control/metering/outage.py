@@ -18,6 +18,7 @@ from wattlease.model.timing import LeaseTime
 STEP_S = 0.5
 GAP_S = 2.5
 """No lease lapses in a shorter gap, so a straight line across it is as good."""
+TALLIES_APART_S = 1.0
 FRESH_ERROR = 0.03
 """A tally's readings are of mixed ages, so they prove this share less than their sum."""
 
@@ -63,7 +64,7 @@ class OutageBackfill:
         power_w[:, -1] = overhead_w
         for (_, hall), (at, part_w, fresh_w) in zip(parts, known, strict=True):
             power_w[:, [hall, -1]] += np.interp(times, at, part_w)[:, None]
-            least_w[:, [hall, -1]] += np.interp(times, at, fresh_w)[:, None] * (1 - FRESH_ERROR)
+            least_w[:, [hall, -1]] += proved_w(times, at, fresh_w)[:, None]
         held_from = self._held_from()
         power_w -= self._switched_off_w()
         for at, *at_w in zip(times.tolist(), power_w, least_w, strict=True):
@@ -88,6 +89,15 @@ class OutageBackfill:
                 halls = held_from[slice(None) if scope == WHOLE_SITE else slice(scope, scope + 1)]
                 np.minimum(halls, self.clock.lease_time(event.due) - lead, out=halls)
         return held_from
+
+
+def proved_w(times: Floats, at: Floats, fresh_w: Floats) -> Floats:
+    """The lower of the tallies on either side, and nothing where they are far apart."""
+    after = np.searchsorted(at, times).clip(0, len(at) - 1)
+    before = (after - 1).clip(0)
+    near = at[after] - at[before] <= TALLIES_APART_S
+    least_w: Floats = np.minimum(fresh_w[before], fresh_w[after]) * near * (1 - FRESH_ERROR)
+    return least_w
 
 
 def run_down_w(

@@ -52,7 +52,13 @@ class PowerRecorder:
         self._busy_at = self._limited_at.copy()
         self._last_held_token = self.ledger.state.last_token
         self._sampler = Sampler(
-            self.inventory, self.allocations, self.fleet, self.history, self.site_meter, self.clock
+            self.inventory,
+            self.allocations,
+            self.fleet,
+            self.history,
+            self.site_meter,
+            self.commitments,
+            self.clock,
         )
         self._throughput = Throughput(self.inventory, self.ledger, self.allocations, self.fleet)
         self._worked_at = self._demanded_at = LONG_AGO

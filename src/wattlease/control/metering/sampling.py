@@ -14,6 +14,7 @@ from wattlease.control.fleet.state import Fleet
 from wattlease.control.metering.history import Contact, History, Second, with_site
 from wattlease.control.metering.outage import run_down_w
 from wattlease.control.metering.site_meter import Servers, SiteMeterValidator
+from wattlease.control.power.commitments import Commitments
 from wattlease.model import leases
 
 FRESH_RENEWALS = 1.5
@@ -38,6 +39,7 @@ class Sampler:
     fleet: Fleet
     history: History
     site_meter: SiteMeterValidator
+    commitments: Commitments
     clock: CalendarClock
 
     def __post_init__(self) -> None:
@@ -108,6 +110,12 @@ class Sampler:
         silent_since = readings["heard"] + self._timing.silent_s
         runs_on = (snapshot.silent & snapshot.current & (snapshot.ends_at > now))[servers]
         runs_on &= fleet.run[servers] | (fleet.owed_since[servers] > silent_since)
+        # An earlier leader's orders are not known, only when it can have begun to give them.
+        begun = (x.due - self.commitments.lead_s for x in self.commitments.begun(now))
+        unordered = silent_since < min(begun, default=NEVER)
+        runs_on &= (
+            (readings["term"] == fleet.term) | unordered | ~self.allocations.pausable[servers]
+        )
         runs_on &= readings["flags"] & (leases.RUN | leases.PAUSING | leases.STUCK) == leases.RUN
         runs_on &= readings["heard"] > now - RUNS_ON_S
         level_w = np.minimum(snapshot.draws.low_w, inventory.min_cap_w)[servers]

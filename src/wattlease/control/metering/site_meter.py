@@ -51,6 +51,7 @@ class SiteMeterValidator:
         self._period_s = MeterTrust().period_s
         self._read_at: deque[LeaseTime] = deque(maxlen=TIMED_READINGS)
         self._servers: deque[Servers] = deque()
+        self._watched_from = NEVER
         self.overhead_w = 0.0
         self._load_w = 0.0
         self._beyond_w: float | None = None
@@ -100,6 +101,7 @@ class SiteMeterValidator:
             return
         self._servers.append(servers)
         now = servers.at
+        self._watched_from = min(self._watched_from, now)
         while self._servers[0].at < now - LAG_S:
             self._servers.popleft()
         unread_s = None if self._believed_at is None else now - self._believed_at
@@ -140,6 +142,8 @@ class SiteMeterValidator:
     @property
     def _moving_w(self) -> float:
         """How far the load has just moved, and so how much the meter's lag can hide."""
+        if self._servers[-1].at - self._watched_from < LAG_S:
+            return NEVER
         return float(np.ptp([each.power_w for each in self._servers]))
 
     def _ignores(self, servers_w: float) -> bool:
@@ -166,7 +170,10 @@ class SiteMeterValidator:
     def _believe(self, beyond_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
         if self.fault(now):
             self.overhead_w, self._load_w, self._averaged = beyond_w, self._servers[-1].power_w, 0
-        if (snapshot.responsive & ~snapshot.metered).mean() < CHANGING_SHARE:
+        # Unregistered load is known only by its readings, whose lag must not lower the overhead.
+        lagging = snapshot.allocations.unregistered & ~snapshot.verified
+        lagging &= beyond_w < self.overhead_w
+        if (snapshot.responsive & (~snapshot.metered | lagging)).mean() < CHANGING_SHARE:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
             # A guess that is too high would hide overhead, which returns once the guess is mended.
             most_w = beyond_w + max(each.unread_w for each in self._servers)
