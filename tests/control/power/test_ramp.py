@@ -3,8 +3,11 @@ from random import Random
 import numpy as np
 import pytest
 
+from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import GPU
 from wattlease.control.power.ramp import Ramp
 from wattlease.model.site import Site
+from wattlease_lab.scenario.schema import JobGroup
 
 SITE = Site("site", (), (), (), (), (), (), ramp_mw_per_s=1.0)
 STEP_S = 0.01
@@ -54,3 +57,11 @@ def test_rises_slow_down_to_leave_room_for_a_swing_that_nearly_fills_the_limit()
     ramp = Ramp(SITE, 0.0)
     ramp.leave_room(np.array([0.425e6]), np.array([600.0]))
     assert 0 < ramp.budget_w <= SITE.ramp_mw_per_s * 1e6 - 0.85e6
+
+
+def test_a_checkpoint_is_charged_in_full_under_a_cap_that_has_yet_to_settle():
+    live, servers = LiveSite(jobs=(JobGroup("work", 20, pausable=False),)), np.arange(20)
+    live.take_offer("e", 10)
+    assert live.snapshot().checkpoint_rise_w(servers).min() == GPU.checkpoint_w
+    live.wait(10)
+    assert np.median(live.snapshot().checkpoint_rise_w(servers)) == 0

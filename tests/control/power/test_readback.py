@@ -4,6 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.power.governor import hidden_w
+from wattlease.control.power.raising import Raises
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import (
@@ -56,3 +61,14 @@ def test_the_readback_closes_the_gap(physics, seed):
     assert window.max() <= 0.03
     assert window.mean() <= 0
     assert [each for each in outcome.violations if each.rule not in ("lease", "ramp")] == []
+
+
+def test_a_resume_leaves_room_for_a_stuck_cap_on_a_job_that_then_writes_a_checkpoint():
+    live = LiveSite()
+    live.take_offer("e", 1)
+    live.wait(5)
+    snapshot = live.snapshot()
+    paused = np.flatnonzero(~snapshot.run)[:1]
+    raises = Raises(paused, *np.zeros((4, 1)))
+    gap_w = WORK.busy_w + GPU.checkpoint_w - GPU.min_cap_w
+    assert hidden_w(snapshot, raises, WHOLE_SITE) == pytest.approx([gap_w], rel=0.05)

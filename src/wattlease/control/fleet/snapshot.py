@@ -106,6 +106,13 @@ class FleetSnapshot:
         """It may be trimmed. Each new cap restarts its agent's check, so trims must be rare."""
         return self.changed_at + 2 * self.ratings.cap_check_s < self.now
 
+    def checkpoint_rise_w(self, servers: Ints) -> Floats:
+        """The most that writing one adds. A cap bounds that only once it has been seen to work."""
+        cap_w = np.where(self.verified, self.top_cap_w, self.inventory.peak_w)[servers]
+        room_w = np.maximum(cap_w - self.draws.low_w[servers], 0)
+        rise_w: Floats = np.minimum(self.inventory.checkpoint_w[servers], room_w)
+        return rise_w
+
     def unmetered(self, scope: int) -> str | None:
         """Why the scope's power is unknown, if it is settled on a site meter."""
         return self.meter_fault if scope == WHOLE_SITE else None

@@ -186,9 +186,7 @@ class Checkpoints:
         if not unasked:
             return
         servers = np.array([server for _, server in unasked])
-        under_cap_w = np.maximum(snapshot.cap_w[servers] - snapshot.draws.low_w[servers], 0)
-        extra_w = np.minimum(self.inventory.checkpoint_w[servers], under_cap_w)
-        count = self.governor.claim(servers, extra_w, now)
+        count = self.governor.claim(servers, snapshot.checkpoint_rise_w(servers), now)
         self.starved = any(attempt.hold for attempt, _ in unasked[count:])
         for attempt, server in unasked[:count]:
             save = Save(attempt.token, attempt.number, attempt.hold, self.copy_manager.choose(now))

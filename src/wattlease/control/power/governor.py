@@ -20,19 +20,18 @@ from wattlease.model.timing import LeaseTime
 REPLANS = 3
 
 
-def _hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
+def hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
     """After each raise: the most that one cap, which no meter has checked yet, could let through.
 
     A paused server does not show that its cap failed. On a small site one is more than the slack.
     """
     draws, inside = snapshot.draws, snapshot.inventory.within(scope)
-    gap_w = np.maximum(draws.high_w - snapshot.cap_w, 0) * (
-        inside & snapshot.has_job & ~draws.capless
-    )
+    most_w = np.minimum(draws.high_w + snapshot.inventory.checkpoint_w, snapshot.inventory.peak_w)
+    gap_w = np.maximum(most_w - snapshot.cap_w, 0) * (inside & snapshot.has_job & ~draws.capless)
     unchecked = snapshot.top_run & ~(snapshot.running & snapshot.verified)
     resumed_w = gap_w[raises.servers] * ~snapshot.run[raises.servers]
-    hidden_w: Floats = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
-    return hidden_w
+    worst_w: Floats = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
+    return worst_w
 
 
 def aims_w(wanted: list[Levels], halls: int) -> tuple[Floats, float]:
@@ -252,7 +251,7 @@ class Governor:
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
             room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
             inside = self._inventory.within(scope)[raises.servers]
-            safe_w = each.top_w - bound_w - _hidden_w(snapshot, raises, scope)
+            safe_w = each.top_w - bound_w - hidden_w(snapshot, raises, scope)
             fits = np.cumsum(raises.level_w * inside) <= np.minimum(room_w, safe_w)
             raises = raises[fits | ~inside]
         return raises
