@@ -40,7 +40,7 @@ class Oddities:
         for field in msgspec.structs.fields(kind):
             options = choices[field.name]
             fields[field.name] = options() if callable(options) else pick(options)
-            if kind is api.AmendEvent and not field.required and pick((True, False)):
+            if kind is api.AmendEvent and field.default is None and pick((True, False)):
                 fields[field.name] = None
         if "drop_mw" in fields:
             fields[pick(("drop_mw", "limit_mw"))] = None

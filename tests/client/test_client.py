@@ -18,7 +18,7 @@ from wattlease.security import certificates
 
 EVENT = api.EventRequest("e", 1, 60, drop_mw=6)
 SPEC = JobSpec("train", ("sleep", "1"))
-AMENDMENT = api.AmendEvent("e", 1, hold_s=90)
+AMENDMENT = api.AmendEvent("e", 1, hold_s=90, attempt="first")
 OCCUPIED = (api.Occupied(("a", "b"), 60), api.Occupied(("c",), None))
 ABC_SHA256 = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"
 CHANGE = api.ApplySite(1, b"\x00\xff", {"name": "0"})

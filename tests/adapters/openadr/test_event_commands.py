@@ -63,7 +63,9 @@ def holding(cluster, event, answer=None):
 
 
 def amendments(cluster):
-    return {request for request in cluster.asked if isinstance(request, api.AmendEvent)}
+    asked = [request for request in cluster.asked if isinstance(request, api.AmendEvent)]
+    assert all(request.attempt for request in asked)
+    return {replace(request, attempt="") for request in asked}
 
 
 LATER = datetime(2031, 7, 1, 15, tzinfo=UTC)
