@@ -52,4 +52,4 @@ modules and two store tools in the product's column.
 The move and the names added 448 lines to the source. The rest of the growth is other work: the schedule, request lanes, verdicts and the adapters
 before it, and encryption, formats, the live inventory and enrolment after it.
 
-Nothing checks that class names stay unique, and by `a6df506` nine were repeated again.
+By `a6df506` nine class names were repeated again, so a test now keeps them unique.

@@ -7,7 +7,7 @@ import zlib
 
 from msgspec import msgpack
 
-from wattlease.model.formats import Release
+from wattlease.model.formats import ProductRelease
 
 
 class Deflated:
@@ -25,4 +25,4 @@ class Deflated:
 def successor(release):
     major, minor, _ = map(int, release.version.split("."))
     number = release.newest + 1
-    return Release((major, minor + 1, 0), {**release.codecs, number: Deflated(number)})
+    return ProductRelease((major, minor + 1, 0), {**release.codecs, number: Deflated(number)})

@@ -10,7 +10,7 @@ from tests.daemons.rig import LEASE, REPORT, keyrings, small_site
 from tests.formats.rollout import LATER
 from tests.ports import free_address
 from wattlease.ledger.records import State
-from wattlease.model.formats import Build, FormatError, Release
+from wattlease.model.formats import Build, FormatError, ProductRelease
 from wattlease.model.leases import Grant
 from wattlease.model.release import THIS
 from wattlease.system.logs import Log
@@ -19,7 +19,7 @@ from wattlease.transport.links import Links, Peer
 
 RINGS = keyrings(small_site())
 OLD, NEW = THIS.newest, LATER.newest
-ONLY_NEW = Release((9, 0, 0), {NEW: LATER.codecs[NEW]})
+ONLY_NEW = ProductRelease((9, 0, 0), {NEW: LATER.codecs[NEW]})
 
 
 def ends(agent, relay):

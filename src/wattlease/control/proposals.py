@@ -11,7 +11,7 @@ from wattlease.control.clock import CalendarClock
 from wattlease.control.host import Host
 from wattlease.control.requests.handler import REQUEST_CRASHED
 from wattlease.ledger import entries
-from wattlease.model.formats import Release
+from wattlease.model.formats import ProductRelease
 from wattlease.model.timing import LeaseTime
 
 CLIENT_BYTES = 256 << 10
@@ -33,7 +33,7 @@ class Proposals:
         node: raft.Node,
         clock: CalendarClock,
         host: Host,
-        release: Release,
+        release: ProductRelease,
         format_in_use: Callable[[], int],
     ) -> None:
         self._node, self._clock, self._host = node, clock, host

@@ -19,10 +19,10 @@ from wattlease.api.server import serve
 from wattlease.control.host import Health
 from wattlease.control.replica import Replica
 from wattlease.control.wire import ToController
-from wattlease.daemons.network import DIRECT, Network
+from wattlease.daemons.network import DIRECT, Connectors
 from wattlease.daemons.switching import SwitchPool
 from wattlease.ledger.access import Access
-from wattlease.model.access import ID_DIGITS, Admission, Identity, TokenChanges
+from wattlease.model.access import ID_DIGITS, EnrolledNode, Identity, TokenChanges
 from wattlease.model.access import Role as TokenRole
 from wattlease.model.api import Caller, Enrol, Outcome, Problem, Request, SyncTokens
 from wattlease.model.copies import FromStore
@@ -65,7 +65,7 @@ class ControllerDaemon:
         disk: LogDisk,
         tokens: Tokens,
         switches: Switches | None = None,
-        network: Network = DIRECT,
+        network: Connectors = DIRECT,
         authority: bytes = b"",
     ) -> None:
         self.name, self.log, self.authority = keys.name, Log(keys.name), authority
@@ -133,7 +133,7 @@ class ControllerDaemon:
         outcome = await self.request(request, f"enrolment {request.sha256[:ID_DIGITS]}")
         if isinstance(outcome, Problem):
             return outcome
-        admission = msgspec.json.decode(outcome, type=Admission)
+        admission = msgspec.json.decode(outcome, type=EnrolledNode)
         keys = self._keys.issue(admission.site, admission.role, request.name)
         return msgspec.json.encode(Welcome(keys, admission.site))
 
@@ -231,7 +231,7 @@ def run_controller(
     *,
     switches: Switches | None = None,
     services: Sequence[Service] = (),
-    network: Network = DIRECT,
+    network: Connectors = DIRECT,
 ) -> None:
     """Serve as the controller that `keys` names, with its log in `folder`, until SIGTERM."""
     log, tokens = Log(keys.name), Tokens.load(node_folder / TOKENS_FILE)

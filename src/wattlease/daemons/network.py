@@ -12,10 +12,10 @@ from wattlease.transport.datagrams import Endpoint, OpenEndpoint
 from wattlease.transport.links import Links
 
 
-class Network(NamedTuple):
+class Connectors(NamedTuple):
     links: Callable[..., Links] = Links
     endpoint: OpenEndpoint = Endpoint
     channel: OpenChannel = Channel
 
 
-DIRECT = Network()
+DIRECT = Connectors()

@@ -6,7 +6,7 @@ import math
 import socket
 from random import SystemRandom
 
-from wattlease.daemons.network import DIRECT, Network
+from wattlease.daemons.network import DIRECT, Connectors
 from wattlease.model.leases import Digest, Grant, Lease, Report
 from wattlease.model.site import Site
 from wattlease.relay.core import RelayCore
@@ -15,7 +15,7 @@ from wattlease.system import addresses, clock
 from wattlease.system.addresses import SocketAddress
 from wattlease.system.logs import Log
 from wattlease.system.service import Ticker, run_service
-from wattlease.transport.datagrams import Codec, Endpoint, relay_codec
+from wattlease.transport.datagrams import DatagramCodec, Endpoint, relay_codec
 
 SOCKET_BUFFER_BYTES = 8 << 20
 READ_BATCH = 256
@@ -25,7 +25,7 @@ GATHER_S = 0.05
 
 
 class RelayDaemon:
-    def __init__(self, site: Site, keys: Keyring, log: Log, network: Network = DIRECT) -> None:
+    def __init__(self, site: Site, keys: Keyring, log: Log, network: Connectors = DIRECT) -> None:
         index = [relay.name for relay in site.relays].index(keys.name)
         self._address = site.relays[index].address
         self._keys = keys
@@ -66,7 +66,7 @@ class RelayDaemon:
         bound.bind(address)
         return bound
 
-    def _follow_roster(self) -> Codec[Report]:
+    def _follow_roster(self) -> DatagramCodec[Report]:
         rows = self._core.roster.rows
         self._number_of = {row.name: row.server for row in rows}
         self._name_of = {row.server: row.name for row in rows}
@@ -100,7 +100,7 @@ class RelayDaemon:
         self.links.send(controller, digest)
 
 
-def run_relay(site: Site, keys: Keyring, network: Network = DIRECT) -> None:
+def run_relay(site: Site, keys: Keyring, network: Connectors = DIRECT) -> None:
     """Serve as the relay that `keys` names, until SIGTERM."""
     log = Log(keys.name)
     daemons: list[RelayDaemon] = []

@@ -6,7 +6,7 @@ import threading
 from pathlib import Path
 
 from wattlease.config import sitefile
-from wattlease.daemons.network import DIRECT, Network
+from wattlease.daemons.network import DIRECT, Connectors
 from wattlease.model.copies import FromStore, ToStore
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
@@ -23,7 +23,7 @@ def run_store(
     site: Site,
     keys: Keyring,
     folder: Path,
-    network: Network = DIRECT,
+    network: Connectors = DIRECT,
     throttle: Throttle | None = None,
 ) -> None:
     """Serve until SIGTERM. Nothing needs saving then: a stop is no different from a crash."""

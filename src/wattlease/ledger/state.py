@@ -15,7 +15,7 @@ from wattlease.ledger.records import EventRecord, JobRecord, State
 from wattlease.ledger.traces import add_points, drop_trace
 from wattlease.model import packing
 from wattlease.model.copies import Relocation
-from wattlease.model.formats import FIRST_ROLLING_FORMAT, Release
+from wattlease.model.formats import FIRST_ROLLING_FORMAT, ProductRelease
 from wattlease.model.release import THIS
 from wattlease.model.site_changes import SiteRevision
 from wattlease.model.views import AuditLine, JobState
@@ -34,7 +34,7 @@ MAX_FAILURES = 3
 encode = msgspec.msgpack.Encoder().encode
 
 
-def decode(snapshot: bytes, release: Release = THIS) -> State:
+def decode(snapshot: bytes, release: ProductRelease = THIS) -> State:
     state = release.decode(snapshot, State)
     state.format = max(state.format, FIRST_ROLLING_FORMAT)
     return state
@@ -93,7 +93,9 @@ class Ledger:
         over = _first_closed(reversed(self._accepted), closed)
         return [*self.open_events, *(event.request.id for event in over)]
 
-    def apply(self, data: bytes, release: Release = THIS) -> tuple[entries.Change, list[JobRecord]]:
+    def apply(
+        self, data: bytes, release: ProductRelease = THIS
+    ) -> tuple[entries.Change, list[JobRecord]]:
         """Apply one entry. Returns it, and the jobs that it changed."""
         record = release.decode(data, entries.Record)
         self.state.format = max(self.state.format, record.format)

@@ -57,7 +57,7 @@ class EnrolmentView(Struct, frozen=True):
     revoked: bool = False
 
 
-class Admission(Struct, frozen=True):
+class EnrolledNode(Struct, frozen=True):
     """The leader's answer to a node that may have its keys."""
 
     role: NodeRole

@@ -63,7 +63,7 @@ class Build(NamedTuple):
         return f"{self.major}.{self.minor}.{self.patch}"
 
 
-class Release:
+class ProductRelease:
     def __init__(self, version: tuple[int, int, int], codecs: Mapping[int, Codec]) -> None:
         self.codecs = codecs
         self.formats = sorted(each for each in codecs if each >= FIRST_ROLLING_FORMAT)

@@ -1,5 +1,5 @@
 """This release, and the formats that it reads."""
 
-from wattlease.model.formats import MessagePack, Release
+from wattlease.model.formats import MessagePack, ProductRelease
 
-THIS = Release((0, 2, 0), {1: MessagePack(), 2: MessagePack()})
+THIS = ProductRelease((0, 2, 0), {1: MessagePack(), 2: MessagePack()})

@@ -21,7 +21,7 @@ from typing import Any, Generic, TypeVar
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
-from wattlease.model.formats import Release
+from wattlease.model.formats import ProductRelease
 from wattlease.model.leases import Lease, Report
 from wattlease.model.release import THIS
 from wattlease.security.keys import Keyring, Role, derive
@@ -50,7 +50,7 @@ def _cipher(pair: bytes, sender: Role) -> AESGCMSIV:
     return AESGCMSIV(derive(pair, "datagram", sender))
 
 
-class Codec(Generic[Inbound]):
+class DatagramCodec(Generic[Inbound]):
     """Seals datagrams for a fixed set of peers, and opens theirs."""
 
     __slots__ = (
@@ -66,7 +66,7 @@ class Codec(Generic[Inbound]):
     )
 
     def __init__(
-        self, keys: Keyring, peers: list[str], kind: type[Inbound], release: Release
+        self, keys: Keyring, peers: list[str], kind: type[Inbound], release: ProductRelease
     ) -> None:
         self._keys, self._peers = keys, peers
         self._kind: type[Inbound] = kind
@@ -138,12 +138,16 @@ class Codec(Generic[Inbound]):
         return self._format_of.get(peer, formats[0])
 
 
-def agent_codec(keys: Keyring, relays: list[str], release: Release = THIS) -> Codec[Lease]:
-    return Codec(keys, relays, Lease, release)
+def agent_codec(
+    keys: Keyring, relays: list[str], release: ProductRelease = THIS
+) -> DatagramCodec[Lease]:
+    return DatagramCodec(keys, relays, Lease, release)
 
 
-def relay_codec(keys: Keyring, servers: list[str], release: Release = THIS) -> Codec[Report]:
-    return Codec(keys, servers, Report, release)
+def relay_codec(
+    keys: Keyring, servers: list[str], release: ProductRelease = THIS
+) -> DatagramCodec[Report]:
+    return DatagramCodec(keys, servers, Report, release)
 
 
 class Endpoint(Generic[Inbound]):
@@ -151,10 +155,12 @@ class Endpoint(Generic[Inbound]):
 
     __slots__ = ("codec", "drops", "socket")
 
-    def __init__(self, bound: socket.socket, codec: Codec[Inbound], drops: Counter[str]) -> None:
+    def __init__(
+        self, bound: socket.socket, codec: DatagramCodec[Inbound], drops: Counter[str]
+    ) -> None:
         bound.setblocking(False)
         self.socket, self.drops = bound, drops
-        self.codec: Codec[Inbound] = codec
+        self.codec: DatagramCodec[Inbound] = codec
 
     def send(self, peer: str, address: SocketAddress, message: Report | Lease) -> None:
         datagram = self.codec.seal(peer, message)

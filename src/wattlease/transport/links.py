@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, cast
 
-from wattlease.model.formats import Release
+from wattlease.model.formats import ProductRelease
 from wattlease.model.release import THIS
 from wattlease.security.keys import Keyring, Role
 from wattlease.system import addresses
@@ -42,7 +42,7 @@ class Links:
         deliver: Callable[[str, Any], None],
         log: Log,
         closed: Callable[[str], None] = lambda _: None,
-        release: Release = THIS,
+        release: ProductRelease = THIS,
     ) -> None:
         self.drops: Counter[str] = Counter()
         self._closed = closed

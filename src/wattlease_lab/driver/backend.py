@@ -26,7 +26,7 @@ class Scheduler(Protocol):
     def spawn(self, work: Work) -> None: ...
 
 
-class History(Protocol):
+class HistoryWriter(Protocol):
     """Its times count from `zero` on the scheduler's clock."""
 
     @property

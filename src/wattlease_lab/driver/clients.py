@@ -9,19 +9,19 @@ from wattlease.client.asynchronous import ApiError
 from wattlease.model.api import EventRequest
 from wattlease.model.views import EventView
 from wattlease_lab.checks.findings import offer_id
-from wattlease_lab.driver.backend import Api, History, Scheduler
+from wattlease_lab.driver.backend import Api, HistoryWriter, Scheduler
 from wattlease_lab.record import EventAnswer, EventCancelSent, EventSent, RequestFailed
 from wattlease_lab.scenario.genesis import JobArrival
 from wattlease_lab.scenario.schema import ScenarioEvent
 
 
-class Caller(NamedTuple):
+class ClientContext(NamedTuple):
     scheduler: Scheduler
-    history: History
+    history: HistoryWriter
     api: Api
 
 
-class Exchange(NamedTuple):
+class ClientExchange(NamedTuple):
     request: EventRequest
     sent: EventSent
     answer: EventAnswer
@@ -35,7 +35,7 @@ class Negotiation:
     """
 
     def __init__(
-        self, caller: Caller, event: ScenarioEvent, on_accept: Callable[[str], None]
+        self, caller: ClientContext, event: ScenarioEvent, on_accept: Callable[[str], None]
     ) -> None:
         self._scheduler, self._history, self._api = caller
         self._event, self._on_accept = event, on_accept
@@ -70,9 +70,9 @@ class Negotiation:
             self.unanswered = False
         figures = view.baseline_mw, view.target_mw, view.feasible_mw, view.reason
         history.write(answer := EventAnswer(history.now_s(), view.id, view.result, *figures))
-        await self._answered(Exchange(request, sent, answer, view))
+        await self._answered(ClientExchange(request, sent, answer, view))
 
-    async def _answered(self, exchange: Exchange) -> None:
+    async def _answered(self, exchange: ClientExchange) -> None:
         request, view = exchange.request, exchange.view
         if view.result == "accepted":
             self._accepted(exchange)
@@ -88,7 +88,7 @@ class Negotiation:
         start = self._history.calendar(self._history.now_s() + self._event.notice_s)
         return replace(request, drop_mw=offer_mw, limit_mw=None, start=start)
 
-    def _accepted(self, exchange: Exchange) -> None:
+    def _accepted(self, exchange: ClientExchange) -> None:
         if self._event.cancel_s is not None:
             self._scheduler.spawn(self._cancel_at(exchange.view.id, self._event.cancel_s))
         if not self._ever_accepted:
@@ -110,7 +110,7 @@ class Negotiation:
         _note_failure(self._history, event_id, error)
 
 
-async def submit_job(caller: Caller, arrival: JobArrival) -> None:
+async def submit_job(caller: ClientContext, arrival: JobArrival) -> None:
     await caller.history.until(arrival.at_s)
     try:
         await caller.api.submit_job(arrival.id, arrival.spec)
@@ -118,5 +118,5 @@ async def submit_job(caller: Caller, arrival: JobArrival) -> None:
         _note_failure(caller.history, arrival.id, error)
 
 
-def _note_failure(history: History, subject: str, error: ApiError) -> None:
+def _note_failure(history: HistoryWriter, subject: str, error: ApiError) -> None:
     history.write(RequestFailed(history.now_s(), subject, error.code, error.message))

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Literal
 
-from wattlease_lab.driver.backend import Faultable, FaultView, History, Scheduler
+from wattlease_lab.driver.backend import Faultable, FaultView, HistoryWriter, Scheduler
 from wattlease_lab.faults import victims
 from wattlease_lab.record import FaultLine
 from wattlease_lab.scenario.schema import ScenarioFault
@@ -11,7 +11,7 @@ from wattlease_lab.scenario.schema import ScenarioFault
 
 class Injector:
     def __init__(
-        self, scheduler: Scheduler, history: History, view: FaultView, cluster: Faultable
+        self, scheduler: Scheduler, history: HistoryWriter, view: FaultView, cluster: Faultable
     ) -> None:
         self._scheduler, self._history = scheduler, history
         self._view, self._cluster = view, cluster

@@ -9,8 +9,8 @@ from wattlease.client.asynchronous import AsyncClient
 from wattlease.security.profile import Profile
 from wattlease.system import clock
 from wattlease_lab.driver import script
-from wattlease_lab.driver.backend import History, Work
-from wattlease_lab.driver.clients import Caller
+from wattlease_lab.driver.backend import HistoryWriter, Work
+from wattlease_lab.driver.clients import ClientContext
 from wattlease_lab.driver.injector import Injector
 from wattlease_lab.scenario.genesis import Genesis
 
@@ -51,7 +51,7 @@ def fault_rng(seed: int, number: int) -> Random:
 
 async def play(
     genesis: Genesis,
-    history: History,
+    history: HistoryWriter,
     profile: Callable[[str], Profile],
     injector: Callable[[Tasks], Injector | None],
     *,
@@ -69,7 +69,7 @@ async def play(
     ):
         tasks = Tasks(group.create_task)
         tasks.spawn(grid.warm())
-        callers = Caller(tasks, history, grid), Caller(tasks, history, user)
+        callers = ClientContext(tasks, history, grid), ClientContext(tasks, history, user)
         events = script.start(genesis, *callers, injector(tasks))
         await history.until(until_s)
         while any(each.unanswered for each in events) and history.now_s() < until_s + last_answer_s:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from wattlease_lab.checks.baseline import BASELINE_S
 from wattlease_lab.checks.findings import CheckTerms, Expected
-from wattlease_lab.driver.clients import Caller, Negotiation, submit_job
+from wattlease_lab.driver.clients import ClientContext, Negotiation, submit_job
 from wattlease_lab.driver.injector import Injector
 from wattlease_lab.scenario.genesis import Genesis
 from wattlease_lab.scenario.schema import Scenario, ScenarioEvent
@@ -13,7 +13,7 @@ from wattlease_lab.scenario.schema import Scenario, ScenarioEvent
 SETTLE_S = 1.0
 """Steady for this long before the record begins, so that the meters' lag has passed too."""
 
-Negotiate = Callable[[Caller, ScenarioEvent, Callable[[str], None]], Negotiation]
+Negotiate = Callable[[ClientContext, ScenarioEvent, Callable[[str], None]], Negotiation]
 
 
 def lead_s(scenario: Scenario) -> float:
@@ -36,8 +36,8 @@ def terms_of(scenario: Scenario) -> CheckTerms:
 
 def start(
     genesis: Genesis,
-    grid: Caller,
-    user: Caller,
+    grid: ClientContext,
+    user: ClientContext,
     injector: Injector | None,
     negotiate: Negotiate = Negotiation,
 ) -> list[Negotiation]:

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from itertools import count
 
 from wattlease.model.views import Status
-from wattlease_lab.driver.backend import History, Scheduler
+from wattlease_lab.driver.backend import HistoryWriter, Scheduler
 from wattlease_lab.record import StatusRead
 
 _CATCH_UP_S = 1.0
@@ -18,7 +18,7 @@ class StatusReads:
         self,
         scheduler: Scheduler,
         ask: Callable[[str], Awaitable[Status | None]],
-        history: Callable[[], History | None],
+        history: Callable[[], HistoryWriter | None],
     ) -> None:
         self._scheduler, self._ask, self._history = scheduler, ask, history
 

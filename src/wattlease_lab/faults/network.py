@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, Protocol
 
-from wattlease.daemons.network import Network
+from wattlease.daemons.network import Connectors
 from wattlease.model.leases import Lease, Report
 from wattlease.security.keys import Keyring
 from wattlease.shards.wire import Channel
@@ -34,8 +34,8 @@ def _on_running_loop(delay_s: float, action: Callable[[], None]) -> object:
     return asyncio.get_running_loop().call_later(delay_s, action)
 
 
-def behind(gate: Gate, later: Later = _on_running_loop) -> Network:
-    return Network(
+def behind(gate: Gate, later: Later = _on_running_loop) -> Connectors:
+    return Connectors(
         partial(GatedLinks, gate), partial(GatedEndpoint, gate, later), partial(GatedChannel, gate)
     )
 

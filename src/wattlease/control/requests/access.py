@@ -11,7 +11,7 @@ from wattlease.control.clock import CalendarClock
 from wattlease.ledger import access as entries
 from wattlease.ledger.access import REPEAT_GRACE, Access, AccessChange, EnrolmentRecord
 from wattlease.model import access, api
-from wattlease.model.access import ID_DIGITS, Admission, EnrolmentView, Identity, TokenView
+from wattlease.model.access import ID_DIGITS, EnrolledNode, EnrolmentView, Identity, TokenView
 from wattlease.model.api import Caller, Outcome, Problem, ProblemError
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
@@ -163,7 +163,7 @@ class AccessHandler:
     def _enrol(self, request: api.Enrol, at: datetime) -> _Plan:
         name = request.name
 
-        def view() -> Admission:
+        def view() -> EnrolledNode:
             if self._claim(request, at) != request.claim:
                 raise ProblemError("conflict", f"that token has been used for {name}")
             return self._admission(name)
@@ -197,11 +197,11 @@ class AccessHandler:
             return "store"
         raise ProblemError("not_found", f"the site has no server, relay or store named {name!r}")
 
-    def _admission(self, name: str) -> Admission:
+    def _admission(self, name: str) -> EnrolledNode:
         role = self._role(name)
         site = self._site().part_for(name) if role == "agent" else self._site()
         sections = {key: site.sections[key] for key in _SECTIONS[role] if key in site.sections}
-        return Admission(role, msgspec.structs.replace(site, sections=sections))
+        return EnrolledNode(role, msgspec.structs.replace(site, sections=sections))
 
 
 def _view(sha256: str, record: EnrolmentRecord) -> EnrolmentView:

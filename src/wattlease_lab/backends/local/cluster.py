@@ -91,7 +91,9 @@ class LocalCluster:
         self._plant = await self._helper(stack, "plant", "plant_host", self._on_plant)
         self._launcher = await self._helper(stack, "launcher", "launcher", self._on_exit)
         self._launcher.tell(folders)
-        board = asyncio.create_task(self._plant.ask(plant_orders.Build(scenario, folders), str))
+        board = asyncio.create_task(
+            self._plant.ask(plant_orders.BuildPlant(scenario, folders), str)
+        )
         filling = asyncio.create_task(asyncio.to_thread(self._disks.create, self.genesis))
         # A thread cannot be cancelled, so the clean-up has to wait for it.
         stack.push_async_callback(asyncio.wait, [filling, board])

@@ -47,7 +47,7 @@ class _Recorder:
 
 
 class PlantHost:
-    def __init__(self, parent: Parent, build: orders.Build) -> None:
+    def __init__(self, parent: Parent, build: orders.BuildPlant) -> None:
         genesis = Genesis(build.scenario)
         self.board_path = shared_memory("board")[1]
         self._zero = clock.now()
@@ -58,7 +58,7 @@ class PlantHost:
         self._recorder: _Recorder | None = None
         self._step_at = self._watch_at = self._zero
 
-    def _make_plant(self, genesis: Genesis, build: orders.Build) -> Plant:
+    def _make_plant(self, genesis: Genesis, build: orders.BuildPlant) -> Plant:
         hardware = genesis.hardware()
         disks = {store.name: build.folders.disk(store.name) for store in genesis.site.stores}
         board = Board.create(hardware.shape(), self._zero, Path(self.board_path))
@@ -136,7 +136,9 @@ class PlantHost:
         self._watch.set_down(set(new.down), now - self._zero)
 
 
-def main(kind: type[PlantHost] = PlantHost, build: type[orders.Build] = orders.Build) -> None:
+def main(
+    kind: type[PlantHost] = PlantHost, build: type[orders.BuildPlant] = orders.BuildPlant
+) -> None:
     # Hardware does not wait for a core. Only root may ask for that, and a drill works without.
     with suppress(PermissionError):
         os.nice(-10)

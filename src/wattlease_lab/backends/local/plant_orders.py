@@ -6,7 +6,7 @@ from wattlease_lab.backends.local.blueprint import Folders
 from wattlease_lab.scenario.schema import Scenario
 
 
-class Build(Struct):
+class BuildPlant(Struct):
     """The first order. Answered by the path of the plant's board."""
 
     scenario: Scenario

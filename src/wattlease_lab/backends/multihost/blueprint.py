@@ -4,7 +4,7 @@ from pathlib import Path
 
 from wattlease.security.credentials import Credentials
 from wattlease_lab.backends.local.blueprint import Blueprint, Folders, Unit
-from wattlease_lab.backends.local.plant_orders import Build
+from wattlease_lab.backends.local.plant_orders import BuildPlant
 
 
 class MachineFolders(Folders, frozen=True):
@@ -38,6 +38,6 @@ class MachineBlueprint(Blueprint, frozen=True, dict=True):
         return None
 
 
-class BuildHalls(Build):
+class BuildHalls(BuildPlant):
     halls: list[str]
     draws_file: str

@@ -18,7 +18,7 @@ from wattlease_lab.driver.live import fault_rng
 from wattlease_lab.scenario.schema import ScenarioFault
 
 
-class _View:
+class _FaultView:
     """The `FaultView`. It holds nothing on which two machines could differ, but the draws."""
 
     election_wait_s = 0.0
@@ -47,7 +47,7 @@ class Share:
         self._host, self._poller, self._machine_log = host, poller, machine_log
         self._own = set(host.machine.nodes(host.site))
         self._faults = ProcessFaults(host.nodes, host.disks, host.panel)
-        self._injector = Injector(tasks, machine_log, _View(host, poller), self._faults)
+        self._injector = Injector(tasks, machine_log, _FaultView(host, poller), self._faults)
 
     async def keep_disks(self) -> None:
         if any(fault.kind == "rollback" for fault in self._host.plan.scenario.faults):

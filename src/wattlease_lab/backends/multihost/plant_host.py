@@ -14,7 +14,7 @@ from wattlease_lab.scenario.genesis import Genesis
 
 
 class HallsHost(plant_host.PlantHost):
-    def _make_plant(self, genesis: Genesis, build: plant_orders.Build) -> Plant:
+    def _make_plant(self, genesis: Genesis, build: plant_orders.BuildPlant) -> Plant:
         order, hardware = cast(BuildHalls, build), genesis.hardware()
         shape = hardware.shape(order.halls)
         self._draws_file = Path(order.draws_file)

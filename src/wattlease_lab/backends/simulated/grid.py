@@ -15,7 +15,7 @@ from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.offers import Quote, RefusedOffer
 from wattlease_lab.backends.simulated.plan import Amend, EventOptions, Resubmit
 from wattlease_lab.backends.simulated.world import ViolationError
-from wattlease_lab.driver.clients import Caller, Exchange, Negotiation
+from wattlease_lab.driver.clients import ClientContext, ClientExchange, Negotiation
 from wattlease_lab.scenario.schema import ScenarioEvent
 
 RESUBMIT_EVERY_S = (0.03, 0.2)
@@ -55,7 +55,11 @@ class VariedNegotiation(Negotiation):
     """With no options, it only sends each request a second time, to see the same answer."""
 
     def __init__(
-        self, grid: Grid, caller: Caller, event: ScenarioEvent, on_accept: Callable[[str], None]
+        self,
+        grid: Grid,
+        caller: ClientContext,
+        event: ScenarioEvent,
+        on_accept: Callable[[str], None],
     ) -> None:
         super().__init__(caller, event, on_accept)
         self._grid, self._clients, self._world = grid, grid.clients, grid.cluster.world
@@ -99,7 +103,7 @@ class VariedNegotiation(Negotiation):
         self._world.note("client", "turned down", id=event_id, code=error.code, why=error.message)
         self._grid.turned_down[event_id] = error.message
 
-    async def _answered(self, exchange: Exchange) -> None:
+    async def _answered(self, exchange: ClientExchange) -> None:
         request, sent, answer, view = exchange
         if view.result == "refused" or not self._options.amendments:
             again = api.SubmitEvent(request), partial(_check_same, view)
@@ -110,7 +114,7 @@ class VariedNegotiation(Negotiation):
             self._quote = Quote("refusal", sent.t_s, view.feasible_mw or 0.0)
         await super()._answered(exchange)
 
-    def _accepted(self, exchange: Exchange) -> None:
+    def _accepted(self, exchange: ClientExchange) -> None:
         world, resubmit = self._world, self._options.resubmit
         commitment = Commitment.of(exchange.sent, exchange.view)
         self._commitments[exchange.view.id] = commitment

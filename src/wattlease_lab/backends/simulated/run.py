@@ -24,7 +24,7 @@ from wattlease_lab.backends.simulated.world import Trace, ViolationError, World
 from wattlease_lab.checks.figures import DrillFigures
 from wattlease_lab.checks.findings import Finding, Rule
 from wattlease_lab.driver import script
-from wattlease_lab.driver.clients import Caller
+from wattlease_lab.driver.clients import ClientContext
 from wattlease_lab.record import DrillRecord, MeterTrace
 from wattlease_lab.scenario.genesis import Genesis
 
@@ -108,7 +108,7 @@ class Run:
         self._faults = ScenarioFaults(cluster, disks)
         sim_faults = SimFaults(cluster, self._faults, disks, clients)
         self._disowned = sim_faults.zombies.disowned
-        caller = Caller(clients.time, clients.time, clients)
+        caller = ClientContext(clients.time, clients.time, clients)
         negotiate = partial(VariedNegotiation, self._grid)
         script.start(cluster.genesis, caller, caller, self._faults.injector, negotiate)
         for flood in plan.floods:
