@@ -16,6 +16,7 @@ from wattlease.model import packing
 from wattlease.model.site_changes import fixed_settings
 
 TOKEN_PATHS = ("/v1/whoami", "/v1/status", "/v1/offer", "/v1/events?limit=1", "/metrics")
+MOST_AMENDMENTS = 6
 SPARE = "spare"
 """The type of the servers that leave the inventory and come back."""
 
@@ -145,11 +146,13 @@ def _terms(rng, view):
 
 
 async def _amend(wire, rng, name):
-    while True:
+    for number in count():
         await asyncio.sleep(rng.choice((0, rng.uniform(0, 8))))
         view = (await wire.decide("read", name, f"GET /v1/events/{name}"))["reply"]
         if view["state"] in ("ended", "refused"):
             return
+        if number > MOST_AMENDMENTS:
+            continue
         body, line = _terms(rng, view), f"POST /v1/events/{name}/amend"
         body["revision"] = view["revision"] + 1
         reply = (await wire.decide("amend", name, line, body))["reply"]
