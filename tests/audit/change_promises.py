@@ -142,7 +142,7 @@ def _asked_spans(record, name, seen):
 
 
 def windows(record):
-    """Both what was asked and what the last answer says was owed, unless faults passed the budget."""
+    """What was asked, and what the last answer says was owed, unless faults passed the budget."""
     for name, seen in _amended_views(record).items():
         last = max(seen, key=lambda it: it[0]["sent_s"])[1]
         if last["result"] == "refused":
