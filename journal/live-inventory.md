@@ -65,3 +65,14 @@ since no controller can lead a ledger that names what its inventory lacks.
 No library reads old site files the same, so `hosts.py` stays. ClusterShell 1.10.1 sorts `b,a` and `n[3,1]`, which would move
 servers to other relays and part them from their `hosts`. python-hostlist 2.3.0 refuses `n[1-500000]` and `n[1 - 3]`, and is under
 the GPL. Both read `a b` as one name.
+
+## What an independent check then broke
+
+- **A lowered safe cap was believed before any agent had it.** Servers cut off 0.2 s before the change were not yet
+  silent, ran on at the old cap, and an event was missed. Counting each server at the old cap until it reports would
+  need that state in the log. Lowering a safe cap is rare, so it is now refused while the type's servers hold jobs.
+- **Each change begins a term, and each term restarts checkpoints.** One change every 2 s kept an event from parking
+  anything, and it was missed by 8%. Changes are now refused in the 15 minutes before an event that needs parking.
+- **A refused change was applied later,** from a copy in a frozen controller. It now goes only to a controller that has
+  just answered. That narrows the window and does not close it. Amendments had the same fault, and there it is
+  closed: the log keeps the name of each refused attempt.

@@ -105,3 +105,14 @@ A sweep of 6,000 simulated runs then had 27 findings, and the next 6,000 had 7. 
 - **A false `missed` (12037).** A successor took its predecessor's fresh meter reading as proof of its own
   guesses about servers that it had not heard.
 - **The ramp 0.7% over (13148).** A gang's own step was 82% of the limit, and the least pace of 20% came on top.
+
+The next 10,000 had about 25, and again the misses came from what readings cannot show:
+
+- **Three windows' means were up to 1.6% over (25512, 28955, 29053).** Unregistered load is known only by its
+  readings, so it counted as measured while its caps fell. The readings lagged the site meter, the overhead sank by
+  up to a quarter, and the leader spent the difference. Ignoring the meter while such servers change was my first
+  fix. That kept a bad first reading for as long as they kept changing, so now it may rise then, and not fall.
+- **A hall of 7 servers was 4.8% over (27542).** Room was left for one stuck cap, but not for that job then writing a checkpoint.
+- **Four false `missed`.** I first blamed the straight line across a gap in a relay's sums. That was wrong too, but it
+  was none of these. In two, a new leader took a silent job to be running that its predecessor had paused. In one it
+  believed a lagging meter. In the last every server had lost power, which silence cannot show.

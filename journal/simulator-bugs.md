@@ -8,6 +8,10 @@ their fixes taken out: later changes had shifted the runs' timing. So each is no
 makes the bug's conditions directly, on three seeds where chance matters. The last column is how many
 of those failed on 53c26d2 with the one fix removed; with it in place, none did.
 
+Checked again on the rebuilt controller, the scenarios for 200587 and 6051 passed with their fixes removed. In the first,
+meters read low only by chance, so it now sets their bias, under a lower ramp limit, and fails on 3 seeds of 3. The second
+gained a deadline of 1.8 s, which fails on 3 of 3. That for 5002 failed on 1 of 3, and with a slower cap added, on 3 of 6.
+
 | found by | what broke | cause | fix | test | failed |
 | --- | --- | --- | --- | --- | --- |
 | seeds 278 and 388 | the ramp limit, by up to 10% | A cap is raised to just above the draw, and then to the peak at no cost to the budget. The second step came 0.2 s after the first, so the hardware's line from the old cap grew twice as steep. | The second step waits until the first has settled. | `test_a_second_step_does_not_steepen_a_cap_that_is_still_rising` | 3 of 3 |
