@@ -63,6 +63,7 @@ def test_faults_aimed_at_a_bug_catch_it(bug):
 
 
 @pytest.mark.full
+@pytest.mark.timeout(3600)
 @pytest.mark.parametrize("bug", BUGS)
 def test_the_ordinary_random_runs_catch_it_too(bug):
     likely = {fault.kind for fault in CHANCES[bug][1].get("sim_faults", ())}
