@@ -2,8 +2,8 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 LOWEST := $(VENV)/lowest
-# Tests start whole clusters, so each worker is left two cores.
-WORKERS ?= $(shell $(PYTHON) -c "import os; print(min(8, len(os.sched_getaffinity(0)) // 2))")
+CORES_PER_WORKER = 1
+WORKERS ?= $(shell $(PYTHON) -c "import os; print(min(8, len(os.sched_getaffinity(0)) // $(CORES_PER_WORKER)))")
 PYTEST = pytest -q -n $(WORKERS) --dist worksteal
 
 .PHONY: demo test test-lowest test-all lint clean
@@ -17,6 +17,8 @@ test: $(VENV)/installed-test
 test-lowest: $(LOWEST)/installed
 	$(LOWEST)/bin/$(PYTEST) -m "not full"
 
+# The full tests start whole clusters.
+test-all: CORES_PER_WORKER = 2
 test-all: $(VENV)/installed-all
 	$(BIN)/$(PYTEST) -m "$(ONLY)"
 
