@@ -34,3 +34,12 @@ A successor used to infer "has been read" from a non-zero overhead, which roundi
 leader's heartbeat of readings now carries the overhead, its age and any contradiction. The overhead
 was also trimmed only while 80% of servers were verified, so it stood still at 20.6 kW for a true
 23.0 kW once 18 of 43 were switched off. Only servers that are changing now hold it back.
+
+## A broken meter that came to look right
+
+A sweep found a 47% miss (seed 47576). The meter had lost two phases and was rightly doubted. Then the event lowered
+the load until a third of servers and cooling was about the servers' sum. Ten seconds of that cleared the meter, the
+overhead became 0, and the leader spent it. I thought of clearing a meter only at the load where it was caught, but a
+site whose load had fallen for good would then refuse events for ever. So a meter that comes back with less overhead
+waits 15 minutes, and never during an event. A value that only repeats may not lower the overhead either: a frozen
+meter hid a rise of up to 2% before it was caught.

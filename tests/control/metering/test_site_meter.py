@@ -13,6 +13,7 @@ from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.metering.history import History, MeterTrust, Second
 from wattlease.control.metering.site_meter import UNREAD, Servers, SiteMeterValidator
 from wattlease.model import api, views
+from wattlease.model.jobs import JobSpec
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.draw import finish
 from wattlease_lab.backends.simulated.plan import SimPlan, SiteMeterPlan
@@ -235,3 +236,39 @@ def test_a_lagging_meter_proves_nothing_to_a_leader_that_did_not_see_the_load_fa
     sample = Second(0.0, [100e3] * 2, [0.0] * 2, 1.0, [99e3] * 2, [100e3] * 2)
     validator.correct(sample, now)
     assert (sample.least_w[-1], sample.power_w[-1]) == (99e3, 150e3)
+
+
+def test_a_meter_that_lost_two_phases_is_not_cleared_by_the_low_load_of_an_event():
+    metered = Metered(lambda true_w: true_w + 110e3)
+    request = api.EventRequest("e", deadline_s=20, hold_s=60, limit_mw=0.175)
+    assert ask(metered.run, api.SubmitEvent(request), views.EventView).result == "accepted"
+    metered.shown = lambda true_w: (true_w + 110e3) * 0.4
+    metered.world.run_for(70)
+    assert max(each.site_w for each in metered.cluster.samples[-100:]) + 110e3 <= 175e3
+    assert metered.fault()
+
+
+def test_a_meter_that_froze_does_not_hide_a_small_rise_in_the_load():
+    metered = Metered(lambda true_w: true_w + 30e3)
+    leader = metered.cluster.leader().core.leader
+    ask(metered.run, api.CancelJob(metered.cluster.genesis.running[0].id), views.JobView)
+    metered.world.run_for(20)
+    frozen_w = metered.cluster.samples[-1].site_w + 30e3
+    metered.shown = lambda _: frozen_w
+    ask(metered.run, api.SubmitJob("more", JobSpec("work")), views.JobView)
+    metered.world.run_for(30)
+    assert metered.cluster.samples[-1].site_w + 30e3 > frozen_w + 4e3
+    assert leader.site_meter.overhead_w > 29e3
+
+
+def test_a_reading_that_was_taken_as_the_load_fell_proves_no_more_as_it_ages():
+    metered = Metered()
+    leader, now = metered.cluster.leader().core.leader, metered.cluster.leader().clock.read()
+    validator = SiteMeterValidator(leader.inventory, History(halls=1))
+    for at_s, power_w in enumerate([150e3] * 3 + [100e3] * 5):
+        validator.compare_with(Servers(now + at_s, power_w, power_w, power_w, unread_w=0))
+        if at_s == 5:
+            validator.read(150e3, leader.look(now), now + at_s)
+    sample = Second(0.0, [100e3] * 2, [0.0] * 2, 1.0, [99e3] * 2, [100e3] * 2)
+    validator.correct(sample, now + 7)
+    assert (sample.least_w[-1], sample.power_w[-1]) == (100e3, 150e3)

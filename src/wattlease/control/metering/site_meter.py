@@ -23,6 +23,7 @@ STALE_S = 9.0
 LAG_S = 3.0
 """The most by which the meter is taken to lag the servers' meters."""
 PROBATION_S = 10.0
+LONG_PROBATION_S = 900.0
 METER_ERROR = 0.015
 OVERHEAD_OF_LOAD = 0.5
 OVERHEAD_OF_PEAK = 0.25
@@ -56,6 +57,8 @@ class SiteMeterValidator:
         self._load_w = 0.0
         self._beyond_w: float | None = None
         """The same by this leader's last reading alone."""
+        self._moved_w = 0.0
+        """The most that the load has moved around that reading, and since."""
         self._calm_w: float | None = None
         """The same by the last reading under a steady load, when lag made no difference."""
         self._averaged = AVERAGED_READINGS
@@ -104,6 +107,7 @@ class SiteMeterValidator:
         self._watched_from = min(self._watched_from, now)
         while self._servers[0].at < now - LAG_S:
             self._servers.popleft()
+        self._moved_w = max(self._moved_w, self._moving_w)
         unread_s = None if self._believed_at is None else now - self._believed_at
         self._history.meter = MeterTrust(
             self.overhead_w, unread_s, self._contradiction, self._period_s, self._load_w
@@ -116,13 +120,20 @@ class SiteMeterValidator:
         self._period_s = min(np.diff(self._read_at).tolist(), default=self._period_s)
         at, _, servers_w, *_ = zip(*self._servers, strict=True)
         then_w = float(np.interp(now - self._ratings.meter_lag_s, at, servers_w))
-        if self._unchanged[0] != power_w:
+        if not (repeated := self._unchanged[0] == power_w):
             self._unchanged = power_w, then_w
         frozen = all(map(self._ignores, servers_w))
         if contradiction := self._implausible(power_w, frozen):
             self._contradiction, self._contradicted_at = contradiction, now
-        elif now - self._contradicted_at > PROBATION_S and not self._ignores(then_w):
-            self._believe(power_w - then_w, snapshot, now)
+        elif self._is_cleared(power_w, then_w, now) and not self._ignores(then_w):
+            self._believe(power_w - then_w, repeated, snapshot, now)
+
+    def _is_cleared(self, power_w: float, servers_w: float, now: LeaseTime) -> bool:
+        """A meter that lost a phase looks right again at a low load, but with less overhead."""
+        waited_s = now - self._contradicted_at
+        if self._contradiction and power_w - servers_w < self.overhead_w - 2 * MOVED * power_w:
+            return waited_s > LONG_PROBATION_S and not self._history.held.any()
+        return waited_s > PROBATION_S
 
     def correct(self, sample: Second, now: LeaseTime) -> None:
         """Put the meter's word for the site in place of the servers' sum."""
@@ -135,7 +146,7 @@ class SiteMeterValidator:
             sample.most_w[WHOLE_SITE] = NEVER
             return
         power_w = sample.power_w[WHOLE_SITE] = self._servers[-1].power_w + self._beyond_w
-        least_w = power_w - self._moving_w
+        least_w = power_w - self._moved_w
         sample.least_w[WHOLE_SITE] = min(max(least_w, sample.least_w[WHOLE_SITE]), power_w)
         sample.estimated_w[WHOLE_SITE], sample.most_w[WHOLE_SITE] = 0.0, power_w
 
@@ -167,11 +178,13 @@ class SiteMeterValidator:
             return f"{reads}, but {servers}: check its register, scale_w and other_load_w"
         return None
 
-    def _believe(self, beyond_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
+    def _believe(
+        self, beyond_w: float, repeated: bool, snapshot: FleetSnapshot, now: LeaseTime
+    ) -> None:
         if self.fault(now):
             self.overhead_w, self._load_w, self._averaged = beyond_w, self._servers[-1].power_w, 0
-        # Unregistered load is known only by its readings, whose lag must not lower the overhead.
-        lagging = snapshot.allocations.unregistered & ~snapshot.verified
+        # Neither a meter that may be frozen nor unregistered load's lagging readings lower it.
+        lagging = (snapshot.allocations.unregistered & ~snapshot.verified) | repeated
         lagging &= beyond_w < self.overhead_w
         if (snapshot.responsive & (~snapshot.metered | lagging)).mean() < CHANGING_SHARE:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
@@ -180,6 +193,7 @@ class SiteMeterValidator:
             seen_w = min(max(self.overhead_w, beyond_w), most_w)
             self.overhead_w += (seen_w - self.overhead_w) / self._averaged
             self._load_w += (self._servers[-1].power_w - self._load_w) / self._averaged
-        if self._moving_w < MOVED * self._servers[-1].power_w:
+        self._moved_w = self._moving_w
+        if self._moved_w < MOVED * self._servers[-1].power_w:
             self._calm_w = beyond_w
         self._beyond_w, self._believed_at, self._contradiction = beyond_w, now, None
