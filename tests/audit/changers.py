@@ -154,10 +154,11 @@ async def _amend(wire, rng, name):
         if number > MOST_AMENDMENTS:
             continue
         body, line = _terms(rng, view), f"POST /v1/events/{name}/amend"
-        body["revision"] = view["revision"] + 1
+        body |= {"revision": view["revision"] + 1, "attempt": secrets.token_hex()}
         reply = (await wire.decide("amend", name, line, body))["reply"]
         if reply.get("feasible_mw") and "drop_mw" in body:
-            await wire.decide("amend", name, line, body | {"drop_mw": reply["feasible_mw"]})
+            offer = {"drop_mw": reply["feasible_mw"], "attempt": secrets.token_hex()}
+            await wire.decide("amend", name, line, body | offer)
 
 
 async def amender(wire, rng):
