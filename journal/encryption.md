@@ -48,7 +48,7 @@ Before and after were run in turn, three times each; the table has each run's fi
 | small checkpoints a second, one run | 1,244 | 460 | `manifests.py` |
 
 **The last row misses the aim of 1,000.** Each shard opens two connections, and each is a handshake. With Noise between agents and stores, one run gave 960.
-A site of 12,000 one-server jobs that save every half hour needs 7 a second.
+A site of 12,000 one-server jobs that save every half hour needs 7 a second. A later run, alone on another machine, gave only 121, with the stores on 5.9 cores. That was not traced.
 
 A large checkpoint first took 2.1 to 2.4 s, as one thread read, hashed and encrypted both copies. The size of a frame made little difference. A thread
 for each copy gave only 1.9 s, since pyOpenSSL wrote one 16 KiB record a call and the threads queued for the interpreter. Turning partial writes off gave the rest.
