@@ -75,5 +75,7 @@ def uncaught(folder):
 
 def test_a_minute_of_changes_and_faults_breaks_no_promise(tmp_path):
     asyncio.run(record_run(1, 1, tmp_path))
-    assert change_promises.check(change_promises.Record.read(tmp_path)) == []
+    record = change_promises.Record.read(tmp_path)
+    assert record.meter.t_s.tolist() == sorted(record.meter.t_s)
+    assert change_promises.check(record) == []
     assert list(uncaught(tmp_path)) == []

@@ -118,6 +118,7 @@ class PlantHost:
         for sample in self._recent:
             if (t_s := sample.t_s - (now - self._zero)) >= -begin.lead_s:
                 self._recorder.sample(replace(sample, t_s=t_s))
+        self._recent.clear()  # Their times count from the old zero.
         self._zero = now
         self._plant.begin(now)
         self._step(now)
