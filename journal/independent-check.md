@@ -104,3 +104,41 @@ windows, and 2 were excused by faults past the budget, but were kept too.
 | records of `calm`, `deep`, `failsafe`, `fast`, `firm`, `halvard`, `headless`, `move` and `small`, seed 51, and of `storm`, seed 41, by the checker at `d645970` | all pass |
 | four simulated cases of silent servers under a new leader, at `d645970`, seeds 1 to 3, 96 servers | 6 of 12 pass: the six low baselines above. At `8ae25a9` those six pass. Two of the cases also pass on 1,056 servers, where a third was stopped unfinished |
 | the record of `storm`, seed 51 | not checked: the drill was interrupted, and wrote no history |
+
+## Tokens, enrolment, amendments and the live inventory
+
+These came later, so a second check runs the same clients and faults while all four change. It has
+96 to 384 servers and three more that leave the inventory and come back, and a controller's old disk can be
+seconds old. Its tests plant nine breaks, and each is caught.
+
+    python -m tests.audit.change_run --seed 301 --minutes 5 --scale 3 --out DIR
+
+| promise | what the audit requires |
+| --- | --- |
+| A revoked token fails everywhere at once | Nothing sent after the revocation's answer is served, and the token cannot be made again. A good one never gets 401. Two of the revoked are in every controller's file. |
+| Enrolment works once | Of three claimants one gets a name's keys, and nobody does outside the token's names, or after its expiry, its revocation or its maker's. |
+| An amendment is kept, or changes nothing | A revision has one set of terms, and none goes back. The meter is within 3% of each target, both as asked and as stated. |
+| A change to the inventory is all or nothing | A revision has one content, proposed over the one before and not refused. None goes back. |
+
+Scripted cases, which are not in the repository, aimed at single moments. They found the first four below.
+
+| finding | cause | now |
+| --- | --- | --- |
+| An event was 5.6% over its target, and called kept. | A safe cap was lowered 0.2 s after 5% of servers were cut off. They never heard, and were counted at the new one. | fixed in `d901532` |
+| An event was 8% over its target for its whole window. | A rack was renamed every 2 s. Each change began a term, which restarted the checkpoints, so no job was parked. | fixed in `d901532` |
+| A refused amendment took effect. | The client had also sent it to a frozen leader, which passed it on when it woke. | fixed in `d901532`, if the request names its `attempt` |
+| A refused change to the inventory took effect. | The same. | fixed in `d901532` |
+| A job heard of a checkpoint when it had one copy (seed 204). | The news was lost as a term changed, and came about a minute later with the order to stop, after a store was wiped. No work was lost. | fixed in `d901532` |
+| Power was 3.5% over a target for under 0.2 s (seed 303). | Three servers were switched on the moment that their addition was answered. The leader makes room only after that. | open |
+| An event seemed 53% over its target (seed 305). | The plant began each audit's meter with about 10 s of samples from the start-up. Without them that run passes. | fixed in the plant |
+
+| runs | calls | faults | events accepted, refused | tokens revoked, tries afterwards | enrolments | amendments | inventories | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| seeds 101 and 102, without changes | 18,125 | 87 | 16, 16 | | | | | 0 |
+| 12 seeds from 201 to 213, before `d901532` | 327,705 | 715 | 188, 66 | 1,774, 90,115 | 2,217 | 1,038 | 292 | 1 |
+| seed 214, after it | 18,004 | 41 | 9, 4 | 98, 5,201 | 125 | 35 | 15 | 0 |
+| seeds 301 to 304, and 305 without changes, at `38d50ef` | 124,559 | 338 | 74, 34 | 635, 31,564 | 779 | 243 | 108 | 2 |
+| 15 scripted cases at `38d50ef` | 31,709 | 27 | 17 accepted | | | | | 0 |
+
+Not checked: that an enrolled node's keys work, adding or moving a relay, tokens added through a file, and bookings
+more than 15 minutes before a change to the inventory.
