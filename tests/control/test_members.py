@@ -14,6 +14,8 @@ pytestmark = pytest.mark.full
 
 PATIENCE_S = 60
 DROP_MW = 0.02
+HOLD_S = 290
+"""Under five boots. For a longer event the leader may park jobs, which gives them new tokens."""
 
 
 @pytest.fixture
@@ -64,7 +66,8 @@ def book(box, name):
 
 def hold_down(box):
     """Starts a long event, and returns a check that the plant's true power keeps to it."""
-    event = box.client.submit_event(EventRequest("e", deadline_s=2, hold_s=600, drop_mw=DROP_MW))
+    request = EventRequest("e", deadline_s=2, hold_s=HOLD_S, drop_mw=DROP_MW)
+    event = box.client.submit_event(request)
     assert event.result == "accepted"
     time.sleep(2)
 
