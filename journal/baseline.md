@@ -52,5 +52,5 @@ move. Time to target on `calm` and `halvard` got worse by 0.2 to 0.4 s, well ins
 
 ## The other figures
 
-In `docs/performance.md`, the 12,000-server drills and the simulated fleets are from `2018708`. `campus`, acceptance, failover, fan-out, offers,
+In 0.1.0's `docs/performance.md`, the 12,000-server drills and the simulated fleets are from `2018708`. `campus`, acceptance, failover, fan-out, offers,
 footprint and scaling are from `9eff888`. Manifests were not measured again: they are the two runs in `campus-speed.md`. `storm` is from `23f900a`.

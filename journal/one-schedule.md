@@ -116,3 +116,7 @@ The next 10,000 had about 25, and again the misses came from what readings canno
 - **Four false `missed`.** I first blamed the straight line across a gap in a relay's sums. That was wrong too, but it
   was none of these. In two, a new leader took a silent job to be running that its predecessor had paused. In one it
   believed a lagging meter. In the last every server had lost power, which silence cannot show.
+
+One more wrong guess: a rolling restart under a 600 s event sometimes gave jobs new tokens, and I took it that restarting
+agents got them parked. Making parks wait 20 s failed the test 10 times of 10. With no fault at all, 0.1.0 parks the same
+eight jobs, rightly, and the test had been racing that. Its event is now too short for parking to pay.
