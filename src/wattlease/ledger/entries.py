@@ -74,6 +74,8 @@ class JobPlaced(_Entry, frozen=True):
     token: int
     servers: tuple[str, ...]
     sessions: tuple[int, ...]
+    phase_s: float = 0.0
+    """Of its slices. It never changes, so that its ranks agree whoever leads."""
 
 
 class JobLeaving(_Entry, frozen=True):

@@ -167,6 +167,8 @@ class JobRecord(Struct, gc=False):
     """When its instance was placed."""
     lent_s: float = 0.0
     """The progress that events have cost this instance, which its time limit does not count."""
+    phase_s: float = 0.0
+    """Of this instance's slices."""
 
     @property
     def placed(self) -> bool:

@@ -315,6 +315,7 @@ class Ledger:
         state.last_token += 1
         job.token, job.servers, job.sessions = state.last_token, placed.servers, placed.sessions
         job.checkpoint_at, job.started_at, job.hall, job.lent_s = at, at, None, 0.0
+        job.phase_s = placed.phase_s
         self.job_on.update(dict.fromkeys(job.servers, job))
         self._enter(job, "running")
         return True

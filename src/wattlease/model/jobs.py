@@ -9,6 +9,7 @@ MAX_SPEC_BYTES = 16_384
 
 Name = Annotated[str, Meta(min_length=1, max_length=200, pattern=r"^[^\x00-\x1f\x7f]+\Z")]
 Argument = Annotated[str, Meta(pattern=r"^[^\x00]*\Z")]
+PauseMode = Literal["slice", "freeze", "step", "never"]
 StopReason = Literal["done", "moved", "parked", "crashed", "fenced"]
 
 
@@ -27,7 +28,7 @@ class JobSpec(Struct, frozen=True, gc=False, forbid_unknown_fields=True, omit_de
     command: tuple[Argument, ...] = ()
     servers: Annotated[int, Meta(ge=1, le=MAX_GANG)] = 1
     weight: Annotated[float, Meta(ge=1e-6, le=1e9)] = 1.0
-    pause: Literal["freeze", "step", "never"] = "never"
+    pause: PauseMode = "never"
     """A job that is never paused is never parked or moved by the planner either."""
     pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     """The longest time until the gang's next safe point, at which it can pause or checkpoint."""
@@ -45,6 +46,10 @@ class JobSpec(Struct, frozen=True, gc=False, forbid_unknown_fields=True, omit_de
     """
     full_speed: bool = False
     """It must not be slowed at all, so offers count it at its full draw. It is never paused."""
+    least_run: Annotated[float, Meta(ge=0.01, le=1)] | None = None
+    """The least share of the time for which slices let it run, if not the default."""
+    longest_stall_s: Annotated[float, Meta(ge=0.1, le=3600)] | None = None
+    """The longest that slices may stop it at a stretch, if not the default."""
 
 
 class ShardKey(Struct, frozen=True, order=True, array_like=True, gc=False):

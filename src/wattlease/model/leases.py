@@ -81,6 +81,11 @@ class Report(Struct, array_like=True, gc=False):
     build: int = 0
     assignment: int = 0
     """The checksum of the one that a lease last brought; 0 if none has."""
+    stopped_s: float = -1.0
+    """How long before `draw_w` was read its job was last told to stop; negative unless paused.
+
+    Under a pattern it counts from the end of the last slice, and so stays under one period.
+    """
 
 
 class Lease(Struct, array_like=True, gc=False):
@@ -126,6 +131,7 @@ READING_FIELDS = [
     ("flags", "<B"),
     ("lapses", "<H"),
     ("build", "<Q"),
+    ("stopped_s", "<f"),
 ]
 """One row of `Digest.readings`. `heard` is on the relay's clock."""
 

@@ -5,6 +5,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from wattlease.model.jobs import Shard, ShardKey, StopReason
+from wattlease.model.slices import Pattern
 from wattlease.model.tasks import Start
 
 
@@ -48,6 +49,8 @@ class Rank(Struct, gc=False):
     """Seconds of work done since the job first began; negative if the job does not say."""
     exit_code: int | None
     """Set once every process has ended by itself."""
+    pattern: Pattern | None = None
+    """For a sliced job: what it does while `paused`. Its slices do not change that flag."""
 
 
 class LocalCheckpoint(Struct, frozen=True):
@@ -69,7 +72,8 @@ class Runner(Protocol):
     def launch(self, start: Start) -> None:
         """Start the rank, or adopt an external one. A failure shows as an exit code."""
 
-    def pause(self) -> None: ...
+    def pause(self) -> None:
+        """Freeze it, hold it between steps, or leave its pattern running, until `resume`."""
 
     def resume(self) -> None: ...
 

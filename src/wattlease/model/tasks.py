@@ -7,6 +7,7 @@ again until it sees the effect. A token names one instance of one job, and token
 from msgspec import Struct
 
 from wattlease.model.jobs import JobSpec, Shard, StopReason
+from wattlease.model.slices import Pattern
 
 
 class _Tagged(Struct, frozen=True, array_like=True, tag=True):
@@ -27,6 +28,8 @@ class Start(_Tagged, frozen=True):
     number: int = 0
     shard: Shard | None = None
     progress_s: float = 0.0
+    pattern: Pattern | None = None
+    """For a sliced job: what it does while a lease says pause."""
 
 
 class Save(_Tagged, frozen=True):

@@ -165,7 +165,7 @@ class RelayCore:
     def _record(self, slot: int, server: int, report: Report, now: LeaseTime) -> bool:
         """Keep a report, unless its numbers could not have come from a working agent."""
         sizes = report.cap_w, report.draw_w, report.want_w, report.peak_w, report.watched_s
-        if min(sizes) < 0 or not sum(sizes) + abs(report.speed) < 1e9:
+        if min(sizes) < 0 or not sum(sizes) + abs(report.speed) + abs(report.stopped_s) < 1e9:
             return False
         try:
             row = _PACK_READING(
@@ -183,6 +183,7 @@ class RelayCore:
                 report.flags,
                 report.lapses,
                 report.build,
+                report.stopped_s,
             )
         except struct.error:
             return False

@@ -57,6 +57,8 @@ class Allocations:
         self.pause_s = np.zeros(count, np.float32)
         self.save_s = np.zeros(count)
         self.checkpoint_gb = np.zeros(count)
+        self.duty = np.zeros(count, np.float32)
+        self.phase_s = np.zeros(count, np.float32)
         self.ends_s = np.full(count, NEVER)
         """When its time limit ends it, on the calendar."""
         self.unregistered = np.zeros(count, bool)
@@ -157,6 +159,7 @@ class Allocations:
         self.servers_of[job.number] = servers
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.number[at], self.token[at] = servers[0], job.number, job.token
+        self.phase_s[at] = job.phase_s
         self.unparked[at] = job.why == "parked"
         self.workload[at], self.unregistered[at] = workload, False
         self.checkpoint_every_s[at] = spec.checkpoint_every_s

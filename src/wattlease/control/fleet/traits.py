@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
+from wattlease.model.slices import pattern_of
 
 
 class Traits(NamedTuple):
@@ -19,6 +20,8 @@ class Traits(NamedTuple):
     save_s: float = 0.0
     """The longest that it takes to pause, and to begin a checkpoint, even at its lowest cap."""
     checkpoint_gb: float = 0.0
+    duty: float = 0.0
+    """The share of the time for which it still runs while paused. 0 unless it is sliced."""
 
 
 def traits_of(spec: JobSpec, site: Site) -> Traits:
@@ -28,6 +31,7 @@ def traits_of(spec: JobSpec, site: Site) -> Traits:
     save_s = spec.pause_s / min(max(share, 0.01), 1.0) ** workload.slowdown
     pausable = spec.pause != "never" and not spec.full_speed
     movable = pausable and spec.checkpoint != "none" and not spec.external
+    pattern = pattern_of(spec)
     return Traits(
         weight=spec.weight,
         full_speed=spec.full_speed,
@@ -37,4 +41,5 @@ def traits_of(spec: JobSpec, site: Site) -> Traits:
         pause_s=save_s if spec.pause == "step" else 0.0,
         save_s=save_s,
         checkpoint_gb=spec.checkpoint_gb,
+        duty=pattern.duty if pattern else 0.0,
     )

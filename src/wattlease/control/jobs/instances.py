@@ -23,6 +23,7 @@ from wattlease.control.power.governor import Governor
 from wattlease.ledger.entries import JobStopped, JobStopping
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
+from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
 
@@ -191,8 +192,9 @@ class InstanceReconciler:
             return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
+        pattern = pattern_of(job.spec, job.phase_s)
         if (saved := job.checkpoint) is None:
-            return Start(*place)
+            return Start(*place, pattern=pattern)
         if not self.copy_manager.fenced(job, now):
             return None
-        return Start(*place, saved.number, saved.shards[rank], saved.progress_s)
+        return Start(*place, saved.number, saved.shards[rank], saved.progress_s, pattern)

@@ -52,6 +52,7 @@ class Load:
     pause_s: Floats
     save_s: Floats
     checkpoint_gb: Floats
+    duty: Floats
 
     @classmethod
     def of(cls, snapshot: FleetSnapshot) -> "Load":

@@ -1,0 +1,47 @@
+"""Slices: how a job that may not be frozen gives up power, by running in short turns."""
+
+from msgspec import Struct
+
+from wattlease.model.jobs import JobSpec
+
+PERIOD_S = 2.2
+"""At 2 s, a tenth less the clocks' error is shorter than a step, so a stall would never end."""
+SLOT_S = 0.025
+"""Phases are multiples of this."""
+LONGEST_STALL_S = 2.0
+"""A job that says nothing is never stopped for longer at a stretch."""
+LEAST_RUN = 0.25
+"""Nor does it run for less of the time: limits on progress stretch, as heartbeats do not."""
+SHARE_WINDOW_S = 20.0
+"""A job gets its share in every span of this length, wherever the span begins."""
+CLOCK_ERROR_S = 0.005
+"""How far a server's calendar may be off. A gang's slice is shorter by twice this."""
+
+
+class Pattern(Struct, frozen=True, array_like=True, gc=False):
+    """Run for `run_s` in every `period_s`, from `phase_s` into it by the server's own calendar."""
+
+    period_s: float
+    run_s: float
+    phase_s: float
+
+    @property
+    def duty(self) -> float:
+        return self.run_s / self.period_s
+
+    def position_s(self, calendar_s: float) -> float:
+        """The time since the last slice began. `calendar_s` counts from the Unix epoch."""
+        return (calendar_s - self.phase_s) % self.period_s
+
+    def runs_at(self, calendar_s: float) -> bool:
+        return self.position_s(calendar_s) < self.run_s
+
+
+def pattern_of(spec: JobSpec, phase_s: float = 0.0) -> Pattern | None:
+    """What a pause means for this job. None if it is not sliced."""
+    if spec.pause != "slice":
+        return None
+    for_share_s = (spec.least_run or LEAST_RUN) * SHARE_WINDOW_S / (SHARE_WINDOW_S // PERIOD_S)
+    for_stall_s = PERIOD_S - (spec.longest_stall_s or LONGEST_STALL_S)
+    run_s = max(for_share_s, for_stall_s) + 2 * CLOCK_ERROR_S
+    return Pattern(PERIOD_S, min(run_s, PERIOD_S), phase_s)
