@@ -1,12 +1,18 @@
 """How power falls after an order, or without one. Promising and shedding both rest on this."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from math import hypot
+from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask
+from wattlease.control.fleet.allocations import Gangs
+from wattlease.control.fleet.ripple import Pulses
+from wattlease.control.fleet.stops import StopCurve
 from wattlease.model.site import Site
+from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
 
 SIGMAS = 4.0
@@ -50,27 +56,121 @@ def overhead_margin_w(fallen_w: float) -> float:
     return OVERHEAD_ERROR * max(fallen_w, 0.0)
 
 
+class _Residue(NamedTuple):
+    """What is left of a paused job's draw."""
+
+    base_w: Floats
+    span_w: Floats
+    """How far a slice would take it above that, with no cap."""
+    run_s: Floats
+    """For how long in each period it draws as if running."""
+
+
 @dataclass
 class Draws:
-    """What each server draws under a given cap. A level is the mean over a swing."""
+    """What each server draws under a given cap. A level is the mean over a swing or a slice."""
 
     rest_w: Floats
+    """With no job at work on it."""
     low_w: Floats
     high_w: Floats
     capless: Mask
     """Its cap is not working, by its own meter."""
     blind: Mask
     """It cannot be metered or controlled, so it offers nothing."""
+    empty: Mask
+    """No process of a job is there, so a pause leaves it at rest."""
+    duty: Floats
+    phase_s: Floats
+    stop: StopCurve
+    settle_s: float
+    """How long a draw takes to follow a stop or a resume, once that has taken hold."""
+
+    def running_w(self, cap_w: Floats) -> Floats:
+        cap_w = np.where(self.capless, self.high_w, cap_w)
+        return (np.minimum(self.low_w, cap_w) + np.minimum(self.high_w, cap_w)) / 2
+
+    def stopped_w(self, cap_w: Floats) -> Floats:
+        """While a lease says pause: what a stop leaves, and the mean of its slices."""
+        if self._residue is None:
+            return self.rest_w
+        base_w, height_w, length_s, _ = self._slice(self._residue, cap_w)
+        return base_w + height_w * (length_s * (1 / PERIOD_S))
 
     def level_w(self, cap_w: Floats, run: Mask) -> Floats:
-        cap_w = np.where(self.capless, self.high_w, cap_w)
-        busy_w = (np.minimum(self.low_w, cap_w) + np.minimum(self.high_w, cap_w)) / 2
-        return np.where(run | self.blind, busy_w, self.rest_w)
+        """With its job running, or else paused."""
+        if (run := run | self.blind).all():
+            return self.running_w(cap_w)
+        return np.where(run, self.running_w(cap_w), self.stopped_w(cap_w))
+
+    def occupied_w(self, cap_w: Floats, busy: Mask) -> Floats:
+        """With its job running, or else gone."""
+        return np.where(busy | self.blind, self.running_w(cap_w), self.rest_w)
 
     def swing_w(self, cap_w: Floats, run: Mask) -> Floats:
-        """How far it goes either side of that level."""
+        """How far a running job goes either side of its level."""
         cap_w = np.where(self.capless, self.high_w, cap_w)
         return (run | self.blind) * (np.clip(cap_w, self.low_w, self.high_w) - self.low_w) / 2
+
+    @cached_property
+    def sliced(self) -> Mask:
+        """A pause leaves its job running in slices."""
+        return (self.duty > 0) & ~self.empty
+
+    def trough_w(self, cap_w: Floats) -> Floats:
+        """The least that a paused server draws: between slices, if it has any."""
+        if self._residue is None:
+            return self.rest_w
+        base_w, height_w, length_s, _ = self._slice(self._residue, cap_w)
+        return base_w + height_w * (length_s >= PERIOD_S)
+
+    def above_mean_w(self, cap_w: Floats, stopped_s: Floats) -> Floats:
+        """How far a sliced server is over `stopped_w`, this long after a slice was told to end."""
+        if self._residue is None:
+            return np.zeros_like(self.rest_w)
+        _, height_w, length_s, edge_s = self._slice(self._residue, cap_w)
+        since_s = (stopped_s + self.duty * PERIOD_S) % PERIOD_S
+        rises, falls, fell = (
+            np.clip((since_s - at_s) / np.maximum(edge_s, 1e-3), 0, 1)
+            for at_s in (0, length_s, length_s - PERIOD_S)
+        )
+        above_w: Floats = height_w * (rises - falls + 1 - fell - length_s / PERIOD_S)
+        return above_w
+
+    def pulses(self, gangs: Gangs, cap_w: Floats, paused: Mask) -> Pulses:
+        """By job: the slices of these servers under these caps."""
+        if self._residue is None:
+            return Pulses(*np.zeros((4, gangs.count)))
+        _, height_w, length_s, edge_s = self._slice(self._residue, cap_w)
+        height_w *= paused & self.sliced & ~self.blind & (length_s < PERIOD_S)
+        total_w = gangs.sum(height_w)
+        length_s, edge_s = (
+            gangs.sum(height_w * each_s) / np.maximum(total_w, 1e-9)
+            for each_s in (length_s, edge_s)
+        )
+        return Pulses(self.phase_s[gangs.heads], length_s, edge_s, total_w)
+
+    @cached_property
+    def _residue(self) -> _Residue | None:
+        """None if every pause goes all the way to rest."""
+        if not (self.sliced.any() or self.stop.left.any()):
+            return None
+        busy_w = (self.low_w + self.high_w) / 2
+        base_w = self.rest_w + (busy_w - self.rest_w) * (self.stop.left * ~self.empty)
+        run_s = np.minimum(self.duty * PERIOD_S + self.stop.lag_s, PERIOD_S)
+        return _Residue(base_w, (busy_w - base_w) * self.sliced, run_s)
+
+    def _slice(self, residue: _Residue, cap_w: Floats) -> tuple[Floats, Floats, Floats, Floats]:
+        """Its base and its pulse's height, length and edge.
+
+        A cap clips what the job wants, so a capped slice reaches its top sooner and leaves later.
+        """
+        cap_w = np.where(self.capless, self.high_w, np.maximum(cap_w, self.rest_w))
+        base_w = np.minimum(residue.base_w, cap_w)
+        height_w = np.minimum(cap_w - base_w, residue.span_w)
+        edge_s = self.settle_s * height_w / np.maximum(residue.span_w, 1)
+        length_s = np.minimum(residue.run_s + self.settle_s - edge_s, PERIOD_S)
+        return base_w, height_w, length_s, edge_s
 
 
 @dataclass
@@ -87,10 +187,16 @@ class Descent:
         left, _ = cap_course(self.site.ratings, self.left_s - self.reach_s)
         return from_w - drop_w * np.float32(1 - left)
 
-    def paused_w(self, idle_w: Floats, pause_s: Floats) -> Floats:
-        """If an order to pause arrives, which the job obeys within `pause_s`."""
-        left = pause_course(self.site.ratings, self.left_s - self.reach_s - pause_s)
-        return idle_w + (self.draws.high_w - idle_w) * left
+    def paused_w(self, pause_s: Floats, from_cap_w: Floats, to_cap_w: Floats) -> Floats:
+        """If an order to pause arrives, which the job obeys within `pause_s`.
+
+        The stop is quick, but what it leaves falls only as fast as the cap that comes with it.
+        """
+        draws = self.draws
+        from_w = draws.stopped_w(from_cap_w)
+        stopped_w = self.capped_w(from_w, np.maximum(from_w - draws.stopped_w(to_cap_w), 0))
+        elapsed_s = self.left_s - self.reach_s - pause_s - draws.stop.lag_s
+        return stopped_w + (draws.high_w - stopped_w) * pause_course(self.site.ratings, elapsed_s)
 
     def cut_w(self, from_w: Floats, leaseless_w: Floats) -> Floats:
         """If nothing arrives, so that it only lapses."""

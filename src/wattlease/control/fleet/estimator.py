@@ -12,8 +12,10 @@ from wattlease.control.fleet.occupancy import Occupancy
 from wattlease.control.fleet.profiles import Profiles
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
+from wattlease.control.fleet.stops import StopCurve
 from wattlease.model import leases
 from wattlease.model.leases import Phase
+from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
 ERROR_SAMPLES = 10
@@ -53,6 +55,7 @@ class Estimator:
         self._error_samples = np.zeros(count, np.float32)
         self._sampled_at = np.full(count, LONG_AGO)
         self._paused_by = np.full(count, NEVER)
+        self.stop = StopCurve(*np.zeros((2, count), np.float32))
         self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
 
     def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:
@@ -98,15 +101,31 @@ class Estimator:
             inventory.off_w,
             inventory.idle_w,
         )
-        draws = Draws(rest_w, low_w, high_w, capless, blind)
-        level_w = draws.level_w(seen_cap_w, running)
-        self._note_changes(seen_cap_w, running, level_w, heard, now)
-        settle_s = np.where(running, ratings.cap_settle_s, ratings.pause_settle_s)
-        verified = heard > self._changed_at + settle_s + ratings.meter_lag_s + 1e-3
-
         # Any leader before this one may have raised a server that has not answered this one.
         doubted = ~in_term & has_job & ~off
         rising = (fleet.rise_cap_w > 0) & ~off
+        launched = current & (phase > Phase.READY) & (phase < Phase.DONE)
+        empty = off | ~(launched | doubted | rising | running) | ~has_job
+        draws = Draws(
+            rest_w,
+            low_w,
+            high_w,
+            capless,
+            blind,
+            empty,
+            allocations.duty,
+            allocations.phase_s,
+            self.stop,
+            ratings.pause_settle_s,
+        )
+        level_w = draws.level_w(seen_cap_w, running)
+        self._note_changes(seen_cap_w, running, level_w, heard, now)
+        slicing = draws.sliced & ~running
+        settle_s = np.where(running, ratings.cap_settle_s, ratings.pause_settle_s + self.stop.lag_s)
+        # Its cap can be checked only at the top of a slice.
+        settle_s[slicing] = ratings.cap_settle_s + PERIOD_S
+        verified = heard > self._changed_at + settle_s + ratings.meter_lag_s + 1e-3
+
         top_run = running | doubted | rising
         top_cap_w = np.where(doubted, inventory.peak_w, np.maximum(seen_cap_w, fleet.rise_cap_w))
         # A server that is off, unless we keep it so, can boot at any time.
@@ -120,10 +139,16 @@ class Estimator:
         silent = ~responsive & ~off & ~allocations.asleep
         metered = (verified | self._trimmed | allocations.unregistered) & responsive & ~blind
         metered &= ~allocations.asleep | allocations.waking
+        mean_w = readings["draw_w"]
+        if slicing.any():
+            # A reading tells a sliced server's mean only with its place in the pattern.
+            metered &= ~slicing | (readings["stopped_s"] >= 0)
+            shown_s = readings["stopped_s"] - ratings.meter_lag_s
+            mean_w = mean_w - draws.above_mean_w(seen_cap_w, shown_s) * slicing
         steady = metered & verified & ~capless & (phase != Phase.SAVING)
         swing_w = draws.swing_w(seen_cap_w, running)
         error_w = self._errors(
-            level_w, swing_w, steady & ~allocations.unregistered, responsive, heard
+            mean_w, level_w, swing_w, steady & ~allocations.unregistered, responsive, heard
         )
         booting = allocations.waking & ~self._fleet.switches.dark
         lost = off & ~allocations.asleep
@@ -157,7 +182,11 @@ class Estimator:
             idle_errors_w=inventory.by_hall(self._error_w * (responsive & ~running)),
             overhead_w=overhead_w,
             meter_fault=meter_fault,
-            estimate_w=self._estimate(draws, level_w, running, metered, silent, heard, now),
+            estimate_w=np.where(
+                metered,
+                mean_w,
+                self._modelled(draws, level_w, running, metered, silent, heard, now),
+            ),
             metered=metered,
             hot=self.occupancy.hot(),
             returning=allocations.asleep & self._fleet.switches.worth_waiting_for(now),
@@ -179,7 +208,9 @@ class Estimator:
         """Each job's speed, by the model."""
         share = self._shares(snapshot)
         slowdown = self.profiles.slowdown[self._allocations.workload[snapshot.gangs.heads]]
-        return np.where(share > 0, share**slowdown, 0.0)
+        speed: Floats = np.where(share > 0, share**slowdown, 0.0)
+        paused = snapshot.gangs.tally(~snapshot.running) > 0
+        return speed * np.where(paused, self._allocations.duty[snapshot.gangs.heads], 1)
 
     def learn(self, snapshot: FleetSnapshot) -> None:
         """Correct the model from the capped jobs that report their own speed."""
@@ -187,15 +218,20 @@ class Estimator:
         reported = self._fleet.readings["speed"][gangs.heads]
         if not ((reported > 0) & (self._cap_w[gangs.heads] < snapshot.job_want_w)).any():
             return
-        sure = gangs.tally(~(snapshot.verified & snapshot.responsive & snapshot.measured)) == 0
+        steady = snapshot.verified & snapshot.responsive & snapshot.measured & snapshot.running
+        sure = gangs.tally(~steady) == 0
         self.profiles.learn_slowdown(self._allocations, self._shares(snapshot), reported, sure)
 
     def _shares(self, snapshot: FleetSnapshot) -> Floats:
-        """For each job, the share of the power that it wants which its slowest server gets."""
+        """For each job, the share of the power that it wants which its slowest server gets.
+
+        A sliced job's is the share during a slice.
+        """
         inventory, gangs, draws = self._inventory, snapshot.gangs, snapshot.draws
         lapsed = snapshot.silent & (snapshot.lapse_at < snapshot.now)
         cap_w = np.where(lapsed, np.minimum(self._cap_w, inventory.safe_cap_w), self._cap_w)
-        level_w = draws.level_w(cap_w, snapshot.running & (snapshot.phase != Phase.HELD))
+        works = (snapshot.running | draws.sliced) & (snapshot.phase != Phase.HELD)
+        level_w = draws.occupied_w(cap_w, works)
         free_w = (draws.low_w + draws.high_w) / 2
         share = np.ones(gangs.count + 1, np.float32)
         np.minimum.at(share, gangs.row, (level_w - draws.rest_w) / (free_w - draws.rest_w))
@@ -252,21 +288,27 @@ class Estimator:
         self._error_samples[changed] //= 2
 
     def _errors(
-        self, level_w: Floats, swing_w: Floats, steady: Mask, responsive: Mask, heard: Floats
+        self,
+        mean_w: Floats,
+        level_w: Floats,
+        swing_w: Floats,
+        steady: Mask,
+        responsive: Mask,
+        heard: Floats,
     ) -> Floats:
         fresh = np.flatnonzero(steady & (heard > self._sampled_at + self._site.timing.renew_s / 2))
         self._sampled_at[fresh] = heard[fresh]
         self._error_samples[fresh] = samples = np.minimum(
             self._error_samples[fresh] + 1, ERROR_SAMPLES
         )
-        seen_w = self._fleet.readings["draw_w"][fresh] - level_w[fresh]
+        seen_w = mean_w[fresh] - level_w[fresh]
         # Swings have their own cover, so a reading is held against the nearer of the two phases.
         seen_w -= np.sign(seen_w) * swing_w[fresh]
         self._error_w[fresh] += (seen_w - self._error_w[fresh]) / samples
         error_w = self._inventory.by_hall(self._error_w * responsive)
         return np.maximum(error_w, -TRUSTED_SHORTFALL * self._inventory.by_hall(level_w))
 
-    def _estimate(
+    def _modelled(
         self,
         draws: Draws,
         level_w: Floats,
@@ -280,8 +322,8 @@ class Estimator:
         ratings, timing = self._site.ratings, self._site.timing
         model_w = level_w.copy()
         moving = np.flatnonzero(~metered & (self._changed_at > now - ratings.cap_settle_s))
-        idle_w = self._inventory.idle_w[moving]
-        quick = np.minimum(self._was_w[moving], level_w[moving]) < idle_w + 1
+        stopped_w = np.maximum(draws.stopped_w(self._cap_w), self._inventory.idle_w)[moving]
+        quick = np.minimum(self._was_w[moving], level_w[moving]) < stopped_w + 1
         settle_s = np.where(quick, ratings.pause_settle_s, ratings.cap_settle_s) + 1e-3
         left = 1 - np.clip((now - self._changed_at[moving]) / settle_s, 0, 1)
         model_w[moving] += (self._was_w[moving] - level_w[moving]) * left
@@ -293,4 +335,4 @@ class Estimator:
             left, _ = cap_course(ratings, now - lapsed_at)
             model_w[quiet] -= np.maximum(model_w[quiet] - safe_w, 0) * (1 - left)
             self._last_w[quiet] = model_w[quiet]
-        return np.where(metered, self._fleet.readings["draw_w"], model_w)
+        return model_w

@@ -1,4 +1,4 @@
-"""The fleet at one moment, and the most that it can draw later. Levels are means over a swing."""
+"""The fleet at one moment, and the most that it can draw later. Levels are means, as in `Draws`."""
 
 from dataclasses import dataclass
 from functools import cached_property
@@ -17,6 +17,7 @@ from wattlease.control.fleet.descent import (
 )
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.profiles import Profiles
+from wattlease.control.fleet.ripple import Pulses
 from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime, Ratings
 
@@ -95,7 +96,7 @@ class FleetSnapshot:
     @cached_property
     def staying_w(self) -> Floats:
         """Each server's level with nothing held back, once the jobs that are leaving have left."""
-        return self.draws.level_w(self.inventory.peak_w, self.staying)
+        return self.draws.occupied_w(self.inventory.peak_w, self.staying)
 
     @cached_property
     def controlled(self) -> Mask:
@@ -108,7 +109,7 @@ class FleetSnapshot:
 
     def checkpoint_rise_w(self, servers: Ints) -> Floats:
         """The most that writing one adds. A cap bounds that only once it has been seen to work."""
-        cap_w = np.where(self.verified, self.top_cap_w, self.inventory.peak_w)[servers]
+        cap_w = self.loosest_cap_w[servers]
         room_w = np.maximum(cap_w - self.draws.low_w[servers], 0)
         rise_w: Floats = np.minimum(self.inventory.checkpoint_w[servers], room_w)
         return rise_w
@@ -133,18 +134,19 @@ class FleetSnapshot:
         drop_w = self.was_w[falling] - self.top_w[falling]
         elapsed_s = at - self.changed_at[falling]
         left, failed = cap_course(self.ratings, elapsed_s)
-        pausing = ~self.running[falling]
-        left[pausing] = pause_course(self.ratings, elapsed_s[pausing])
-        failed[pausing] = 0
-        held_w[falling] += drop_w * left
+        # A stop takes the first part of the drop, and the cap the rest.
+        stop_w = np.clip(self.was_w[falling] - self._just_stopped_w[falling], 0, drop_w)
+        stop_w *= ~self.running[falling]
+        drop_w -= stop_w
+        stop_left = pause_course(self.ratings, elapsed_s - self.draws.stop.lag_s[falling])
+        held_w[falling] += drop_w * left + stop_w * stop_left
         drop_w *= self.inventory.within(scope)[falling]
         margin_w = failure_margin_w(drop_w, failed)
         stopping = np.flatnonzero(self.paused_by < at)
-        idle_w, left = (
-            self.inventory.idle_w[stopping],
-            pause_course(self.ratings, at - self.paused_by[stopping]),
-        )
-        paused_w = idle_w + (self.draws.high_w[stopping] - idle_w) * left
+        stopped_w = self._just_stopped_w[stopping]
+        elapsed_s = at - self.paused_by[stopping] - self.draws.stop.lag_s[stopping]
+        left = pause_course(self.ratings, elapsed_s)
+        paused_w = stopped_w + (self.draws.high_w[stopping] - stopped_w) * left
         held_w[stopping] = np.minimum(held_w[stopping], paused_w)
         if self.silent.any():
             silent = np.flatnonzero(self.silent)
@@ -154,6 +156,41 @@ class FleetSnapshot:
             drop_w *= (1 - left) * self.inventory.within(scope)[silent]
             margin_w = float(np.hypot(margin_w, failure_margin_w(drop_w, failed)))
         return held_w, margin_w
+
+    @cached_property
+    def _just_stopped_w(self) -> Floats:
+        """Where a stop leaves it before the cap that came with the stop has had any effect."""
+        return self.draws.stopped_w(self.loosest_cap_w)
+
+    @cached_property
+    def loosest_cap_w(self) -> Floats:
+        """The highest cap that may be in force. One that is new may not have taken hold."""
+        return np.where(self.verified, self.top_cap_w, self.inventory.peak_w)
+
+    @cached_property
+    def pulses(self) -> Pulses:
+        """By job: its slices once its orders have landed, under the caps now in force."""
+        return self.pulses_under(self.run)
+
+    def pulses_under(self, run: Mask) -> Pulses:
+        """The same under these orders, which silent servers do not get."""
+        paused = ~np.where(self.silent, self.top_run, run)
+        return self.draws.pulses(self.gangs, self._pulse_cap_w, paused)
+
+    @cached_property
+    def _pulse_cap_w(self) -> Floats:
+        settling = self.changed_at + self.ratings.cap_settle_s > self.now
+        return np.where(settling, self.inventory.peak_w, self.top_cap_w)
+
+    def ripple_w(self, scope: int) -> float:
+        """How far slices take the scope above the sum of its levels."""
+        if scope not in self._ripples_w:
+            self._ripples_w[scope] = float(self.pulses.ripple_w(self.jobs_within(scope)).max())
+        return self._ripples_w[scope]
+
+    @cached_property
+    def _ripples_w(self) -> dict[int, float]:
+        return {}
 
     def bound_w(self, at: LeaseTime, scope: int) -> float:
         held_w, margin_w = self.held(at, scope)

@@ -2,9 +2,31 @@
 
 from typing import NamedTuple
 
-from wattlease.model.jobs import JobSpec
+from wattlease.model.jobs import JobSpec, PauseMode
 from wattlease.model.site import Site
 from wattlease.model.slices import pattern_of
+
+LARGEST_PULSE = 0.5
+"""A gang whose own slices would take more than this share of the ramp limit is only capped."""
+
+
+class Means(NamedTuple):
+    """What a mode allows beside caps."""
+
+    pause: bool
+    """A lease may say pause. What that leaves of its draw is `Draws.stopped_w`."""
+    waits_for_step: bool
+    """The pause begins only at the job's next safe point."""
+    leave: bool
+    """It may be held at a checkpoint, and then moved or parked."""
+
+
+MEANS: dict[PauseMode, Means] = {
+    "never": Means(pause=False, waits_for_step=False, leave=False),
+    "slice": Means(pause=True, waits_for_step=False, leave=True),
+    "freeze": Means(pause=True, waits_for_step=False, leave=True),
+    "step": Means(pause=True, waits_for_step=True, leave=True),
+}
 
 
 class Traits(NamedTuple):
@@ -25,20 +47,24 @@ class Traits(NamedTuple):
 
 
 def traits_of(spec: JobSpec, site: Site) -> Traits:
-    workload = site.workload_named[spec.workload]
+    workload, means, pattern = (
+        site.workload_named[spec.workload],
+        MEANS[spec.pause],
+        pattern_of(spec),
+    )
     kind = site.type_named[workload.server_type]
-    share = (kind.min_cap_w - kind.idle_w) / max(workload.busy_w - kind.idle_w, 1.0)
-    save_s = spec.pause_s / min(max(share, 0.01), 1.0) ** workload.slowdown
-    pausable = spec.pause != "never" and not spec.full_speed
-    movable = pausable and spec.checkpoint != "none" and not spec.external
-    pattern = pattern_of(spec)
+    capped_w, busy_w = kind.min_cap_w - kind.idle_w, max(workload.busy_w - kind.idle_w, 1.0)
+    save_s = spec.pause_s / min(max(capped_w / busy_w, 0.01), 1.0) ** workload.slowdown
+    pulse_w = spec.servers * min(capped_w, busy_w) if pattern else 0.0
+    gentle = pulse_w <= LARGEST_PULSE * site.ramp_mw_per_s * 1e6
+    movable = means.leave and spec.checkpoint != "none" and not (spec.external or spec.full_speed)
     return Traits(
         weight=spec.weight,
         full_speed=spec.full_speed,
-        pausable=pausable,
+        pausable=means.pause and gentle and not spec.full_speed,
         movable=movable,
         parkable=movable and (spec.pause_s > 0 or not spec.command),
-        pause_s=save_s if spec.pause == "step" else 0.0,
+        pause_s=save_s if means.waits_for_step else 0.0,
         save_s=save_s,
         checkpoint_gb=spec.checkpoint_gb,
         duty=pattern.duty if pattern else 0.0,

@@ -148,7 +148,7 @@ class Admission:
         if snapshot.allocations.waiting or self._left_s >= NEAR_S:
             return 0.0
         ending = (snapshot.allocations.ends_s < NEVER) & (snapshot.ends_at < self._asked.start)
-        busy_w = snapshot.draws.level_w(inventory.peak_w, ending) - inventory.idle_w
+        busy_w = snapshot.draws.occupied_w(inventory.peak_w, ending) - inventory.idle_w
         return inventory.total(busy_w * ending, self._asked.scope)
 
     def _baseline_swing_w(self) -> float:

@@ -19,6 +19,7 @@ from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
 from wattlease.control.power.parking import Parking, Rates
+from wattlease.model.site import TARGET_SLACK
 
 
 def watts(power_w: float) -> str:
@@ -45,9 +46,11 @@ class Floor:
         self._inside = inside = inventory.within(scope)
         descent = Descent(inventory.site, draws, left_s, reach_s)
         least_cap_w = np.where(load.full_speed, inventory.peak_w, inventory.min_cap_w)
-        full_w, least_w = (draws.level_w(cap_w, busy) for cap_w in (inventory.peak_w, least_cap_w))
+        full_w, least_w = (
+            draws.occupied_w(cap_w, busy) for cap_w in (inventory.peak_w, least_cap_w)
+        )
         capped_w = descent.capped_w(full_w, full_w - least_w)
-        paused_w = descent.paused_w(draws.rest_w, load.pause_s)
+        paused_w = descent.paused_w(load.pause_s, inventory.peak_w, least_cap_w)
         pauses = busy & load.pausable & ~draws.blind & (paused_w < capped_w)
         if spared is not None:
             pauses &= ~spared
@@ -55,13 +58,14 @@ class Floor:
         # A few servers' swings do not average out, so a silent one counts at its job's peak.
         could_run = busy | load.lingering
         peak_w, safe_peak_w = (
-            draws.level_w(cap_w, could_run) + draws.swing_w(cap_w, pauses | load.lingering)
+            draws.occupied_w(cap_w, could_run) + draws.swing_w(cap_w, pauses | load.lingering)
             for cap_w in (inventory.peak_w, inventory.safe_cap_w)
         )
         self._cut_w = np.minimum(descent.cut_w(peak_w, safe_peak_w), held_w)
         lost_w = np.maximum(self._cut_w - self._reached_w, 0) * inside
 
         drop_w, running = (full_w - least_w) * inside, busy & ~pauses & inside
+        residue_w = draws.stopped_w(inventory.peak_w) - draws.stopped_w(least_cap_w)
         cut_off = max(inventory.silent_budget, int(snapshot.silent.sum()))
         full_swing_w, least_swing_w = (
             draws.swing_w(cap_w, running) * inside for cap_w in (inventory.peak_w, least_cap_w)
@@ -77,17 +81,32 @@ class Floor:
             "paused, idle and switched-off servers": inventory.total(self._reached_w, scope)
             - running_w
             + snapshot.idle_error_w(scope),
-            "cover for cut-off servers": max(
-                float(lost_w[snapshot.silent].sum()), largest_sum(lost_w, inventory.silent_budget)
-            ),
+            "cover for cut-off servers": self._cover_w(lost_w),
             "cover for failed caps and meter error": descent.margin_w(
-                drop_w * ~pauses, largest(drop_w, cut_off)
+                np.where(pauses, residue_w * inside, drop_w), largest(drop_w, cut_off)
             )
             + meter_margin_w(inventory.site.ratings, self._reached_w * inside),
             "cover for jobs' swings": swing_margin_w(load.gangs.sum(swing_w)),
             "the rest of the site": rest_w,
         }
+        # The ripple has no mean, so it may use the slack over the target.
+        mean_w, sliced = sum(self._parts.values()), pauses & inside & draws.sliced
+        ripple_w = self._ripple_w(sliced, least_cap_w, lost_w) if sliced.any() else 0.0
+        over_w = max(ripple_w - TARGET_SLACK * mean_w, 0.0)
+        self._parts["cover for the slices' ripple"] = over_w / (1 + TARGET_SLACK)
         self.power_w = sum(self._parts.values())
+
+    def _cover_w(self, lost_w: Floats) -> float:
+        silent, budget = self._snapshot.silent, self._snapshot.inventory.silent_budget
+        return max(float(lost_w[silent].sum()), largest_sum(lost_w, budget))
+
+    def _ripple_w(self, sliced: Mask, least_cap_w: Floats, lost_w: Floats) -> float:
+        """At worst, the servers that are cut off would all have been between slices together."""
+        draws, gangs = self._load.draws, self._load.gangs
+        caps_w = self._snapshot.inventory.peak_w, least_cap_w
+        peak_w = max(draws.pulses(gangs, cap_w, sliced).peak_w() for cap_w in caps_w)
+        deepest_w = np.maximum(self._cut_w - draws.trough_w(least_cap_w), lost_w)
+        return peak_w + self._cover_w(np.where(sliced, deepest_w, lost_w)) - self._cover_w(lost_w)
 
     @cached_property
     def parking(self) -> Parking:

@@ -102,6 +102,8 @@ class Levels:
     """A worst case above this is cut by the quickest means."""
     top_w: float
     """A level above this could break the promise."""
+    ripple_w: float
+    """The room above that which slices take now."""
 
 
 def levels(limit: Limit, snapshot: FleetSnapshot, job_swing_w: Floats | None = None) -> Levels:
@@ -115,12 +117,13 @@ def levels(limit: Limit, snapshot: FleetSnapshot, job_swing_w: Floats | None = N
     lasting_w = snapshot.swing_margin_w(swings_w * (open_s < snapshot.job_period_s / 2), scope)
     under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
     band_w = max(under_w / 3, meter_w / 2)
-    top_w = limit.target_w * (1 + TARGET_SLACK) - swing_w - meter_w
+    ripple_w = snapshot.ripple_w(scope)
+    top_w = limit.target_w * (1 + TARGET_SLACK) - swing_w - meter_w - ripple_w
     aim_w = min(limit.target_w - under_w - meter_w - lasting_w, top_w - 2 * band_w)
     earned = min(open_s / EARN_SLACK_S, 1) * min(hold_s / FULL_SLACK_HOLD_S, 1)
-    promised_w = limit.target_w - meter_w - swing_w
+    promised_w = min(limit.target_w - meter_w - swing_w, top_w)
     ceiling_w = max(aim_w + max((top_w - aim_w) * earned, 2 * band_w), promised_w)
     rise_w = aim_w + float(np.clip(limit.credit_j / REPAY_S, band_w, ceiling_w - aim_w - band_w))
     owed_w = float(np.clip(limit.credit_j / REPAY_S + band_w, aim_w - top_w, 0))
     at = max(limit.due, snapshot.now)
-    return Levels(limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w)
+    return Levels(limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w, ripple_w)

@@ -63,7 +63,7 @@ class Load:
         traits["save_s"] = allocations.save_s * ~allocations.stopping
         return cls(
             gangs=snapshot.gangs,
-            draws=replace(snapshot.draws, rest_w=rest_w),
+            draws=replace(snapshot.draws, rest_w=rest_w, empty=np.zeros(inventory.count, bool)),
             busy=snapshot.has_job | snapshot.running,
             sleepable=snapshot.switchable,
             paused=snapshot.has_job & ~snapshot.run & ~allocations.stopping,
@@ -124,7 +124,14 @@ class Load:
         heads, ends_at_s, native, low_w, high_w, *traits = np.array(rows).T
         new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
         head, draws = self.gangs.head.copy(), self.draws
-        draws = replace(draws, low_w=draws.low_w.copy(), high_w=draws.high_w.copy())
+        draws = replace(
+            draws,
+            low_w=draws.low_w.copy(),
+            high_w=draws.high_w.copy(),
+            duty=new["duty"],
+            phase_s=draws.phase_s.copy(),
+        )
+        draws.phase_s[at] = np.nan
         shared = self.busy[at]
         for name, values in zip(Traits._fields, traits, strict=True):
             new[name][at] = values

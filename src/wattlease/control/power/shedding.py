@@ -70,7 +70,7 @@ class Shed:
         pausable = snapshot.allocations.pausable & inside
         spared = snapshot.gangs.servers(planner.spared)
         descent = self._descent(levels)
-        paused_w = descent.paused_w(snapshot.inventory.idle_w, snapshot.allocations.pause_s)
+        paused_w = self._paused_w(descent)
         least_w = snapshot.draws.level_w(snapshot.least_cap_w, snapshot.top_run)
         capped_w = descent.capped_w(snapshot.top_w, np.maximum(snapshot.top_w - least_w, 0))
         for servers, lowest_w, lower in (
@@ -127,6 +127,12 @@ class Shed:
         left_s = max(levels.at - snapshot.now, LEAST_REACH_S + pause_s)
         return Descent(site, snapshot.draws, left_s, min(site.timing.reach_s, left_s - pause_s))
 
+    def _paused_w(self, descent: Descent) -> Floats:
+        snapshot = self._snapshot
+        return descent.paused_w(
+            snapshot.allocations.pause_s, snapshot.loosest_cap_w, snapshot.inventory.min_cap_w
+        )
+
     def _worst(self, levels: Levels) -> tuple[float, Floats]:
         """The scope's worst case, and each server's level if its order arrives."""
         snapshot, scope, descent = self._snapshot, levels.limit.scope, self._descent(levels)
@@ -138,11 +144,18 @@ class Shed:
         )
         drop_w *= ordered & (held_w >= snapshot.top_w)
         capped_w = descent.capped_w(held_w, drop_w)
-        paused_w = descent.paused_w(inventory.idle_w, snapshot.allocations.pause_s)
+        paused_w = self._paused_w(descent)
         paused = ordered & ~self.run & ~snapshot.draws.blind & (paused_w < capped_w)
         reached_w = np.where(paused, paused_w, capped_w)
         lost_w = (descent.cut_w(held_w, snapshot.leaseless_w) - reached_w) * ordered
         may_fall_silent = inventory.silent_budget - int(snapshot.silent.sum())
         margin_w = float(np.hypot(margin_w, descent.margin_w(drop_w * ~paused, drop_w[:0])))
-        total_w = inventory.total(reached_w, scope) + largest_sum(lost_w, may_fall_silent)
-        return total_w + margin_w + snapshot.offset_w(scope), reached_w
+        cover_w = largest_sum(lost_w, may_fall_silent)
+        total_w = inventory.total(reached_w, scope) + cover_w + margin_w + snapshot.offset_w(scope)
+        if (unconfirmed := paused & snapshot.top_run & snapshot.draws.sliced).any():
+            # Those that fall silent might all have been between slices together.
+            lost_w += (reached_w - snapshot.draws.trough_w(self.cap_w)) * unconfirmed
+            ripple_w = snapshot.pulses_under(self.run).ripple_w(snapshot.jobs_within(scope)).max()
+            ripple_w += largest_sum(lost_w, may_fall_silent) - cover_w
+            total_w += max(ripple_w - levels.ripple_w - (levels.top_w - levels.ceiling_w), 0.0)
+        return total_w, reached_w

@@ -1,0 +1,76 @@
+"""The ripple that sliced jobs make together: their draw over one period, less its mean."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, Mask, sum_by
+from wattlease.model.slices import PERIOD_S, SLOT_S
+
+SLOTS = round(PERIOD_S / SLOT_S)
+_WITHIN_A_SECOND = (np.arange(SLOTS)[:, None] + np.arange(round(1 / SLOT_S) + 1)) % SLOTS
+
+
+@dataclass(frozen=True)
+class Pulses:
+    """One element a job: what its slices add to its stopped draw, as a trapezoid.
+
+    The pulse climbs for `edge_s` from `start_s`, and falls for as long from `length_s` later.
+    """
+
+    start_s: Floats
+    """Not a number until the job has been placed."""
+    length_s: Floats
+    edge_s: Floats
+    height_w: Floats
+
+    def __getitem__(self, chosen: Ints | Mask) -> "Pulses":
+        return Pulses(*(getattr(self, name)[chosen] for name in self.__dataclass_fields__))
+
+    def ripple_w(self, share: Floats | Mask | float = 1.0) -> Floats:
+        """One element a slot, with this share of each pulse."""
+        slots, bends_w = self._corners
+        bend_w = sum_by(slots.ravel(), (bends_w * share).ravel(), SLOTS)
+        return _centred(np.roll(np.cumsum(_centred(np.cumsum(bend_w))), 1))
+
+    def peak_w(self) -> float:
+        """Jobs that are yet to be placed go where they fit best, which costs one pulse at most."""
+        unplaced_w = self.height_w[np.isnan(self.start_s)]
+        return float(self.ripple_w().max() + unplaced_w.max(initial=0))
+
+    def each_w(self) -> Floats:
+        """A row for each job, with the ripple that it makes alone."""
+        (slots, bends_w), count = self._corners, len(self.height_w)
+        bend_w = sum_by((slots + SLOTS * np.arange(count)).ravel(), bends_w.ravel(), count * SLOTS)
+        slope_w = _centred(np.cumsum(bend_w.reshape(count, SLOTS), axis=1))
+        return _centred(np.roll(np.cumsum(slope_w, axis=1), 1, axis=1))
+
+    def overlap(self, ripple_w: Floats) -> Floats:
+        """`each_w() @ ripple_w`, without the rows: positive where a pulse adds to the ripple."""
+        summed = _centred(np.cumsum(_centred(np.roll(ripple_w, -1))[::-1]))
+        slots, bends_w = self._corners
+        overlap: Floats = (np.cumsum(summed)[::-1][slots] * bends_w).sum(axis=0)
+        return overlap
+
+    @cached_property
+    def _corners(self) -> tuple[Ints, Floats]:
+        """Where each pulse bends, and by how much. A bend is shared by the slots beside it."""
+        placed = ~np.isnan(self.start_s)
+        start = np.where(placed, self.start_s, 0).astype(float) / SLOT_S
+        edge, end = np.maximum(self.edge_s / SLOT_S, 0.01), start + self.length_s / SLOT_S
+        at = np.array([start, start + edge, end, end + edge])
+        bends_w = np.array([[1], [-1], [-1], [1]]) * (self.height_w * placed / edge)
+        slots = np.floor(at).astype(np.intp)
+        later_w = bends_w * (at - slots)
+        return np.vstack([slots, slots + 1]) % SLOTS, np.vstack([bends_w - later_w, later_w])
+
+
+def rise_w(ripple_w: Floats) -> float:
+    """The most that it rises within a second, which is what the ramp limit counts."""
+    return float((ripple_w[_WITHIN_A_SECOND].max(axis=1) - ripple_w).max())
+
+
+def _centred(values: Floats) -> Floats:
+    centred: Floats = values - values.mean(axis=-1, keepdims=True)
+    return centred
