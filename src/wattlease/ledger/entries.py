@@ -27,6 +27,8 @@ class EventAmended(_Entry, frozen=True):
     start: datetime
     target_w: float
     steps: list[Step]
+    asked_at: datetime | None = None
+    within_s: float | None = None
 
 
 class AmendmentRefused(_Entry, frozen=True):
@@ -128,6 +130,23 @@ class JobFinished(_Entry, frozen=True):
     job: int
 
 
+class TimeLeft(Struct, frozen=True, array_like=True, gc=False):
+    """What is left of an instance's time limit."""
+
+    job: int
+    token: int
+    left_s: float
+    at_s: float | None
+    """The count from which that runs down. None while the job is not running freely."""
+
+
+class TimeCounted(_Entry, frozen=True):
+    """Up to this count, every time limit ran down as the ledger says, but for those listed."""
+
+    counted_s: float
+    jobs: list[TimeLeft]
+
+
 class CopiesMoved(_Entry, frozen=True):
     relocations: list[Relocation]
 
@@ -149,6 +168,10 @@ class InventoryChanged(_Entry, frozen=True):
     packed: bytes
     start_caps_w: dict[str, float] = {}
     summary: str = ""
+
+
+class SiteChangeRefused(_Entry, frozen=True):
+    attempt: str
 
 
 class Noted(_Entry, frozen=True):
@@ -178,6 +201,8 @@ Change = (
     | SleepChanged
     | ServiceChanged
     | InventoryChanged
+    | SiteChangeRefused
+    | TimeCounted
     | Noted
     | AccessChange
 )

@@ -59,6 +59,21 @@ class Step(Struct, frozen=True, array_like=True):
     owed_w: float
 
 
+class Terms(Struct, frozen=True, gc=False):
+    """What was asked at one revision of an event."""
+
+    revision: int
+    request: EventRequest
+    start: datetime
+    target_w: float
+    changed_by: str
+    changed_at: datetime | None
+    since: datetime
+    """From when its target is owed."""
+    within_s: float | None = None
+    """As the amendment gave it."""
+
+
 class EventRecord(Struct, gc=False):
     """An answered request. It is a commitment if `target_w` is set."""
 
@@ -99,6 +114,17 @@ class EventRecord(Struct, gc=False):
     """Set as its trace is dropped."""
     refused_attempts: list[str] = []
     """The newest attempts at the next revision."""
+    asked_at: datetime | None = None
+    """When the leader judged the first request."""
+    terms: list[Terms] = []
+    """Once amended: every set, the first included."""
+    withheld_w: float = 0.0
+    """How much lower its baseline was for servers that had capped themselves."""
+
+    @property
+    def floats(self) -> bool:
+        """Whether a drop in it would still follow the load. The grid's own baseline is fixed."""
+        return self.fallen_w is None and not self.request.baseline_mw
 
     @property
     def origin(self) -> datetime:
@@ -166,9 +192,13 @@ class JobRecord(Struct, gc=False):
     started_at: datetime | None = None
     """When its instance was placed."""
     lent_s: float = 0.0
-    """The progress that events have cost this instance, which its time limit does not count."""
+    """The progress that events have cost this instance. It serves only until `left_s` is set."""
     phase_s: float = 0.0
     """Of this instance's slices."""
+    left_s: float | None = None
+    """What is left of its time limit, at most. None for an instance placed in format 2."""
+    left_at_s: float | None = None
+    """While that is running down: the `State.counted_s` at which it was so."""
 
     @property
     def placed(self) -> bool:
@@ -196,3 +226,7 @@ class State(Struct):
     """Until there is one, each controller goes by its site file."""
     start_caps_w: dict[str, float] = {}
     """By server type: the highest `min_cap_w` of any earlier revision."""
+    counted_s: float = 0.0
+    """The time for which leaders have watched jobs that have time limits. Only that counts."""
+    refused_site_attempts: list[str] = []
+    """The newest attempts at the inventory's next revision."""

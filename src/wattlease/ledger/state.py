@@ -12,6 +12,7 @@ import msgspec
 from wattlease.ledger import entries
 from wattlease.ledger.access import AccessEntry
 from wattlease.ledger.records import EventRecord, JobRecord, State
+from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.ledger.traces import add_points, drop_trace
 from wattlease.model import packing
 from wattlease.model.copies import Relocation
@@ -127,6 +128,10 @@ class Ledger:
                 self._service(change, record)
             case entries.InventoryChanged():
                 self._inventory(change, record)
+            case entries.SiteChangeRefused():
+                self._refuse_site_change(change, record)
+            case entries.TimeCounted():
+                changed = self._count_time(change)
             case entries.Noted():
                 self._audit(record, change.action, change.subject)
             case AccessEntry():
@@ -184,12 +189,16 @@ class Ledger:
         if event is None or event.cancelled_at is not None:
             return
         if amended.revision == event.revision + 1:
+            earlier = all_terms(event)
             event.first_request = event.first_request or event.request
             event.revision, event.request = amended.revision, amended.request
             if amended.start != event.start and amended.start > record.at:
                 event.fallen_w = None
             event.start, event.target_w = amended.start, amended.target_w
             event.steps, event.refused_attempts = amended.steps, []
+            if amended.asked_at is not None:
+                newest = newest_terms(event, record.actor, amended.asked_at, amended.within_s)
+                event.terms = [*earlier, newest]
             self._audit(record, "event amended", amended.id)
 
     def _cancel_event(self, name: str, record: entries.Record) -> None:
@@ -215,6 +224,14 @@ class Ledger:
         job.lent_s += lost_s
         return job
 
+    def _count_time(self, counted: entries.TimeCounted) -> list[JobRecord]:
+        self.state.counted_s, changed = counted.counted_s, []
+        for left in counted.jobs:
+            if (job := self.state.jobs.get(left.job)) and job.placed and job.token == left.token:
+                job.left_s, job.left_at_s = left.left_s, left.at_s
+                changed.append(job)
+        return changed
+
     def _keep_trace(self, event: EventRecord) -> None:
         if event.points:
             insort(self._traced, event, key=_by_end)
@@ -238,7 +255,7 @@ class Ledger:
         """The life of a job, as one state machine keyed by job and token."""
         match change, job.state:
             case entries.JobPlaced(token=job.token) as placed, "queued" | "parked":
-                return self._place(job, placed, record.at)
+                return self._place(job, placed, record)
             case entries.JobLeaving(token=job.token) as leaving, "running":
                 job.why, job.hall = leaving.why, leaving.hall
                 job.then = "parked" if leaving.why == "parked" else "queued"
@@ -306,8 +323,8 @@ class Ledger:
             count += 1
         del finished[:count]
 
-    def _place(self, job: JobRecord, placed: entries.JobPlaced, at: datetime) -> bool:
-        state = self.state
+    def _place(self, job: JobRecord, placed: entries.JobPlaced, record: entries.Record) -> bool:
+        state, at = self.state, record.at
         if any(name in self.job_on or name in state.asleep for name in placed.servers):
             return False
         if self._listed and not _fits(job, placed.servers, self._listed):
@@ -316,6 +333,8 @@ class Ledger:
         job.token, job.servers, job.sessions = state.last_token, placed.servers, placed.sessions
         job.checkpoint_at, job.started_at, job.hall, job.lent_s = at, at, None, 0.0
         job.phase_s = placed.phase_s
+        if record.format >= 3:
+            job.left_s, job.left_at_s = job.spec.time_limit_s, None
         self.job_on.update(dict.fromkeys(job.servers, job))
         self._enter(job, "running")
         return True
@@ -356,6 +375,14 @@ class Ledger:
             self.state.service[change.server] = change.service
         self._audit(record, f"server {change.service or 'back in service'}", change.server)
 
+    def _refuse_site_change(
+        self, refused: entries.SiteChangeRefused, record: entries.Record
+    ) -> None:
+        attempts = self.state.refused_site_attempts
+        if refused.attempt not in attempts:
+            self.state.refused_site_attempts = [*attempts, refused.attempt][-KEPT_ATTEMPTS:]
+            self._audit(record, "site change refused", f"revision {self.revision + 1}")
+
     def _inventory(self, change: entries.InventoryChanged, record: entries.Record) -> None:
         """A job or an event may have got in first, and no controller could lead without it."""
         state = self.state
@@ -368,6 +395,7 @@ class Ledger:
             return
         state.inventory = SiteRevision(change.revision, change.packed, record.actor, record.at)
         state.start_caps_w, self._listed = change.start_caps_w, listed
+        state.refused_site_attempts = []
         for marks in (state.asleep, state.service):
             for name in marks.keys() - listed.servers:
                 del marks[name]

@@ -50,6 +50,9 @@ class EventRequest(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
         if (self.drop_mw is None) == (self.limit_mw is None):
             raise ValueError("give exactly one of drop_mw and limit_mw")
 
+    def target_w(self, baseline_w: float) -> float:
+        return (self.limit_mw or 0) * 1e6 or baseline_w - (self.drop_mw or 0) * 1e6
+
 
 class _Request(Struct, frozen=True, tag=True):
     pass
@@ -84,6 +87,8 @@ class AmendEvent(_Request, frozen=True):
     """This and `start` can change only until the window opens."""
     attempt: Annotated[str, Meta(max_length=64)] = ""
     """Once an attempt of this name is refused, so is any late copy. The client makes one up."""
+    may_end: bool = False
+    """A `hold_s` that has already run out ends the event at once. Without this it is a conflict."""
 
     def __post_init__(self) -> None:
         if self.drop_mw is not None and self.limit_mw is not None:
@@ -340,6 +345,8 @@ class ApplySite(_Request, frozen=True):
     fixed: dict[str, str]
     """Fingerprints of the settings that only a restart changes."""
     dry_run: bool = False
+    attempt: Annotated[str, Meta(max_length=64)] = ""
+    """As in `AmendEvent`."""
 
 
 Request = (

@@ -34,6 +34,23 @@ class Target(Struct):
     target_mw: float
 
 
+class TermsView(Struct):
+    """What was asked at one revision of an event, and the part of the window that it ruled."""
+
+    revision: int
+    request: EventRequest
+    start: datetime
+    target_mw: float
+    owed_mw: float
+    """The target, less any fall in load before the start."""
+    changed_by: str
+    changed_at: datetime | None
+    """None, and for an amendment `changed_by` empty, if release 0.2 or earlier logged it."""
+    since: datetime | None
+    until: datetime | None
+    """Both None if it was replaced, or the event was cancelled, before it applied."""
+
+
 class EventView(Struct):
     id: str
     request: EventRequest
@@ -63,6 +80,8 @@ class EventView(Struct):
     fell_short: bool = False
     """The window's mean power was over its target, which is a miss even within the 3%."""
     cancelled_at: datetime | None = None
+    terms: list[TermsView] = []
+    """Every set that was accepted, the first first. Their periods make up the window."""
 
 
 class Amendment(Struct):
@@ -297,6 +316,10 @@ class Status(Struct):
     site_meter_fault: str | None = None
     """Why the site's meter is not believed, if it has one."""
     versions: Versions | None = None
+    leader_fault: str | None = None
+    """Why the leader cannot govern. Leases lapse meanwhile, and the figures here are not live."""
+    failed_shutdowns: list[str] = []
+    """Up to 100 servers that were told to power off, and are still on past their rated time."""
 
 
 class CheckpointView(Struct):

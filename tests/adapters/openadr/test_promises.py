@@ -159,7 +159,8 @@ def test_a_change_to_an_open_window_amends_it(ven, change, owed):
 def test_a_deeper_target_is_due_one_ramp_after_the_change(ven):
     ven.tracker.receive("r", [version(1, 8, ramp="PT1M")], NOON + seconds(97))
     ven.works()
-    assert ven.book.amendments == [AmendEvent("openadr/e/0/1of1", 1, drop_mw=8, within_s=57)]
+    deeper = AmendEvent("openadr/e/0/1of1", 1, drop_mw=8, within_s=57, may_end=True)
+    assert ven.book.amendments == [deeper]
 
 
 @pytest.mark.parametrize("change", [version(1, 6, each_s=90), version(1, 0)])

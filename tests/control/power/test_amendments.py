@@ -52,8 +52,10 @@ def test_a_repeat_is_harmless_and_a_late_copy_undoes_nothing(live):
     assert live.ask(api.SubmitEvent(live.first.request)).request.hold_s == 20
 
 
-def test_a_hold_that_has_passed_ends_the_event_now(live):
-    ended = AmendEvent("e", 1, hold_s=1)
+def test_a_hold_that_has_passed_ends_the_event_only_if_that_is_meant(live):
+    refused = live.ask(AmendEvent("e", 1, hold_s=1))
+    assert (refused.code, "cancel" in refused.message) == ("conflict", True)
+    ended = AmendEvent("e", 1, hold_s=1, may_end=True)
     answer = live.ask(ended)
     assert (answer.event.end - answer.event.due).total_seconds() == pytest.approx(5, abs=0.2)
     assert live.ask(ended).accepted
@@ -90,3 +92,55 @@ def test_a_second_amendment_has_its_own_deadline_while_the_first_is_still_to_com
 def test_another_amendment_with_the_same_revision_is_a_conflict(live):
     assert live.ask(AmendEvent("e", 1, hold_s=3600)).accepted
     assert live.ask(AmendEvent("e", 1, hold_s=600)).code == "conflict"
+
+
+def test_the_loser_of_a_race_is_not_told_that_its_own_deadline_was_accepted(live):
+    slow = AmendEvent("e", 1, hold_s=300, drop_mw=0.06, within_s=60)
+    assert live.ask(slow).accepted
+    assert live.ask(replace(slow, within_s=5)).code == "conflict"
+    assert live.ask(slow).accepted
+
+
+def test_two_amendments_cannot_reach_terms_that_one_may_not(live):
+    deeper = AmendEvent("e", 1, hold_s=300, drop_mw=0.06, within_s=60)
+    assert live.ask(replace(deeper, hold_s=20)).code == "invalid"
+    assert live.ask(deeper).accepted
+    assert live.ask(AmendEvent("e", 2, hold_s=20)).code == "invalid"
+    shortened = live.ask(AmendEvent("e", 2, hold_s=20, drop_mw=0.02)).event
+    assert [terms.since is not None for terms in shortened.terms] == [True, False, True]
+
+
+def test_every_set_of_terms_is_kept_with_its_period_through_a_failover(live):
+    live.ask(AmendEvent("e", 1, hold_s=300, drop_mw=0.06, within_s=4))
+    live.wait(10)
+    live.ask(AmendEvent("e", 2, hold_s=40))
+    live.cluster.leader().kill()
+    live.wait(4)
+    event = live.ask(api.GetEvent("e"))
+    asked = [(x.revision, x.request.drop_mw, x.request.hold_s) for x in event.terms]
+    assert asked == [(0, 0.02, 30), (1, 0.06, 300), (2, 0.06, 40)]
+    moments = [(x.changed_at, x.since, x.until) for x in event.terms]
+    offsets_s = [(at - event.due).total_seconds() for each in moments for at in each]
+    assert offsets_s == pytest.approx([-5, 0, 9, 5, 9, 15, 15, 15, 40], abs=0.3)
+    assert {terms.changed_by for terms in event.terms} == {event.submitted_by}
+
+
+@pytest.mark.parametrize("notice_s", [100, 5000])
+def test_terms_that_were_replaced_before_the_window_opened_rule_no_part_of_it(live, notice_s):
+    live.event("later", 5, notice_s=3000, drop_mw=0.02)
+    event = live.ask(AmendEvent("later", 1, start=live.world.calendar(notice_s))).event
+    assert [(x.since, x.until) for x in event.terms] == [(None, None), (event.due, event.end)]
+
+
+def test_the_grids_baseline_fixes_the_target_of_an_event_that_is_put_off():
+    live = LiveSite()
+    booked = live.event("e", 5, notice_s=10, drop_mw=0.04, baseline_mw=0.14)
+    assert live.ask(AmendEvent("e", 1, start=live.world.calendar(20))).accepted
+    live.wait(30)
+    event = live.ask(api.GetEvent("e"))
+    assert (event.fallen_mw, event.targets[0].target_mw) == (0, booked.target_mw)
+
+
+def test_a_baseline_that_the_site_could_never_draw_is_a_mistake(live):
+    assert live.event("typo", 5, drop_mw=0.02, baseline_mw=122).code == "invalid"
+    assert live.event("idle day", 5, drop_mw=0.02, baseline_mw=0.148).result == "accepted"

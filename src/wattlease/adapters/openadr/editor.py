@@ -125,7 +125,7 @@ class Editor:
         raise EditRefusedError(refusal(answer))
 
     async def _amend(self, amendment: AmendEvent) -> Amendment:
-        answer = await self._client.amend_event(amendment)
+        answer = await self._client.amend_event(replace(amendment, may_end=True))
         self.parts[amendment.id] = answer.event
         return answer
 

@@ -5,24 +5,27 @@ from datetime import datetime, timedelta
 from msgspec.structs import replace
 
 from wattlease.ledger.records import EventRecord, Step
+from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.model.api import AmendEvent, EventRequest, ProblemError
 
 LEAST_HOLD_S = 1e-3
 
 
-def is_repeat(amendment: AmendEvent, event: EventRecord, now: datetime) -> bool:
+def is_repeat(amendment: AmendEvent, event: EventRecord) -> bool:
     """Whether this is the amendment that made the event what it is."""
-    if amendment.revision != event.revision:
+    made = all_terms(event)[-1]
+    if amendment.revision != event.revision or (
+        event.terms and amendment.within_s != made.within_s
+    ):
         return False
     again = _terms(event.request, amendment)
     # A hold that had already passed was cut off at the time of asking.
-    ended = again.hold_s < event.request.hold_s and event.end <= now + timedelta(
-        seconds=LEAST_HOLD_S
-    )
-    return (replace(again, hold_s=event.request.hold_s) if ended else again) == event.request
+    if made.changed_at and amendment.may_end:
+        again = replace(again, hold_s=max(again.hold_s, _open_s(event, made.changed_at)))
+    return again == event.request
 
 
-def amended(old: EventRecord, amendment: AmendEvent, now: datetime) -> EventRecord:
+def amended(old: EventRecord, amendment: AmendEvent, actor: str, now: datetime) -> EventRecord:
     name = old.request.id
     if old.target_w is None or old.cancelled_at is not None or old.closed or now >= old.end:
         state = "refused" if old.target_w is None else "cancelled" if old.cancelled_at else "over"
@@ -32,21 +35,39 @@ def amended(old: EventRecord, amendment: AmendEvent, now: datetime) -> EventReco
             "conflict", f"event {name!r} is at revision {old.revision}: read it, and amend that"
         )
     request = _terms(old.request, amendment)
-    target_w = (request.limit_mw or 0) * 1e6 or old.baseline_w - (request.drop_mw or 0) * 1e6
+    target_w = request.target_w(old.baseline_w)
     new = replace(old, request=request, revision=amendment.revision, target_w=target_w)
     new.start = amendment.start or old.start
-    if now < old.due:
-        if new.start != old.start and new.start > now and not request.baseline_mw:
-            new.fallen_w = None
-        return new
+    if now >= old.due:
+        _amend_open(old, new, amendment, now)
+    elif new.start != old.start and new.start > now:
+        new.fallen_w = None
+    new.terms = [*all_terms(old), newest_terms(new, actor, now, amendment.within_s)]
+    return new
+
+
+def _amend_open(old: EventRecord, new: EventRecord, amendment: AmendEvent, now: datetime) -> None:
+    name, open_s = old.request.id, _open_s(old, now)
     if new.due != old.due or new.start != old.start:
         raise ProblemError("conflict", f"the window of {name!r} is open, so it cannot be moved")
-    open_s = max((now - old.due).total_seconds(), LEAST_HOLD_S)
-    new.request = replace(request, hold_s=max(request.hold_s, open_s))
+    if new.request.hold_s <= open_s and not amendment.may_end:
+        raise ProblemError(
+            "conflict",
+            f"the window of {name!r} has been open for {open_s:.1f} s, and a hold counts from its "
+            "opening, so this would end it now: give a longer hold, or cancel the event",
+        )
+    new.request = replace(new.request, hold_s=max(new.request.hold_s, open_s))
     new.steps = _steps(old, new, now, amendment.within_s)
-    if asks_more(old, new) and new.steps[-1].until >= new.end:
-        raise ProblemError("invalid", "the window ends before the deeper target would apply")
-    return new
+    if new.steps and new.steps[-1].until >= new.end and new.owed_w < new.spans()[-1][2]:
+        raise ProblemError(
+            "invalid",
+            "the window would end before the deeper target applies: end it later, or give the "
+            "amount that is in force too",
+        )
+
+
+def _open_s(event: EventRecord, now: datetime) -> float:
+    return max((now - event.due).total_seconds(), LEAST_HOLD_S)
 
 
 def _terms(request: EventRequest, amendment: AmendEvent) -> EventRequest:

@@ -9,7 +9,7 @@ from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions, Reply
 from wattlease.control.events.amending import amended, asks_more, is_repeat
 from wattlease.control.events.views import event_view
-from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
@@ -33,6 +33,8 @@ OUTAGE_S = 900.0
 RECHECK_S = 1.0
 MAX_WAITING_CLIENTS = 100
 MAX_UNCONFIRMED = 20
+MOST_BASELINE = 2.0
+"""Times the most that a scope's servers can draw. Cooling and losses do not double a site."""
 encode = msgspec.json.Encoder().encode
 
 
@@ -124,11 +126,13 @@ class Events:
         baseline_w = baseline_w or baseline_now_w(
             self.history, self.commitments.near, snapshot, scope, start.timestamp()
         )
-        event = EventRecord(request, start, baseline_w, actor)
-        if not request.baseline_mw:
+        event = EventRecord(request, start, baseline_w, actor, asked_at=calendar)
+        if request.baseline_mw:
+            _check_baseline(baseline_w, scope, snapshot)
+        else:
             event.baseline_periods = self.history.baseline_periods(scope, start.timestamp())
         self._check_times(event, now)
-        event.target_w = (request.limit_mw or 0) * 1e6 or baseline_w - (request.drop_mw or 0) * 1e6
+        event.target_w = request.target_w(baseline_w)
         if request.baseline_mw or start <= calendar + timedelta(seconds=RECHECK_S):
             event.fallen_w = 0.0
         limit = self.commitments.parts(event)[-1]
@@ -141,7 +145,7 @@ class Events:
         now = snapshot.now
         calendar = self.clock.calendar(now)
         old, pending = self.ledger.state.events.get(request.id), self._pending.get(request.id)
-        if pending and pending.event.revision and is_repeat(request, pending.event, calendar):
+        if pending and pending.event.revision and is_repeat(request, pending.event):
             self._wait(pending, reply)
             return
         if pending:
@@ -152,10 +156,10 @@ class Events:
             view = event_view(old, self.commitments, now)
             reply(encode(views.Amendment(False, 0.0, "this attempt was refused before", view)))
             return
-        if is_repeat(request, old, calendar):
+        if is_repeat(request, old):
             reply(encode(views.Amendment(True, None, None, event_view(old, self.commitments, now))))
             return
-        event = amended(old, request, calendar)
+        event = amended(old, request, actor, calendar)
         self._check_times(event, now, late=event.due != old.due)
         if deeper := asks_more(old, event):
             self._admit(event, self.commitments.parts(event)[-1], snapshot)
@@ -297,12 +301,33 @@ class Events:
         return encode(views.Amendment(accepted, feasible_mw, reason, view))
 
 
+def _check_baseline(baseline_w: float, scope: int, snapshot: FleetSnapshot) -> None:
+    """A drop from a baseline that is a mistake would be kept by shedding nothing."""
+    inventory = snapshot.inventory
+    most_w = inventory.total(inventory.peak_w, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)
+    if baseline_w > MOST_BASELINE * most_w:
+        where = "site" if scope == WHOLE_SITE else "hall"
+        raise ProblemError(
+            "invalid",
+            f"the baseline is {watts(baseline_w)}, and the {where} can draw {watts(most_w)} at "
+            "most: check its unit",
+        )
+
+
 def _entry(pending: Pending) -> entries.Change:
     event, name = pending.event, pending.event.request.id
     if not event.revision:
         return entries.EventAnswered(event)
     if event.target_w is None:
         return entries.AmendmentRefused(name, pending.attempt)
+    terms = event.terms[-1]
     return entries.EventAmended(
-        name, event.revision, event.request, event.start, event.target_w, event.steps
+        name,
+        event.revision,
+        event.request,
+        event.start,
+        event.target_w,
+        event.steps,
+        terms.changed_at,
+        terms.within_s,
     )

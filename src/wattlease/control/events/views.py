@@ -2,6 +2,7 @@
 
 from wattlease.control.power.commitments import Commitments
 from wattlease.ledger.records import EventRecord
+from wattlease.ledger.terms import terms_views
 from wattlease.model import views
 from wattlease.model.timing import LeaseTime
 
@@ -32,6 +33,7 @@ def event_view(event: EventRecord, commitments: Commitments, now: LeaseTime) -> 
         unwatched=event.unwatched,
         fell_short=event.fell_short,
         cancelled_at=event.cancelled_at,
+        terms=terms_views(event),
     )
 
 

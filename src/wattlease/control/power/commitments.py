@@ -110,7 +110,7 @@ class Commitments:
                 lease_time(event.start if since == event.due else event.due),
                 lease_time(since) - EARLY_S,
                 lease_time(until) + LINGER_S,
-                floating=event.fallen_w is None,
+                floating=event.floats,
             )
             for since, until, owed_w in event.spans()
         ]
