@@ -20,7 +20,7 @@ def drawn(seed, **changes):
     fields = {
         "duty": rng.uniform(0.1, 0.5, COUNT),
         "phase_s": rng.integers(SLOTS, size=COUNT) * SLOT_S,
-        "stop": StopCurve(rng.uniform(0, 0.8, COUNT), rng.uniform(0, 0.2, COUNT)),
+        "stop": StopCurve(*rng.uniform(0, (1, 0.2, 0.8), (COUNT, 3)).T),
         "empty": nobody,
     } | changes
     rest_w = np.full(COUNT, IDLE_W)
@@ -31,7 +31,7 @@ def drawn(seed, **changes):
 def waveform_w(draws, cap_w, at_s):
     """A row for each time. What a job wants moves in a straight line, and the cap clips it."""
     since_s = (at_s[:, None] - draws.phase_s) % PERIOD_S
-    run_s = draws.duty * PERIOD_S + draws.stop.lag_s
+    run_s = draws.duty * PERIOD_S + draws.stop.overrun_s
     share = np.where(since_s < run_s, since_s / SETTLE_S, 1 - (since_s - run_s) / SETTLE_S)
     base_w = IDLE_W + draws.stop.left * (draws.high_w - IDLE_W)
     return np.minimum(base_w + share.clip(0, 1) * (draws.high_w - base_w), cap_w)
@@ -64,14 +64,14 @@ def test_the_ripple_is_the_sum_of_the_waveforms_less_its_mean(seed):
     assert pulses.overlap(ripple_w) == pytest.approx(pulses.each_w() @ ripple_w, rel=1e-6)
 
 
-def test_a_stop_that_lags_by_a_whole_period_gives_no_more_than_the_cap():
-    draws, cap_w = drawn(0, stop=StopCurve(np.full(COUNT, 3.0), np.zeros(COUNT)))
+def test_a_stop_that_overruns_by_a_whole_period_gives_no_more_than_the_cap():
+    draws, cap_w = drawn(0, stop=StopCurve(*np.zeros((2, COUNT)), np.full(COUNT, 3.0)))
     assert draws.stopped_w(cap_w) == pytest.approx(draws.running_w(cap_w))
     assert not draws.pulses(Gangs(np.arange(COUNT)), cap_w, EVERYONE).height_w.any()
 
 
 def test_a_frozen_job_keeps_what_its_stop_leaves_and_an_empty_server_nothing():
-    stop = StopCurve(np.zeros(COUNT), np.full(COUNT, 0.1))
+    stop = StopCurve(np.zeros(COUNT), np.full(COUNT, 0.1), np.zeros(COUNT))
     empty = np.arange(COUNT) % 2 == 0
     draws, cap_w = drawn(0, duty=np.zeros(COUNT), stop=stop, empty=empty)
     frozen_w = IDLE_W + 0.1 * (draws.high_w - IDLE_W)

@@ -9,7 +9,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Mask
 from wattlease.control.fleet.allocations import Gangs
-from wattlease.control.fleet.ripple import Pulses
+from wattlease.control.fleet.ripple import Pulses, clipped_slice
 from wattlease.control.fleet.stops import StopCurve
 from wattlease.model.site import Site
 from wattlease.model.slices import PERIOD_S
@@ -157,19 +157,16 @@ class Draws:
             return None
         busy_w = (self.low_w + self.high_w) / 2
         base_w = self.rest_w + (busy_w - self.rest_w) * (self.stop.left * ~self.empty)
-        run_s = np.minimum(self.duty * PERIOD_S + self.stop.lag_s, PERIOD_S)
+        run_s = np.minimum(self.duty * PERIOD_S + self.stop.overrun_s, PERIOD_S)
         return _Residue(base_w, (busy_w - base_w) * self.sliced, run_s)
 
     def _slice(self, residue: _Residue, cap_w: Floats) -> tuple[Floats, Floats, Floats, Floats]:
-        """Its base and its pulse's height, length and edge.
-
-        A cap clips what the job wants, so a capped slice reaches its top sooner and leaves later.
-        """
+        """Its base and its pulse's height, length and edge."""
         cap_w = np.where(self.capless, self.high_w, np.maximum(cap_w, self.rest_w))
         base_w = np.minimum(residue.base_w, cap_w)
-        height_w = np.minimum(cap_w - base_w, residue.span_w)
-        edge_s = self.settle_s * height_w / np.maximum(residue.span_w, 1)
-        length_s = np.minimum(residue.run_s + self.settle_s - edge_s, PERIOD_S)
+        length_s, edge_s, height_w = clipped_slice(
+            residue.span_w, cap_w - base_w, residue.run_s, self.settle_s
+        )
         return base_w, height_w, length_s, edge_s
 
 

@@ -55,7 +55,7 @@ class Estimator:
         self._error_samples = np.zeros(count, np.float32)
         self._sampled_at = np.full(count, LONG_AGO)
         self._paused_by = np.full(count, NEVER)
-        self.stop = StopCurve(*np.zeros((2, count), np.float32))
+        self.stop = StopCurve(*np.zeros((3, count), np.float32))
         self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
 
     def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:

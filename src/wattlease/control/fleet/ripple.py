@@ -12,6 +12,18 @@ SLOTS = round(PERIOD_S / SLOT_S)
 _WITHIN_A_SECOND = (np.arange(SLOTS)[:, None] + np.arange(round(1 / SLOT_S) + 1)) % SLOTS
 
 
+def clipped_slice(
+    span_w: Floats, room_w: Floats, run_s: Floats, settle_s: float
+) -> tuple[Floats, Floats, Floats]:
+    """The length, edge and height of a slice that wants `span_w`, where a cap leaves `room_w`.
+
+    The cap clips what the job wants, so the slice reaches its top sooner and leaves it later.
+    """
+    height_w = np.minimum(room_w, span_w)
+    edge_s = settle_s * height_w / np.maximum(span_w, 1)
+    return np.minimum(run_s + settle_s - edge_s, PERIOD_S), edge_s, height_w
+
+
 @dataclass(frozen=True)
 class Pulses:
     """One element a job: what its slices add to its stopped draw, as a trapezoid.
