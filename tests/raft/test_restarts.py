@@ -124,13 +124,28 @@ def test_with_three_a_restart_waits_for_both_others() -> None:
     assert (cluster[restarted].role, cluster[restarted].waiting_for) == ("recovering", [dead])
 
 
-def test_two_empty_disks_of_three_stop_the_cluster() -> None:
+@pytest.mark.parametrize("again_after_s", [0.002, 0.005, 0.01, 5])
+def test_two_empty_disks_of_three_stop_the_cluster_through_restarts(again_after_s: float) -> None:
     cluster = Cluster("abc")
     leader, holder, _ = cast(cluster)
     cluster.start(leader, Stored())
     cluster.start(holder, Stored())
-    cluster.run(5)
-    assert cluster.leader is None
+    for _ in range(3):
+        assert not cluster.run(again_after_s, until=lambda: cluster.leader)
+        cluster.start(leader)
+        cluster.start(holder)
+    assert not cluster.run(5, until=lambda: cluster.leader)
+
+
+def test_a_refilled_disk_vouches_again() -> None:
+    cluster = Cluster("abc")
+    _, first, second = cast(cluster)
+    cluster.start(first, Stored())
+    cluster.run(2)
+    cluster.start(first)
+    cluster.start(second, Stored())
+    cluster.run(2)
+    assert "recovering" not in {node.role for node in cluster.running}
 
 
 def test_a_restart_catches_up_while_the_log_keeps_growing() -> None:

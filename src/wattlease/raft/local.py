@@ -47,6 +47,10 @@ class Local:
     def enter_term(self, term: int, voted_for: str | None) -> None:
         self.promise(replace(self.hard_state, term=term, voted_for=voted_for))
 
+    def note_blank(self, blank: bool) -> None:
+        """It is written with whatever is copied, so no restart can take a copy for a good disk."""
+        self.promise(replace(self.hard_state, blank=blank))
+
     def boot_of(self, name: str) -> int:
         return self.hard_state.boots.get(name, 0)
 

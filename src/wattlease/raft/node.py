@@ -241,8 +241,9 @@ class Node(SafetyRules):
         local.learn_boots({self.name: boot})
         self._step_down()
         if self.must_recover():
-            blank = local.log.last_index == 0 or bool(self._recovery and self._recovery.blank)
-            self._recovery = Recovery(local, self._transfer, self._peers, blank)
+            if local.log.last_index == 0:
+                local.note_blank(True)
+            self._recovery = Recovery(local, self._transfer, self._peers)
 
     def _step_down(self) -> None:
         if self._leader:
@@ -255,6 +256,7 @@ class Node(SafetyRules):
         if self._recovery and self._recovery.done:
             self._recovery = None
             self._transfer.cancel()
+            local.note_blank(False)
             # The last boot may have voted in this term.
             local.enter_term(local.term, voted_for=self.name)
         if self._follower and self._follower.term != local.term:
@@ -315,7 +317,7 @@ class Node(SafetyRules):
         local, log = self._local, self._local.log
         match message:
             case messages.Recover():
-                blank = bool(self._recovery and self._recovery.blank)
+                blank = local.hard_state.blank
                 local.send_when_saved(
                     sender, messages.RecoveryResponse(local.head, log.position, blank)
                 )

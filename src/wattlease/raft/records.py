@@ -44,6 +44,8 @@ class HardState(Struct, frozen=True, array_like=True):
     voted_for: str | None = None
     boots: dict[str, int] = {}
     """The crash vector: the highest boot id known for each member. Never changed in place."""
+    blank: bool = False
+    """Its disk was once empty, and no majority has vouched for what it has copied since."""
 
 
 class Write(Struct, frozen=True):

@@ -13,11 +13,8 @@ ASK_HEARTBEATS = 2
 
 
 class Recovery:
-    def __init__(
-        self, local: Local, transfer: SnapshotTransfer, peers: list[str], blank: bool
-    ) -> None:
+    def __init__(self, local: Local, transfer: SnapshotTransfer, peers: list[str]) -> None:
         self._local, self._transfer, self._peers = local, transfer, peers
-        self.blank = blank
         self._answers: dict[str, RecoveryResponse] = {}
         self._copied = local.log.last_index
         self._fetching = False
