@@ -13,7 +13,7 @@ PauseMode = Literal["slice", "freeze", "step", "never"]
 StopReason = Literal["done", "moved", "parked", "crashed", "fenced"]
 
 
-class ExitCheckpoint(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
+class ExitCheckpoint(Struct, frozen=True, gc=False, forbid_unknown_fields=True, omit_defaults=True):
     """For an unmodified program: when told, it writes `files` and exits; `resume` continues it."""
 
     files: Annotated[tuple[Name, ...], Meta(min_length=1)]
@@ -21,6 +21,8 @@ class ExitCheckpoint(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     resume: Annotated[tuple[Argument, ...], Meta(min_length=1)]
     signal: Name | None = None
     stop_file: Name | None = None
+    saved_codes: tuple[Annotated[int, Meta(ge=1, le=255)], ...] = ()
+    """Exit codes that mean "saved" once it has been told, besides 0 and 128 + the signal."""
 
 
 class JobSpec(Struct, frozen=True, gc=False, forbid_unknown_fields=True, omit_defaults=True):

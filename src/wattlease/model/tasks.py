@@ -9,6 +9,9 @@ from msgspec import Struct
 from wattlease.model.jobs import JobSpec, Shard, StopReason
 from wattlease.model.slices import Pattern
 
+MAX_CAUSE = 300
+"""Characters. A cause rides in a datagram, and may be kept in the log."""
+
 
 class _Tagged(Struct, frozen=True, array_like=True, tag=True):
     pass
@@ -39,6 +42,8 @@ class Save(_Tagged, frozen=True):
     number: int
     hold: bool
     stores: tuple[str, ...]
+    exact: bool = False
+    """Pack times, links and holes too. An agent of format 2 could not unpack them."""
 
 
 class Release(_Tagged, frozen=True):
@@ -56,6 +61,8 @@ class Stop(_Tagged, frozen=True):
     why: StopReason
     challenge: int
     acknowledged: int
+    grace_s: float = 0.0
+    """How long the program has between SIGTERM and SIGKILL. A pause cuts it short."""
 
 
 class ShutDown(_Tagged, frozen=True):
@@ -77,6 +84,17 @@ class Saved(_Tagged, frozen=True):
     boots: tuple[int, ...]
     """The boot id of each of the shard's stores when it gave its receipt."""
     progress_s: float
+    cause: str = ""
+    """Why it failed; nothing if this rank only knows that another did."""
+
+
+class Failed(_Tagged, frozen=True):
+    """A restore or a launch failed, or the program exited with an error."""
+
+    token: int
+    exit_code: int | None
+    """None for a restore, which leaves the server empty."""
+    cause: str
 
 
 class Stopped(_Tagged, frozen=True):
@@ -91,4 +109,4 @@ class LogText(_Tagged, frozen=True, tag="Log"):
 
 
 Task = Start | Save | Release | Stop | ShutDown | ReadLog
-Reply = Saved | Stopped | LogText
+Reply = Saved | Stopped | LogText | Failed
