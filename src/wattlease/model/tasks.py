@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from wattlease.model.jobs import JobSpec, Shard, StopReason
 from wattlease.model.slices import Pattern
+from wattlease.model.stop_curves import StopMeasure
 
 MAX_CAUSE = 300
 """Characters. A cause rides in a datagram, and may be kept in the log."""
@@ -76,6 +77,16 @@ class ReadLog(_Tagged, frozen=True):
     challenge: int
 
 
+class MeasureStop(_Tagged, frozen=True):
+    """Read the meter quickly through this instance's next stop. It does not order one."""
+
+    token: int
+    challenge: int
+    busy_w: float
+    low_w: float
+    """With `busy_w`: the least and the mean that its job draws here with no cap."""
+
+
 class Saved(_Tagged, frozen=True):
     token: int
     number: int
@@ -108,5 +119,12 @@ class LogText(_Tagged, frozen=True, tag="Log"):
     text: str
 
 
-Task = Start | Save | Release | Stop | ShutDown | ReadLog
-Reply = Saved | Stopped | LogText | Failed
+class StopMeasured(_Tagged, frozen=True):
+    token: int
+    challenge: int
+    measure: StopMeasure | None
+    """None if the job was not at work."""
+
+
+Task = Start | Save | Release | Stop | ShutDown | ReadLog | MeasureStop
+Reply = Saved | Stopped | LogText | Failed | StopMeasured
