@@ -15,6 +15,7 @@ from wattlease_lab.checks import (
     ramp,
     reads,
     targets,
+    timeouts,
     unpausable,
 )
 from wattlease_lab.checks.figures import DrillFigures, measure
@@ -36,6 +37,7 @@ CHECKERS = (
     progress.check,
     instances.check,
     unpausable.check,
+    timeouts.check,
     reads.check,
     ramp.check,
     leases.check,

@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec import Struct
 
+from wattlease.model.slices import PERIOD_S
 from wattlease_lab.checks import booked, targets
 from wattlease_lab.checks.baseline import true_baselines_mw
 from wattlease_lab.checks.findings import CheckTerms
@@ -36,6 +37,8 @@ class EventFigures(Struct):
     recovery_s: float | None = None
     fallen_mw: float = 0.0
     """How far below `target_mw` a booked drop was owed."""
+    ripple_mw: float | None = None
+    """How far the site peaks above its mean within one period of slices: the window's median."""
 
 
 class DrillFigures(Struct):
@@ -91,8 +94,15 @@ def _of_event(meter: MeterTrace, event: Exchange, true_baseline_mw: float | None
         figures.peak_mw = targets.peak_mw(meter, event)
         figures.delivery = targets.delivery(meter, event)
         figures.work_lost = _work_lost(window)
+        figures.ripple_mw = _ripple_mw(window)
         figures.recovery_s = meter.recovery_s(event.end_s)
     return figures
+
+
+def _ripple_mw(window: MeterTrace) -> float | None:
+    periods = (window.t_s - window.t_s[0]) // PERIOD_S
+    whole = np.split(window.power_w(), np.flatnonzero(np.diff(periods)) + 1)[:-1]
+    return float(np.median([each.max() - each.mean() for each in whole])) / 1e6 if whole else None
 
 
 def _work_lost(window: MeterTrace) -> float:

@@ -47,7 +47,8 @@ def _event(event: EventFigures) -> RenderableType:
         ("peak in window", _shown(event.peak_mw, "{:.5g} MW")),
         ("time to target", _shown(event.time_to_target_s, "{:.2f} s") or never),
         ("delivery", _shown(event.delivery, "{:.1%}")),
-        ("work lost", _shown(event.work_lost, "{:.2%}")),
+        ("throughput lost", _shown(event.work_lost, "{:.2%}")),
+        ("ripple", _shown(event.ripple_mw, "{:.3g} MW")),
         ("recovery", _shown(event.recovery_s, "{:.1f} s") or never),
     )
 

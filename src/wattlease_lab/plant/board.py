@@ -13,9 +13,10 @@ import msgspec
 from msgspec import Struct
 
 from wattlease.model.jobs import StopReason
+from wattlease.model.slices import Pattern
 from wattlease_lab.plant.hardware import Shape
 
-FORMAT = b"WLBOARD1"
+FORMAT = b"WLBOARD2"
 _HEAD = struct.Struct("<8sQQdddd")
 
 # Commands: rows of words that servers write and the plant watches.
@@ -38,7 +39,10 @@ LAUNCH_PROGRESS, ACKNOWLEDGED_AT, WATCHDOG, SAVED_PROGRESS = range(4)
 # Readings, as lines from the last step on. Steps write the two sets in turn.
 METER, METER_SLOPE, PROGRESS, SPEED = range(4)
 READINGS = (4, 8)
-REALS = 12
+# The pattern that a launch leaves for `scan`. The period is 0 if there is none.
+PERIOD, RUN, PHASE = range(12, 15)
+CLOCK_ERROR = 15
+REALS = 16
 
 UP, OFF, BOOTING = range(3)
 
@@ -72,6 +76,7 @@ class SimLaunch(Struct, frozen=True, array_like=True):
     """The time between its safe points; 0 if every moment is one."""
     steps: bool = False
     """It pauses only at a safe point."""
+    pattern: Pattern | None = None
 
 
 class Ending(Struct, frozen=True):
@@ -82,7 +87,7 @@ class Ending(Struct, frozen=True):
 
 def _offsets(site_servers: int, count: int) -> tuple[int, int, int, int, int, int]:
     turn = _HEAD.size
-    columns = turn + 3 * 8
+    columns = turn + 4 * 8
     words = columns + site_servers * 8
     reals = words + WORDS * count * 8
     slots = -(-(reals + REALS * count * 8) // mmap.PAGESIZE) * mmap.PAGESIZE
@@ -105,7 +110,9 @@ class Board:
         self._memory = view = memoryview(memory)
         self.turn = view[turn : turn + 8].cast("Q")
         """Which set of readings is the newer."""
-        self.stepped_at = view[turn + 8 : columns].cast("d")
+        self.stepped_at = view[turn + 8 : turn + 24].cast("d")
+        self.calendar_ahead_s = view[turn + 24 : columns].cast("d")
+        """One number: the true calendar, in seconds since 1970, less the plant's clock."""
         self.columns = view[columns:words].cast("Q")
         """By index in the site: one more than a server's column, or 0 if it is elsewhere."""
         self.all_words = view[words:reals].cast("Q")
@@ -114,8 +121,13 @@ class Board:
         self.reals = [self.all_reals[row * count : (row + 1) * count] for row in range(REALS)]
 
     @classmethod
-    def create(cls, shape: Shape, epoch: float, path: Path | None = None) -> Self:
-        """`epoch` is no later than any command. Without `path`, only this process shares it."""
+    def create(
+        cls, shape: Shape, epoch: float, path: Path | None = None, calendar_s: float = 0.0
+    ) -> Self:
+        """`epoch` is no later than any command, and `calendar_s` is the calendar then.
+
+        Without `path`, only this process shares it.
+        """
         count = len(shape.servers)
         size = _offsets(shape.site_servers, count)[-1]
         if path is None:
@@ -127,6 +139,7 @@ class Board:
         figures = epoch, shape.cap_fail_rate, shape.meter_noise, shape.byte_scale
         _HEAD.pack_into(memory, 0, FORMAT, shape.site_servers, count, *figures)
         board = cls(memory)
+        board.calendar_ahead_s[0] = calendar_s - epoch
         for column, server in enumerate(shape.servers):
             board.columns[server] = column + 1
         return board

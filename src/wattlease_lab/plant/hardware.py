@@ -1,11 +1,13 @@
 """What a plant is built from."""
 
 from collections.abc import Collection
+from math import inf
 
 from msgspec import Struct
 
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
+from wattlease.model.slices import Pattern
 
 WORK_VARIABLE = "WATTLEASE_WORK_S"
 """In a job's environment: the progress at which it is done. Without it the job is endless."""
@@ -24,6 +26,20 @@ class Running(Struct, frozen=True):
     spec: JobSpec
     servers: tuple[int, ...]
     progress_s: float
+    pattern: Pattern | None = None
+
+
+class Program(Struct, frozen=True):
+    """How a workload's jobs take a pause. The control plane is told none of it."""
+
+    timeout_s: float = inf
+    """An instance fails in a longer stall."""
+    step_s: float = 0.0
+    """A stall ends once all its servers have run together for this long."""
+    least_run: float = 0.0
+    """It fails if they run together for less than this share of the time."""
+    queue_s: float = 0.0
+    """A pause takes hold this long after it is ordered."""
 
 
 class Unregistered(Struct, frozen=True):
@@ -51,6 +67,15 @@ class Hardware(Struct, frozen=True):
     seed: int
     byte_scale: float
     unregistered: tuple[Unregistered, ...] = ()
+    programs: dict[str, Program] = {}
+    """By workload."""
+    paused_w: dict[str, float] = {}
+    """By server type, where it is not `idle_w`."""
+    clock_error_s: float = 0.0
+    resume_cost_s: float = 0.0
+    tail_share: float = 0.0
+    """Of a server's draw, which follows the rest late, with the time constant `tail_s`."""
+    tail_s: float = 20.0
 
     def shape(self, halls: Collection[str] | None = None) -> Shape:
         servers, ratings = self.site.servers, self.site.ratings

@@ -5,11 +5,11 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from wattlease.model.jobs import StopReason
 from wattlease_lab.plant.board import SimLaunch
-from wattlease_lab.plant.hardware import FIRST_CHECKPOINT
-from wattlease_lab.plant.physics import Reals
-from wattlease_lab.plant.record import Line
+from wattlease_lab.plant.hardware import FIRST_CHECKPOINT, Hardware, Program
+from wattlease_lab.plant.physics import Columns, Flags, Reals
+from wattlease_lab.plant.record import Line, Why
+from wattlease_lab.plant.stalls import Edges, Stalls
 
 Holders = Callable[[int, int, int], Sequence[str]]
 """Given a job, a checkpoint's number and its ranks: the stores with its least-copied shard."""
@@ -30,7 +30,7 @@ class SimInstance:
     points: dict[int, float] = field(default_factory=dict)
     """The progress of each checkpoint that was asked for, until a later one is acknowledged."""
     acknowledged: int = 0
-    why: StopReason | None = None
+    why: Why | None = None
     to_safe_point_s: float = 0.0
     """How long it must still run to reach its next safe point; 0 or less while it is at one."""
 
@@ -38,10 +38,15 @@ class SimInstance:
 class SimInstances:
     """Arrays have a row for each instance, and a last one for servers that have none."""
 
-    def __init__(self, names: Sequence[str], holders: Holders) -> None:
+    def __init__(self, names: Sequence[str], holders: Holders, hardware: Hardware) -> None:
         """`names` are the servers', by column."""
         self._names, servers = names, len(names)
-        self._holders = holders
+        self._holders, self._programs = holders, hardware.programs
+        self._stalls = Stalls(servers + 1, hardware.resume_cost_s)
+        self._edges: list[Edges] = []
+        self._free_speed, self._worked_to = np.zeros(servers + 1), np.zeros(servers + 1)
+        """Its speed while it works, and the time up to which its progress is counted."""
+        self._early_timeouts: list[tuple[SimInstance, Line]] = []
         self._none = servers
         self._free = list(range(servers - 1, -1, -1))
         self._live: dict[tuple[int, int], list[SimInstance]] = {}
@@ -64,6 +69,9 @@ class SimInstances:
     def on(self, column: int) -> SimInstance | None:
         return self._by_row.get(int(self.rows[column]))
 
+    def program(self, launch: SimLaunch) -> Program:
+        return self._programs.get(launch.workload) or Program()
+
     def join(self, column: int, launch: SimLaunch, progress_s: float, at: float) -> None:
         siblings = self._live.setdefault((launch.job, launch.token), [])
         # A rank launched twice under one token is a second instance, and must show as one.
@@ -84,6 +92,8 @@ class SimInstances:
         self._by_row[row] = instance
         if launch.step_s:
             self.stepping[row], instance.to_safe_point_s = instance, launch.step_s
+        # A gang that waits between steps is in no collective, so nothing times out.
+        self._stalls.reset(row, Program() if launch.steps else self.program(launch))
         self.progress_s[row] = progress_s
         self._value[row] = value = launch.weight * launch.servers
         if launch.job not in self._values:
@@ -107,12 +117,19 @@ class SimInstances:
     def begin(self, now: float) -> None:
         """Time 0. A job's work left counts from here, so none can finish during the warm-up."""
         self._began_at = now
+        for instance, fields in self._early_timeouts:
+            launch = instance.launch
+            began = {"pausable": launch.pausable, "value": launch.weight * launch.servers}
+            self._write(
+                "instance_start", instance, now, {"progress_s": fields["progress_s"]} | began
+            )
+            self._write("instance_stop", instance, now, fields)
         for row, instance in self._by_row.items():
             launch = instance.launch
             self._warm_up_s[launch.job] = self.progress_s[row] - (launch.progress_s or 0.0)
             self._announce(instance, now)
 
-    def leave(self, column: int, why: StopReason, at: float) -> None:
+    def leave(self, column: int, why: Why, at: float) -> None:
         instance = self.on(column)
         if instance is None:
             return
@@ -121,11 +138,15 @@ class SimInstances:
         if instance.why is None or why == "crashed":
             instance.why = why
         self.rows[column] = self._none
-        self._whole[row] = self.speed[row] = 0.0
+        self._whole[row] = self.speed[row] = self._free_speed[row] = 0.0
+        self._stalls.reset(row, Program())
         if instance.columns:
             return
-        fields = {"progress_s": float(self.progress_s[row]), "why": instance.why}
-        self._write("instance_stop", instance, at, fields | {"servers": sorted(instance.servers)})
+        fields: Line = {"progress_s": float(self.progress_s[row]), "why": instance.why}
+        fields["servers"] = sorted(instance.servers)
+        self._write("instance_stop", instance, at, fields)
+        if why == "timeout" and self._began_at is None:
+            self._early_timeouts.append((instance, fields))
         self._live[launch.job, launch.token].remove(instance)
         if not self._live[launch.job, launch.token]:
             del self._live[launch.job, launch.token]
@@ -160,18 +181,41 @@ class SimInstances:
         if instance := self.on(column):
             self._write("checkpoint_rejected", instance, at, {})
 
-    def advance(self, elapsed_s: float) -> list[SimInstance]:
+    def note_edges(self, columns: Columns, stopped: Flags, at: Reals) -> None:
+        """These servers have stopped or resumed."""
+        self._edges.append((self.rows[columns], stopped, at))
+
+    def follow_edges(self) -> None:
+        if self._edges:
+            edges, self._edges = map(np.concatenate, zip(*self._edges, strict=True)), []
+            for rows, stopped, at in self._stalls.gang_edges(*edges):
+                self._work(rows, at)
+                self._stalls.follow(rows, stopped, at)
+
+    def _work(self, rows: Columns | slice, until: Reals | float) -> None:
+        worked_to = self._worked_to[rows]
+        since = np.maximum(worked_to, self._stalls.works_from[rows])
+        self.progress_s[rows] += self._free_speed[rows] * np.maximum(until - since, 0.0)
+        self._worked_to[rows] = np.maximum(worked_to, until)
+
+    def timed_out(self, now: float) -> list[tuple[SimInstance, float]]:
+        """Each with the time at which it failed."""
+        stalls = self._stalls
+        return [(self._by_row[row], float(stalls.fails_at[row])) for row in stalls.failed(now)]
+
+    def advance(self, now: float) -> list[SimInstance]:
         """Work on at the speeds last set. Gives the instances that have finished."""
-        self.progress_s += self.speed * elapsed_s
+        self._work(slice(None), now)
         finished = (self.progress_s >= self._end_s).nonzero()[0].tolist()
         for row in finished:
             self.progress_s[row] = max(self._end_s[row], self._by_row[row].launch.progress_s or 0.0)
         return [self._by_row[row] for row in finished]
 
-    def set_speeds(self, server_speed: Reals) -> float:
+    def set_speeds(self, server_speed: Reals, now: float) -> float:
         """Each instance goes at its slowest server's speed. Gives the value of them all."""
-        self.speed = self._whole.copy()
-        np.minimum.at(self.speed, self.rows, server_speed)
+        self._free_speed = self._whole.copy()
+        np.minimum.at(self._free_speed, self.rows, server_speed)
+        self.speed = self._free_speed * (self._stalls.works_from <= now)
         return float((self.speed * self._value).sum())
 
     def _write(self, kind: str, instance: SimInstance, at: float, fields: Line) -> None:

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Sequence
+from math import expm1
 from random import Random
 
 import numpy as np
@@ -44,6 +45,7 @@ class Physics:
         self._ratings = ratings = site.ratings
         kinds = [site.type_named[site.servers[server].type] for server in servers]
         self._idle_w = np.array([kind.idle_w for kind in kinds], float)
+        self._paused_w = np.array([hardware.paused_w.get(k.name, k.idle_w) for k in kinds], float)
         self._min_cap_w = np.array([kind.min_cap_w for kind in kinds], float)
         self._peak_w = np.array([kind.peak_w for kind in kinds], float)
         self._off_w = np.array([kind.off_w for kind in kinds], float)
@@ -56,8 +58,11 @@ class Physics:
         own = np.array(servers, np.intp)
         self.stuck: Flags = (rng.permutation(total) < round(ratings.cap_stuck_share * total))[own]
         self.bias: Reals = 1 + rng.uniform(-ratings.meter_bias, ratings.meter_bias, total)[own]
+        self.clock_error_s: Reals = hardware.clock_error_s * rng.uniform(-1, 1, total)[own]
 
         self._high_w, self._low_w = self._idle_w.copy(), self._idle_w.copy()
+        self._rest_w = self._idle_w.copy()
+        """What it wants while it is not running."""
         self._frequency, self._phase = np.zeros(count), np.zeros(count)
         self._slowdown = np.ones(count)
         self._want_from_w, self._want_at = self._idle_w.copy(), np.full(count, _LONG_AGO)
@@ -82,18 +87,26 @@ class Physics:
         self._slowdown[column] = workload.slowdown
 
     def unload(self, column: int, at: float) -> None:
-        self.set_running(np.array([column]), np.array([False]), np.array([at]))
-        self._high_w[column] = self._low_w[column] = self._idle_w[column]
+        if self.running[column] or self._rest_w[column] != self._idle_w[column]:
+            self._set_off(np.array([column]), np.array([at]))
+        self.running[column] = False
+        self._high_w[column] = self._low_w[column] = self._rest_w[column] = self._idle_w[column]
 
     def set_running(self, columns: Columns, running: Flags, at: Reals) -> None:
+        """Start or resume these servers' jobs, or pause them."""
         changed = self.running[columns] != running
         columns, at = columns[changed], at[changed]
         if len(columns):
-            self._want_from_w[columns] = self._moved(columns, self._target_w(columns, at), at)
-            self._want_at[columns] = at
+            self._set_off(columns, at)
             self.running[columns] = running[changed]
-            settle_at = at.max() + self._ratings.pause_settle_s
-            self._wants_settle_at = max(self._wants_settle_at, settle_at)
+            self._rest_w[columns] = self._paused_w[columns]
+
+    def _set_off(self, columns: Columns, at: Reals) -> None:
+        """Begin a straight move from what each wants at that time."""
+        self._want_from_w[columns] = self._moved(columns, self._target_w(columns, at), at)
+        self._want_at[columns] = at
+        settle_at = at.max() + self._ratings.pause_settle_s
+        self._wants_settle_at = max(self._wants_settle_at, settle_at)
 
     def set_caps(self, columns: Columns, cap_w: Reals, at: Reals) -> None:
         cap_w = np.clip(cap_w, self._min_cap_w[columns], self._peak_w[columns])
@@ -117,7 +130,7 @@ class Physics:
         turns = at * self._frequency[columns] + self._phase[columns]
         high = turns - np.floor(turns) < 0.5
         busy_w = np.where(high, self._high_w[columns], self._low_w[columns])
-        return np.where(self.running[columns], busy_w, self._idle_w[columns])
+        return np.where(self.running[columns], busy_w, self._rest_w[columns])
 
     def _moved(self, columns: Columns | slice, target_w: Reals, at: Reals | float) -> Reals:
         left = 1 - _done(at - self._want_at[columns], self._ratings.pause_settle_s)
@@ -127,27 +140,48 @@ class Physics:
         left = 1 - _done(at - self._cap_at[columns], self._ratings.cap_settle_s)
         return _between(self.cap_w[columns], self._cap_from_w[columns], left)
 
-    def span_w(self, pauses: Flags) -> tuple[Reals, Reals]:
-        """The least that each server's peak can be made, by a pause or a cap, and the most."""
+    def span_w(self, freezes: Flags) -> tuple[Reals, Reals]:
+        """The least that each server's peak can be made, by a freeze or a cap, and the most."""
         capped_w = np.where(self.stuck, self._high_w, np.minimum(self._high_w, self._min_cap_w))
-        return np.where(pauses, self._idle_w, capped_w), self._high_w.copy()
+        return np.where(
+            freezes, np.minimum(self._paused_w, capped_w), capped_w
+        ), self._high_w.copy()
 
-    def evaluate(self, now: float) -> tuple[Reals, Reals]:
-        """Each server's draw and speed."""
-        every = slice(None)
+    def evaluate(self, now: float, stopped: Flags) -> tuple[Reals, Reals]:
+        """Each server's draw before its fans' lag, and its speed whenever it is not stopped."""
+        every, moving = slice(None), self.moving & ~stopped
         want_w = self._target_w(every, now)
         if now < self._wants_settle_at:
             want_w = self._moved(every, want_w, now)
-        want_w = np.minimum(want_w + self._checkpoint_w * self.moving, self._peak_w)
+        want_w = np.minimum(want_w + self._checkpoint_w * moving, self._peak_w)
         cap_w = self._effective_cap_w(every, now) if now < self._caps_settle_at else self.cap_w
         draw_w = np.minimum(want_w, cap_w)
-        speed = (self.running & ~self.moving).astype(float)
+        speed = (~self.moving).astype(float)
         capped = (draw_w < want_w).nonzero()[0]
         if len(capped):
             idle_w, slowdown = self._idle_w[capped], self._slowdown[capped]
             speed[capped] *= speed_at(draw_w[capped], want_w[capped], idle_w, slowdown)
         np.copyto(draw_w, self._off_w, where=self.off)
         return draw_w, speed
+
+
+class Fans:
+    """The share of each server's draw that follows the rest late. It starts settled."""
+
+    def __init__(self, share: float, tail_s: float) -> None:
+        self._share, self._tail_s = share, tail_s
+        self._last: tuple[Reals, Reals] | None = None
+
+    def follow(self, elapsed_s: float, draw_w: Reals, off: Flags) -> Reals:
+        """The whole draw, from the one before the lag, taken as straight between steps."""
+        if not self._share:
+            return draw_w
+        before_w, late_w = self._last or (draw_w, draw_w)
+        if spans := elapsed_s / self._tail_s:
+            gained = -expm1(-spans)
+            late_w = _between(late_w, before_w, gained) + (draw_w - before_w) * (1 - gained / spans)
+        self._last = draw_w, (late_w := np.where(off, draw_w, late_w))
+        return _between(draw_w, late_w, self._share)
 
 
 class Meters:

@@ -7,14 +7,14 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from wattlease.model.jobs import StopReason
 from wattlease_lab.plant import board as at
 from wattlease_lab.plant.board import Board, SimLaunch
 from wattlease_lab.plant.files import shard_bytes
 from wattlease_lab.plant.hardware import Hardware, Running
 from wattlease_lab.plant.instances import Holders, SimInstance, SimInstances
-from wattlease_lab.plant.physics import Columns, Flags, Meters, Physics, Reals
-from wattlease_lab.plant.record import Line, MeterSample, meter_header
+from wattlease_lab.plant.pauses import Pauses
+from wattlease_lab.plant.physics import Columns, Fans, Flags, Meters, Physics, Reals
+from wattlease_lab.plant.record import Line, MeterSample, Why, meter_header
 from wattlease_lab.plant.server import describe, launch_of
 
 Scalar = TypeVar("Scalar", bound=np.generic)
@@ -46,8 +46,12 @@ class Plant:
         self._reals = np.asarray(board.all_reals).reshape(at.REALS, count)
         self.physics = Physics(hardware, self._servers)
         self._meters = Meters(site.ratings.meter_lag_s, self.physics.bias)
-        self._instances = SimInstances([site.servers[n].name for n in self._servers], holders)
-        self._occupied, self._paused = np.zeros(count, bool), np.zeros(count, bool)
+        self._fans = Fans(hardware.tail_share, hardware.tail_s)
+        names = [site.servers[n].name for n in self._servers]
+        self._instances = SimInstances(names, holders, hardware)
+        self._reals[at.CLOCK_ERROR] = self.physics.clock_error_s
+        self._pauses = Pauses(self.physics.clock_error_s, self._on_edges)
+        self._occupied = np.zeros(count, bool)
         self._pausable, self._unheld = np.ones(count, bool), np.ones(count)
         self._mid_step = np.zeros(count, bool)
         """Its rank cannot pause until the next safe point."""
@@ -60,7 +64,7 @@ class Plant:
         self._changes: list[tuple[int, bool]] = []
         self._before = self._now = self._began_at = now
         self._begun = False
-        self._draw_w = np.zeros(count)
+        self._draw_w = self._capped_w = np.zeros(count)
         self.header = meter_header(len(site.halls))
         for job in running:
             if board.has(job.servers[0]):
@@ -78,7 +82,7 @@ class Plant:
         for rank, server in enumerate(job.servers):
             column = self._board.column(server)
             named = job.number, job.id
-            launch = launch_of(spec, named, job.token, rank, job.progress_s, self._now)
+            launch = launch_of(spec, named, job.token, rank, job.progress_s, self._now, job.pattern)
             describe(self._board, column, launch, size)
             self._words[at.LAUNCHES, column] = self._launches[column] = 1
             self._unseen.append(column)
@@ -101,29 +105,55 @@ class Plant:
 
     def step(self, now: float) -> MeterSample:
         self._before, self._now = self._now, max(now, self._now)
-        for instance in self._instances.advance(self._now - self._before):
-            for column in sorted(instance.columns):
-                self._vacate(column, "done", self._now)
-                self._words[at.EXIT, column] = 1
-        self._take_commands()
+        self._pauses.set_calendar(self._board.calendar_ahead_s[0], self._before)
+        changed = self._take_commands()
+        if changed is not None:
+            same_rank = ~(changed[at.LAUNCHES] | changed[at.STOPS])
+            self._follow_pauses((changed[at.PAUSE] & same_rank).nonzero()[0])
+        self._run_pauses()
+        for instance, when in self._instances.timed_out(self._now):
+            self._exit(instance, "timeout", self._within_step(when))
+        for instance in self._instances.advance(self._now):
+            self._exit(instance, "done", self._now)
+        if changed is not None:
+            self._follow_commands(changed)
         for instance in self._instances.stepping.values():
             self._follow_steps(instance)
         if self._unregistered and self._begun:
             self._end_unregistered()
         if self._boots:
             self._finish_boots()
-        self._draw_w, speed = self.physics.evaluate(self._now)
-        work_rate = self._instances.set_speeds(speed * self._unheld)
+        return self._sample()
+
+    def _run_pauses(self) -> None:
+        self._pauses.run_to(self._now)
+        self._instances.follow_edges()
+
+    def _on_edges(self, columns: Columns, stopped: Flags, when: Reals) -> None:
+        self.physics.set_running(columns, ~stopped, when)
+        self._instances.note_edges(columns, stopped, when)
+
+    def _exit(self, instance: SimInstance, why: Why, when: float) -> None:
+        """Its program ends by itself, with the code 0 if it is done and otherwise 1."""
+        for column in sorted(instance.columns):
+            self._vacate(column, why, when)
+            self._words[at.EXIT, column] = 1 if why == "done" else 2
+
+    def _sample(self) -> MeterSample:
+        now, stopped = self._now, self._pauses.stopped
+        self._capped_w, speed = self.physics.evaluate(now, stopped)
+        self._draw_w = self._fans.follow(now - self._before, self._capped_w, self.physics.off)
+        work_rate = self._instances.set_speeds(speed * self._unheld, now)
         self._publish()
         halls_w = np.bincount(self._hall, self._draw_w, len(self._hardware.site.halls)).tolist()
-        paused = int(np.count_nonzero(self._paused))
+        paused = int(np.count_nonzero(stopped))
         return MeterSample(
             t_s=self._now - self._began_at,
             site_w=sum(halls_w),
             work_rate=work_rate,
             work_full=self._instances.work_full,
             paused_servers=paused,
-            paused_unpausable=paused and int(np.count_nonzero(self._paused & ~self._pausable)),
+            paused_unpausable=paused and int(np.count_nonzero(stopped & ~self._pausable)),
             off_servers=int(np.count_nonzero(self.physics.off)),
             halls_w=halls_w,
         )
@@ -141,12 +171,15 @@ class Plant:
             column = self._unseen.pop()
             board.words[at.SEEN][column] = self._launches[column]
 
-    def _take_commands(self) -> None:
+    def _take_commands(self) -> Flags | None:
+        """Which have changed, if any has."""
         commands = self._words[: at.COMMANDS].copy()
-        changed = commands != self._commands
+        changed: Flags = commands != self._commands
         self._commands = commands
-        if not changed.any():
-            return
+        return changed if changed.any() else None
+
+    def _follow_commands(self, changed: Flags) -> None:
+        commands = self._commands
         columns = [row.nonzero()[0] for row in changed]
         for column in columns[at.REJECTIONS].tolist():
             self._instances.reject(column, self._before)
@@ -155,7 +188,11 @@ class Plant:
             self._instances.acknowledge(column, int(commands[at.ACKNOWLEDGED, column]), when)
         relaunched = changed[at.LAUNCHES] | changed[at.STOPS]
         self._follow_launches(relaunched.nonzero()[0].tolist())
-        self._follow_pauses((changed[at.PAUSE] | changed[at.MOVING] | relaunched).nonzero()[0])
+        self._follow_pauses(relaunched.nonzero()[0])
+        self._run_pauses()
+        moving = (changed[at.MOVING] | relaunched).nonzero()[0]
+        up = self._words[at.STATE, moving] == at.UP
+        self.physics.moving[moving] = (commands[at.MOVING, moving] == 1) & up
         saves = changed[at.SAVE] | relaunched | (changed[at.PAUSE] & (commands[at.SAVE] > 0))
         for column in saves.nonzero()[0].tolist():
             self._follow_save(column)
@@ -214,6 +251,7 @@ class Plant:
         self._mid_step[column] = launch.steps
         self._unregistered.pop(column, None)
         self.physics.load(column, self._hardware.site.workload_named[launch.workload], phase)
+        self._pauses.load(column, launch.pattern, self._instances.program(launch).queue_s)
         self._instances.join(column, launch, progress_s, self._within_step(launch.at))
 
     def _stop(self, column: int, number: int, when: float) -> None:
@@ -221,11 +259,12 @@ class Plant:
         self._instances.acknowledge(column, ending.acknowledged, when)
         self._vacate(column, ending.why, when)
 
-    def _vacate(self, column: int, why: StopReason, when: float) -> None:
+    def _vacate(self, column: int, why: Why, when: float) -> None:
         self._instances.leave(column, why, when)
         self.physics.unload(column, when)
         self._unregistered.pop(column, None)
-        self._occupied[column] = self._paused[column] = False
+        self._pauses.unload(column)
+        self._occupied[column] = False
         self._unheld[column] = 1.0
         self._words[[at.HELD, at.STOPPED], column] = 0
 
@@ -238,14 +277,15 @@ class Plant:
         """At a safe point one rank's pause or hold binds the gang, and a pause comes first."""
         launch, columns = instance.launch, sorted(instance.columns)
         if instance.to_safe_point_s > 0:
-            if not self._paused[columns].any():
+            if not self._pauses.stopped[columns].any():
                 instance.to_safe_point_s -= self._now - self._before
             if instance.to_safe_point_s > 0:
                 return
         if self._mid_step[columns].any():
             self._mid_step[columns] = False
             self._follow_pauses(np.array(columns), self._now + instance.to_safe_point_s)
-        if self._paused[columns].any():
+            self._run_pauses()
+        if self._pauses.asked[columns].any():
             return
         for column in columns:
             self._follow_save(column, at_safe_point=True)
@@ -259,12 +299,8 @@ class Plant:
         occupied = self._occupied[columns]
         asked = self._commands[at.PAUSE, columns] & np.uint64(1) == 1
         paused = occupied & asked & ~self._mid_step[columns]
-        self._paused[columns] = self._words[at.STOPPED, columns] = paused
-        busy = occupied | np.array([column in self._unregistered for column in columns.tolist()])
-        when = np.maximum(self._times(at.PAUSE, columns), not_before)
-        self.physics.set_running(columns, busy & ~paused, when)
-        up = self._words[at.STATE, columns] == at.UP
-        self.physics.moving[columns] = (self._commands[at.MOVING, columns] == 1) & up & ~paused
+        self._words[at.STOPPED, columns] = paused
+        self._pauses.order(columns, paused, np.maximum(self._times(at.PAUSE, columns), not_before))
 
     def _follow_save(self, column: int, at_safe_point: bool = False) -> None:
         number, hold = divmod(int(self._commands[at.SAVE, column]), 2)
@@ -272,7 +308,7 @@ class Plant:
         if not number:
             words[at.HELD][column] = 0
             self._unheld[column] = 1.0
-        elif not self._paused[column] and (instance := self._instances.on(column)):
+        elif not self._pauses.asked[column] and (instance := self._instances.on(column)):
             if instance.launch.step_s and not at_safe_point and number not in instance.points:
                 return
             self._reals[at.SAVED_PROGRESS, column] = self._instances.point(instance, number)
@@ -338,9 +374,14 @@ class Plant:
         """True watts by index in the site; 0 for another plant's servers."""
         return self._by_site_index(self._draw_w)
 
+    def capped_draws(self) -> Reals:
+        """The same before the fans' lag, which is what a cap holds down."""
+        return self._by_site_index(self._capped_w)
+
     def span_w(self) -> tuple[Reals, Reals]:
         """The least that each server's peak can be made within seconds, and the most."""
         freezes = self._occupied & self._pausable & (self._words[at.STEPS] == 0)
+        freezes &= self._reals[at.PERIOD] == 0
         least_w, most_w = self.physics.span_w(freezes)
         return self._by_site_index(least_w), self._by_site_index(most_w)
 

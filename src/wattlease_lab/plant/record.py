@@ -2,11 +2,15 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any
+from typing import Any, Literal
 
 from msgspec import Struct
 from msgspec.structs import astuple
 
+from wattlease.model.jobs import StopReason
+
+Why = StopReason | Literal["timeout"]
+"""Why an instance stopped."""
 Line = dict[str, Any]
 """One object of history.jsonl."""
 

@@ -6,6 +6,7 @@ from random import Random
 
 from wattlease.model.jobs import JobSpec, StopReason
 from wattlease.model.ports import DeviceError, LocalCheckpoint, Rank
+from wattlease.model.slices import Pattern
 from wattlease.model.tasks import Start
 from wattlease_lab.plant import board as at
 from wattlease_lab.plant.board import Board, Ending, SimLaunch
@@ -25,7 +26,13 @@ def _number(env: dict[str, str], name: str, default: float) -> float:
 
 
 def launch_of(
-    spec: JobSpec, job: tuple[int, str], token: int, rank: int, progress_s: float | None, now: float
+    spec: JobSpec,
+    job: tuple[int, str],
+    token: int,
+    rank: int,
+    progress_s: float | None,
+    now: float,
+    pattern: Pattern | None,
 ) -> SimLaunch:
     """`job` is its number and its id."""
     step_s = max(0.0, _number(spec.env, STEP_VARIABLE, 0.0))
@@ -42,6 +49,7 @@ def launch_of(
         end_s=_number(spec.env, WORK_VARIABLE, math.inf),
         step_s=step_s,
         steps=spec.pause == "step" and step_s > 0,
+        pattern=pattern,
     )
 
 
@@ -56,6 +64,9 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
     words[at.SHARD_BYTES][column] = size
     words[at.PAUSE][column] = words[at.SAVE][column] = words[at.ACKNOWLEDGED][column] = 0
     board.reals[at.LAUNCH_PROGRESS][column] = launch.progress_s or 0.0
+    pattern = launch.pattern or Pattern(0.0, 0.0, 0.0)
+    board.reals[at.PERIOD][column], board.reals[at.RUN][column] = pattern.period_s, pattern.run_s
+    board.reals[at.PHASE][column] = pattern.phase_s
 
 
 class PlantServer:
@@ -82,6 +93,11 @@ class PlantServer:
     def boot(self) -> int:
         """Differs after each time that the server has been off."""
         return self._board.words[at.BOOTS][self._column] + 1
+
+    def calendar(self) -> float:
+        """This server's own, in seconds since 1970. Its pattern goes by it."""
+        board = self._board
+        return self._clock() + board.calendar_ahead_s[0] + board.reals[at.CLOCK_ERROR][self._column]
 
     def _get(self, row: int) -> int:
         return self._board.words[row][self._column]
@@ -153,7 +169,14 @@ class PlantServer:
             held,
             progress_s,
             ended - 1 if ended else None,
+            self._pattern(),
         )
+
+    def _pattern(self) -> Pattern | None:
+        reals, column = self._board.reals, self._column
+        if period_s := reals[at.PERIOD][column]:
+            return Pattern(period_s, reals[at.RUN][column], reals[at.PHASE][column])
+        return None
 
     def restore_folder(self, start: Start) -> str:
         return self._files.empty(RESTORE_FOLDER)
@@ -166,7 +189,9 @@ class PlantServer:
         if start.shard is not None:
             progress_s = progress_in(self._files.read(RESTORE_FOLDER), start.job, start.rank)
         job = start.job, start.job_id
-        launch = launch_of(spec, job, start.token, start.rank, progress_s, self._clock())
+        launch = launch_of(
+            spec, job, start.token, start.rank, progress_s, self._clock(), start.pattern
+        )
         number = self._get(at.LAUNCHES) + 1
         describe(self._board, self._column, launch, shard_bytes(spec, self._board.byte_scale))
         self._board.put_launch(self._column, number, launch)

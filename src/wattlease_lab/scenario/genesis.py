@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
+from wattlease.model.slices import PERIOD_S, pattern_of
 from wattlease.model.timing import Ratings
 from wattlease_lab.plant.files import first_content, shard_bytes
 from wattlease_lab.plant.hardware import (
@@ -19,11 +20,15 @@ from wattlease_lab.plant.hardware import (
     STEP_VARIABLE,
     WORK_VARIABLE,
     Hardware,
+    Program,
     Running,
     Unregistered,
 )
 from wattlease_lab.scenario.placement import place, spread
-from wattlease_lab.scenario.schema import JobGroup, Scenario
+from wattlease_lab.scenario.schema import JobGroup, JobProfile, Scenario
+
+_LEAST_SHARE = 0.01
+"""The product takes no lower `least_run`."""
 
 Put = Callable[[ShardKey, int, bytes, tuple[str, ...]], Shard]
 """Writes a shard's one file, given with its token, to the disks of these stores."""
@@ -73,11 +78,14 @@ def _spec(group: JobGroup, progress_s: float) -> JobSpec:
     env = {STEP_VARIABLE: repr(group.pause_s)} if group.pause_s else {}
     if group.work_s is not None:
         env[WORK_VARIABLE] = repr(progress_s + group.work_s)
+    mode = group.stops_by
+    stated = group.least_run if mode == "default" else None
     return JobSpec(
         workload=group.workload,
         servers=group.nodes,
         weight=group.weight,
-        pause=group.pause or ("freeze" if group.pausable else "never"),
+        pause="slice" if mode == "default" else mode,
+        least_run=None if stated is None else max(stated, _LEAST_SHARE),
         pause_s=group.pause_s,
         checkpoint="api",
         checkpoint_gb=group.checkpoint_gb,
@@ -88,6 +96,11 @@ def _spec(group: JobGroup, progress_s: float) -> JobSpec:
 
 def _true(true: float | None, told: float) -> float:
     return told if true is None else true
+
+
+def _program(profile: JobProfile) -> Program:
+    timeout_s = _true(profile.true_timeout_s, inf)
+    return Program(timeout_s, profile.true_step_s, profile.true_least_run, profile.true_queue_s)
 
 
 class Genesis:
@@ -101,6 +114,10 @@ class Genesis:
         rng = Random(f"{scenario.seed} placement")
         for group, servers in self._place(rng):
             self._add(group, servers, rng)
+        self.running = [
+            replace(job, pattern=pattern_of(job.spec, phase_s))
+            for job, phase_s in zip(self.running, self._phases(), strict=True)
+        ]
         later = [
             (group.arrive_s, group)
             for group in scenario.jobs
@@ -122,6 +139,10 @@ class Genesis:
         progress_s = rng.uniform(0, group.checkpoint_every_s)
         spec = _spec(group, progress_s)
         self.running.append(Running(f"job-{number}", number, number, spec, servers, progress_s))
+
+    def _phases(self) -> list[float]:
+        """Of the running jobs' slices, spread by the golden ratio."""
+        return [job.number * 0.618034 % 1 * PERIOD_S for job in self.running]
 
     def _place(self, rng: Random) -> Iterator[tuple[JobGroup, tuple[int, ...]]]:
         servers = self.site.servers
@@ -154,10 +175,24 @@ class Genesis:
             self.site.ratings,
             cap_fail_rate=_true(physics.true_cap_fail_rate, physics.cap_fail_rate),
             cap_stuck_share=_true(physics.true_cap_stuck_share, physics.cap_stuck_share),
+            pause_settle_s=_true(physics.true_pause_settle_s, physics.pause_settle_s),
+            cap_settle_s=_true(physics.true_cap_settle_s, physics.cap_settle_s),
+            meter_lag_s=_true(physics.true_meter_lag_s, physics.meter_lag_s),
         )
         site = replace(self.site, workloads=workloads, ratings=ratings)
         scenario = self.scenario
-        return Hardware(site, scenario.seed, scenario.site.byte_scale, tuple(self.unregistered))
+        return Hardware(
+            site,
+            scenario.seed,
+            scenario.site.byte_scale,
+            tuple(self.unregistered),
+            programs={profile.name: _program(profile) for profile in scenario.workloads},
+            paused_w={t.name: _true(t.true_paused_w, t.idle_w) for t in scenario.server_types},
+            clock_error_s=physics.clock_error_s,
+            resume_cost_s=physics.resume_cost_s,
+            tail_share=physics.true_tail_share,
+            tail_s=physics.true_tail_s,
+        )
 
     def seed(self, put: Put, calendar: datetime) -> State:
         """Store each running job's checkpoint, and give the ledger that knows of them."""
@@ -171,6 +206,7 @@ class Genesis:
                 servers=tuple(self.site.servers[server].name for server in job.servers),
                 checkpoint=self._checkpoint(job, put),
                 checkpoint_at=calendar - timedelta(seconds=job.progress_s),
+                phase_s=job.pattern.phase_s if job.pattern else 0.0,
             )
             for job in self.running
         }

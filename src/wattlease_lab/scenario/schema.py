@@ -57,8 +57,21 @@ class PhysicsSettings(_Table, frozen=True):
     meter_lag_s: Settle = 0.5
     meter_noise: Annotated[float, Meta(ge=0, lt=1)] = 0.01
     meter_bias: Annotated[float, Meta(ge=0, lt=1)] = 0.01
+    clock_error_s: Settle = 0.005
+    resume_cost_s: Settle = 0.03
+    true_pause_settle_s: Settle | None = None
+    true_cap_settle_s: Settle | None = None
+    true_meter_lag_s: Settle | None = None
+    true_tail_share: Share = 0.0
+    true_tail_s: Positive = 20.0
     true_cap_fail_rate: Share | None = None
     true_cap_stuck_share: Share | None = None
+
+    def __post_init__(self) -> None:
+        for key in ("pause_settle_s", "cap_settle_s", "meter_lag_s"):
+            true = getattr(self, f"true_{key}")
+            if true is not None and true < getattr(self, key):
+                raise ValueError(f"true_{key} is less than {key}")
 
 
 class ServerGroup(_Table, frozen=True):
@@ -70,10 +83,13 @@ class ServerGroup(_Table, frozen=True):
     off_w: Watts = 15.0
     boot_s: Seconds = 60.0
     checkpoint_w: Watts = 0.0
+    true_paused_w: Watts | None = None
 
     def __post_init__(self) -> None:
         if not self.off_w <= self.idle_w <= self.min_cap_w <= self.peak_w:
             raise ValueError("off_w, idle_w, min_cap_w and peak_w must rise in that order")
+        if self.true_paused_w is not None and not self.off_w <= self.true_paused_w <= self.peak_w:
+            raise ValueError("true_paused_w must be between off_w and peak_w")
 
 
 class JobProfile(_Table, frozen=True):
@@ -85,6 +101,10 @@ class JobProfile(_Table, frozen=True):
     swing_period_s: Positive = 10.0
     true_busy_w: Watts | None = None
     true_slowdown: Exponent | None = None
+    true_timeout_s: Annotated[float, Meta(ge=3, le=1e9)] | None = None
+    true_step_s: Annotated[float, Meta(ge=0, le=0.2)] = 0.2
+    true_least_run: Annotated[float, Meta(ge=0, le=0.2)] = 0.0
+    true_queue_s: Seconds = 0.0
 
 
 class JobGroup(_Table, frozen=True):
@@ -97,7 +117,8 @@ class JobGroup(_Table, frozen=True):
     checkpoint_every_s: Annotated[float, Meta(ge=1, le=1e9)] = 1800.0
     work_s: Positive | None = None
     arrive_s: Seconds | None = None
-    pause: Literal["freeze", "step", "never"] | None = None
+    pause: Literal["freeze", "step", "never", "default"] | None = None
+    least_run: Share | None = None
     pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     """The time between its safe points. It checkpoints only there, and a `step` job pauses so."""
     registered: bool = True
@@ -110,6 +131,10 @@ class JobGroup(_Table, frozen=True):
             raise ValueError('pause = "step" needs pause_s')
         if not self.registered and self.arrive_s is not None:
             raise ValueError("a job that is not registered cannot have an arrive_s")
+
+    @property
+    def stops_by(self) -> Literal["freeze", "step", "never", "default"]:
+        return self.pause or ("freeze" if self.pausable else "never")
 
 
 class ScenarioEvent(_Table, frozen=True):
@@ -257,10 +282,11 @@ def _check_workloads(scenario: Scenario) -> None:
 
 
 def _check_jobs(scenario: Scenario) -> None:
-    names = {profile.name for profile in scenario.workloads}
+    names = {profile.name: profile for profile in scenario.workloads}
     for index, group in enumerate(scenario.jobs):
         where = f"jobs[{index}]"
         _require(group.workload in names, where, f"no workload is named {group.workload!r}")
+        _check_stopping(group, names[group.workload], where)
         _require_in_run(scenario, f"{where}.arrive_s", group.arrive_s)
     total = sum(group.count for group in scenario.jobs)
     _require(total <= MAX_LIVE_JOBS, "jobs", f"over {MAX_LIVE_JOBS} jobs")
@@ -272,6 +298,14 @@ def _check_jobs(scenario: Scenario) -> None:
             list(place([max((job.nodes for job in groups if job.count), default=0)], room))
         except ValueError as error:
             raise ScenarioError(f"the jobs do not fit on {kind.name!r} servers: {error}") from error
+
+
+def _check_stopping(group: JobGroup, profile: JobProfile, where: str) -> None:
+    patient = profile.true_timeout_s is None and not profile.true_least_run
+    problem = f"{profile.name!r} has a true_timeout_s or true_least_run, so it cannot be frozen"
+    _require(patient or group.stops_by != "freeze", where, problem)
+    enough = group.least_run is None or group.least_run >= profile.true_least_run
+    _require(enough, f"{where}.least_run", f"this is under the true_least_run of {profile.name!r}")
 
 
 def _check_events(scenario: Scenario) -> None:

@@ -40,6 +40,8 @@ class Rig:
         folder: Path | None = None,
         halls=None,
         unregistered=(),
+        pattern=None,
+        truth=None,
         **ratings,
     ):
         names = tuple(Server(f"s{n}", "box", str(n % 2), "r", "h") for n in range(servers))
@@ -47,9 +49,13 @@ class Rig:
             "t", (KIND,), WORKLOADS, names, (), (), (), ratings=Ratings(**PERFECT | ratings)
         )
         self.site, self.now = site, 1000.0
-        hardware = Hardware(site, seed=1, byte_scale=1e-6, unregistered=unregistered)
-        self.board = Board.create(hardware.shape(halls), self.now, folder and folder / "board")
-        running = [Running("job-1", 1, 1, job, tuple(range(job.servers)), 10.0)] if job else []
+        hardware = Hardware(site, seed=1, byte_scale=1e-6, unregistered=unregistered, **truth or {})
+        self.board = Board.create(
+            hardware.shape(halls), self.now, folder and folder / "board", self.now
+        )
+        running = (
+            [Running("job-1", 1, 1, job, tuple(range(job.servers)), 10.0, pattern)] if job else []
+        )
         self.plant = Plant(self.board, hardware, running, lambda *_: ["a", "b"], self.now, halls)
         self.plant.begin(self.now)
         own = hardware.shape(halls).servers

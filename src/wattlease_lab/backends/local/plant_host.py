@@ -2,6 +2,7 @@
 
 import gc
 import os
+import time
 from collections import deque
 from contextlib import suppress
 from functools import partial
@@ -18,12 +19,13 @@ from wattlease_lab.driver.pipe import Parent
 from wattlease_lab.driver.shard_survey import holders
 from wattlease_lab.faults.leaseless import LeaseMonitor
 from wattlease_lab.plant.board import Board
+from wattlease_lab.plant.hardware import Shape
 from wattlease_lab.plant.plant import Plant
 from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.scenario.genesis import Genesis
 
-STEP_S = 0.025
-"""Twice the rate that the record needs, so that a late step leaves no gap."""
+STEP_S = 0.024
+"""Half the record's spacing, so that a late step leaves no gap, and out of step with slices."""
 WATCH_S = 0.25
 _LONGEST_LEAD_S = 15
 
@@ -61,8 +63,12 @@ class PlantHost:
     def _make_plant(self, genesis: Genesis, build: orders.BuildPlant) -> Plant:
         hardware = genesis.hardware()
         disks = {store.name: build.folders.disk(store.name) for store in genesis.site.stores}
-        board = Board.create(hardware.shape(), self._zero, Path(self.board_path))
+        board = self._make_board(hardware.shape())
         return Plant(board, hardware, genesis.running, partial(holders, disks), self._zero)
+
+    def _make_board(self, shape: Shape) -> Board:
+        calendar_s = time.time() - (clock.now() - self._zero)
+        return Board.create(shape, self._zero, Path(self.board_path), calendar_s)
 
     def serve(self) -> NoReturn:
         gc.freeze()
@@ -92,7 +98,9 @@ class PlantHost:
         share = sample.work_rate / sample.work_full if sample.work_full else 1.0
         self._parent.notify(orders.Reading(sample.t_s, sample.site_w, share))
         plant = self._plant
-        audit = self._watch.audit(sample.t_s, plant.draws(), plant.stuck(), plant.ignored_caps())
+        audit = self._watch.audit(
+            sample.t_s, plant.capped_draws(), plant.stuck(), plant.ignored_caps()
+        )
         return [] if audit is None else [audit]
 
     def _obey(self, order: orders.Order) -> object:

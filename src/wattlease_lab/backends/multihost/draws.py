@@ -1,4 +1,4 @@
-"""Each server's true draw, kept for the lease promise.
+"""Each server's true draw before its fans' lag, kept for the lease promise.
 
 Only the merged record tells which servers were out of reach, so it is checked afterwards.
 """
@@ -18,7 +18,7 @@ _ROWS = 3
 
 
 def append(path: Path, t_s: float, plant: Plant, servers: slice) -> None:
-    rows = plant.draws()[servers], plant.stuck()[servers], plant.ignored_caps()[servers]
+    rows = plant.capped_draws()[servers], plant.stuck()[servers], plant.ignored_caps()[servers]
     packed = zlib.compress(np.array(rows, "<f4").tobytes(), 1)
     with path.open("ab") as file:
         file.write(_HEAD.pack(t_s, len(packed)) + packed)

@@ -7,7 +7,6 @@ from typing import cast
 from wattlease_lab.backends.local import plant_host, plant_orders
 from wattlease_lab.backends.multihost import copies, draws
 from wattlease_lab.backends.multihost.blueprint import BuildHalls
-from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.plant import Plant
 from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.scenario.genesis import Genesis
@@ -19,7 +18,7 @@ class HallsHost(plant_host.PlantHost):
         shape = hardware.shape(order.halls)
         self._draws_file = Path(order.draws_file)
         self._own = slice(shape.servers[0], shape.servers[-1] + 1) if shape.servers else None
-        board = Board.create(shape, self._zero, Path(self.board_path))
+        board = self._make_board(shape)
         return Plant(board, hardware, genesis.running, copies.defer, self._zero, order.halls)
 
     def _look(self, sample: MeterSample) -> list[object]:

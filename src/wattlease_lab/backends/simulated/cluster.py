@@ -11,7 +11,7 @@ from wattlease_lab.backends.simulated.parts import Parts
 from wattlease_lab.backends.simulated.relays import RelayProcess
 from wattlease_lab.backends.simulated.servers import SimServer
 from wattlease_lab.backends.simulated.storage import Storage
-from wattlease_lab.backends.simulated.world import World
+from wattlease_lab.backends.simulated.world import FIRST_DAY, World
 from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.plant import Plant
 from wattlease_lab.plant.record import MeterSample
@@ -37,7 +37,9 @@ class SimCluster:
             world, self.network, site, parts.store, hardware.byte_scale
         )
         holders = storage.holders_but_for_faults if forgiving else storage.holders
-        self.board = Board.create(hardware.shape(), world.now)
+        self.board = Board.create(
+            hardware.shape(), world.now, calendar_s=world.calendar().timestamp()
+        )
         self.plant = Plant(self.board, hardware, genesis.running, holders, world.now)
 
         members = [raft.Member(each.name, each.address) for each in site.controllers]
@@ -95,6 +97,7 @@ class SimCluster:
 
     def _step(self) -> None:
         self.world.after(STEP_S, self._step)
+        self.board.calendar_ahead_s[0] = FIRST_DAY.timestamp() + self.world.skipped_s
         self.samples.append(self.plant.step(self.world.now))
         self.follow_plant()
         if len(self.samples) % ORACLE_STEPS == 0:
