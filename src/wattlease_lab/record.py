@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import NDArray
 
-from wattlease_lab.plant.record import Why
+from wattlease.model.jobs import StopReason
 
 METER_FILE = "meter.csv"
 HISTORY_FILE = "history.jsonl"
@@ -89,7 +89,7 @@ class InstanceStop(_Line, tag="instance_stop"):
     job: str | int
     instance: int
     progress_s: float
-    why: Why
+    why: StopReason | Literal["timeout"]
     servers: list[str] = []
     """Those that ran its ranks."""
 

@@ -99,6 +99,9 @@ class PlantServer:
         board = self._board
         return self._clock() + board.calendar_ahead_s[0] + board.reals[at.CLOCK_ERROR][self._column]
 
+    def clock_in_doubt(self) -> bool:
+        return False
+
     def _get(self, row: int) -> int:
         return self._board.words[row][self._column]
 
