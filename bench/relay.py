@@ -30,6 +30,9 @@ class IdleServer:
     def scan(self):
         return None
 
+    def clock_in_doubt(self):
+        return False
+
     def write(self, attended_until):
         pass
 

@@ -62,6 +62,12 @@ class Machine:
     def snapshot(self, number):
         return LocalCheckpoint("snapshot", 12.0)
 
+    def calendar(self):
+        return 0.0
+
+    def clock_in_doubt(self):
+        return False
+
     def release(self):
         self.rank.held = 0
 

@@ -21,6 +21,7 @@ class Capper:
         "settled_at",
         "uncappable",
         "unmetered",
+        "unproven",
     )
 
     def __init__(self, ratings: Ratings, power: Power) -> None:
@@ -34,6 +35,8 @@ class Capper:
         self.over = False
         self.uncappable = False
         self.unmetered = False
+        self.unproven = False
+        """No reading of the job at its full draw has been under this cap."""
 
     def rate(self, ratings: Ratings) -> None:
         self._check_s = ratings.cap_check_s
@@ -46,6 +49,7 @@ class Capper:
     def set(self, cap_w: float, now: LeaseTime) -> None:
         rising = 0 < self.cap_w < cap_w
         self.cap_w = cap_w
+        self.unproven = True
         self._command()
         if rising:
             # No meter can tell an ignored raise from a job that wants no more.
@@ -54,8 +58,11 @@ class Capper:
         # A small step, or one on a paused server, fails unseen: so say it once more regardless.
         self.settled_at = self._reassert_at = now + self._check_s
 
-    def check(self, now: LeaseTime) -> None:
-        """Read the meter and, if the cap has had its time and did not take, try again."""
+    def check(self, now: LeaseTime, at_top: bool = True) -> None:
+        """Read the meter and, if the cap has had its time and did not take, try again.
+
+        Any reading can show that it failed. One from between two slices cannot show that it took.
+        """
         try:
             self.draw_w = self._power.read_w()
             self.unmetered = False
@@ -64,15 +71,17 @@ class Capper:
         if now < self.settled_at:
             return
         excess = self.draw_w / self.cap_w - 1
-        self.over = self.uncappable or (excess > self._tolerance and not self.unmetered)
-        if self.over:
+        if self.uncappable or (excess > self._tolerance and not self.unmetered):
+            self.over = self.unproven = True
             self._failures += 1
             self.settled_at = self._reassert_at = now + self._check_s
             self._command()
             return
-        # A stuck server under its cap may only be idle. One pinned to it has been mended.
-        if not self.stuck or excess > -self._tolerance:
-            self._failures = 0
+        if at_top:
+            self.over = self.unproven = False
+            # A stuck server under its cap may only be idle. One pinned to it has been mended.
+            if not self.stuck or excess > -self._tolerance:
+                self._failures = 0
         if now >= self._reassert_at:
             self._reassert_at = now + REASSERT_S
             self._command()

@@ -4,15 +4,17 @@ from array import array
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
+from typing import cast
 
 from msgspec import Struct
 
 from wattlease.agent.capping import Capper
 from wattlease.agent.job_profiler import JobProfiler
 from wattlease.agent.rank_lifecycle import RankLifecycle
+from wattlease.agent.stop_watch import NO_EDGE, StopWatch
 from wattlease.model import leases
 from wattlease.model.leases import Lease, Phase, Report
-from wattlease.model.ports import DeviceError, Power, Runner, Shipper, Watchdog
+from wattlease.model.ports import Calendar, DeviceError, Power, Runner, Shipper, Watchdog
 from wattlease.model.release import THIS
 from wattlease.model.roster import Assignment
 from wattlease.model.site import ServerType
@@ -51,6 +53,8 @@ class Agent:
         self._ratings = ratings
         self.assignment: Assignment | None = None
         """From the log. The first lease brings it, so no lease is held on a file's numbers."""
+        self.committed: bool | None = None
+        """Whether the last lease told of a commitment. None until there has been one."""
         self._checksum = 0
         self._timing = timing
         self._relays = relays
@@ -72,6 +76,11 @@ class Agent:
         self._profiler = JobProfiler()
         self._lifecycle = RankLifecycle(ports.runner, ports.shipper)
         self._seen = self._lifecycle.token, self._lifecycle.running
+        self._watch = StopWatch(cast(Calendar, ports.runner))
+        self._stopped_s = NO_EDGE
+        self._slices_shown_until = now
+        self._doubts = getattr(ports.runner, "clock_in_doubt", bool)
+        self._clock_in_doubt = self._doubts()
         self._capper = Capper(ratings, ports.power)
         # Its last cap may have been below the safe one, and a restart must raise nothing.
         self._capper.set(kind.min_cap_w, now)
@@ -81,13 +90,14 @@ class Agent:
     def tick(self, now: LeaseTime) -> None:
         self._lapse_if_due(now)
         self._lifecycle.poll()
-        self._capper.check(now)
+        self._note_job_change(now)
+        self._read_meter(now)
         if self._lease_end is None:
             self._attend(now)
             if self._capper.stuck:
-                self._lifecycle.pause()
-        self._note_job_change(now)
+                self._pause(now)
         if now >= self._renew_at:
+            self._clock_in_doubt = self._doubts()
             self._measure(now)
             periods = (now - self._renew_at) // self._timing.renew_s + 1
             self._renew_at += periods * self._timing.renew_s
@@ -121,6 +131,24 @@ class Agent:
                 self._report(relay, leases.UNASKED, now)
         self._schedule(now)
 
+    def _read_meter(self, now: LeaseTime) -> None:
+        watch = self._watch
+        watch.follow(rank := self._lifecycle.rank, now)
+        at_top = now >= self._slices_shown_until and watch.shows_top(self._ratings, now)
+        self._capper.check(now, at_top)
+        stopping = rank is not None and rank.pausing
+        self._stopped_s = NO_EDGE if stopping or self._capper.unmetered else watch.stopped_s(now)
+
+    def _pause(self, now: LeaseTime) -> None:
+        if not self._lifecycle.running:
+            return
+        self._lifecycle.poll()  # If the guard has paused it, the stop did not begin now.
+        was_running = self._lifecycle.running
+        self._lifecycle.pause()
+        self._note_job_change(now)
+        if was_running:
+            self._watch.paused(self._lifecycle.rank, now)
+
     def _follow(self, assignment: Assignment, now: LeaseTime) -> None:
         self.assignment, self._checksum = assignment, assignment.checksum
         self._kind, self._ratings = assignment.kind, assignment.ratings
@@ -135,6 +163,8 @@ class Agent:
         if (lease.term, lease.sequence) >= (self._term, self._sequence):
             self._term, self._sequence = lease.term, lease.sequence
             self._extend(end, now)
+            if now < end:  # A relay that has lost its leader repeats old news.
+                self.committed = lease.committed
             may_rise = (
                 lease.raise_from != 0
                 and self._lease_end is not None
@@ -175,7 +205,7 @@ class Agent:
     def _apply(self, cap_w: float, run: bool, may_rise: bool, now: LeaseTime) -> None:
         cap_w = min(max(cap_w, self._kind.min_cap_w), self._kind.peak_w)
         if not run:
-            self._lifecycle.pause()
+            self._pause(now)
         step_w = cap_w - self._capper.cap_w
         if step_w < -0.5 or (may_rise and step_w > 0.5):
             self._capper.set(cap_w, now)
@@ -224,6 +254,10 @@ class Agent:
             self._version += 1
             self._steady_at = now + self._ratings.pause_settle_s + self._ratings.meter_lag_s
             self._profiler.disturb(seen[0])
+            if self._watch.pattern is not None:
+                self._slices_shown_until = self._steady_at
+            self._watch.follow(None, now)
+            self._stopped_s = NO_EDGE
 
     def _measure(self, now: LeaseTime) -> None:
         rank, capper = self._lifecycle.rank, self._capper
@@ -250,6 +284,7 @@ class Agent:
             | leases.STUCK * capper.stuck
             | leases.BLIND * (capper.unmetered or capper.uncappable)
             | leases.PAUSING * (rank is not None and rank.pausing)
+            | leases.CLOCK_DOUBT * self._clock_in_doubt
         )
 
     def _news(self) -> tuple[int, int, int, int, int]:
@@ -282,6 +317,7 @@ class Agent:
             self._profiler.watched_s,
             self.release.build,
             self._checksum,
+            self._stopped_s,
         )
         self._send(relay, report)
 
@@ -289,4 +325,7 @@ class Agent:
         wake_at = min(self._renew_at, self._retry_at, self._lease_end or NEVER)
         if now < self._capper.settled_at < wake_at:
             wake_at = self._capper.settled_at
+        if self._capper.unproven and self._watch.pattern is not None:
+            after = max(now + POLL_S, self._capper.settled_at)
+            wake_at = min(wake_at, self._watch.next_top(self._ratings, after))
         self.wake_at = min(wake_at, now + POLL_S) if self._lifecycle.busy else wake_at

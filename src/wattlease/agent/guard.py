@@ -55,10 +55,9 @@ class Guard:
             self._capper = Capper(self._ratings, self._power)
             self._capper.set(self._kind.min_cap_w, now)
         self._capper.check(now)
-        if self._capper.stuck:
-            rank = self._runner.scan()
-            if rank is not None and rank.pausable and not rank.paused:
-                self._runner.pause()
+        rank = self._runner.scan()  # This also replaces a sliced job's lost slicers.
+        if self._capper.stuck and rank is not None and rank.pausable and not rank.paused:
+            self._runner.pause()
         self.wake_at = now + WATCH_S
         if now < self._capper.settled_at:
             self.wake_at = min(self.wake_at, self._capper.settled_at)

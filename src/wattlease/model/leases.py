@@ -41,6 +41,8 @@ PAUSING = 32
 """The job was asked to pause and has not yet."""
 UNASKED = 64
 """The report only tells of a change, and wants no lease in reply."""
+CLOCK_DOUBT = 128
+"""The server's calendar may be off, so it begins to slice no gang."""
 
 
 def session(boot: int, chance: int) -> int:
@@ -85,6 +87,7 @@ class Report(Struct, array_like=True, gc=False):
     """How long before `draw_w` was read its job was last told to stop; negative unless paused.
 
     Under a pattern it counts from the end of the last slice, and so stays under one period.
+    It is also negative while there is no edge to count from that is known to have happened.
     """
 
 
@@ -110,6 +113,8 @@ class Lease(Struct, array_like=True, gc=False):
     """The one in use; 0 if the relay does not know."""
     assignment: Assignment | None = None
     """Sent until a report quotes it."""
+    committed: bool = True
+    """The site has a commitment that has not ended, or its leader does not say."""
 
 
 READING_FIELDS = [
@@ -193,3 +198,5 @@ class Grant(Struct, array_like=True, tag=True):
     """The one in use."""
     roster: Roster | None = None
     """In answer to a digest that named another."""
+    committed: bool = True
+    """For `Lease.committed`."""

@@ -60,6 +60,16 @@ class LocalCheckpoint(Struct, frozen=True):
     progress_s: float
 
 
+class Calendar(Protocol):
+    """What a runner times patterns by."""
+
+    def calendar(self) -> float:
+        """The time that patterns run by, in seconds from the Unix epoch."""
+
+    def clock_in_doubt(self) -> bool:
+        """While it is, a sliced gang's rank is not `pausable`. A pattern that has begun goes on."""
+
+
 class Runner(Protocol):
     """Runs one rank at a time. Its state outlives the agent, and the guard sees the same."""
 
