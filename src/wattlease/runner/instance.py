@@ -1,19 +1,49 @@
 """One launched rank: its record, its files and its processes."""
 
+from pathlib import Path
+
 from wattlease.model.ports import Rank
+from wattlease.runner import procfs
+from wattlease.runner.calendar import Calendar
 from wattlease.runner.folders import KEEPER_LOST, InstanceRecord, RankFolder
-from wattlease.runner.groups import Group
+from wattlease.runner.groups import Cgroup, Family, Group
+from wattlease.runner.slicing import Slicing
+from wattlease.runner.slurm import SlurmJob
+
+
+def group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
+    if record.boot != procfs.boot_id():
+        return Family((0, 0), folder.folder)  # Pids and start times mean nothing now.
+    if record.external is not None:
+        return SlurmJob(record.external, server, folder.note)
+    if record.cgroup is not None:
+        return Cgroup(Path(record.cgroup))
+    return Family(record.keeper, folder.folder)
 
 
 class Instance:
-    def __init__(self, record: InstanceRecord, folder: RankFolder, group: Group) -> None:
+    def __init__(
+        self, record: InstanceRecord, folder: RankFolder, server: str, calendar: Calendar
+    ) -> None:
         self.record = record
         self.folder = folder
-        self.group = group
+        self.group = group_of(record, folder, server)
+        self._calendar = calendar
+        self._slicing = Slicing(folder)
+        self._slices = self._slicing.read()
+
+    @property
+    def pausable(self) -> bool:
+        """Ranks whose clocks disagree would run at different times, and so never together."""
+        if self.record.pause != "slice":
+            return self.record.pause != "never"
+        return self._slices is not None and not (self._slices.gang and self._calendar.in_doubt())
 
     def settle(self) -> bool:
         """Bring the processes in line with the pause marker. True if they are frozen."""
-        if self.record.pause == "step":
+        if self._slices is not None:
+            self._slicing.attend(wake=True)
+        if self.record.pause != "freeze":
             return False
         while True:
             wanted = self.folder.paused.exists()
@@ -37,15 +67,26 @@ class Instance:
             exit_code = KEEPER_LOST
         status, orders = folder.read_status(), folder.read_orders()
         paused = folder.paused.exists()
-        working = paused and exit_code is None and not stopping and not self.settle()
+        live = exit_code is None and not stopping
+        waiting = record.pause == "step" and status.waiting
         return Rank(
             token=record.token,
             job=record.job,
             rank=record.rank,
-            pausable=record.pause != "never",
+            pausable=self.pausable,
             paused=paused,
-            pausing=working and not (record.pause == "step" and status.waiting),
+            pausing=live and not self._keep(paused) and paused and not waiting,
             held=orders.save if orders.hold and status.held == orders.save else 0,
             progress_s=status.progress_s,
             exit_code=exit_code,
+            pattern=self._slices.pattern if self._slices and not waiting else None,
         )
+
+    def _keep(self, paused: bool) -> bool:
+        """See that a pause holds, or could. True if the job is frozen, or sliced for good."""
+        if self._slices is None:
+            return paused and self.settle()
+        if not self._slicing.attend():
+            self.group.thaw()  # The server can start no process. A stall would cost the job's work.
+            return False
+        return self.record.pause == "slice" and self._slicing.gripped.exists()

@@ -92,13 +92,24 @@ def status(pid: int) -> dict[str, list[str]]:
 def send(processes: Iterable[Process], number: signal.Signals) -> None:
     """Signal these very processes, and never one that has taken over a pid."""
     for process in processes:
-        with suppress(ProcessLookupError, PermissionError):
-            handle = _system_call(_PIDFD_OPEN, process.pid, 0)
-            try:
-                if look_again(process.pid, process.started):
-                    _system_call(_PIDFD_SEND_SIGNAL, handle, number, 0, 0)
-            finally:
-                os.close(handle)
+        if (handle := open_handle(process)) is not None:
+            send_to(handle, number)
+            os.close(handle)
+
+
+def open_handle(process: Process) -> int | None:
+    """A pidfd for this very process, unless it has ended."""
+    with suppress(ProcessLookupError, PermissionError):
+        handle = _system_call(_PIDFD_OPEN, process.pid, 0)
+        if look_again(process.pid, process.started):
+            return handle
+        os.close(handle)
+    return None
+
+
+def send_to(handle: int, number: signal.Signals) -> None:
+    with suppress(ProcessLookupError, PermissionError):
+        _system_call(_PIDFD_SEND_SIGNAL, handle, number, 0, 0)
 
 
 def _system_call(*words: int) -> int:

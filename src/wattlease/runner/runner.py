@@ -5,6 +5,7 @@ atomically, and no lock is taken, since the guard must act when the agent is fro
 
     active/TOKEN        a `InstanceRecord`, from launch until the last process is proved gone
     ranks/TOKEN-JOB/    a `RankFolder`; the newest few are kept for their logs and results
+    calendar            the last trusted time, for slices
     trash/              being deleted in the background
 """
 
@@ -21,8 +22,10 @@ import msgspec
 from wattlease.job.mailbox import FOLDER_VARIABLE, Orders, replace_file
 from wattlease.model.jobs import StopReason
 from wattlease.model.ports import LocalCheckpoint, Rank
+from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start
 from wattlease.runner import procfs
+from wattlease.runner.calendar import Calendar
 from wattlease.runner.environment import gang_port
 from wattlease.runner.folders import (
     CANNOT_START,
@@ -34,10 +37,12 @@ from wattlease.runner.folders import (
     make_folder,
     seal,
 )
-from wattlease.runner.groups import Cgroup, Family, Group
+from wattlease.runner.groups import Cgroup
 from wattlease.runner.instance import Instance
 from wattlease.runner.settings import JobSettings, job_account
+from wattlease.runner.slicing import Slices, Slicing
 from wattlease.runner.slurm import SlurmJob
+from wattlease.system import clock
 
 KEPT_RANKS = 16
 
@@ -57,6 +62,7 @@ class ProcessRunner:
         self._active = self._folder / "active"
         self._ranks = self._folder / "ranks"
         self._trash = self._folder / "trash"
+        self._calendar = Calendar(self._folder / "calendar", settings.trust_clock)
         self._known: Instance | None = None
         self._unstarted: Rank | None = None
         self._children: list[subprocess.Popen[bytes]] = []
@@ -95,6 +101,7 @@ class ProcessRunner:
         try:
             self._prepare(folder)
             folder.write_orders(Orders(acknowledged=start.number))
+            self._prepare_slices(start, folder)
             if spec.external is None:
                 self._spawn(start, folder, record)
             else:
@@ -108,7 +115,7 @@ class ProcessRunner:
             )
 
     def pause(self) -> None:
-        if (instance := self._instance()) and instance.record.pause != "never":
+        if (instance := self._instance()) and instance.pausable:
             flip(instance.folder.unpaused, instance.folder.paused)
             instance.settle()
 
@@ -118,6 +125,12 @@ class ProcessRunner:
             instance.group.thaw()
             flip(instance.folder.paused, instance.folder.unpaused)
             instance.settle()
+
+    def calendar(self) -> float:
+        return self._calendar.offset_s() + clock.now()
+
+    def clock_in_doubt(self) -> bool:
+        return self._calendar.in_doubt()
 
     def save(self, number: int, hold: bool) -> None:
         if instance := self._instance():
@@ -178,17 +191,8 @@ class ProcessRunner:
             raise ValueError(f"{self._active} is in format {record.format}, not {FORMAT}")
         if self._known is None or self._known.record != record:
             folder = self._folder_of(record)
-            self._known = Instance(record, folder, self._group(record, folder))
+            self._known = Instance(record, folder, self._server, self._calendar)
         return self._known
-
-    def _group(self, record: InstanceRecord, folder: RankFolder) -> Group:
-        if record.boot != self._boot:
-            return Family((0, 0), folder.folder)  # Pids and start times mean nothing now.
-        if record.external is not None:
-            return SlurmJob(record.external, self._server, folder.note)
-        if record.cgroup is not None:
-            return Cgroup(Path(record.cgroup))
-        return Family(record.keeper, folder.folder)
 
     def _folder_of(self, instance: Start | InstanceRecord) -> RankFolder:
         return RankFolder(self._ranks / f"{instance.token}-{instance.job}")
@@ -203,6 +207,12 @@ class ProcessRunner:
         make_folder(folder.private, 0o700)
         folder.unpaused.touch()
         folder.wanted.touch()
+
+    def _prepare_slices(self, start: Start, folder: RankFolder) -> None:
+        if pattern := start.pattern or pattern_of(start.spec):
+            gang, record = start.spec.servers > 1, str(self._active / str(start.token))
+            calendar = str(self._calendar.path), self._calendar.trusted
+            Slicing(folder).prepare(Slices(pattern, gang, self._server, *calendar, record))
 
     def _spawn(self, start: Start, folder: RankFolder, record: InstanceRecord) -> None:
         if not start.spec.command:

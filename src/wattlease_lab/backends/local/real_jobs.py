@@ -26,7 +26,7 @@ class MirroredRunner(ProcessRunner):
     """Runs the real thing, and has a simulated rank start, pause and stop along with it."""
 
     def __init__(self, folder: Path, name: str, settings: JobSettings, twin: PlantServer) -> None:
-        super().__init__(folder, name, settings)
+        super().__init__(folder, name, replace(settings, trust_clock=True))  # One clock for all.
         self._twin = twin
 
     def scan(self) -> Rank | None:

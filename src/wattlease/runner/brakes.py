@@ -1,0 +1,86 @@
+"""How a slicer makes an edge. No call waits, so a stop that hangs never delays the next thaw."""
+
+import os
+import signal
+import threading
+from contextlib import suppress
+from queue import SimpleQueue
+from typing import Protocol
+
+from wattlease.runner import procfs
+from wattlease.runner.groups import Group, SignalledGroup
+from wattlease.runner.procfs import Process
+
+
+class Brake(Protocol):
+    def hold(self, stopped: bool, paused: bool) -> bool:
+        """Stop the job or let it run. Cheap to repeat. False while it has no process in hand."""
+
+
+def brake_for(group: Group, bell: int) -> Brake:
+    return SignalBrake(group, bell) if isinstance(group, SignalledGroup) else FreezerBrake(group)
+
+
+class FreezerBrake:
+    def __init__(self, group: Group) -> None:
+        self._group = group
+        self._stopped: bool | None = None
+
+    def hold(self, stopped: bool, paused: bool) -> bool:
+        if stopped != self._stopped:
+            (self._group.freeze if stopped else self._group.thaw)()
+            self._stopped = stopped
+        return True
+
+
+class SignalBrake:
+    """An edge signals the processes already known. A thread then looks for others.
+
+    That search reads the whole process table, which is slow, and can hang on a process that does.
+    """
+
+    def __init__(self, group: SignalledGroup, bell: int) -> None:
+        self._group, self._bell = group, bell
+        self._stopped = self._paused = False
+        self._handles: dict[tuple[int, int], int] = {}
+        """By pid and start time, parents first."""
+        self._found: SimpleQueue[list[tuple[Process, int]]] = SimpleQueue()
+        self._search = threading.Event()
+        self._search.set()  # An earlier slicer may have left the job stopped.
+        threading.Thread(target=self._keep_searching, daemon=True).start()
+
+    def hold(self, stopped: bool, paused: bool) -> bool:
+        if stopped != self._stopped:
+            self._signal(list(self._handles.values()), stopped)
+        # One search a period is enough, and one at the end for what only the other slicer found.
+        if stopped > self._stopped or paused != self._paused:
+            self._search.set()
+        self._stopped, self._paused = stopped, paused
+        while not self._found.empty():
+            self._adopt(self._found.get())
+        return bool(self._handles)
+
+    def _adopt(self, found: list[tuple[Process, int]]) -> None:
+        known, self._handles = self._handles, {(p.pid, p.started): held for p, held in found}
+        for handle in known.values():
+            os.close(handle)
+        if self._stopped:
+            self._signal([held for process, held in found if process.state != "T"], True)
+            if self._handles.keys() - known.keys():  # They may have forked before they stopped.
+                self._search.set()
+        else:
+            self._signal([held for process, held in found if process.state == "T"], False)
+
+    @staticmethod
+    def _signal(handles: list[int], stopped: bool) -> None:
+        # Children wake first, so that no parent finds a stopped child.
+        for handle in handles if stopped else reversed(handles):
+            procfs.send_to(handle, signal.SIGSTOP if stopped else signal.SIGCONT)
+
+    def _keep_searching(self) -> None:
+        while self._search.wait():
+            self._search.clear()
+            with suppress(OSError):  # The next edge searches again.
+                opened = [(each, procfs.open_handle(each)) for each in self._group.members()]
+                self._found.put([(each, held) for each, held in opened if held is not None])
+                os.write(self._bell, b"1")

@@ -1,0 +1,101 @@
+"""Keeps a rank's pattern while it is paused: `python -m wattlease.runner.slicer FOLDER`.
+
+It needs no agent, and lasts as long as the rank. It keeps no state that its twin lacks: what it
+does follows from the pause marker and the calendar alone.
+"""
+
+import os
+import resource
+import select
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from wattlease.runner.brakes import brake_for
+from wattlease.runner.calendar import Calendar
+from wattlease.runner.folders import InstanceRecord, RankFolder, flip
+from wattlease.runner.instance import group_of
+from wattlease.runner.slicing import Slices, Slicing
+from wattlease.runner.timetable import Timetable
+from wattlease.system import clock
+
+BELL = 0
+"""Its standard input, to which a daemon writes when it has moved the pause marker."""
+LOOK_S = 0.5
+"""How soon it sees a marker that nobody rang for, and replaces a twin that has died."""
+NICE = -15
+"""The guard's. An edge must be on time on a server whose job takes every core."""
+
+
+class Slicer:
+    def __init__(self, slicing: Slicing, slices: Slices) -> None:
+        self._slicing, self._slices, self._folder = slicing, slices, slicing.folder
+        self._record_file = Path(slices.record)
+        record = msgspec.json.decode(self._record_file.read_bytes(), type=InstanceRecord)
+        self._steps = record.pause == "step"
+        self._brake = brake_for(group_of(record, self._folder, slices.server), BELL)
+        self._calendar = Calendar(Path(slices.calendar), slices.trust_clock)
+        self._timetable = Timetable(slices.pattern, self._calendar.offset_s())
+
+    def run(self) -> None:
+        attend_at = 0.0
+        while not self._over():
+            wait_s = self._act()
+            if clock.now() >= attend_at and wait_s >= LOOK_S / 2:
+                attend_at = clock.now() + LOOK_S
+                self._slicing.attend()
+            elif select.select([BELL], [], [], wait_s)[0]:
+                os.read(BELL, select.PIPE_BUF)
+        self._brake.hold(stopped=False, paused=False)
+
+    def _act(self) -> float:
+        """Returns the time until it must act again."""
+        done = None
+        # It may have been held up between deciding and acting, and so have undone its twin's edge.
+        while True:
+            now = clock.now()
+            self._timetable.follow(self._calendar.offset_s(), now)
+            sliced = self._sliced()
+            wanted = sliced and not self._timetable.runs_at(now), sliced
+            if wanted == done:
+                return min(LOOK_S, self._timetable.next_edge_s(now)) if sliced else LOOK_S
+            self._mark(gripped=self._brake.hold(*wanted) and sliced)
+            done = wanted
+
+    def _sliced(self) -> bool:
+        if not self._folder.paused.exists() or (self._steps and self._folder.read_status().waiting):
+            return False
+        # Doubt ends no pattern that has begun, since only a lease may raise power.
+        begun = self._slicing.gripped.exists()
+        return begun or not (self._slices.gang and self._calendar.in_doubt())
+
+    def _mark(self, gripped: bool) -> None:
+        markers = self._slicing.loose, self._slicing.gripped
+        if not markers[gripped].exists():
+            flip(markers[not gripped], markers[gripped])
+
+    def _over(self) -> bool:
+        folder = self._folder
+        return folder.stopping.exists() or folder.exit.exists() or not self._record_file.exists()
+
+
+def _take_favours() -> None:
+    with suppress(OSError):  # They need root.
+        os.setpriority(os.PRIO_PROCESS, 0, NICE)
+    with suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_bytes(b"-1000")
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # It holds one for each process.
+
+
+def main() -> None:
+    _take_favours()
+    slicing = Slicing(RankFolder(Path(sys.argv[1])))
+    if slices := slicing.read():
+        Slicer(slicing, slices).run()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,97 @@
+"""What the agent and the guard know of a rank's slicers, the processes that keep its pattern.
+
+Neither daemon ever stops a sliced job itself, since it might die before the thaw. Two slicers
+each make every edge, so that one can die or hang at any moment and no edge is late.
+"""
+
+import errno
+import os
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from wattlease.model.slices import Pattern
+from wattlease.runner.folders import RankFolder
+
+SLICERS = 2
+
+
+class Slices(Struct, frozen=True):
+    """All that a slicer needs."""
+
+    pattern: Pattern
+    gang: bool
+    server: str
+    calendar: str
+    trust_clock: bool
+    record: str
+    """Where the instance's record is, for as long as the instance lasts."""
+
+
+class Slicing:
+    def __init__(self, folder: RankFolder) -> None:
+        self.folder = folder
+        self.file = folder.private / "slices.json"
+        self.gripped = folder.private / "gripped"
+        """A slicer has the paused job's processes in hand."""
+        self.loose = folder.private / "loose"
+        # A slicer holds one open and waits on it, so one write both finds and wakes the slicer.
+        self._bells = [folder.private / f"slicer-{number}" for number in range(SLICERS)]
+        self._children: list[subprocess.Popen[bytes]] = []
+
+    def prepare(self, slices: Slices) -> None:
+        """Every file is made now, while the job cannot have filled the disk."""
+        self.file.write_bytes(msgspec.json.encode(slices))
+        self.gripped.unlink(missing_ok=True)
+        self.loose.touch()
+        for bell in self._bells:
+            with suppress(FileExistsError):
+                os.mkfifo(bell, 0o600)
+
+    def read(self) -> Slices | None:
+        """None for a job that is not sliced."""
+        try:
+            return msgspec.json.decode(self.file.read_bytes(), type=Slices)
+        except (FileNotFoundError, msgspec.DecodeError):  # A power cut can empty it.
+            return None
+
+    def attend(self, wake: bool = False) -> bool:
+        """Start any slicer that is missing. False if there is none and none can be started."""
+        self._children = [child for child in self._children if child.poll() is None]
+        return any([self._ring(bell, wake) or self._start(bell) for bell in self._bells])  # noqa: C419
+
+    def _ring(self, bell: Path, wake: bool) -> bool:
+        try:
+            handle = os.open(bell, os.O_WRONLY | os.O_NONBLOCK)
+            try:
+                if wake:
+                    os.write(handle, b"1")
+            finally:
+                os.close(handle)
+        except OSError as error:
+            return error.errno == errno.EAGAIN  # It is there, and behind with its reading.
+        return True
+
+    def _start(self, bell: Path) -> bool:
+        command = [sys.executable, "-I", "-m", "wattlease.runner.slicer", str(self.folder.folder)]
+        quiet = subprocess.DEVNULL
+        try:
+            with open(bell, "r+b", buffering=0) as held:
+                self._children.append(
+                    subprocess.Popen(
+                        command,
+                        stdin=held,
+                        stdout=quiet,
+                        stderr=quiet,
+                        cwd="/",
+                        env={},
+                        start_new_session=True,
+                    )
+                )
+        except OSError:
+            return False
+        return True

@@ -1,0 +1,202 @@
+import os
+import signal
+import threading
+import time
+from itertools import groupby, pairwise
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from tests.runner.harness import advances, eventually, job_python, pause, scan, stands_still, stop
+from tests.runner.slices import slicers
+from wattlease.model.jobs import JobSpec
+from wattlease.model.slices import PERIOD_S, Pattern
+from wattlease.runner import procfs
+from wattlease.runner.brakes import SignalBrake
+from wattlease.runner.calendar import Calendar, kernel_doubts
+from wattlease.runner.groups import SignalledGroup
+from wattlease.runner.runner import ProcessRunner
+from wattlease.runner.settings import JobSettings
+from wattlease.runner.timetable import Timetable
+
+QUICK = Pattern(1.0, 0.4, 0.3)
+either_way = pytest.mark.parametrize("cgroups", [True, False], ids=["cgroups", "signals"])
+
+
+class Ticker:
+    def __init__(self, yard, cgroups, servers=1):
+        self.folder, self._file = yard.folder, yard.results / "stalls"
+        # Behind a shell, which waits for a child that is stopped and continued.
+        script = f"{job_python()} {yard.folder}/ticker.py {self._file}; exit 3"
+        spec = JobSpec("w", ("sh", "-c", script), servers, pause="slice")
+        self.runner = yard.runner(cgroups=cgroups)
+        self.runner.launch(replace(yard.start(spec), pattern=QUICK))
+        scan(self.runner)
+        eventually(self._file.exists)
+
+    def stalls(self, since=0.0):
+        lines = self._file.read_text("ascii").splitlines()
+        return [stall for line in lines if (stall := tuple(map(float, line.split())))[1] > since]
+
+    def keeps_its_pattern(self, since, periods=3):
+        """No slice and no gap is missed, from `since` on."""
+        eventually(lambda: len(self.stalls(since)) > periods)
+        stalls = self.stalls(since)
+        assert stalls[0][0] - since < QUICK.period_s
+        assert max(end - begin for begin, end in stalls) < QUICK.period_s
+        assert max(later[0] - first[1] for first, later in pairwise(stalls)) < QUICK.period_s
+        assert min(QUICK.position_s(end + 0.002) for _, end in stalls) < 0.05
+        return True
+
+    def runs_freely(self):
+        time.sleep(0.1)
+        since = time.time()
+        time.sleep(1.2 * QUICK.period_s)
+        states = {process.state for process in procfs.everything() if self._owns(process)}
+        return states and "T" not in states and not self.stalls(since)
+
+    def _owns(self, process):
+        folder = str(self.folder / "a/ranks/1-1")
+        return procfs.has_variable(process.pid, "WATTLEASE_FOLDER", folder)
+
+
+def wait_for(position_s):
+    time.sleep((position_s - QUICK.position_s(time.time())) % QUICK.period_s)
+
+
+@either_way
+def test_a_pause_runs_the_pattern_with_no_daemon_until_another_resumes_it(yard, cgroups):
+    job = Ticker(yard, cgroups)
+    assert job.runs_freely()
+    pause(job.runner)
+    assert job.keeps_its_pattern(time.time())
+    guard = yard.runner(cgroups=cgroups)
+    assert (scan(guard).paused, scan(guard).pattern) == (True, QUICK)
+    wait_for(0.6)
+    guard.resume()
+    assert job.runs_freely()
+    stop(guard)
+    eventually(lambda: not slicers(yard.folder))
+
+
+@either_way
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "hung"])
+def test_no_edge_is_missed_when_a_slicer_is_lost_in_a_slice_or_in_a_gap(yard, cgroups, blow):
+    job = Ticker(yard, cgroups)
+    pause(job.runner)
+    since = time.time()
+    for position_s in (0.2, 0.7):
+        eventually(lambda: len(slicers(yard.folder)) == 2)
+        time.sleep(QUICK.period_s)
+        wait_for(position_s)
+        oldest = min(slicers(yard.folder), key=lambda process: process.started)
+        procfs.send([oldest], blow)
+        time.sleep(QUICK.period_s)
+        procfs.send([oldest], signal.SIGCONT)
+    assert job.keeps_its_pattern(since, periods=5)
+
+
+@either_way
+@pytest.mark.parametrize("resumed", [False, True])
+def test_a_look_by_either_daemon_mends_the_loss_of_both_slicers(yard, cgroups, resumed):
+    job = Ticker(yard, cgroups)
+    pause(job.runner)
+    wait_for(0.6)
+    procfs.send(slicers(yard.folder), signal.SIGKILL)
+    eventually(lambda: not slicers(yard.folder))
+    if resumed:  # By an agent that then died before its thaw.
+        folder = yard.folder / "a/ranks/1-1"
+        (folder / "paused").rename(folder / "unpaused")
+    since = time.time()
+    scan(yard.runner(cgroups=cgroups))
+    eventually(lambda: job.stalls(since))
+    assert job.runs_freely() if resumed else job.keeps_its_pattern(time.time())
+
+
+def test_a_pause_whose_agent_died_before_ringing_still_begins(yard):
+    job = Ticker(yard, cgroups=False)
+    folder = yard.folder / "a/ranks/1-1"
+    (folder / "unpaused").rename(folder / "paused")
+    eventually((folder / "private/gripped").exists)
+    assert job.keeps_its_pattern(time.time(), periods=2)
+
+
+def test_a_gang_is_sliced_only_where_the_clock_is_trusted(yard):
+    job = Ticker(yard, cgroups=False, servers=2)
+    assert job.runner.clock_in_doubt() == kernel_doubts()
+    job.runner.pause()
+    assert scan(job.runner).paused == scan(job.runner).pausable != kernel_doubts()
+    trusting = ProcessRunner(yard.folder / "a", "a", JobSettings(trust_clock=True))
+    assert scan(trusting).pausable
+
+
+def test_a_job_that_pauses_between_steps_is_sliced_only_until_it_waits(yard):
+    runner = yard.runner(cgroups=False)
+    runner.launch(replace(yard.start(yard.stepper(pause="step")), pattern=QUICK))
+    assert advances(runner)
+    wait_for(0.5)
+    pause(runner)
+    assert scan(runner).pattern is None
+    assert stands_still(runner)
+    eventually((yard.folder / "a/ranks/1-1/private/loose").exists)
+    runner.resume()
+    assert advances(runner)
+
+
+def test_a_search_that_hangs_delays_no_thaw(yard):
+    Ticker(yard, cgroups=False)
+    folder, free = str(yard.folder / "a/ranks/1-1"), threading.Semaphore(1)
+
+    def job():
+        table = procfs.everything()
+        marked = [p for p in table if procfs.has_variable(p.pid, "WATTLEASE_FOLDER", folder)]
+        return [process for process in marked if process.name == "sh"]
+
+    class Hanging(SignalledGroup):
+        alive = end = None
+
+        def members(self):
+            free.acquire()
+            return job()
+
+    brake = SignalBrake(Hanging(), os.open(os.devnull, os.O_WRONLY))
+    eventually(lambda: brake.hold(stopped=False, paused=True))
+    for stopped in (True, False, True, False):
+        brake.hold(stopped, paused=True)
+        eventually(lambda stopped=stopped: (job()[0].state == "T") == stopped)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_steps_of_the_calendar_lengthen_no_stall_and_the_new_phase_is_taken_up(seed):
+    rng, tick_s = Random(seed), 0.005
+    pattern = Pattern(PERIOD_S, rng.choice([0.21, 0.62]), rng.uniform(0, PERIOD_S))
+    offset_s, steps = 1.7e9, set(rng.sample(range(500, 2000), rng.randint(1, 4)))
+    timetable, runs = Timetable(pattern, offset_s), []
+    for tick in range(3500):
+        offset_s += rng.choice([-1, rng.uniform(-1e4, 1e4)]) * (tick in steps)
+        timetable.follow(offset_s, tick * tick_s)
+        runs.append(timetable.runs_at(tick * tick_s))
+        assert tick < 2600 or runs[-1] == pattern.runs_at(tick * tick_s + offset_s)
+    # Only a whole slice ends a stall.
+    spans = [(running, len(list(ticks)) * tick_s) for running, ticks in groupby(runs)][1:]
+    stall_s = 0.0
+    for running, length_s in spans[:-1]:
+        stall_s = 0.0 if running and length_s > pattern.run_s - 2 * tick_s else stall_s + length_s
+        assert stall_s < PERIOD_S - pattern.run_s + 2 * tick_s
+
+
+def test_a_doubted_step_moves_no_process_s_calendar_and_a_trusted_one_moves_all(tmp_path):
+    system = {"doubted": False, "offset_s": 1000.0}
+
+    def opened():
+        return Calendar(
+            tmp_path / "c", False, lambda: system["doubted"], lambda: system["offset_s"]
+        )
+
+    first = opened()
+    assert first.offset_s() == 1000
+    system.update(doubted=True, offset_s=4600.0)
+    assert (first.in_doubt(), first.offset_s(), opened().offset_s()) == (True, 1000, 1000)
+    system.update(doubted=False, offset_s=1000.3)
+    assert (first.in_doubt(), first.offset_s(), opened().offset_s()) == (False, 1000.3, 1000.3)
