@@ -4,6 +4,7 @@ python bench/checkpoint.py [--gb 4] [--repeats 5] [--folder DIR] [--digests]
 """
 
 import argparse
+import asyncio
 import hashlib
 import multiprocessing
 import os
@@ -19,11 +20,14 @@ from pathlib import Path
 from blake3 import blake3
 
 from wattlease.daemons.store import run_store
+from wattlease.model.copies import Fence, FromStore, Sync
 from wattlease.model.jobs import ShardKey
-from wattlease.model.site import Relay, Server, Site, Store
+from wattlease.model.site import Controller, Relay, Server, Site, Store
 from wattlease.security.keys import ClusterKey
 from wattlease.shards import layout
 from wattlease.shards.shipper import StoreShipper
+from wattlease.system.logs import Log
+from wattlease.transport.links import Links
 
 STORES = ("store-a", "store-b")
 BLOCK_BYTES = 1_000_000
@@ -34,14 +38,17 @@ def free_address():
         return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
-def await_listener(address):
-    host, port = address.split(":")
-    for _ in range(300):
-        with socket.socket() as probe:
-            if probe.connect_ex((host, int(port))) == 0:
-                return
-        time.sleep(0.1)
-    raise SystemExit(f"no store came up at {address}")
+async def fence(site, keys):
+    """Play the leader until every store has heard of job 1, and so takes its shards."""
+    fenced = set()
+    links = Links(keys, {"store": FromStore}, lambda store, _: fenced.add(store), Log("bench"))
+    await links.listen(site.controllers[0].address)
+    async with asyncio.timeout(30):
+        while len(fenced) < len(STORES):
+            for name in STORES:
+                links.send(name, Sync(1, 1, (Fence(1, 1, 0),)))
+            await asyncio.sleep(0.1)
+    links.close()
 
 
 def peak_mb(pid):
@@ -75,7 +82,8 @@ def compare(root, gigabytes, repeats):
         for _ in range(round(gigabytes * 1e9 / BLOCK_BYTES)):
             file.write(os.urandom(BLOCK_BYTES))
     stores = tuple(Store(name, free_address()) for name in STORES)
-    site = Site("bench", (), (), (Server("gpu", "", "", "", ""),), (), (Relay("r", ""),), stores)
+    servers, leaders = (Server("gpu", "", "", "", ""),), (Controller("c", free_address(), ""),)
+    site = Site("bench", (), (), servers, leaders, (Relay("r", ""),), stores)
     key, folders = ClusterKey.new("bench"), [root / name for name in STORES]
     shipper = StoreShipper(site, key.issue(site, "agent", "gpu"))
     daemons = [
@@ -84,9 +92,9 @@ def compare(root, gigabytes, repeats):
         )
         for name in STORES
     ]
-    for daemon, store in zip(daemons, stores, strict=True):
+    for daemon in daemons:
         daemon.start()
-        await_listener(store.address)
+    asyncio.run(fence(site, key.issue(site, "controller", "c")))
 
     def copy_with(threads):
         with ThreadPoolExecutor(threads) as pool:

@@ -83,6 +83,30 @@ groups:
           summary: "{{ $value }} checkpoints in {{ $labels.site }} have no copy in reach"
           action: "Bring the silent stores back, or run `wattlease job checkpoint` on the jobs."
 
+      - alert: WattleaseStoreFilling
+        expr: min by (site, name) (wattlease_store_free_bytes / wattlease_store_size_bytes) < 0.15
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.name }} in {{ $labels.site }} has {{ $value | humanizePercentage }} free"
+          action: "Add room, or cancel the failed jobs whose checkpoints nobody wants."
+
+      - alert: WattleaseStoresShortOfRoom
+        expr: min by (site) (wattlease_checkpoint_room_bytes - wattlease_checkpoint_needed_bytes) < 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "With a store lost, not every job of {{ $labels.site }} could checkpoint or be parked"
+          action: "Add room, or cancel the failed jobs whose checkpoints nobody wants."
+
+      - alert: WattleaseRestoredJobsWaiting
+        expr: max by (site) (wattlease_roll_call) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The log of {{ $labels.site }} was restored, and its jobs cannot be started yet"
+          action: "`wattlease status` names the servers and stores that they wait for."
+
       - alert: WattleaseStrandedJob
         expr: max by (site) (wattlease_stranded_jobs) > 0
         for: 5m

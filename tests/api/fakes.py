@@ -84,6 +84,7 @@ STATUS = views.Status(
     stores=[views.PeerView("s0", False)],
     accepted_ids=[NASTY],
     events=[event_view()],
+    storage=views.StorageView(40, 50, 2, [views.StoreRoom("s1", 80, 100, False)], ["s0"]),
 )
 TOKEN = TokenView("utility", "grid", NOON, "operator")
 ENROLMENT = EnrolmentView("0123456789ab", NOON, "operator", 30, 2, ["gpu3"])

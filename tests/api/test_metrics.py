@@ -26,6 +26,7 @@ def test_the_site_is_reported_in_base_units(http):
     assert samples["wattlease_offer_watts", "10"] == 22e6
     assert samples["wattlease_jobs", "queued"] == 0
     assert samples["wattlease_store_up", "s0"] == 0
+    assert samples["wattlease_store_free_bytes", "s1"] == 80e9
     assert samples["wattlease_term", "c0"] == 3
     assert samples["wattlease_transport_drops_total", "garbled"] == 2
 

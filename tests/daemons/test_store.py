@@ -13,7 +13,7 @@ from tests.ports import free_addresses
 from wattlease.control.copies.manager import CopyManager
 from wattlease.daemons.store import run_store
 from wattlease.ledger.records import JobRecord, State
-from wattlease.model.copies import FromStore
+from wattlease.model.copies import FromStore, first_number
 from wattlease.model.jobs import JobSpec, Manifest, ShardKey
 from wattlease.model.site import Controller, Relay, Server, Site, Store
 from wattlease.security.keys import ClusterKey
@@ -22,6 +22,8 @@ from wattlease.system import clock
 from wattlease.system.logs import Log
 from wattlease.transport.links import Links
 from wattlease_lab.driver import shard_survey
+
+NUMBER = first_number(1) + 1
 
 
 class Cluster:
@@ -65,7 +67,7 @@ class Cluster:
         await self.links.listen(self.site.controllers[0].address)
 
     def commit(self, shard):
-        self.job.checkpoint = Manifest(1, 1, 0.0, (shard,))
+        self.job.checkpoint = Manifest(NUMBER, 1, 0.0, (shard,))
         self.copy_manager.changed(self.job, clock.now())
 
     def relocate(self, moves):
@@ -101,14 +103,16 @@ def test_a_wiped_store_is_made_good_and_a_fence_outlives_a_kill(cluster, tmp_pat
     async def story():
         await cluster.lead()
         copy_manager, job = cluster.copy_manager, cluster.job
-        await cluster.until(lambda: all(copy_manager.up(clock.now()).values()))
-        first = await upload(1)
+        await cluster.until(
+            lambda: not copy_manager.unsurveyed() and all(copy_manager.up(clock.now()).values())
+        )
+        first = await upload(NUMBER)
         await cluster.until(lambda: copy_manager.vouches(first.shard, first.boots, clock.now()))
         cluster.commit(first.shard)
         cluster.kill("b")
         shutil.rmtree(cluster.folders["b"])
         cluster.start("b")
-        await cluster.until(lambda: len(shard_survey.holders(cluster.folders, 1, 1, 1)) == 2)
+        await cluster.until(lambda: len(shard_survey.holders(cluster.folders, 1, NUMBER, 1)) == 2)
         job.token = 2
         copy_manager.changed(job, clock.now())
         await cluster.until(
@@ -118,7 +122,7 @@ def test_a_wiped_store_is_made_good_and_a_fence_outlives_a_kill(cluster, tmp_pat
         cluster.kill("a")
         cluster.start("a")
         await cluster.until(lambda: listening(cluster.site.stores[0].address))
-        assert (await upload(2)).fenced
+        assert (await upload(NUMBER + 1)).fenced
 
     asyncio.run(story())
     cluster.processes["a"].terminate()

@@ -91,6 +91,7 @@ class Cluster:
                 self.site, keys, disk, lambda _, m: self.answers.put(m), throttle=throttle()
             )
             self.servers[name].listen(self.listeners[name])
+            self.ask(name, Sync(1, 1, (Fence(KEY.job, 0, 0),)))
         return self
 
     def kill(self, name):
@@ -435,11 +436,15 @@ def test_the_throttle_serves_one_transfer_at_a_time(tmp_path):
 
 def test_a_folder_keeps_fences_and_drops_drafts_across_a_restart(tmp_path):
     disk = ShardDisk(tmp_path, "one", Log("a"))
-    assert disk.save_fences([Fence(1, 2, 3), Fence(2, 1, 1)], [2])
+    assert disk.save_fences([Fence(1, 2, 3), Fence(2, 1, 1)], [2], 0)
     (disk.drafts / "torn").touch()
     disk.close()
     disk = ShardDisk(tmp_path, "one", Log("a"))
     assert (disk.fences(), os.listdir(disk.drafts)) == ([Fence(1, 2, 3)], [])
+    assert disk.save_fences([Fence(4, 1, 0)], [], 1 << 60)
+    disk.close()
+    disk = ShardDisk(tmp_path, "one", Log("a"))
+    assert (disk.fences(), disk.history()) == ([Fence(4, 1, 0)], 1 << 60)
     disk.close()
 
 

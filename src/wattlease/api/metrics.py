@@ -13,10 +13,11 @@ from prometheus_client.core import Metric
 from wattlease.api.errors import ApiError
 from wattlease.api.gateway import GATEWAY, ControllerPort
 from wattlease.model.api import GetOffer, GetStatus
-from wattlease.model.views import EventState, JobState, Offer, Status
+from wattlease.model.views import EventState, JobState, Offer, Status, StorageView
 
 _CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _MW = 1e6
+_GB = 1e9
 
 
 class _Scrape:
@@ -106,6 +107,8 @@ class Metrics:
 def _add_site(scrape: _Scrape, status: Status) -> None:
     _add_power(scrape, status)
     _add_doubts(scrape, status)
+    if status.storage:
+        _add_storage(scrape, status.storage)
     for name, text, value in (
         ("at_risk", "Whether a commitment is at risk.", status.at_risk),
         ("work_ratio", "The rate of work over that with nothing held back.", status.work_share),
@@ -136,10 +139,24 @@ def _add_doubts(scrape: _Scrape, status: Status) -> None:
         ("scheduler_silent", "Whether a scheduler's adapter is silent.", status.scheduler_silent),
         ("unregistered_servers", "Busy servers with no known job.", status.unregistered_servers),
         ("site_meter_fault", "Whether the site meter is doubted.", bool(status.site_meter_fault)),
+        ("roll_call", "Whether restored jobs wait for servers or stores.", bool(status.roll_call)),
     ):
         scrape.gauge(name, text, value)
     risks = dict.fromkeys((risk.id for risk in status.risks), 1)
     scrape.by("event", "event_at_risk", "1 for each commitment that could be missed.", risks)
+
+
+def _add_storage(scrape: _Scrape, storage: StorageView) -> None:
+    for name, text, size_gb in (
+        ("room", "What can still be checkpointed, with a store lost.", storage.room_gb),
+        ("needed", "What one more checkpoint of each running job takes.", storage.needed_gb),
+        ("kept", "The disk space of failed jobs' checkpoints.", storage.kept_gb),
+    ):
+        scrape.gauge(f"checkpoint_{name}_bytes", text, None if size_gb is None else size_gb * _GB)
+    free = {store.name: store.free_gb * _GB * (not store.full) for store in storage.stores}
+    sizes = {store.name: store.size_gb * _GB for store in storage.stores}
+    scrape.by("name", "store_free_bytes", "What a store would still take.", free)
+    scrape.by("name", "store_size_bytes", "What it would take if its disk were empty.", sizes)
 
 
 def _add_power(scrape: _Scrape, status: Status) -> None:

@@ -10,6 +10,7 @@ import typer
 
 from wattlease.cli.connection import TIMEOUT_S, ConfigOption, connect
 from wattlease.cli.event_text import HEADINGS, event_row
+from wattlease.cli.storage_text import room, storage_alarms
 from wattlease.cli.terminal import (
     Format,
     FormatOption,
@@ -131,6 +132,7 @@ def _alarms(status: "Status") -> Iterator[str]:
         yield f"Checkpoints with no copy in reach: {status.lost_copies}."
     if status.single_copies:
         yield f"Checkpoints with a single copy: {status.single_copies}."
+    yield from storage_alarms(status)
 
 
 def _summary(status: "Status") -> "RenderableType":
@@ -149,6 +151,7 @@ def _summary(status: "Status") -> "RenderableType":
         ("controllers", f"{controllers}; {status.leader} leads in term {status.term}"),
         ("relays", _peers(status.relays)),
         ("stores", _peers(status.stores)),
+        ("room", room(status.storage)),
         ("release", status.versions and _releases(status.versions)),
     )
 

@@ -31,7 +31,7 @@ def run_store(
     settings = sitefile.section(site, "store", StoreSettings) or StoreSettings()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    disk = ShardDisk(folder, keys.cluster_id, log)
+    disk = ShardDisk(folder, keys.cluster_id, log, throttle.byte_scale if throttle else 1.0)
 
     async def serve(stop: asyncio.Event) -> None:
         loop = asyncio.get_running_loop()

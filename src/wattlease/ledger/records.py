@@ -209,6 +209,16 @@ class JobRecord(Struct, gc=False):
         return self.state in ("done", "failed", "cancelled")
 
 
+class RollCall(Struct):
+    """What is still in doubt after a restore or an override."""
+
+    first_term: int
+    last_job: int
+    """Jobs up to this number are from a replaced history, which may have moved them."""
+    unlisted: int = 0
+    """Servers that the site file had and the restored inventory lacks, until it next changes."""
+
+
 class State(Struct):
     format: int = FORMAT
     """The one in use: the highest that any entry has had."""
@@ -226,6 +236,16 @@ class State(Struct):
     """Until there is one, each controller goes by its site file."""
     start_caps_w: dict[str, float] = {}
     """By server type: the highest `min_cap_w` of any earlier revision."""
+    history: int = 0
+    """The name that a restore or an override last gave the log. A later one is higher."""
+    roll_call: RollCall | None = None
+    """Until every server and store has said what the replaced history left on it."""
+
+    def awaits_roll_call(self, job: JobRecord) -> bool:
+        """Whether it may be running on a server that has yet to report."""
+        roll_call = self.roll_call
+        return roll_call is not None and job.number <= roll_call.last_job and not job.spec.external
+
     counted_s: float = 0.0
     """The time for which leaders have watched jobs that have time limits. Only that counts."""
     refused_site_attempts: list[str] = []

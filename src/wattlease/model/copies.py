@@ -3,6 +3,8 @@
 Any message may be lost, repeated, late, or from a deposed leader. So the leader sends only facts
 from the committed log that stay true for ever, such as "this job has checkpoint 7 or a later one".
 A store works out from them what it may delete, and there is no order to delete.
+
+A fact is true only in its own history of the log. A store follows the latest that it has heard of.
 """
 
 from msgspec import Struct
@@ -10,8 +12,13 @@ from msgspec import Struct
 from wattlease.model.jobs import ShardKey
 
 
+def first_number(term: int) -> int:
+    """A leader numbers its attempts at checkpoints from here, above all those of earlier terms."""
+    return term << 31
+
+
 class Fence(Struct, frozen=True, array_like=True, gc=False):
-    """What the log says of one unfinished job. Both figures only grow."""
+    """What the log says of one job that has not ended. Its token and its number only grow."""
 
     job: int
     token: int
@@ -19,6 +26,8 @@ class Fence(Struct, frozen=True, array_like=True, gc=False):
     """Its newest acknowledged checkpoint; 0 if it has none."""
     expected: tuple[tuple[int, bytes], ...] = ()
     """The rank and digest of each of that checkpoint's shards that the receiver should hold."""
+    void: tuple[int, int] = (0, 0)
+    """No attempt from the first number to just under the second will ever be acknowledged."""
 
 
 class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):
@@ -32,6 +41,9 @@ class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):
     """Every job from the first number to the last that is not in `fences` has ended."""
     format: int = 0
     """The one in use."""
+    history: int = 0
+    survey: bool = False
+    """Asks for `Synced.newer`."""
 
 
 class FetchShard(Struct, frozen=True, array_like=True, tag="s.fetch"):
@@ -43,6 +55,19 @@ class FetchShard(Struct, frozen=True, array_like=True, tag="s.fetch"):
     sources: tuple[str, ...]
 
 
+class HeldCopy(Struct, frozen=True, array_like=True, gc=False):
+    key: ShardKey
+    size: int
+    digest: bytes
+
+
+class Room(Struct, frozen=True, array_like=True, gc=False):
+    """On one store's disk, in the gigabytes in which jobs declare their checkpoints."""
+
+    free_gb: float
+    size_gb: float
+
+
 class Synced(Struct, frozen=True, array_like=True, tag="s.synced"):
     term: int
     request: int
@@ -51,6 +76,11 @@ class Synced(Struct, frozen=True, array_like=True, tag="s.synced"):
     """The expected shards that it lacks, and some of those that it has found corrupt."""
     has_room: bool
     build: int = 0
+    history: int = 0
+    room: Room | None = None
+    """None if it does not say."""
+    newer: tuple[HeldCopy, ...] = ()
+    """For each fence of a survey: its copies of later checkpoints than the one in the log."""
 
 
 class Fetched(Struct, frozen=True, array_like=True, tag="s.fetched"):

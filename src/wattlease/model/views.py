@@ -273,6 +273,39 @@ class Versions(Struct):
     daemons: list[DaemonGroup]
 
 
+class StoreRoom(Struct):
+    name: str
+    free_gb: float
+    size_gb: float
+    full: bool
+    """It takes no new copies: it has no room, or a write has just failed."""
+
+
+class StorageView(Struct):
+    room_gb: float | None
+    """How much more can be checkpointed, with any one store lost. None if the stores do not say."""
+    needed_gb: float
+    """What one more checkpoint of every running job would take, by their own word."""
+    kept_gb: float
+    """The disk space that failed jobs' checkpoints take."""
+    stores: list[StoreRoom]
+    """Those that are up."""
+    unchecked: list[str]
+    """Stores whose copies do not count: they are silent, or have yet to be audited."""
+
+
+class RollCallView(Struct):
+    """After a restore: what the jobs of the replaced history wait for before any is started."""
+
+    servers: int
+    """Those that have neither reported nor been proved off, or whose jobs are not yet adopted."""
+    names: list[str]
+    """The first 10."""
+    stores: list[str]
+    unlisted: int
+    """Servers of the site file that the restored inventory lacks."""
+
+
 class Status(Struct):
     site: str
     at: datetime
@@ -316,6 +349,8 @@ class Status(Struct):
     site_meter_fault: str | None = None
     """Why the site's meter is not believed, if it has one."""
     versions: Versions | None = None
+    storage: StorageView | None = None
+    roll_call: RollCallView | None = None
     leader_fault: str | None = None
     """Why the leader cannot govern. Leases lapse meanwhile, and the figures here are not live."""
     failed_shutdowns: list[str] = []

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from wattlease.model.copies import Fence
+from wattlease.model.copies import Fence, Room
 from wattlease.model.jobs import ShardKey
 from wattlease.shards import layout
 from wattlease.store.core import Copy
@@ -27,6 +27,8 @@ RESERVE_BYTES = 64 << 20
 WRITEBACK_BYTES = 16 << 20
 DISTRUST_S = 5.0
 """After a failed write the store asks for no more for this long."""
+HISTORY_ROW = 0
+"""No job has this number. In place of a token, its row names the history of the other rows."""
 
 
 class StoreFolderError(ValueError):
@@ -41,8 +43,10 @@ class StoreLabel(msgspec.Struct, frozen=True):
 class ShardDisk:
     """`store.core.Disk`, whose calls the host serialises, and drafts, which it need not."""
 
-    def __init__(self, folder: Path, cluster_id: str, log: Log) -> None:
+    def __init__(self, folder: Path, cluster_id: str, log: Log, byte_scale: float = 1.0) -> None:
+        """In a drill, a checkpoint's real size is `byte_scale` times its declared one."""
         self.folder = folder
+        self._bytes_per_gb = 1e9 * byte_scale
         self._log = log
         self._failed_at = float("-inf")
         make_private_folder(folder)
@@ -69,17 +73,31 @@ class ShardDisk:
         self._database.close()
         os.close(self._lock)
 
+    def history(self) -> int:
+        rows = self._database.execute("SELECT token FROM fences WHERE job = ?", (HISTORY_ROW,))
+        return int((rows.fetchone() or (0,))[0])
+
     def fences(self) -> list[Fence]:
-        return [Fence(*row) for row in self._database.execute("SELECT * FROM fences")]
+        rows = self._database.execute("SELECT * FROM fences WHERE job != ?", (HISTORY_ROW,))
+        return [Fence(*row) for row in rows]
 
     def copies(self) -> Iterator[Copy]:
         for index in range(layout.BUCKETS):
             yield from layout.copies_in(layout.bucket(self.folder, index))
 
-    def save_fences(self, fences: list[Fence], ended: list[int]) -> bool:
+    def size(self, key: ShardKey, digest: bytes) -> int | None:
+        try:
+            return os.stat(layout.path_of(self.folder, key, digest)).st_size
+        except OSError:
+            return None
+
+    def save_fences(self, fences: list[Fence], ended: list[int], history: int) -> bool:
         rows = [(fence.job, fence.token, fence.number) for fence in fences]
         try:
             with self._database as database:
+                if history != self.history():
+                    database.execute("DELETE FROM fences")
+                    rows.append((HISTORY_ROW, history, 0))
                 database.executemany("REPLACE INTO fences VALUES (?, ?, ?)", rows)
                 database.executemany("DELETE FROM fences WHERE job = ?", [(job,) for job in ended])
         except sqlite3.Error as error:
@@ -106,6 +124,12 @@ class ShardDisk:
         with contextlib.suppress(OSError), self.noting_failure():
             return clock.now() - self._failed_at > DISTRUST_S and self.fits(0)
         return False
+
+    def room(self) -> Room:
+        with contextlib.suppress(OSError):
+            free, size = self.free_bytes(), shutil.disk_usage(self.folder).total
+            return Room(*(max(x - RESERVE_BYTES, 0) / self._bytes_per_gb for x in (free, size)))
+        return Room(0.0, 0.0)
 
     def fits(self, size: int) -> bool:
         return self.free_bytes() >= size + RESERVE_BYTES

@@ -8,7 +8,7 @@ import socket
 import threading
 from collections.abc import Callable, Iterator
 
-from wattlease.model.copies import FetchShard, FromStore, ToStore
+from wattlease.model.copies import FetchShard, FromStore, Sync, ToStore
 from wattlease.model.jobs import ShardKey
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
@@ -94,6 +94,8 @@ class ShardServer:
     def receive(self, controller: str, message: ToStore) -> None:
         with self._lock:
             self._store.receive(controller, message)
+            if isinstance(message, Sync) and message.history < self._store.history:
+                self._log.rarely("replaced_history_ignored", peer=controller)
 
     def copies(self) -> list[Copy]:
         with self._lock:
@@ -275,9 +277,10 @@ class ShardServer:
         durable = False
         try:
             sources = [source for source in order.sources if source in self._addresses]
-            durable = self._disk.fits(order.size) and any(
-                self._fetch_from(source, order) for source in sources
-            )
+            if self._disk.fits(order.size):
+                durable = any(self._fetch_from(source, order) for source in sources)
+            else:
+                self._log.rarely("fetch_failed", key=order.key, error="the disk is full")
         finally:
             with self._lock:
                 self._store.fetched(order, durable)

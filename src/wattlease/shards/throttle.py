@@ -17,6 +17,7 @@ class Throttle:
     """Serves transfers one at a time. Only the files' content counts, not the packing."""
 
     def __init__(self, gb_per_s: float, byte_scale: float) -> None:
+        self.byte_scale = byte_scale
         self._bytes_per_s = gb_per_s * 1e9 * byte_scale
         self._turn = threading.Lock()
         self._free_at = 0.0

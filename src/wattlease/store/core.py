@@ -1,34 +1,60 @@
 """A store's rules: which writes and reads to admit, what to delete, what to tell the leader."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import Literal, Protocol
 
-from wattlease.model.copies import Fence, Fetched, FetchShard, FromStore, Sync, Synced, ToStore
+from wattlease.model.copies import (
+    Fence,
+    Fetched,
+    FetchShard,
+    FromStore,
+    HeldCopy,
+    Room,
+    Sync,
+    Synced,
+    ToStore,
+)
 from wattlease.model.jobs import ShardKey
 from wattlease.model.release import THIS
 
 ENDED_KEPT = 100_000
-"""A write for a job that ended longer ago is admitted, and deleted by the next audit."""
+"""A write for a job that ended longer ago is refused as unfenced, not as stale."""
 SPOILED_PER_ANSWER = 64
 MAX_FETCHES = 16
 
 Copy = tuple[ShardKey, bytes]
 """A key and a digest. Copies that differ in either never replace each other."""
-Refusal = Literal["stale", "superseded", "absent"]
+Refusal = Literal["stale", "unfenced", "superseded", "absent"]
 
 
 class Disk(Protocol):
+    def history(self) -> int:
+        """The one that its fences are from."""
+
     def fences(self) -> Iterable[Fence]: ...
 
     def copies(self) -> Iterable[Copy]: ...
 
-    def save_fences(self, fences: list[Fence], ended: list[int]) -> bool:
-        """Durably set some fences and forget others. False if the disk failed."""
+    def size(self, key: ShardKey, digest: bytes) -> int | None:
+        """None if the copy cannot be looked at."""
+
+    def save_fences(self, fences: list[Fence], ended: list[int], history: int) -> bool:
+        """Durably set some fences and forget others, with any of another history.
+
+        False if the disk failed.
+        """
 
     def remove(self, key: ShardKey, digest: bytes) -> None: ...
 
     def has_room(self) -> bool: ...
+
+    def room(self) -> Room | None: ...
+
+
+def _reach(void: tuple[int, int]) -> tuple[int, int]:
+    """Orders the ranges by their ends, and then by their lengths."""
+    return void[1], -void[0]
 
 
 class StoreCore:
@@ -48,7 +74,10 @@ class StoreCore:
         self._disk = disk
         self._send = send
         self._fetch = fetch
+        self.history = self._saved_history = disk.history()
         self._fences = {fence.job: fence for fence in disk.fences()}
+        self._void: dict[int, tuple[int, int]] = {}
+        """For each job that a leader has told of in this boot: its newest `Fence.void`."""
         self._unsaved: set[int] = set()
         self._ended: dict[int, None] = {}
         self._held: dict[int, dict[Copy, None]] = {}
@@ -64,6 +93,8 @@ class StoreCore:
     def admit_write(self, key: ShardKey, token: int) -> Refusal | None:
         if self.is_stale(key.job, token):
             return "stale"
+        if key.job not in self._void:  # The disk may be empty or old, so its fence proves nothing.
+            return "unfenced"
         return "superseded" if self._superseded(key) else None
 
     def commit(self, key: ShardKey, token: int, digest: bytes) -> Refusal | None:
@@ -95,10 +126,10 @@ class StoreCore:
             self._spoiled[key, digest] = None
 
     def receive(self, controller: str, message: ToStore) -> None:
-        if isinstance(message, Sync):
-            self._send(controller, self._sync(message))
-        else:
+        if isinstance(message, FetchShard):
             self._order(controller, message)
+        elif message.history >= self.history:
+            self._send(controller, self._sync(message))
 
     def fetched(self, order: FetchShard, durable: bool) -> None:
         controller = self._fetching.pop((order.key, order.digest))
@@ -124,7 +155,10 @@ class StoreCore:
 
     def _superseded(self, key: ShardKey) -> bool:
         fence = self._fences.get(key.job)
-        return key.job in self._ended or (fence is not None and key.number < fence.number)
+        if key.job in self._ended or (fence is not None and key.number < fence.number):
+            return True
+        first, end = self._void.get(key.job, (0, 0))
+        return first <= key.number < end
 
     def _keep(self, key: ShardKey, digest: bytes) -> None:
         if self._superseded(key):
@@ -135,6 +169,8 @@ class StoreCore:
 
     def _sync(self, sync: Sync) -> Synced:
         self.release.require(sync.format)
+        if sync.history > self.history:
+            self._begin_history(sync.history)
         for fence in sync.fences:
             self._raise_fence(fence)
         for job in (*sync.ended, *self._left_out(sync)):
@@ -147,18 +183,42 @@ class StoreCore:
             if not self.holds(key := ShardKey(fence.job, fence.number, rank), digest)
         ]
         missing += self._next_spoiled()
-        has_room, build = self._disk.has_room(), self.release.build
-        return Synced(sync.term, sync.request, self.boot, tuple(missing), has_room, build)
+        return Synced(
+            sync.term,
+            sync.request,
+            self.boot,
+            tuple(missing),
+            self._disk.has_room(),
+            self.release.build,
+            self.history,
+            self._disk.room(),
+            tuple(self._newer(sync.fences)) if sync.survey else (),
+        )
+
+    def _begin_history(self, history: int) -> None:
+        """The log was restored, so what it once said may be untrue. The copies stay."""
+        self.history = history
+        for facts in (self._fences, self._void, self._ended, self._unsaved):
+            facts.clear()
+
+    def _newer(self, fences: Iterable[Fence]) -> Iterator[HeldCopy]:
+        for fence in fences:
+            for key, digest in self._held.get(fence.job, ()):
+                wanted = key.number > fence.number and self.holds(key, digest)
+                if wanted and (size := self._disk.size(key, digest)) is not None:
+                    yield HeldCopy(key, size, digest)
 
     def _raise_fence(self, news: Fence) -> None:
-        old = self._fences.get(news.job) or Fence(news.job, 0, 0)
-        if news.job not in self._ended and (news.token > old.token or news.number > old.number):
-            token, number = max(old.token, news.token), max(old.number, news.number)
-            self._fences[news.job] = Fence(news.job, token, number)
-            # Only a token is worth an fsync: an old number just leaves garbage for the audit.
-            if token > old.token:
-                self._unsaved.add(news.job)
-            self._sweep(news.job)
+        job = news.job
+        if job in self._ended:
+            return
+        old = self._fences.get(job) or Fence(job, 0, 0)
+        self._fences[job] = Fence(job, max(old.token, news.token), max(old.number, news.number))
+        # Only a token is worth an fsync: an old number just leaves garbage for the audit.
+        if news.token > old.token:
+            self._unsaved.add(job)
+        self._void[job] = max(self._void.get(job, (0, 0)), news.void, key=_reach)
+        self._sweep(job)
 
     def _left_out(self, sync: Sync) -> list[int]:
         if sync.span is None:
@@ -169,6 +229,7 @@ class StoreCore:
 
     def _end(self, job: int) -> None:
         self._ended[job] = None
+        self._void.pop(job, None)
         if self._fences.pop(job, None) is not None:
             self._unsaved.add(job)
         self._sweep(job)
@@ -191,8 +252,10 @@ class StoreCore:
         """
         fences = [self._fences[job] for job in self._unsaved if job in self._fences]
         ended = [job for job in self._unsaved if job not in self._fences]
-        if self._unsaved and self._disk.save_fences(fences, ended):
+        due = self._unsaved or self._saved_history != self.history
+        if due and self._disk.save_fences(fences, ended, self.history):
             self._unsaved.clear()
+            self._saved_history = self.history
 
     def _next_spoiled(self) -> list[ShardKey]:
         """They are reported in turn until they are replaced, so no answer has to arrive."""

@@ -1,8 +1,8 @@
 """A store's disk held in memory, for simulation and tests."""
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
-from wattlease.model.copies import Fence
+from wattlease.model.copies import Fence, Room
 from wattlease.model.jobs import ShardKey
 from wattlease.store.core import Copy
 
@@ -12,9 +12,15 @@ class MemoryDisk(Struct):
     """Whatever stands for each copy's content. The host adds it before `Store.commit`."""
     saved: dict[int, Fence] = {}
     full: bool = False
+    saved_history: int = 0
+    capacity_bytes: int | None = None
+    bytes_per_gb: float = 1e9
 
     def clone(self) -> "MemoryDisk":
-        return MemoryDisk(dict(self.blobs), dict(self.saved), self.full)
+        return structs.replace(self, blobs=dict(self.blobs), saved=dict(self.saved))
+
+    def history(self) -> int:
+        return self.saved_history
 
     def fences(self) -> list[Fence]:
         return list(self.saved.values())
@@ -22,9 +28,15 @@ class MemoryDisk(Struct):
     def copies(self) -> list[Copy]:
         return list(self.blobs)
 
-    def save_fences(self, fences: list[Fence], ended: list[int]) -> bool:
+    def size(self, key: ShardKey, digest: bytes) -> int:
+        content = self.blobs[key, digest]
+        return len(content) if isinstance(content, bytes) else 1
+
+    def save_fences(self, fences: list[Fence], ended: list[int], history: int) -> bool:
         if self.full:
             return False
+        if history != self.saved_history:
+            self.saved, self.saved_history = {}, history
         self.saved.update((fence.job, fence) for fence in fences)
         for job in ended:
             self.saved.pop(job, None)
@@ -34,4 +46,17 @@ class MemoryDisk(Struct):
         self.blobs.pop((key, digest), None)
 
     def has_room(self) -> bool:
-        return not self.full
+        return self.fits(0)
+
+    def fits(self, size: int) -> bool:
+        capacity = self.capacity_bytes
+        return not self.full and (capacity is None or self.used_bytes() + size <= capacity)
+
+    def used_bytes(self) -> int:
+        return sum(self.size(*copy) for copy in self.blobs)
+
+    def room(self) -> Room | None:
+        if self.capacity_bytes is None:
+            return None
+        free = max(self.capacity_bytes - self.used_bytes(), 0)
+        return Room(free / self.bytes_per_gb, self.capacity_bytes / self.bytes_per_gb)

@@ -86,14 +86,105 @@ def test_a_dead_store_delays_a_start_briefly_and_is_fenced_on_its_return():
 def test_shards_go_only_once_a_newer_manifest_is_committed():
     world = World()
     job = world.start()
-    world.write(ShardKey(1, 2, 0), job.token, ("s0",))
-    world.elect()
+    under_way = ShardKey(1, world.next_number(), 0)
+    world.write(under_way, job.token, ("s0",))
+    world.copy_manager.audit(world.now)
     world.run(5)
-    assert world.held_keys() == {ShardKey(1, 1, 0), ShardKey(1, 2, 0)}
+    assert world.held_keys() == {world.key(job), under_way}
     world.checkpoint(job)
     world.checkpoint(job)
     world.run(1)
-    assert world.held_keys() == {ShardKey(1, 3, 0)}
+    assert world.held_keys() == {world.key(job)}
+
+
+@pytest.mark.parametrize("ending", ["given up", "a new leader"])
+def test_an_attempt_that_is_over_frees_its_shards_and_takes_no_more(ending):
+    world = World()
+    job = world.start(2)
+    acknowledged, number = world.held_keys(), world.next_number()
+    world.write(ShardKey(1, number, 0), job.token, ("s0", "s2"))
+    world.down.add("s2")
+    if ending == "given up":
+        world.copy_manager.attempt_over(1, number)
+    else:
+        world.elect()
+    later = ShardKey(1, world.next_number(), 0)
+    world.write(later, job.token, ("s0",))
+    world.run(3)
+    world.restart("s2")
+    world.run(1)
+    assert world.held_keys() == acknowledged | {later}
+    assert world.stores["s1"].admit_write(ShardKey(1, number, 1), job.token) == "superseded"
+
+
+def test_a_failed_jobs_checkpoint_is_kept_repaired_and_counted_until_the_log_drops_it():
+    world = World()
+    job = world.start(3)
+    job.state = "failed"
+    world.copy_manager.changed(job, world.now)
+    world.restart(job.checkpoint.shards[0].stores[0], MemoryDisk())
+    world.elect()
+    world.run(5)
+    assert (world.least_copies(), world.copy_manager.view(0, world.now).kept_gb) == (2, 6e-9)
+    world.finish(job)
+    world.run(1)
+    assert (world.held_keys(), world.copy_manager.view(0, world.now).kept_gb) == (set(), 0)
+
+
+def test_a_repair_goes_to_the_same_hall_if_the_other_has_too_little_room():
+    world = World(halls="aabb")
+    lost = max(world.start().checkpoint.shards[0].stores)
+    world.down.add(lost)
+    world.disks["s2" if lost == "s3" else "s3"].capacity_bytes = 0
+    world.run(30)
+    assert (world.least_copies(), world.copy_manager.counts()) == (2, (0, 0))
+
+
+def test_the_two_stores_with_most_room_are_always_among_the_choices():
+    world = World(halls="aabbccdd")
+    for name, disk in world.disks.items():
+        disk.capacity_bytes = 10**9 if name in ("s0", "s1") else 1
+    world.run(1)
+    assert all({"s0", "s1"} <= set(world.copy_manager.choose(world.now)) for _ in range(50))
+
+
+@pytest.mark.parametrize(
+    ("free_gb", "down", "room_gb"),
+    [
+        ((10, 10, 10), (), 10),
+        ((1, 10, 100), (), 1),
+        ((4, 6, 8, 100), (), 9),
+        ((1, 10, 100), ("s0",), 10),
+        ((10, 10, 10), ("s0", "s1"), 0),
+    ],
+)
+def test_room_is_for_two_copies_with_the_roomiest_store_lost(free_gb, down, room_gb):
+    world = World(halls="a" * len(free_gb))
+    for disk, size_gb in zip(world.disks.values(), free_gb, strict=True):
+        disk.capacity_bytes = size_gb * 10**9
+    world.down.update(down)
+    world.run(3)
+    assert world.copy_manager.room_gb(world.now) == room_gb
+
+
+@pytest.mark.parametrize("fault", ["stopped", "wiped"])
+@pytest.mark.parametrize("term_s", [0.5, 6, 100])
+def test_single_copies_are_counted_for_as_long_as_there_are_any(fault, term_s):
+    world = busy_world()
+    if fault == "stopped":
+        world.down.add("s0")
+        world.run(2.5)
+    else:
+        world.restart("s0", MemoryDisk())
+        world.run(0.3)
+    for step in range(1, 600):
+        if step % round(term_s / 0.05) == 0:
+            world.elect()
+        single = [job for job in world.state.jobs.values() if world.least_copies(job) < 2]
+        assert world.copy_manager.counts()[0] >= len(single)
+        assert all(world.copy_manager.copies(job) == 1 for job in single)
+        world.run(0.05)
+    assert world.least_copies() == 2 or (fault, term_s) == ("stopped", 0.5)
 
 
 def test_a_job_that_was_dropped_while_a_store_was_away_is_cleaned_up():
@@ -147,7 +238,7 @@ def test_a_corrupt_copy_is_replaced_once_repairs_stop_yielding():
     world = busy_world()
     job = world.state.jobs[1]
     world.yielding = True
-    world.corrupt(job.checkpoint.shards[0].stores[0], ShardKey(1, 1, 0))
+    world.corrupt(job.checkpoint.shards[0].stores[0], world.key(job))
     world.run(3)
     assert (world.copy_manager.counts(), world.copy_manager.copies(job), world.fetches) == (
         (1, 0),
@@ -195,8 +286,8 @@ def test_a_shard_is_lost_while_both_its_stores_are_and_not_after():
 
 def test_a_copy_that_the_log_no_longer_names_can_save_a_shard():
     world = World()
-    stores = world.start().checkpoint.shards[0].stores
-    key = ShardKey(1, 1, 0)
+    job = world.start()
+    stores, key = job.checkpoint.shards[0].stores, world.key(job)
     stray = next(name for name in world.disks if name not in stores)
     world.disks[stray].blobs[key, digest_of(key)] = True
     for name in stores:

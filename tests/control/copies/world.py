@@ -7,6 +7,7 @@ from msgspec import structs
 from wattlease.control.copies.manager import CopyManager
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model import site
+from wattlease.model.copies import Fence, Sync, first_number
 from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
 from wattlease.store.core import StoreCore
 from wattlease.store.memory import MemoryDisk
@@ -44,6 +45,7 @@ class World:
 
     def elect(self):
         self._term += 1
+        self.number = first_number(self._term)
         self.copy_manager = CopyManager(
             self.site, self.state, self._term, self._to_store, self._propose, self.rng, self.now
         )
@@ -89,12 +91,19 @@ class World:
 
     def write(self, key, token, stores):
         for name in stores:
+            self.stores[name].receive(
+                "leader", Sync(0, 0, (Fence(key.job, 0, 0),), history=self.state.history)
+            )
             self.disks[name].blobs[key, digest_of(key)] = True
             assert self.stores[name].commit(key, token, digest_of(key)) is None
         return Shard(1, digest_of(key), stores)
 
+    def next_number(self):
+        self.number += 1
+        return self.number
+
     def checkpoint(self, job):
-        number = job.checkpoint.number + 1 if job.checkpoint else 1
+        number = self.next_number()
         shards = []
         for rank in range(job.spec.servers):
             stores = tuple(
@@ -106,8 +115,11 @@ class World:
         job.checkpoint = Manifest(number, job.token, 0.0, tuple(shards))
         self.copy_manager.changed(job, self.now)
 
+    def key(self, job, rank=0):
+        return ShardKey(job.number, job.checkpoint.number, rank)
+
     def finish(self, job):
-        job.state = "done"
+        job.state, job.checkpoint = "done", None
         self.copy_manager.changed(job, self.now)
 
     def corrupt(self, name, key):
@@ -116,11 +128,11 @@ class World:
 
     def shards(self):
         for job in self.state.jobs.values():
-            if job.checkpoint and not job.finished:
+            if job.checkpoint:
                 for rank, shard in enumerate(job.checkpoint.shards):
                     yield ShardKey(job.number, job.checkpoint.number, rank), shard
 
-    def least_copies(self):
+    def least_copies(self, job=None):
         """By looking at the disks of the running stores that the log names."""
         return min(
             sum(
@@ -128,6 +140,7 @@ class World:
                 for name in set(shard.stores)
             )
             for key, shard in self.shards()
+            if job is None or key.job == job.number
         )
 
     def held_keys(self):
@@ -148,7 +161,7 @@ class World:
         copy = order.key, order.digest
         sources = [source for source in order.sources if source not in self.down]
         found = any(self.disks[source].blobs.get(copy) for source in sources)
-        durable = found and not self.disks[name].full
+        durable = found and self.disks[name].fits(order.size)
         if durable:
             self.disks[name].blobs[copy] = True
             self.fetches.append(name)
@@ -159,7 +172,7 @@ class World:
 
     def _relocate(self, key, stores):
         job = self.state.jobs.get(key.job)
-        if job and job.checkpoint.number == key.number:
+        if job and job.checkpoint and job.checkpoint.number == key.number:
             shards = list(job.checkpoint.shards)
             shards[key.rank] = structs.replace(shards[key.rank], stores=stores)
             job.checkpoint = structs.replace(job.checkpoint, shards=tuple(shards))

@@ -1,7 +1,7 @@
 """Which copies that the log names are known not to be there."""
 
-from collections import Counter
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Set
 
 from wattlease.ledger.records import State
 from wattlease.model.jobs import Shard, ShardKey
@@ -15,12 +15,16 @@ class Census:
         self._missing: dict[int, dict[ShardKey, set[str]]] = {}
         """By job: the stores that lack each shard."""
         self._least: dict[int, int] = {}
-        self._jobs_with: Counter[int] = Counter()
+        self._jobs_with: tuple[set[int], set[int]] = set(), set()
+        """Those with no copy of some shard, and those with one."""
+        self.named: defaultdict[str, set[int]] = defaultdict(set)
+        """By store: the jobs of which the log says that it holds a shard."""
+        self._kept_bytes: dict[int, int] = {}
 
     def shard(self, key: ShardKey) -> Shard | None:
-        """The shard, while it is part of an unfinished job's newest checkpoint."""
+        """The shard, while it is part of a job's newest checkpoint."""
         job = self._state.jobs.get(key.job)
-        if job is None or job.finished or job.checkpoint is None:
+        if job is None or job.checkpoint is None:
             return None
         if job.checkpoint.number != key.number or not 0 <= key.rank < len(job.checkpoint.shards):
             return None
@@ -33,8 +37,25 @@ class Census:
     def least_copies(self, job: int) -> int:
         return self._least.get(job, COPIES)
 
-    def counts(self) -> tuple[int, int]:
-        return self._jobs_with[1], self._jobs_with[0]
+    def counts(self, doubted: Set[int]) -> tuple[int, int]:
+        lost, single = self._jobs_with
+        return len((single | doubted) - lost), len(lost)
+
+    def kept_bytes(self) -> int:
+        """Both copies of the checkpoints that failed jobs keep."""
+        return COPIES * sum(self._kept_bytes.values())
+
+    def index(self, number: int) -> None:
+        """Note where the log now puts a job's checkpoint."""
+        for jobs in self.named.values():
+            jobs.discard(number)
+        self._kept_bytes.pop(number, None)
+        if (job := self._state.jobs.get(number)) is None or job.checkpoint is None:
+            return
+        for store in {store for shard in job.checkpoint.shards for store in shard.stores}:
+            self.named[store].add(number)
+        if job.finished:
+            self._kept_bytes[number] = sum(shard.size for shard in job.checkpoint.shards)
 
     def record(self, store: str, looked_at: Iterable[int], missing: Iterable[ShardKey]) -> None:
         """The store has all that it should of the jobs looked at, but for `missing`."""
@@ -55,7 +76,7 @@ class Census:
     def review(self, job: int) -> None:
         """Forget what the log no longer names, and count again."""
         if job in self._least:
-            self._jobs_with[self._least.pop(job)] -= 1
+            self._jobs_with[self._least.pop(job)].discard(job)
         kept, least = {}, COPIES
         for key, lacking in self._missing.pop(job, {}).items():
             shard = self.shard(key)
@@ -64,4 +85,4 @@ class Census:
                 least = min(least, len(shard.stores) - len(named))
         if kept:
             self._missing[job], self._least[job] = kept, least
-            self._jobs_with[least] += 1
+            self._jobs_with[least].add(job)

@@ -3,22 +3,37 @@
 A copy manager lives for one term and stores nothing. It rebuilds its view by auditing every store.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from heapq import nlargest
+from math import inf
 from random import Random
 
-from wattlease.control.copies.census import Census
+from wattlease.control.copies.census import COPIES, Census
 from wattlease.control.copies.repair import Repairs
-from wattlease.control.copies.store_link import GONE_S, LIVE_S, StoreLink, Walk, expected_keys
+from wattlease.control.copies.salvage import Salvage
+from wattlease.control.copies.store_link import (
+    GONE_S,
+    LIVE_S,
+    Facts,
+    StoreLink,
+    Walk,
+    expected_keys,
+)
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import Fetched, FromStore, Relocation, Sync, ToStore
-from wattlease.model.jobs import Shard, ShardKey
+from wattlease.model.jobs import Manifest, Shard, ShardKey
 from wattlease.model.site import Site
+from wattlease.model.views import StorageView, StoreRoom
 
 VOUCH_S = 1.5
 CHOICES = 4
 TICK_BUDGET = 9000
 """Jobs and shards looked at in one tick, over all stores."""
 MESSAGE_BUDGET = 1500
+
+
+def _free_gb(link: StoreLink) -> float:
+    return link.room.free_gb if link.room else inf
 
 
 class CopyManager:
@@ -33,16 +48,17 @@ class CopyManager:
         now: float,
     ) -> None:
         self._state = state
-        self._term = term
+        self._facts = Facts(state, term)
         self._send = send
         self._rng = rng
         self._stores = [
-            StoreLink(store.name, store.hall, state, term, now) for store in site.stores
+            StoreLink(store.name, store.hall, self._facts, now) for store in site.stores
         ]
         self._links = {link.name: link for link in self._stores}
         """Also stores that the log names and the site no longer has."""
         self._budget = min(MESSAGE_BUDGET, 1 + TICK_BUDGET // max(1, len(self._stores)))
-        self._roll_call = Walk(state)
+        self._first_look = Walk(state)
+        self._salvage = Salvage(state, [link.name for link in self._stores])
         self._census = Census(state)
         self._repairs = Repairs(self._census, self._links, send, relocate, rng)
         self._chosen: dict[StoreLink, int] = {}
@@ -53,16 +69,21 @@ class CopyManager:
             return
         if isinstance(message, Fetched):
             self._repairs.fetched(store, message, now)
-        elif (question := link.answered(message, now)) is not None:
+            return
+        unheard = link.boot != message.boot
+        if (question := link.answered(message, now)) is not None:
             self._record(link, question, message.missing)
+            self._salvage.hear(store, question, message.newer)
+            if unheard:  # It takes no write, and its copies are in doubt, until it is audited.
+                self._ask(link, link.news(self._budget, now), now)
             self._hurry(link, now)
 
     def tick(self, now: float, yielding: bool) -> None:
-        self._find_retired(now)
+        self._index(now)
         for link in self._links.values():
             link.expire(now)
             if link.gone:
-                unheard = link.news(self._budget, now)
+                unheard = link.unheard_news(self._budget, now)
                 self._record(link, unheard, list(expected_keys(unheard)))
         for link in self._stores:
             live = link.heard_within(LIVE_S, now)
@@ -70,13 +91,42 @@ class CopyManager:
         self._repairs.tick(now, yielding)
 
     def changed(self, job: JobRecord, now: float) -> None:
+        self._census.index(job.number)
         self._census.review(job.number)
+        if job.finished:
+            self._facts.forget(job.number)
         for link in self._links.values():
             link.tell(job.number)
 
+    def attempt_over(self, job: int, number: int) -> None:
+        """This attempt and the job's earlier ones are in the ledger, or never will be."""
+        self._facts.attempt_over(job, number)
+        for link in self._stores:
+            link.tell(job)
+
+    def survey(self, job: JobRecord) -> None:
+        """Look for the checkpoints of a job that the roll call has found."""
+        for link in self._links.values():
+            link.check(job.number)
+
+    def unsurveyed(self) -> list[str]:
+        """The stores that have yet to say what they hold. One that is gone can be done without."""
+        gone = [link.name for link in self._stores if link.gone]
+        late = [link.name for link in self._stores if not link.gone and link.unchecked != set()]
+        return late + gone * (len(gone) >= COPIES)
+
+    def salvaged(self) -> Iterator[tuple[int, Manifest]]:
+        return self._salvage.whole()
+
+    def audit(self, now: float) -> None:
+        for link in self._stores:
+            link.audit(now)
+
     def choose(self, now: float) -> tuple[str, ...]:
-        """Stores for one shard: the two that should take it, then two to fall back on."""
-        able = [link for link in self._stores if link.has_room and link.heard_within(LIVE_S, now)]
+        """Stores for one shard: the two that should take it, then some to fall back on."""
+        able = self._able(now)
+        if len(audited := [link for link in able if not link.unchecked]) >= COPIES:
+            able = audited
         if able != list(self._chosen):
             # Otherwise a store that was away would get every shard until it had caught up.
             self._chosen = dict.fromkeys(able, 0)
@@ -89,7 +139,10 @@ class CopyManager:
         rest.sort(key=lambda link: link.hall in (first.hall, second.hall))
         self._chosen[first] += 1
         self._chosen[second] += 1
-        return tuple(link.name for link in (first, second, *rest)[:CHOICES])
+        # If any two stores have room for the shard, the two with the most do.
+        roomiest = nlargest(COPIES, (link for link in rest if link.room), key=_free_gb)
+        chosen = *(first, second, *rest)[:CHOICES], *roomiest
+        return tuple(dict.fromkeys(link.name for link in chosen))
 
     def vouches(self, shard: Shard, boots: Sequence[int], now: float) -> bool:
         """Whether two stores gave receipts, and neither has restarted or fallen silent since."""
@@ -116,15 +169,47 @@ class CopyManager:
     def up(self, now: float) -> dict[str, bool]:
         return {link.name: link.heard_within(LIVE_S, now) for link in self._stores}
 
+    def room_gb(self, now: float) -> float:
+        """How much more can be checkpointed, in two copies, with a store lost if none is yet."""
+        free_gb = sorted(map(_free_gb, self._able(now)))[: len(self._stores) - 1]
+        return min(sum(free_gb) / COPIES, sum(free_gb[:-1]))
+
+    def view(self, needed_gb: float, now: float) -> StorageView:
+        room_gb = self.room_gb(now)
+        stores = [
+            StoreRoom(link.name, link.room.free_gb, link.room.size_gb, not link.has_room)
+            for link in self._stores
+            if link.room and link.heard_within(LIVE_S, now)
+        ]
+        unchecked = [link.name for link in self._stores if self._doubted(link)]
+        kept_gb = self._census.kept_bytes() / 1e9
+        return StorageView(
+            None if room_gb == inf else room_gb, needed_gb, kept_gb, stores, unchecked
+        )
+
     def counts(self) -> tuple[int, int]:
-        """How many jobs' checkpoints have a shard with one copy, and how many one with none."""
-        return self._census.counts()
+        """How many jobs' checkpoints may have a shard with one copy, and how many have none.
+
+        A copy counts only while its store is heard, and has shown it since it last started.
+        """
+        doubted = set[int]().union(*(self._doubted(link) for link in self._links.values()))
+        single, lost = self._census.counts(doubted)
+        return single + len(self._first_look), lost
 
     def copies(self, job: JobRecord) -> int:
         """Of the job's least-copied shard."""
-        if job.checkpoint is None or job.finished:
+        if job.checkpoint is None:
             return 0
-        return self._census.least_copies(job.number)
+        names = {name for shard in job.checkpoint.shards for name in shard.stores}
+        links = [self._links.get(name) for name in names]
+        sure = all(link and not link.not_shown({job.number}) for link in links)
+        return min(self._census.least_copies(job.number), COPIES if sure else 1)
+
+    def _able(self, now: float) -> list[StoreLink]:
+        return [link for link in self._stores if link.has_room and link.heard_within(LIVE_S, now)]
+
+    def _doubted(self, link: StoreLink) -> set[int]:
+        return link.not_shown(self._census.named[link.name])
 
     def _ask(self, link: StoreLink, sync: Sync, now: float) -> None:
         link.sent(sync, now)
@@ -138,14 +223,11 @@ class CopyManager:
         self._census.record(link.name, (fence.job for fence in question.fences), missing)
         self._repairs.want(missing)
 
-    def _find_retired(self, now: float) -> None:
-        """A store that was taken out of the site file counts as gone at once."""
-        if self._roll_call.done:
+    def _index(self, now: float) -> None:
+        """A store that the log names and the site file lacks counts as gone at once."""
+        if self._first_look.done:
             return
-        jobs = (self._state.jobs.get(number) for number in self._roll_call.page(MESSAGE_BUDGET)[0])
-        shards = (
-            shard for job in jobs if job and job.checkpoint for shard in job.checkpoint.shards
-        )
-        named = {name for shard in shards for name in shard.stores}
-        for name in sorted(named - self._links.keys()):
-            self._links[name] = StoreLink(name, None, self._state, self._term, now - 2 * GONE_S)
+        for number in self._first_look.page(TICK_BUDGET)[0]:
+            self._census.index(number)
+        for name in sorted(self._census.named.keys() - self._links.keys()):
+            self._links[name] = StoreLink(name, None, self._facts, now - 2 * GONE_S)

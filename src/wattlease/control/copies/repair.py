@@ -56,6 +56,8 @@ class Repairs:
         self._resting: deque[tuple[float, ShardKey]] = deque()
         self._fetching: dict[ShardKey, _Attempt] = {}
         self._landed: dict[ShardKey, _Attempt] = {}
+        self._failed: dict[ShardKey, set[str]] = {}
+        """The stores that could not take a shard. Every other one gets a turn before they do."""
 
     def want(self, keys: Iterable[ShardKey]) -> None:
         for key in keys:
@@ -84,6 +86,7 @@ class Repairs:
             attempt.due_at = now
             self._landed[key] = attempt
         else:
+            self._failed.setdefault(key, set()).add(store)
             self._resting.append((now + RETRY_S, key))
         self._begin(LOOKS_PER_ANSWER, now)
 
@@ -124,6 +127,7 @@ class Repairs:
             shard = self._short(key)
             if shard is None:
                 self._wanted.discard(key)
+                self._failed.pop(key, None)
             elif self._yielding or not self._order(key, shard, live, now):
                 self._queue.append(key)
 
@@ -131,7 +135,7 @@ class Repairs:
         if len(self._landed) >= LOOKS_PER_TICK:
             return False
         holders = self._census.holders(key, shard)
-        target = self._target(holders, live)
+        target = self._target(key, holders, live)
         if target is None:
             return False
         # A store that the log no longer names may still have the last copy.
@@ -143,12 +147,15 @@ class Repairs:
         self._send(target.name, order)
         return True
 
-    def _target(self, holders: list[str], live: list[StoreLink]) -> StoreLink | None:
+    def _target(self, key: ShardKey, holders: list[str], live: list[StoreLink]) -> StoreLink | None:
         halls = {self._links[name].hall for name in holders if name in self._links} - {None}
         able = [link for link in live if link.has_room and link.name not in holders]
+        if untried := [link for link in able if link.name not in self._failed.get(key, ())]:
+            able = untried
+        else:
+            self._failed.pop(key, None)
         apart = [link for link in able if link.hall not in halls] or able
         free = [link for link in apart if self._load.get(link.name, 0) < FETCHES_PER_STORE]
-        # Ties fall at random, so that a store which keeps failing is not asked for ever.
         return min(
             free, key=lambda link: self._load.get(link.name, 0) + self._rng.random(), default=None
         )

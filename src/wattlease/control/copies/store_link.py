@@ -6,13 +6,20 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 from wattlease.ledger.records import JobRecord, State
-from wattlease.model.copies import Fence, Sync, Synced
+from wattlease.model.copies import Fence, Room, Sync, Synced, first_number
 from wattlease.model.jobs import ShardKey
 
 LIVE_S = 2.0
 GONE_S = 20.0
 """Long enough for a restart, which is far cheaper than copying a store's shards."""
+UNHEARD_S = 5.0
+"""In place of `GONE_S` for a store that this leader has never heard: it may be long gone."""
 AUDIT_EVERY_S = 900.0
+
+
+def has_ended(job: JobRecord) -> bool:
+    """It will never run again. A failed job can, for as long as it keeps its checkpoint."""
+    return job.finished and job.checkpoint is None
 
 
 def cost(job: JobRecord | None) -> int:
@@ -29,6 +36,9 @@ class Walk:
         self._last = state.last_job
         self._next = 1
 
+    def __len__(self) -> int:
+        return len(self._left)
+
     @property
     def done(self) -> bool:
         return self._next > self._last
@@ -44,24 +54,54 @@ class Walk:
         return numbers, span
 
 
+class Facts:
+    """What one leader can tell every store: the committed log, and which attempts are over."""
+
+    def __init__(self, state: State, term: int) -> None:
+        self.state, self.term = state, term
+        self._open_from: dict[int, int] = {}
+
+    def attempt_over(self, job: int, number: int) -> None:
+        self._open_from[job] = number + 1
+
+    def forget(self, job: int) -> None:
+        self._open_from.pop(job, None)
+
+    def fence(self, job: JobRecord, store: str) -> Fence:
+        """A leader has applied all that earlier terms committed, so their other attempts are void.
+
+        Those of a replaced history are spared until the roll call has looked for whole ones.
+        """
+        number, shards = (
+            (job.checkpoint.number, job.checkpoint.shards) if job.checkpoint else (0, ())
+        )
+        expected = [(rank, x.digest) for rank, x in enumerate(shards) if store in x.stores]
+        roll_call = self.state.roll_call
+        first = max(number + 1, first_number(roll_call.first_term) if roll_call else 0)
+        void = first, self._open_from.get(job.number, first_number(self.term))
+        return Fence(job.number, job.token, number, tuple(expected), void)
+
+
 class _Question(Struct, frozen=True):
     sync: Sync
     sent_at: float
 
 
 class StoreLink:
-    def __init__(self, name: str, hall: str | None, state: State, term: int, now: float) -> None:
+    def __init__(self, name: str, hall: str | None, facts: Facts, now: float) -> None:
         self.name = name
         self.hall = hall
         self.boot: int | None = None
         self.heard_at = now
         """When the newest answered question was sent, so that a late answer proves little."""
         self.has_room = True
-        self.gone = False
+        self.room: Room | None = None
+        self.gone = self._overdue = False
+        self.unchecked: set[int] | None = None
+        """The jobs that it has not answered for in this boot. None for all."""
         self.tokens: dict[int, int] = {}
         """The fences that it has confirmed in this boot."""
-        self._state = state
-        self._term = term
+        self._facts, self._state = facts, facts.state
         self._request = 0
         self._asked: deque[_Question] = deque()
         self._urgent: dict[int, None] = {}
@@ -76,6 +116,12 @@ class StoreLink:
         """A new leader gives every store time to answer before it counts it silent."""
         return now - self.heard_at > LIVE_S
 
+    def not_shown(self, jobs: set[int]) -> set[int]:
+        """Those of these jobs whose copies it may lack, unknown to the census."""
+        if self.unchecked is None or (self._overdue and not self.gone):
+            return jobs
+        return jobs & self.unchecked
+
     @property
     def hurried(self) -> bool:
         """A start waits for this store, and no question is on its way."""
@@ -84,15 +130,24 @@ class StoreLink:
     def tell(self, job: int) -> None:
         self._news[job] = None
 
+    def check(self, job: int) -> None:
+        if self.unchecked is not None:
+            self.unchecked.add(job)
+        self.tell(job)
+
+    def audit(self, now: float) -> None:
+        self._audit_at = now
+
     def hurry(self, job: int) -> None:
         self._urgent[job] = None
 
     def expire(self, now: float) -> None:
+        self._overdue = self.silent(now)
         while self._asked and now - self._asked[0].sent_at > LIVE_S:
             self._retell(self._asked.popleft().sync)
-        if not self.gone and now - self.heard_at > GONE_S:
+        if not self.gone and now - self.heard_at > (UNHEARD_S if self.boot is None else GONE_S):
             self.gone = True
-            self._audit_at = now
+            self._doubt(now)
 
     def news(self, budget: int, now: float) -> Sync:
         """The next changes, and with what is left of the budget, the next page of an audit."""
@@ -108,6 +163,12 @@ class StoreLink:
             self._audit, self._audit_at = None, now + AUDIT_EVERY_S
         return self._sync(numbers + page, span)
 
+    def unheard_news(self, budget: int, now: float) -> Sync:
+        """For a store that is gone. The leader answers for it that all of this is missing."""
+        sync = self.news(budget, now)
+        self._checked(sync)
+        return sync
+
     def urgent_news(self, budget: int) -> Sync:
         return self._sync(self._take(self._urgent, budget)[0])
 
@@ -119,7 +180,8 @@ class StoreLink:
 
     def answered(self, answer: Synced, now: float) -> Sync | None:
         """The question that this answers, unless a later one was answered first."""
-        if answer.term != self._term or answer.request > self._request:
+        ours = (answer.history, answer.term) == (self._state.history, self._facts.term)
+        if not ours or answer.request > self._request:
             return None
         while self._asked and self._asked[0].sync.request < answer.request:
             self._retell(self._asked.popleft().sync)
@@ -128,10 +190,21 @@ class StoreLink:
         question = self._asked.popleft()
         if answer.boot != self.boot or self.gone:
             # It may be back on an old or empty disk.
-            self.boot, self.gone, self.tokens, self._audit_at = answer.boot, False, {}, now
-        self.heard_at, self.has_room = question.sent_at, answer.has_room
+            self.boot, self.gone, self.tokens = answer.boot, False, {}
+            self._doubt(now)
+        self.heard_at, self.has_room, self.room = question.sent_at, answer.has_room, answer.room
+        self._overdue = False
+        self._checked(question.sync)
         self._confirm(question.sync)
         return question.sync
+
+    def _doubt(self, now: float) -> None:
+        self.unchecked = set(self._state.jobs)
+        self.audit(now)
+
+    def _checked(self, sync: Sync) -> None:
+        if self.unchecked:
+            self.unchecked.difference_update((fence.job for fence in sync.fences), sync.ended)
 
     def _confirm(self, sync: Sync) -> None:
         for fence in sync.fences:
@@ -155,23 +228,18 @@ class StoreLink:
         return numbers, budget
 
     def _sync(self, numbers: list[int], span: tuple[int, int] | None = None) -> Sync:
-        fences, ended = [], []
+        state, fences, ended = self._state, [], []
         for number in numbers:
-            job = self._state.jobs.get(number)
-            if job is not None and not job.finished:
-                fences.append(self._fence(job))
-            elif number <= self._state.last_job:
+            job = state.jobs.get(number)
+            if job is not None and not has_ended(job):
+                fences.append(self._facts.fence(job, self.name))
+            elif number <= state.last_job:
                 ended.append(number)
         self._request += 1
-        in_use = self._state.format
-        return Sync(self._term, self._request, tuple(fences), tuple(ended), span, in_use)
-
-    def _fence(self, job: JobRecord) -> Fence:
-        if job.checkpoint is None:
-            return Fence(job.number, job.token, 0)
-        name, shards = self.name, enumerate(job.checkpoint.shards)
-        expected = [(rank, shard.digest) for rank, shard in shards if name in shard.stores]
-        return Fence(job.number, job.token, job.checkpoint.number, tuple(expected))
+        # Until the roll call is over, a job that the log lacks may yet be found running.
+        survey = state.roll_call is not None
+        news = tuple(fences), tuple(ended), None if survey else span
+        return Sync(self._facts.term, self._request, *news, state.format, state.history, survey)
 
 
 def expected_keys(sync: Sync) -> Iterator[ShardKey]:

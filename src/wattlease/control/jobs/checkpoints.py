@@ -17,6 +17,7 @@ from wattlease.control.host import Host
 from wattlease.control.power.governor import Governor
 from wattlease.ledger.entries import JobCheckpointed, JobStaying
 from wattlease.ledger.records import JobRecord
+from wattlease.model.copies import first_number
 from wattlease.model.jobs import Manifest
 from wattlease.model.leases import Phase
 from wattlease.model.tasks import Release, Save, Saved
@@ -63,7 +64,7 @@ class Checkpoints:
     host: Host
 
     def __post_init__(self) -> None:
-        self._number = self.fleet.term << 31
+        self._number = first_number(self.fleet.term)
         self.attempts: dict[int, Attempt] = {}
         self._leaving_since: dict[int, LeaseTime] = {}
         count = self.inventory.count
@@ -246,6 +247,7 @@ class Checkpoints:
     def _end(self, attempt: Attempt) -> None:
         del self.attempts[attempt.job.number]
         self._attempting[attempt.servers] = False
+        self.copy_manager.attempt_over(attempt.job.number, attempt.number)
 
     def _release(self, job: JobRecord, servers: list[int], number: int) -> None:
         release = Release(job.token, number, job.checkpoint.number if job.checkpoint else 0)

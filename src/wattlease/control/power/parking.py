@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, largest
+from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
 
@@ -23,6 +23,8 @@ class Rates(NamedTuple):
 
     storage_gb_per_s: float
     ramp_w_per_s: float
+    room_gb: float = np.inf
+    """What the stores can still take, beside all that they keep."""
 
 
 def _totals(values: Floats) -> Floats:
@@ -76,6 +78,9 @@ class Parking:
         levels_w = other_w - float(emptied_w.sum(dtype=float)) - _totals(self._gain_w[rows])
         self.power_w = np.minimum.accumulate(levels_w + self._cover_w(rows, able, usual_w))
         self._rising_w = -self.power_w
+        # Jobs past the stores' sure room are still parked if a promise needs it, but back none.
+        with_room = fitting(load.checkpoint_gb[self.heads], rates.room_gb)
+        self.power_w[with_room:] = self.power_w[with_room]
         rise_s = gangs.sum(inventory.checkpoint_w) / rates.ramp_w_per_s
         self.work_s = _totals((storage_s + rise_s)[rows])
         self.work_s[1:] += np.maximum.accumulate(delay_s[rows])

@@ -66,7 +66,8 @@ class ScheduleSource:
         stores = min(sum(self.copy_manager.up(snapshot.now).values()), len(site.stores) - 1)
         share = stores / len(site.stores) if stores >= 2 else 0.0
         gb_per_s = site.storage_gb_per_s * share * USABLE_BANDWIDTH
-        return Rates(gb_per_s, self.governor.sure_ramp_w(snapshot))
+        room_gb = self.copy_manager.room_gb(snapshot.now)
+        return Rates(gb_per_s, self.governor.sure_ramp_w(snapshot), room_gb)
 
 
 def _storage_busy_s(snapshot: FleetSnapshot) -> float:

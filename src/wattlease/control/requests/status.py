@@ -6,6 +6,7 @@ from msgspec.structs import astuple
 
 from wattlease.control.arrays import NEVER
 from wattlease.control.events.views import event_view
+from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.views import ServerViews
@@ -100,6 +101,7 @@ class Reports:
             scheduler_silent=snapshot.scheduler_silent,
             site_meter_fault=snapshot.meter_fault,
             versions=leader.upgrades.versions(now),
+            storage=leader.copy_manager.view(_checkpoints_gb(leader.allocations), now),
         )
 
     def _target_mw(self, scope: int, now: LeaseTime) -> float | None:
@@ -131,6 +133,11 @@ class Reports:
     def _risk(self, limit: Limit, why: str) -> views.Risk:
         hall = None if limit.scope == WHOLE_SITE else self._leader.inventory.site.halls[limit.scope]
         return views.Risk(limit.id, hall, why)
+
+
+def _checkpoints_gb(allocations: Allocations) -> float:
+    saving = allocations.checkpoint_due < NEVER
+    return float(allocations.checkpoint_gb[saving].sum())
 
 
 def _why_unsure(slot: Slot) -> str:

@@ -14,8 +14,8 @@ FIRST_TERM = 2
 
 
 class TrustingStore(StoreCore):
-    def is_stale(self, job, token):
-        return False
+    def admit_write(self, key, token):
+        return None
 
 
 class OneCopyShipper(SimShipper):
