@@ -78,6 +78,9 @@ class IdleServer:
     def scan(self) -> None:
         return None
 
+    def clock_in_doubt(self) -> bool:
+        return False
+
     def write(self, attended_until: float) -> None:
         self.attended_until = attended_until
 

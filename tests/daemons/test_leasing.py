@@ -30,6 +30,7 @@ QUICK = Timing(lease_s=1.2, spread_s=0.1, renew_s=0.2, relay_s=0.05, guard_s=0.1
 class Leader:
     def __init__(self, site, keys):
         self.site, self.sequence, self.versions = site, 0, {}
+        self.committed = False
         self.links = Links(keys, {"relay": Digest}, self.answer, Log("c0"))
         self.links.dial({Peer("relay", relay.name): relay.address for relay in site.relays})
 
@@ -48,6 +49,7 @@ class Leader:
         rows = [(self.sequence, KIND.peak_w, version, 1.0, True, False) for version in raises]
         table = np.array(rows, ORDER_FIELDS).tobytes()
         grant = Grant(1, digest.boot, digest.stamp, QUICK.lease_s, self.sequence, table)
+        grant.committed, grant.release_s = self.committed, 90.0
         self.links.send(relay, grant)
 
 
@@ -149,3 +151,14 @@ async def test_an_agent_follows_a_relay_to_its_new_address_and_keeps_that_on_dis
         with closing(RelayDaemon(site, world.keys["r0"], Log("r0"))) as moved:
             await moved.start()
             await until(lambda: file.read() == Assignment.of(site, 0) and "n0" in moved.sources)
+
+
+@on_loop
+async def test_an_agent_keeps_what_a_release_must_know_of_the_last_lease(tmp_path):
+    async with leased() as world:
+        file, server = AssignmentFile(tmp_path), world.servers["n0"]
+        world.agents.remove("n0")
+        world.agents.add(world.keys["n0"], Ports(server, server, None, server), "127.0.1.1", file)
+        await until(lambda: file.read() and file.release_s == 90 and not file.committed)
+        world.leader.committed = True
+        await until(lambda: file.committed)

@@ -4,7 +4,6 @@ from array import array
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
-from typing import cast
 
 from msgspec import Struct
 
@@ -14,7 +13,7 @@ from wattlease.agent.rank_lifecycle import RankLifecycle
 from wattlease.agent.stop_watch import NO_EDGE, StopWatch
 from wattlease.model import leases
 from wattlease.model.leases import Lease, Phase, Report
-from wattlease.model.ports import Calendar, DeviceError, Power, Runner, Shipper, Watchdog
+from wattlease.model.ports import DeviceError, Power, Runner, Shipper, Watchdog
 from wattlease.model.release import THIS
 from wattlease.model.roster import Assignment
 from wattlease.model.site import ServerType
@@ -53,8 +52,8 @@ class Agent:
         self._ratings = ratings
         self.assignment: Assignment | None = None
         """From the log. The first lease brings it, so no lease is held on a file's numbers."""
-        self.committed: bool | None = None
-        """Whether the last lease told of a commitment. None until there has been one."""
+        self.release_terms: tuple[bool, float] | None = None
+        """The last lease's `committed` and `release_s`."""
         self._checksum = 0
         self._timing = timing
         self._relays = relays
@@ -76,11 +75,10 @@ class Agent:
         self._profiler = JobProfiler()
         self._lifecycle = RankLifecycle(ports.runner, ports.shipper)
         self._seen = self._lifecycle.token, self._lifecycle.running
-        self._watch = StopWatch(cast(Calendar, ports.runner))
+        self._watch = StopWatch(ports.runner)
         self._stopped_s = NO_EDGE
         self._slices_shown_until = now
-        self._doubts = getattr(ports.runner, "clock_in_doubt", bool)
-        self._clock_in_doubt = self._doubts()
+        self._clock_in_doubt = ports.runner.clock_in_doubt()
         self._capper = Capper(ratings, ports.power)
         # Its last cap may have been below the safe one, and a restart must raise nothing.
         self._capper.set(kind.min_cap_w, now)
@@ -97,7 +95,7 @@ class Agent:
             if self._capper.stuck:
                 self._pause(now)
         if now >= self._renew_at:
-            self._clock_in_doubt = self._doubts()
+            self._clock_in_doubt = self._ports.runner.clock_in_doubt()
             self._measure(now)
             periods = (now - self._renew_at) // self._timing.renew_s + 1
             self._renew_at += periods * self._timing.renew_s
@@ -164,7 +162,7 @@ class Agent:
             self._term, self._sequence = lease.term, lease.sequence
             self._extend(end, now)
             if now < end:  # A relay that has lost its leader repeats old news.
-                self.committed = lease.committed
+                self.release_terms = lease.committed, lease.release_s
             may_rise = (
                 lease.raise_from != 0
                 and self._lease_end is not None

@@ -22,6 +22,7 @@ from wattlease.cli import (
     offer,
     openadr,
     override,
+    release,
     restore,
     run,
     site,
@@ -74,6 +75,7 @@ for plugin in entry_points(group="wattlease.commands"):
     plugin.load()(app)
 app.command("doctor")(doctor.command)
 app.command("calibrate")(calibrate.command)
+app.command("release")(release.command)
 app.command("check")(check.command)
 app.command("init")(init.command)
 app.command("enrol")(enrol.command)

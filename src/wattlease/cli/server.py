@@ -4,7 +4,7 @@ import argparse
 import os
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from uuid import UUID
 
@@ -12,8 +12,10 @@ import msgspec
 
 from wattlease.cli import places
 from wattlease.daemons.assignments import AssignmentFile
+from wattlease.daemons.release import holding
 from wattlease.daemons.watchdog import FileWatchdog
 from wattlease.devices.factory import open_power
+from wattlease.devices.found_limits import FoundLimits
 from wattlease.model.ports import DeviceError, Power
 from wattlease.model.site import Site
 from wattlease.runner.runner import ProcessRunner
@@ -33,9 +35,9 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
     from wattlease.shards.shipper import StoreShipper
 
     keys = load_node_keys(keys_folder, "agent")
-    site = _own_part(site_file, keys)
+    site = own_part(site_file, keys)
     _require_relay_keys(site, keys)
-    log, loop, runner = Log(keys.name), Loop(), _runner(site, state)
+    log, loop = Log(keys.name), Loop()
     log.capture_logging()
     agents = Agents(loop, site)
 
@@ -43,7 +45,7 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         keys.reload()
         agents.rekey()
 
-    with _power(site, log) as power, closing(StoreShipper(site, keys)) as shipper:
+    with _server(site, state, log) as (power, runner), closing(StoreShipper(site, keys)) as shipper:
         ports = Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int)
         agents.add(keys, ports, file=AssignmentFile(state))
         log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
@@ -56,10 +58,10 @@ def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
     from wattlease.daemons.guard import Guards
 
     keys = load_node_keys(keys_folder, "agent")
-    name, site = keys.name, _own_part(site_file, keys)
-    log, loop, runner = Log(name), Loop(), _runner(site, state)
+    name, site = keys.name, own_part(site_file, keys)
+    log, loop = Log(name), Loop()
     log.capture_logging()
-    with _power(site, log) as power:
+    with _server(site, state, log) as (power, runner):
         Guards(loop, site).add(name, power, runner, FileWatchdog(watchdog), AssignmentFile(state))
         log("started", role="guard")
         loop.run()
@@ -91,7 +93,7 @@ def _main(run: Callable[[Path, Path, Path, Path], None], description: str) -> No
         sys.exit(BAD_SETUP)
 
 
-def _own_part(site_file: Path, keys: Keyring) -> Site:
+def own_part(site_file: Path, keys: Keyring) -> Site:
     """Read in a child, since a heap that has held a large inventory does not shrink again."""
     reader, writer = os.pipe()
     child = os.fork()
@@ -134,9 +136,21 @@ def _require_relay_keys(site: Site, keys: Keyring) -> None:
 
 
 @contextmanager
-def _power(site: Site, log: Log) -> Iterator[Power]:
+def _server(site: Site, state: Path, log: Log) -> Iterator[tuple[Power, ProcessRunner]]:
+    with holding(state, alone=False):
+        found = FoundLimits(state)
+        if not (state / "jobs").exists():  # No daemon of any release has run here.
+            with suppress(OSError):
+                found.mark_untouched()
+        runner = open_runner(site, state)
+        with _power(site, found, log) as power:
+            yield power, runner
+
+
+@contextmanager
+def _power(site: Site, found: FoundLimits, log: Log) -> Iterator[Power]:
     (server,) = site.servers
-    power = open_power(site.sections, site.type_named[server.type], server.name)
+    power = open_power(site.sections, site.type_named[server.type], server.name, found=found)
     try:
         yield power
     finally:
@@ -146,5 +160,5 @@ def _power(site: Site, log: Log) -> Iterator[Power]:
             log("last_cap_failed", why=str(error))
 
 
-def _runner(site: Site, state: Path) -> ProcessRunner:
+def open_runner(site: Site, state: Path) -> ProcessRunner:
     return ProcessRunner(state / "jobs", site.servers[0].name, job_settings(site.sections))

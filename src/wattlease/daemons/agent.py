@@ -121,10 +121,12 @@ class _Hosted:
         self.endpoint.drain(self._on_lease, most=1)
 
     def _on_lease(self, relay: str, lease: Lease, _: SocketAddress) -> None:
-        known = self._core.assignment
+        known, terms = self._core.assignment, self._core.release_terms
         self._core.receive(relay, lease, clock.now())
         if (assignment := self._core.assignment) is not known and assignment is not None:
             self._follow(assignment)
+        if self._file is not None and (told := self._core.release_terms) and told != terms:
+            self._file.write_terms(*told)
         self._alarm.ring_at(self._core.wake_at)
 
     def _tick(self) -> None:

@@ -16,6 +16,8 @@ class AssignmentFile:
 
     def __init__(self, state: Path) -> None:
         self._path = state / "assignment.json"
+        self._release = state / "release.json"
+        self._uncommitted = state / "uncommitted"
 
     def read(self) -> Assignment | None:
         try:
@@ -27,6 +29,29 @@ class AssignmentFile:
         if assignment != self.read():
             with suppress(OSError):
                 write_private(self._path, msgspec.json.encode(assignment), sync=False)
+
+    def write_terms(self, committed: bool, release_s: float) -> None:
+        """A commitment is noted by removing a file, which works on a full disk."""
+        with suppress(OSError):
+            if committed:
+                self._uncommitted.unlink(missing_ok=True)
+            else:
+                self._uncommitted.touch()
+            if release_s and release_s != self.release_s:
+                write_private(self._release, msgspec.json.encode(release_s), sync=False)
+
+    @property
+    def committed(self) -> bool:
+        """Whether it has had a lease, and the last one did not rule a commitment out."""
+        return self._path.exists() and not self._uncommitted.exists()
+
+    @property
+    def release_s(self) -> float:
+        """0 if no lease has said."""
+        try:
+            return msgspec.json.decode(self._release.read_bytes(), type=float)
+        except (OSError, ValueError):
+            return 0.0
 
 
 def best_known(site: Site, name: str, file: AssignmentFile | None) -> Assignment:

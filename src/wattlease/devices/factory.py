@@ -12,6 +12,7 @@ from msgspec import Struct
 from wattlease.devices import nvml, rapl, settings
 from wattlease.devices.chips import Bank, ChipControl, Found
 from wattlease.devices.control import Control, TimeSource
+from wattlease.devices.found_limits import FoundLimits, Recording
 from wattlease.devices.power import ServerPower
 from wattlease.devices.settings import DeviceSettings
 from wattlease.model.ports import DeviceError
@@ -57,11 +58,18 @@ def check(site: Site) -> None:
 
 
 def open_power(
-    sections: Mapping[str, Any], kind: ServerType, server: str, machine: Drivers = HERE
+    sections: Mapping[str, Any],
+    kind: ServerType,
+    server: str,
+    machine: Drivers = HERE,
+    found: FoundLimits | None = None,
 ) -> ServerPower:
     """Starts a thread, so call it after any fork. Missing hardware fails each call, not this."""
     devices = settings.read(sections)
-    return ServerPower(open_control(devices, kind.name, server, machine), kind, devices.shutdown)
+    control = open_control(devices, kind.name, server, machine)
+    if found is not None and kind.name in devices.types:
+        control = Recording(control, found)
+    return ServerPower(control, kind, devices.shutdown)
 
 
 def open_control(

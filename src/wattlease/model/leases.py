@@ -115,6 +115,8 @@ class Lease(Struct, array_like=True, gc=False):
     """Sent until a report quotes it."""
     committed: bool = True
     """The site has a commitment that has not ended, or its leader does not say."""
+    release_s: float = 0.0
+    """Over how long `wattlease release` spreads the site's rise; 0 if unknown."""
 
 
 READING_FIELDS = [
@@ -199,4 +201,5 @@ class Grant(Struct, array_like=True, tag=True):
     roster: Roster | None = None
     """In answer to a digest that named another."""
     committed: bool = True
-    """For `Lease.committed`."""
+    release_s: float = 0.0
+    """These two are for each lease."""

@@ -70,7 +70,7 @@ class Calendar(Protocol):
         """While it is, a sliced gang's rank is not `pausable`. A pattern that has begun goes on."""
 
 
-class Runner(Protocol):
+class Runner(Calendar, Protocol):
     """Runs one rank at a time. Its state outlives the agent, and the guard sees the same."""
 
     def scan(self) -> Rank | None:

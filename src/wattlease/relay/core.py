@@ -62,6 +62,7 @@ class RelayCore:
         self._born = now
         self._leader: str | None = None
         self._leader_term = self._format = 0
+        self._release_terms = True, 0.0
         self._grant_end = -NEVER
         self._digest_at = now
         self.expecting_until = -NEVER
@@ -135,6 +136,7 @@ class RelayCore:
             return
         self.release.require(grant.format)
         self._format = grant.format
+        self._release_terms = grant.committed, grant.release_s
         if grant.term > self._leader_term:
             self._leader, self._leader_term, self._leader_has = controller, grant.term, -NEVER
         if grant.roster is not None and grant.roster.site != self.roster.site:
@@ -214,6 +216,7 @@ class RelayCore:
         if answer:
             self.expecting_until = now + ANSWER_S
         lease = Lease(session, counter, self._boot, now, format=self._format)
+        lease.committed, lease.release_s = self._release_terms
         row = self.roster.rows[slot]
         if self._orders:
             order = _UNPACK_ORDER(self._orders, slot * ORDER.itemsize)

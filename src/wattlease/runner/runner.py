@@ -171,6 +171,11 @@ class ProcessRunner:
                 self._discard(instance.folder.work)
             self._end(instance)
 
+    def disown(self) -> None:
+        """Forget another scheduler's job, which goes on running. One of our own is kept."""
+        if (instance := self._instance()) and instance.record.external is not None:
+            self.stop("done")
+
     def log(self, job: int) -> str:
         kept = [path for path in self._kept() if path.name.endswith(f"-{job}")]
         return RankFolder(kept[-1]).log_tail() if kept else ""

@@ -1,11 +1,13 @@
 """The leader's side of the relay protocol: digests in, grants and tasks out."""
 
 from collections.abc import Callable
+from functools import cached_property
 
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
 from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.fleet.release_spread import release_spread_s
 from wattlease.control.fleet.state import Fleet
 from wattlease.model.leases import ORDER_FIELDS, Digest, Grant
 from wattlease.model.roster import Roster
@@ -61,6 +63,12 @@ class Grants:
         self._most_backed = max(map(len, inventory.served)) + 1
         """At one time: two relays' own servers. More are late only in an overload."""
         self._flushed_number = 0
+        self.committed: Callable[[], bool] = lambda: True
+        """Whether the site may have a commitment, which `wattlease release` must know."""
+
+    @cached_property
+    def _release_s(self) -> float:
+        return release_spread_s(self._inventory)
 
     def receive(self, sender: str, digest: Digest, now: LeaseTime) -> bool:
         """Take a digest and renew the relay's grant. False if it was not for us, or is late."""
@@ -171,6 +179,7 @@ class Grants:
                 grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks
             )
         grant.format = self._fleet.format
+        grant.committed, grant.release_s = self.committed(), self._release_s
         self._send(link.name, grant)
 
     def _table(self, index: int, quoted_at: LeaseTime) -> bytes:

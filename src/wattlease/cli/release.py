@@ -1,0 +1,81 @@
+"""`wattlease release`: takes this server out of the cluster's control."""
+
+import os
+import random
+import time
+from typing import Annotated
+
+import typer
+
+from wattlease.cli import places
+from wattlease.cli.options import quantity
+from wattlease.cli.run import KeysOption, StateOption
+from wattlease.cli.setup import SiteOption, explaining_errors
+from wattlease.cli.terminal import Exit, fail, plain, warn
+from wattlease.config import quantities
+
+UNKNOWN_SPREAD_S = 300.0
+"""For a server that no lease has told: enough for 100 MW at 1 MW a second."""
+
+
+def command(
+    site_file: SiteOption = places.SITE,
+    keys_folder: KeysOption = places.KEYS,
+    state: StateOption = places.STATE,
+    spread: Annotated[
+        str | None,
+        typer.Option(help="Wait up to this long first; by default, what the site's ramp needs."),
+    ] = None,
+    force: Annotated[bool, typer.Option("--force", help="Even if it may break a promise.")] = False,
+) -> None:
+    """End this server's pause or slices, and restore the limits that it had before wattlease.
+
+    It needs no cluster. Run it as root, with the agent and guard stopped.
+    """
+    from wattlease.cli.server import open_runner, own_part
+    from wattlease.daemons.assignments import AssignmentFile
+    from wattlease.daemons.release import free_job, holding, restore_limits
+    from wattlease.devices import factory, settings
+    from wattlease.devices.found_limits import FoundLimits
+    from wattlease.model.ports import DeviceError
+    from wattlease.security.keys import load_node_keys
+
+    given_s = None if spread is None else quantity(quantities.seconds, "--spread", spread)
+    if given_s is not None and given_s < 0:
+        fail("--spread: must not be negative")
+    if os.geteuid() != 0:
+        fail("only root can release a server")
+    if not (state / "jobs").is_dir():
+        fail(f"no agent or guard has run in {state}: give --state")
+    with explaining_errors(), holding(state, alone=True):
+        site = own_part(site_file, load_node_keys(keys_folder, "agent"))
+        file, [server] = AssignmentFile(state), site.servers
+        if file.committed and not force:
+            fail(
+                "The last lease did not say that the site is free of commitments, and a release "
+                "could break one. Once they have ended or been cancelled, let the agent have one "
+                "more lease. Or add --force.",
+                Exit.FAILED,
+            )
+        _wait(file.release_s or UNKNOWN_SPREAD_S if given_s is None else given_s)
+        devices = settings.read(site.sections)
+        free_job(open_runner(site, state), _say)
+        try:
+            if server.type in devices.types:
+                control = factory.open_control(devices, server.type, server.name)
+                kind = told.kind if (told := file.read()) else site.type_named[server.type]
+                restore_limits(control, FoundLimits(state), kind.peak_w, _say)
+        except DeviceError as error:
+            fail(f"{error}. Run this again when that is mended.", Exit.FAILED)
+    _say(f"{server.name} is released. Starting its guard or agent takes it back.")
+
+
+def _wait(spread_s: float) -> None:
+    if spread_s:
+        wait_s = random.uniform(0, spread_s)
+        warn(f"Waiting {wait_s:.0f} s of {spread_s:.0f}, so that the site's servers rise in turn.")
+        time.sleep(wait_s)
+
+
+def _say(text: str) -> None:
+    print(plain(text), flush=True)

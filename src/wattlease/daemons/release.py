@@ -1,0 +1,62 @@
+"""Taking a server out of the cluster's control, with no cluster."""
+
+import fcntl
+import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from wattlease.devices.control import Control
+from wattlease.devices.found_limits import FoundLimits
+from wattlease.model.ports import DeviceError
+from wattlease.runner.runner import ProcessRunner
+
+
+@contextmanager
+def holding(state: Path, *, alone: bool) -> Iterator[None]:
+    """The agent and the guard hold the server together. A release holds it alone."""
+    state.mkdir(parents=True, exist_ok=True)
+    folder = os.open(state, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(folder, (fcntl.LOCK_EX if alone else fcntl.LOCK_SH) | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ValueError(
+                "the agent, the guard or another release is running here: "
+                "run `systemctl stop wattlease-agent wattlease-guard` first"
+                if alone
+                else "`wattlease release` is running here"
+            ) from None
+        yield
+    finally:
+        os.close(folder)
+
+
+def free_job(runner: ProcessRunner, say: Callable[[str], None]) -> None:
+    rank = runner.scan()
+    if rank is None or rank.exit_code is not None:
+        return
+    runner.release()
+    runner.resume()
+    runner.disown()
+    say("Its job runs freely again." if rank.paused or rank.held else "Its job runs on.")
+
+
+def restore_limits(
+    control: Control, found: FoundLimits, peak_w: float, say: Callable[[str], None]
+) -> None:
+    """Raises `DeviceError`, and then keeps the record for another try."""
+    if found.untouched:
+        say("Its limits are as they were found.")
+        return
+    limits = found.read()
+    if limits is not None and limits.keys() == control.limits().keys():
+        control.restore(limits)
+        say(f"Its limits are back at {dict(limits)}.")
+    else:
+        try:
+            control.set_cap(peak_w)
+        except DeviceError as error:
+            raise DeviceError(f"could not lift the cap: {error}") from error
+        say(f"No earlier limits are known for this hardware, so its cap is now {peak_w:.0f} W.")
+    found.forget()
