@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from wattlease.model.jobs import JobSpec
+from wattlease.model.timing import Ratings
 
 PERIOD_S = 2.2
 """At 2 s, a tenth less the clocks' error is shorter than a step, so a stall would never end."""
@@ -14,8 +15,8 @@ LEAST_RUN = 0.25
 """Nor does it run for less of the time: limits on progress stretch, as heartbeats do not."""
 SHARE_WINDOW_S = 20.0
 """A job gets its share in every span of this length, wherever the span begins."""
-CLOCK_ERROR_S = 0.005
-"""How far a server's calendar may be off. A gang's slice is shorter by twice this."""
+_USUAL = Ratings()
+CLOCK_ERROR_S = _USUAL.clock_error_s
 
 
 class Pattern(Struct, frozen=True, array_like=True, gc=False):
@@ -37,11 +38,11 @@ class Pattern(Struct, frozen=True, array_like=True, gc=False):
         return self.position_s(calendar_s) < self.run_s
 
 
-def pattern_of(spec: JobSpec, phase_s: float = 0.0) -> Pattern | None:
+def pattern_of(spec: JobSpec, phase_s: float = 0.0, ratings: Ratings = _USUAL) -> Pattern | None:
     """What a pause means for this job. None if it is not sliced."""
     if spec.pause != "slice":
         return None
     for_share_s = (spec.least_run or LEAST_RUN) * SHARE_WINDOW_S / (SHARE_WINDOW_S // PERIOD_S)
     for_stall_s = PERIOD_S - (spec.longest_stall_s or LONGEST_STALL_S)
-    run_s = max(for_share_s, for_stall_s) + 2 * CLOCK_ERROR_S
+    run_s = max(for_share_s, for_stall_s) + 2 * ratings.clock_error_s
     return Pattern(PERIOD_S, min(run_s, PERIOD_S), phase_s)

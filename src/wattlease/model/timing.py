@@ -21,6 +21,10 @@ class Ratings(Struct, frozen=True, forbid_unknown_fields=True):
     meter_lag_s: float = 0.5
     meter_noise: float = 0.01
     meter_bias: float = 0.01
+    clock_error_s: float = 0.005
+    """How far a server's calendar may be off. A gang's slice is shorter by twice this."""
+    resume_cost_s: float = 0.03
+    """A job makes no progress for this long after each resume."""
 
     @property
     def cap_check_s(self) -> float:

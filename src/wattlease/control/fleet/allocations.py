@@ -7,6 +7,7 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
 from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.fleet.phases import Phases
 from wattlease.control.fleet.traits import Traits, traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
@@ -59,6 +60,7 @@ class Allocations:
         self.checkpoint_gb = np.zeros(count)
         self.duty = np.zeros(count, np.float32)
         self.phase_s = np.zeros(count, np.float32)
+        self.phases = Phases(inventory.site)
         self.ends_s = np.full(count, NEVER)
         """When its time limit ends it, on the calendar."""
         self.unregistered = np.zeros(count, bool)
@@ -160,6 +162,7 @@ class Allocations:
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.number[at], self.token[at] = servers[0], job.number, job.token
         self.phase_s[at] = job.phase_s
+        self.phases.add(job.number, spec, servers[0], job.phase_s)
         self.unparked[at] = job.why == "parked"
         self.workload[at], self.unregistered[at] = workload, False
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
@@ -167,6 +170,7 @@ class Allocations:
         return servers
 
     def _vacate(self, job: JobRecord) -> None:
+        self.phases.remove(job.number)
         if (servers := self.servers_of.pop(job.number, None)) is None:
             return
         at = servers[0] if len(servers) == 1 else np.array(servers)

@@ -50,7 +50,7 @@ def traits_of(spec: JobSpec, site: Site) -> Traits:
     workload, means, pattern = (
         site.workload_named[spec.workload],
         MEANS[spec.pause],
-        pattern_of(spec),
+        pattern_of(spec, ratings=site.ratings),
     )
     kind = site.type_named[workload.server_type]
     capped_w, busy_w = kind.min_cap_w - kind.idle_w, max(workload.busy_w - kind.idle_w, 1.0)

@@ -192,7 +192,7 @@ class InstanceReconciler:
             return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
-        pattern = pattern_of(job.spec, job.phase_s)
+        pattern = pattern_of(job.spec, job.phase_s, site.ratings)
         if (saved := job.checkpoint) is None:
             return Start(*place, pattern=pattern)
         if not self.copy_manager.fenced(job, now):

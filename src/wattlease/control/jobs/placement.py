@@ -258,5 +258,7 @@ class Placement:
     def _log(self, job: JobRecord, servers: list[int]) -> bool:
         names = tuple(self.inventory.names[server] for server in servers)
         sessions = tuple(self.fleet.readings["session"][servers].tolist())
-        self.decisions.decide(job.number, JobPlaced(job.number, job.token, names, sessions))
+        phase_s = self.allocations.phases.choose(job.number, job.spec, servers[0])
+        placed = JobPlaced(job.number, job.token, names, sessions, phase_s)
+        self.decisions.decide(job.number, placed)
         return job.number in self.decisions

@@ -1,0 +1,92 @@
+"""Choosing each sliced job's phase, so that slices add up to a steady draw.
+
+It is not enough that all of them together are steady. An event slices one hall, or only the
+cheaper jobs, and a cut takes neighbours. So each job belongs to several groups, and gets the slot
+that leaves the least ripple in all of them.
+"""
+
+from collections import defaultdict
+from collections.abc import Hashable, Sequence
+from math import log2
+
+import numpy as np
+
+from wattlease.control.arrays import Floats
+from wattlease.control.fleet.ripple import SLOTS, Pulses, clipped_slice
+from wattlease.model.jobs import JobSpec
+from wattlease.model.site import Site
+from wattlease.model.slices import SLOT_S, pattern_of
+
+
+def _groups(spec: JobSpec, hall: str) -> tuple[Hashable, ...]:
+    """Jobs whose weights are close are sliced at about the same price."""
+    worth, size = round(2 * log2(spec.weight)), int(log2(spec.servers) / 2)
+    return (
+        (),
+        (hall,),
+        (spec.workload, worth),
+        (spec.workload, size, hall),
+        (spec.workload, size, 0),
+    )
+
+
+class Phases:
+    """The ripple of each group of placed jobs, as declared and under the lowest cap."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._ripples_w: defaultdict[Hashable, Floats] = defaultdict(lambda: np.zeros(SLOTS))
+        self._shapes_w: dict[tuple[str, int], Floats] = {}
+        self._placed: dict[int, tuple[tuple[Hashable, ...], Floats, int]] = {}
+
+    def choose(self, job: int, spec: JobSpec, first_server: int) -> float:
+        """The job counts from now on, so that others in the same round keep clear of it."""
+        self.remove(job)
+        if (shapes_w := self._shapes_of(spec)) is None:
+            return 0.0
+        groups = _groups(spec, self._site.servers[first_server].hall)
+        ripple_w = np.sum([self._ripples_w[group] for group in groups], axis=0)
+        phase_s = round(int(np.argmin(shapes_w @ ripple_w)) * SLOT_S, 6)
+        self.add(job, spec, first_server, phase_s)
+        return phase_s
+
+    def add(self, job: int, spec: JobSpec, first_server: int, phase_s: float) -> None:
+        self.remove(job)
+        if (shapes_w := self._shapes_of(spec)) is not None:
+            groups = _groups(spec, self._site.servers[first_server].hall)
+            shape_w = shapes_w[round(phase_s / SLOT_S) % SLOTS]
+            self._placed[job] = groups, shape_w, spec.servers
+            self._count(groups, shape_w * spec.servers)
+
+    def remove(self, job: int) -> None:
+        if job in self._placed:
+            groups, shape_w, servers = self._placed.pop(job)
+            self._count(groups, shape_w * -servers)
+
+    def _count(self, groups: tuple[Hashable, ...], ripple_w: Floats) -> None:
+        for group in groups:
+            self._ripples_w[group] += ripple_w
+
+    def _shapes_of(self, spec: JobSpec) -> Floats | None:
+        """One server's ripple, with a row for each slot in which its slice might begin."""
+        site = self._site
+        if (pattern := pattern_of(spec, ratings=site.ratings)) is None:
+            return None
+        key = spec.workload, round(pattern.run_s / SLOT_S * 4)
+        if key not in self._shapes_w:
+            workload = site.workload_named[spec.workload]
+            kind, each = site.type_named[workload.server_type], np.ones(SLOTS)
+            shape = clipped_slice(
+                each * max(min(workload.busy_w, kind.peak_w) - kind.idle_w, 1.0),
+                each * (kind.min_cap_w - kind.idle_w),
+                each * pattern.run_s,
+                site.ratings.pause_settle_s,
+            )
+            self._shapes_w[key] = Pulses(np.arange(SLOTS) * SLOT_S, *shape).each_w()
+        return self._shapes_w[key]
+
+
+def phases_for(site: Site, jobs: Sequence[tuple[JobSpec, Sequence[int]]]) -> list[float]:
+    """For jobs, each with its servers, that were placed on an empty site in this order."""
+    phases = Phases(site)
+    return [phases.choose(number, spec, servers[0]) for number, (spec, servers) in enumerate(jobs)]
