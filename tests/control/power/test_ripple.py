@@ -5,7 +5,7 @@ import pytest
 
 from wattlease.control.fleet.allocations import Gangs
 from wattlease.control.fleet.descent import Draws
-from wattlease.control.fleet.ripple import SLOTS, rise_w
+from wattlease.control.fleet.ripple import SLOTS
 from wattlease.control.fleet.stops import StopCurve
 from wattlease.model.slices import PERIOD_S, SLOT_S
 
@@ -62,6 +62,7 @@ def test_the_ripple_is_the_sum_of_the_waveforms_less_its_mean(seed):
     assert ripple_w == pytest.approx(true_w - true_w.mean(), abs=1)
     assert pulses.each_w().sum(axis=0) == pytest.approx(ripple_w, abs=1)
     assert pulses.overlap(ripple_w) == pytest.approx(pulses.each_w() @ ripple_w, rel=1e-6)
+    assert pulses.squares() == pytest.approx((pulses.each_w() ** 2).sum(axis=1), rel=0.01)
 
 
 def test_a_stop_that_overruns_by_a_whole_period_gives_no_more_than_the_cap():
@@ -77,9 +78,3 @@ def test_a_frozen_job_keeps_what_its_stop_leaves_and_an_empty_server_nothing():
     frozen_w = IDLE_W + 0.1 * (draws.high_w - IDLE_W)
     assert draws.level_w(cap_w, ~EVERYONE) == pytest.approx(np.where(empty, IDLE_W, frozen_w))
     assert draws.occupied_w(cap_w, ~EVERYONE) == pytest.approx(IDLE_W)
-
-
-def test_only_a_rise_within_one_second_counts_against_the_ramp():
-    sawtooth_w = np.arange(SLOTS) * SLOT_S
-    assert rise_w(sawtooth_w) == pytest.approx(1)
-    assert rise_w(-sawtooth_w) == pytest.approx(PERIOD_S - SLOT_S)

@@ -9,7 +9,6 @@ from wattlease.control.arrays import Floats, Ints, Mask, sum_by
 from wattlease.model.slices import PERIOD_S, SLOT_S
 
 SLOTS = round(PERIOD_S / SLOT_S)
-_WITHIN_A_SECOND = (np.arange(SLOTS)[:, None] + np.arange(round(1 / SLOT_S) + 1)) % SLOTS
 
 
 def clipped_slice(
@@ -65,6 +64,11 @@ class Pulses:
         overlap: Floats = (np.cumsum(summed)[::-1][slots] * bends_w).sum(axis=0)
         return overlap
 
+    def squares(self) -> Floats:
+        """The sum of the squares of each row of `each_w()`, without the rows."""
+        spread_s = self.length_s * (1 - self.length_s / PERIOD_S) - self.edge_s / 3
+        return self.height_w**2 * np.maximum(spread_s, 0) / SLOT_S
+
     @cached_property
     def _corners(self) -> tuple[Ints, Floats]:
         """Where each pulse bends, and by how much. A bend is shared by the slots beside it."""
@@ -76,11 +80,6 @@ class Pulses:
         slots = np.floor(at).astype(np.intp)
         later_w = bends_w * (at - slots)
         return np.vstack([slots, slots + 1]) % SLOTS, np.vstack([bends_w - later_w, later_w])
-
-
-def rise_w(ripple_w: Floats) -> float:
-    """The most that it rises within a second, which is what the ramp limit counts."""
-    return float((ripple_w[_WITHIN_A_SECOND].max(axis=1) - ripple_w).max())
 
 
 def _centred(values: Floats) -> Floats:

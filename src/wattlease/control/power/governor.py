@@ -9,9 +9,10 @@ from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
+from wattlease.control.power.balance import flips, tolerated_w
 from wattlease.control.power.limits import Levels, Limit, binding, levels
-from wattlease.control.power.planner import Plan, Planner
-from wattlease.control.power.raising import Raises, wanted_raises
+from wattlease.control.power.planner import SETTLED, Plan, Planner
+from wattlease.control.power.raising import Raises, in_balance, ripple_growth_w, wanted_raises
 from wattlease.control.power.ramp import Ramp
 from wattlease.control.power.shedding import Shed
 from wattlease.model.leases import Phase
@@ -78,6 +79,8 @@ class Governor:
         """The events that may be over their targets, or will be with all that can be shed."""
         self.holding: Mask = np.zeros(inventory.halls, bool)
         """The halls in which a limit is taking power from jobs."""
+        self.measuring: Mask = np.zeros(inventory.count, bool)
+        """Set from outside: servers to pause, at their present caps, to see what that gives."""
         self.doing = "nothing since it took over"
 
     def cycle(
@@ -102,24 +105,29 @@ class Governor:
         halls = range(self._inventory.halls)
         fine = np.array([hall for hall in halls if any(x.covers(hall) for x in under_aim)], int)
         raises = wanted_raises(snapshot, self._fleet, plan, fine, parking.next_up)
+        raises = raises[~self.measuring[raises.servers]]
         for each in wanted:
             self._lower(shed, planner, plan, each, wanted, raises)
-        lowered = self._order_lowerings(snapshot, shed, plan)
+        if wanted:
+            self._fill_gaps(snapshot, shed, plan, planner)
         taken = (snapshot.run & ~shed.run) | (
             shed.cap_w < np.minimum(snapshot.cap_w, snapshot.draws.high_w)
         )
+        shed.run &= ~(self.measuring & snapshot.allocations.pausable)
+        lowered = self._order_lowerings(snapshot, shed, plan)
         self.holding = (plan.hall_price > 0) | (self._inventory.by_hall(taken) > 0)
         raises = raises[~lowered[raises.servers]]
         self.waiting_w = snapshot.top_w * (self._fleet.rise_cap_w > 0)
         self.waiting_w[raises.servers] = raises.level_w
         self.waiting = bool(len(raises.servers))
-        raises = self._within_limits(raises, snapshot, shed, wanted)
-        self._ramp.leave_room(_full_swings_w(snapshot), snapshot.job_period_s)
+        ripple_w = self._leave_room(snapshot, shed)
+        raises = in_balance(raises, snapshot, ripple_w)
+        raises = self._within_limits(raises, snapshot, shed, wanted, ripple_w)
         resuming = (parking.next_up & ~snapshot.run)[raises.servers]
         if parking.starved or resuming.any():
             raises = raises[resuming]
         if may_raise and len(raises.servers):
-            self._raise(raises, now)
+            self._raise(raises, ripple_growth_w(raises, snapshot, ripple_w), now)
         self._cycled_at = now
 
     def sure_ramp_w(self, snapshot: FleetSnapshot) -> float:
@@ -211,6 +219,33 @@ class Governor:
             shed.toward(deeper, these, needed_w, urgent=True)
         shed.bridge(planner, these)
 
+    def _fill_gaps(self, snapshot: FleetSnapshot, shed: Shed, plan: Plan, planner: Planner) -> None:
+        """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
+        draws, gangs = snapshot.draws, snapshot.gangs
+        if not (snapshot.run & ~shed.run & draws.sliced).any():
+            return
+        allowed_w = max(tolerated_w(self._inventory.site), float(np.ptp(snapshot.pulses.ripple_w())))
+        if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
+            return
+        pulses = draws.pulses(gangs, snapshot.top_cap_w, shed.run & snapshot.controlled)
+        cost = np.exp(planner.pause_price) * np.where(plan.paused, SETTLED, 1)
+        cost[plan.hall_price[snapshot.job_hall] == 0] = NEVER
+        added = flips(pulses, np.zeros(gangs.count, bool), ripple_w, cost, allowed_w)
+        shed.run &= ~(more := gangs.servers(added))
+        np.copyto(shed.cap_w, self._inventory.min_cap_w, where=more)
+
+    def _leave_room(self, snapshot: FleetSnapshot, shed: Shed) -> Floats:
+        """In the ramp, for what jobs do by themselves. Returns the slices' ripple."""
+        changed = (shed.run != snapshot.run).any()
+        ripple_w = (snapshot.pulses_under(shed.run) if changed else snapshot.pulses).ripple_w()
+        swings_w, period_s = _full_swings_w(snapshot), snapshot.job_period_s
+        self._ramp.leave_room(swings_w, period_s)
+        if ripple_w.any():
+            free = snapshot.top_run & (snapshot.loosest_cap_w > snapshot.draws.low_w)
+            swings_w *= snapshot.gangs.sum(free | snapshot.draws.capless) / snapshot.gangs.size
+        self._ramp.leave_room_for_slices(ripple_w, swings_w, period_s, snapshot.now)
+        return ripple_w
+
     def _order_lowerings(self, snapshot: FleetSnapshot, shed: Shed, plan: Plan) -> Mask:
         fleet, now, gangs = self._fleet, snapshot.now, snapshot.gangs
         pauses = snapshot.run & ~shed.run
@@ -221,7 +256,7 @@ class Governor:
             paused = int(pauses.sum())
             self.doing = f"to keep a limit: capped {len(lowered) - paused} servers, paused {paused}"
         # These change no draw now: backstops, and the lowest cap wherever nothing runs.
-        idle = ~snapshot.has_job | ~shed.run
+        idle = ~snapshot.has_job | (~shed.run & ~self.measuring)
         backstop_w = np.maximum(gangs.spread(plan.cap_w), snapshot.draws.high_w)
         bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
         loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
@@ -233,7 +268,12 @@ class Governor:
         return falls | loose | vacated
 
     def _within_limits(
-        self, raises: Raises, snapshot: FleetSnapshot, shed: Shed, wanted: list[Levels]
+        self,
+        raises: Raises,
+        snapshot: FleetSnapshot,
+        shed: Shed,
+        wanted: list[Levels],
+        ripple_w: Floats,
     ) -> Raises:
         self._spare_w, self.over = {}, set()
         for each in wanted:
@@ -252,12 +292,13 @@ class Governor:
             room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
             inside = self._inventory.within(scope)[raises.servers]
             safe_w = each.top_w - bound_w - hidden_w(snapshot, raises, scope)
+            safe_w -= ripple_growth_w(raises, snapshot, ripple_w)
             fits = np.cumsum(raises.level_w * inside) <= np.minimum(room_w, safe_w)
             raises = raises[fits | ~inside]
         return raises
 
-    def _raise(self, raises: Raises, now: LeaseTime) -> None:
-        raises = raises[: self._ramp.take(raises.quick_w, raises.slow_w, now)]
+    def _raise(self, raises: Raises, rippled_w: Floats, now: LeaseTime) -> None:
+        raises = raises[: self._ramp.take(raises.quick_w, raises.slow_w, now, rippled_w)]
         if not len(raises.servers):
             return
         self._fleet.order_raise(raises.servers, raises.cap_w, now)

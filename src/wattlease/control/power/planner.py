@@ -1,15 +1,20 @@
 """The cheapest way to stay within limits: take each watt where it costs the least value.
 
 A watt has a price. At that price each job runs at the power where its last watt just earns it, or
-pauses if no power does. The price is found by bisection: for each limited hall, then for the site.
+pauses if that earns more. Bisection finds the price: for each limited hall, then for the site.
+A sliced job is a paused job that still draws a little, and still earns a little.
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
+from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.power.balance import flips, tolerated_w
+from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
 STICKINESS = 0.05
@@ -19,6 +24,12 @@ WORTH_AN_ORDER = 0.015
 BISECTIONS = 22
 LAST_RESORT = 10.0
 """On the log of a price, this outweighs any difference between jobs."""
+WORTH_A_PAUSE = 0.02
+"""A job whose pause would take less than this share of its draw beyond a cap is only capped."""
+REBALANCES = 2
+"""Changing some jobs for the ripple's sake moves the price, which changes a few more."""
+SETTLED = 0.1
+"""For the ripple's sake, leaving a job as it is costs this share of what changing it would."""
 FREE = -1e3
 """The log of the price where there is no limit."""
 
@@ -49,6 +60,7 @@ class Planner:
     ) -> None:
         inventory, allocations, gangs = snapshot.inventory, snapshot.allocations, snapshot.gangs
         heads, draws = gangs.heads, snapshot.draws
+        self._snapshot = snapshot
         self._halls = inventory.halls
         self._hall = snapshot.job_hall
         self._idle_w = inventory.idle_w[heads]
@@ -71,6 +83,13 @@ class Planner:
             controlled[gone] = stuck[gone] = 0
         self._cappable_w = (controlled - stuck) * self._span_w
         self._stuck_w = stuck * self._span_w
+        self._counted = (
+            snapshot.controlled if gone is None else snapshot.controlled & ~gangs.servers(gone)
+        )
+        self._stopped_w = gangs.sum(
+            (draws.stopped_w(inventory.min_cap_w) - draws.rest_w) * self._counted
+        )
+        self._stopped_speed = self._slice_share() * self._least**self._slowdown
         held_w, _ = snapshot.held(at, 0)
         rest_w = np.where(snapshot.controlled, inventory.idle_w, held_w)
         self._fixed_w = inventory.by_hall(rest_w) + snapshot.error_w
@@ -80,24 +99,36 @@ class Planner:
         self._elasticity = 1 / (1 - exponent)
         self._full_price = np.log(self.value * exponent / np.maximum(self._cappable_w, 1e-3))
         worth = [
-            self.value * share**self._slowdown / (self._cappable_w * share + self._stuck_w + 1e-3)
+            self.value * (share**self._slowdown - self._stopped_speed) / self._paused_off_w(share)
             for share in (self._least, self._most)
         ]
-        was_paused = gangs.tally(snapshot.controlled & ~snapshot.run) > 0
+        self._was_paused = gangs.tally(snapshot.controlled & ~snapshot.run) > 0
         tie_break = (heads * 0.6180339887 % 1) * 0.01
-        self.pause_price = np.log(np.maximum(*worth)) - STICKINESS * was_paused + tie_break
+        self.pause_price = np.log(np.maximum(*worth).clip(1e-30)) + tie_break
+        self.pause_price -= STICKINESS * self._was_paused
         self.pause_price[stalled] -= LAST_RESORT
         self.spared = allocations.leaving[heads] | (False if spared is None else spared[heads])
         self.pause_price[self.spared] += LAST_RESORT
-        self.pause_price[~allocations.pausable[heads]] = NEVER
+        useless = self._paused_off_w(self._least) < WORTH_A_PAUSE * self._cappable_w
+        self.pause_price[useless | ~allocations.pausable[heads]] = NEVER
+
+    def _slice_share(self) -> Floats:
+        """The share of the time in which a paused job makes progress."""
+        snapshot = self._snapshot
+        duty, heads = snapshot.draws.duty, snapshot.gangs.heads
+        net_s = snapshot.draws.stop.overrun_s[heads] - snapshot.ratings.resume_cost_s
+        return np.clip(duty[heads] + net_s / PERIOD_S, 0, 0.99) * (duty[heads] > 0)
+
+    def _paused_off_w(self, share: Floats) -> Floats:
+        """What a pause takes from a job that runs at this share of its power."""
+        return np.maximum(self._cappable_w * share + self._stuck_w - self._stopped_w, 0) + 1e-3
 
     def _share_at(self, cap_w: Floats) -> Floats:
         level_w = (np.minimum(self._low_w, cap_w) + np.minimum(self._high_w, cap_w)) / 2
         return np.clip((level_w - self._idle_w) / self._span_w, 1e-6, 1.0)
 
     def solve(self, hall_aim_w: Floats, site_aim_w: float) -> Plan:
-        price = self._clear(hall_aim_w, site_aim_w, None)
-        paused = price[self._hall] > self.pause_price
+        price, paused = self._balanced(hall_aim_w, site_aim_w)
         if not paused.any():
             return self._plan(price, hall_aim_w, site_aim_w, paused)
         # The last job paused gave more than was needed, which caps can hand back.
@@ -107,9 +138,45 @@ class Planner:
 
     def solve_caps(self, hall_aim_w: Floats, site_aim_w: float, paused: Mask) -> Plan:
         """The best caps when exactly these jobs are paused."""
-        return self._plan(
-            self._clear(hall_aim_w, site_aim_w, paused), hall_aim_w, site_aim_w, paused
-        )
+        price = self._clear(hall_aim_w, site_aim_w, np.where(paused, -NEVER, NEVER))
+        return self._plan(price, hall_aim_w, site_aim_w, paused)
+
+    def _balanced(self, hall_aim_w: Floats, site_aim_w: float) -> tuple[Floats, Mask]:
+        """The price, and the jobs to pause: by price, but for a few that even out the slices."""
+        pause_price = self.pause_price
+        for left in range(REBALANCES, -1, -1):
+            price = self._clear(hall_aim_w, site_aim_w, pause_price)
+            paused = price[self._hall] > pause_price
+            if not left or not (flipped := self._flips(price, paused, pause_price)).any():
+                break
+            # One that is left to run is still sliced if nothing else will meet the aim.
+            last_price = self._highest - 1 + self.pause_price / 1e3
+            pause_price = np.where(flipped, np.where(paused, last_price, -NEVER), pause_price)
+        return price, paused
+
+    def _flips(self, price: Floats, paused: Mask, pause_price: Floats) -> Mask:
+        snapshot, job_price = self._snapshot, price[self._hall]
+        if not (paused & (self._stopped_speed > 0)).any():
+            return np.zeros_like(paused)
+        pulses, unheard_w = self._slices
+        free = (pause_price == self.pause_price) & (pause_price < NEVER) & (job_price > FREE)
+        cost = np.abs(job_price - self.pause_price) + STICKINESS
+        cost = np.where(free, cost * np.where(paused == self._was_paused, 1, SETTLED), NEVER)
+        ripple_w = pulses.ripple_w(paused) + unheard_w
+        return flips(pulses, paused, ripple_w, cost, tolerated_w(snapshot.inventory.site))
+
+    @cached_property
+    def _slices(self) -> tuple[Pulses, Floats]:
+        """Each job's pulse if it is sliced, and the ripple of those that take no orders."""
+        snapshot = self._snapshot
+        draws, gangs, cap_w = snapshot.draws, snapshot.gangs, snapshot.inventory.min_cap_w
+        unheard = draws.pulses(gangs, cap_w, snapshot.silent & ~snapshot.top_run)
+        return draws.pulses(gangs, cap_w, self._counted), unheard.ripple_w()
+
+    @cached_property
+    def _highest(self) -> float:
+        """A log price that no job can pay."""
+        return float(np.log(self.value / self._span_w).max()) + 25
 
     def _plan(self, price: Floats, hall_aim_w: Floats, site_aim_w: float, paused: Mask) -> Plan:
         share = self._share(price[self._hall])
@@ -120,7 +187,7 @@ class Planner:
         free_w = np.where(limited, np.ceil(self._high_w), NEVER)
         cap_w = np.where(limited & (share < 1) & ~self._full_speed, np.ceil(cap_w), free_w)
         cap_w = np.clip(np.where(paused, 0, cap_w), self._min_cap_w, self._peak_w)
-        speed = np.where(paused, 0.0, share**self._slowdown)
+        speed = np.where(paused, self._stopped_speed, share**self._slowdown)
         return Plan(cap_w, paused, speed, np.where(price > FREE, np.exp(price), 0.0))
 
     def _share(self, price: Floats) -> Floats:
@@ -128,36 +195,36 @@ class Planner:
         wanted = np.exp(exponent, dtype=np.float32)
         return np.minimum(np.maximum(wanted, self._least), self._most)
 
-    def _jobs_w(self, price: Floats, paused: Mask | None) -> Floats:
-        runs = price <= self.pause_price if paused is None else ~paused
-        return (self._cappable_w * self._share(price) + self._stuck_w) * runs
+    def _jobs_w(self, price: Floats, pause_price: Floats) -> Floats:
+        running_w = self._cappable_w * self._share(price) + self._stuck_w
+        return np.where(price <= pause_price, running_w, self._stopped_w)
 
-    def _draw_w(self, hall_price: Floats, paused: Mask | None) -> Floats:
-        job_w = self._jobs_w(hall_price[self._hall], paused)
+    def _draw_w(self, hall_price: Floats, pause_price: Floats) -> Floats:
+        job_w = self._jobs_w(hall_price[self._hall], pause_price)
         return self._fixed_w + sum_by(self._hall, job_w, self._halls)
 
-    def _clear(self, hall_aim_w: Floats, site_aim_w: float, paused: Mask | None) -> Floats:
+    def _clear(self, hall_aim_w: Floats, site_aim_w: float, pause_price: Floats) -> Floats:
         """The lowest log price in each hall that keeps within every aim, or else the highest."""
         price = np.full(self._halls, FREE)
         if not len(self.value):
             return price
         lowest = float(min(self._full_price.min(), self.pause_price.min())) - 0.1
-        highest = float(np.log(self.value / self._span_w).max()) + 25
-        over = self._draw_w(price, paused) > hall_aim_w
+        highest = self._highest
+        over = self._draw_w(price, pause_price) > hall_aim_w
         if over.any():
             low, high = np.full(self._halls, lowest), np.full(self._halls, highest)
             for _ in range(BISECTIONS):
                 middle = (low + high) / 2
-                fits = self._draw_w(middle, paused) <= hall_aim_w
+                fits = self._draw_w(middle, pause_price) <= hall_aim_w
                 low, high = np.where(fits, low, middle), np.where(fits, middle, high)
             price = np.where(over, high, price)
         jobs_aim_w = site_aim_w - self._overhead_w - self._fixed_w.sum()
         job_price = price[self._hall]
-        if self._jobs_w(job_price, paused).sum() <= jobs_aim_w:
+        if self._jobs_w(job_price, pause_price).sum() <= jobs_aim_w:
             return price
         for _ in range(BISECTIONS):
             site_price = (lowest + highest) / 2
-            if self._jobs_w(np.maximum(job_price, site_price), paused).sum() <= jobs_aim_w:
+            if self._jobs_w(np.maximum(job_price, site_price), pause_price).sum() <= jobs_aim_w:
                 highest = site_price
             else:
                 lowest = site_price

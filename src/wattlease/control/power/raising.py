@@ -5,8 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
+from wattlease.control.power.balance import release_order, tolerated_w
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan
 from wattlease.model import leases
 from wattlease.model.leases import Phase
@@ -27,7 +29,7 @@ class Raises:
     slow_w: Floats
     """The most that it can rise at once, and while its cap settles."""
 
-    def __getitem__(self, chosen: slice | Mask) -> "Raises":
+    def __getitem__(self, chosen: slice | Mask | Ints) -> "Raises":
         return Raises(*(getattr(self, name)[chosen] for name in self.__dataclass_fields__))
 
 
@@ -70,8 +72,10 @@ def wanted_raises(
         under_w = np.where(capless, high_w, under_w)
         return (np.minimum(low_w, under_w) + np.minimum(high_w, under_w)) / 2
 
-    rise_w = level_w(cap_w) - np.where(resumes, idle_w, level_w(from_w))
-    quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, cap_w)) - idle_w)
+    # A resume is charged from the mean of its slices, since the ripple about that has its own room.
+    stopped_w = draws.stopped_w(snapshot.cap_w)[at]
+    rise_w = level_w(cap_w) - np.where(resumes, stopped_w, level_w(from_w))
+    quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, cap_w)) - stopped_w)
     # One reading over its cap does not prove that a raise will have no effect.
     slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0)
 
@@ -92,3 +96,43 @@ def wanted_raises(
     order = np.lexsort((row, -job_worth[row]))
     order = order[worthwhile[order]]
     return Raises(at[order], cap_w[order], rise_w[order], quick_w[order], slow_w[order])
+
+
+def in_balance(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Raises:
+    """The first of these raises, in an order that keeps the slices that are left even."""
+    if (released := _released(raises, snapshot)) is None:
+        return raises
+    pulses, job = released
+    allowed_w = max(tolerated_w(snapshot.inventory.site), float(np.ptp(ripple_w)))
+    order = release_order(pulses, ripple_w, allowed_w)
+    turn = np.full(len(pulses.height_w), -1)
+    turn[order] = np.arange(len(order))
+    chosen = np.flatnonzero(turn[job] >= 0)
+    return raises[chosen[np.argsort(turn[job[chosen]], kind="stable")]]
+
+
+def ripple_growth_w(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Floats:
+    """After each raise that `in_balance` gave: the most that the ripple has grown so far."""
+    if (released := _released(raises, snapshot)) is None:
+        return np.zeros(len(raises.servers))
+    pulses, job = released
+    after_w = ripple_w - np.cumsum(pulses.each_w(), axis=0)
+    grown_w = (after_w.max(axis=1) - ripple_w.max()).clip(0) + (
+        ripple_w.min() - after_w.min(axis=1)
+    ).clip(0)
+    ends = np.append(0, np.cumsum(np.bincount(job)))
+    by_job_w = np.append(0, np.maximum.accumulate(grown_w))
+    return np.interp(np.arange(len(job)) + 1, ends, by_job_w)
+
+
+def _released(raises: Raises, snapshot: FleetSnapshot) -> tuple[Pulses, Ints] | None:
+    """The slices that these raises end, by job, and each raise's job. None if they end none."""
+    resumed = np.zeros(snapshot.inventory.count, bool)
+    resumed[raises.servers] = True
+    resumed &= ~snapshot.run & snapshot.draws.sliced
+    if not resumed.any():
+        return None
+    row = snapshot.gangs.row[raises.servers]
+    first = np.diff(row, prepend=-1) != 0
+    pulses = snapshot.draws.pulses(snapshot.gangs, snapshot.cap_w, resumed)
+    return pulses[row[first]], np.cumsum(first) - 1

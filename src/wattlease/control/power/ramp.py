@@ -56,6 +56,12 @@ class Ramp:
         self._slot = int(now / SLOT_S)
         self.budget_w = self._late_budget_w = LEAST * self._limit_w
         self._forecast_w = self._inherited()
+        self._troughs_w = np.zeros(self._past)
+        """The lowest point of the slices' ripple, in each slot that a rise can count from."""
+        self._trough_w = 0.0
+        self._ahead = np.concatenate(
+            [np.arange(self._length + slots - 1) >= self._past for slots in (SECOND, self._past)]
+        )
 
     def _shape(self, slots: int) -> Floats:
         shape = np.zeros(self._length)
@@ -71,6 +77,23 @@ class Ramp:
     def leave_room(self, swings_w: Floats, period_s: Floats) -> None:
         """Keep clear what the jobs' own swings can add in a second."""
         self.budget_w, self._late_budget_w = self._budgets_w(swings_w, period_s)
+
+    def leave_room_for_slices(
+        self, ripple_w: Floats, swings_w: Floats, period_s: Floats, now: LeaseTime
+    ) -> None:
+        """After `leave_room`. Sliced and capped jobs do not swing, so `swings_w` are as of now."""
+        self._advance(now)
+        self._troughs_w[-1] = min(self._troughs_w[-1], ripple_w.min())
+        self._trough_w = float(ripple_w.min())
+        if size_w := float(ripple_w.max() - self._troughs_w.min()):
+            self.budget_w, self._late_budget_w = (
+                min(usual_w, max(calm_w - size_w, SLOWEST * self._limit_w))
+                for usual_w, calm_w in zip(
+                    (self.budget_w, self._late_budget_w),
+                    self._budgets_w(swings_w, period_s),
+                    strict=True,
+                )
+            )
 
     def sure_w_per_s(self, swings_w: Floats, period_s: Floats) -> float:
         """The pace that rises keep up over many seconds."""
@@ -89,8 +112,13 @@ class Ramp:
         # Raises that all land as late as they may, during a wild swing, take two rare things.
         return budget_w, max(self._limit_w - min(wild_w, most_w), budget_w)
 
-    def take(self, quick_w: Floats, slow_w: Floats, now: LeaseTime) -> int:
-        """Spend the budget on as many of these rises as fit, from the front."""
+    def take(
+        self, quick_w: Floats, slow_w: Floats, now: LeaseTime, rippled_w: Floats | None = None
+    ) -> int:
+        """Spend the budget on as many of these rises as fit, from the front.
+
+        `rippled_w` is what the ripple has grown by after each, which every later second bears.
+        """
         self._advance(now)
         room_w = np.concatenate(
             [
@@ -102,7 +130,10 @@ class Ramp:
         quick_sums_w, slow_sums_w = np.cumsum(quick_w), np.cumsum(slow_w)
 
         def too_much(last: int) -> bool:
-            return bool((quick_sums_w[last] * quick + slow_sums_w[last] * slow > room_w).any())
+            rise_w = quick_sums_w[last] * quick + slow_sums_w[last] * slow
+            if rippled_w is not None:
+                rise_w += rippled_w[last] * self._ahead
+            return bool((rise_w > room_w).any())
 
         count = bisect_left(range(len(quick_w)), True, key=too_much)
         if count == 0 and len(quick_w) and not self._forecast_w.any():
@@ -115,3 +146,5 @@ class Ramp:
         if passed > 0:
             self._slot = int(now / SLOT_S)
             self._forecast_w = np.append(self._forecast_w[passed:], np.zeros(passed))
+            troughs_w = np.append(self._troughs_w, np.full(passed, self._trough_w))
+            self._troughs_w = troughs_w[-self._past :]
