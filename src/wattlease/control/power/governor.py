@@ -224,7 +224,9 @@ class Governor:
         draws, gangs = snapshot.draws, snapshot.gangs
         if not (snapshot.run & ~shed.run & draws.sliced).any():
             return
-        allowed_w = max(tolerated_w(self._inventory.site), float(np.ptp(snapshot.pulses.ripple_w())))
+        allowed_w = max(
+            tolerated_w(self._inventory.site), float(np.ptp(snapshot.pulses.ripple_w()))
+        )
         if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
             return
         pulses = draws.pulses(gangs, snapshot.top_cap_w, shed.run & snapshot.controlled)
