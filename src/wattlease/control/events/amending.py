@@ -82,10 +82,12 @@ def _terms(request: EventRequest, amendment: AmendEvent) -> EventRequest:
 
 
 def asks_more(old: EventRecord, new: EventRecord) -> bool:
-    """Whether the newest target is owed sooner, or is deeper, than any that was promised."""
+    """Whether the newest target is owed at another time, or may be deeper, than was promised."""
     since = new.steps[-1].until if new.steps else new.due
     then_w = next((step.owed_w for step in old.steps if step.until > since), old.owed_w)
-    return new.due != old.due or new.owed_w < then_w
+    moved = (new.start, new.due) != (old.start, old.due)
+    sinks = new.floats and bool(new.request.drop_mw) and not old.request.drop_mw
+    return moved or sinks or new.owed_w < then_w
 
 
 def _steps(old: EventRecord, new: EventRecord, now: datetime, within_s: float | None) -> list[Step]:

@@ -15,8 +15,10 @@ from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.metering.baselines import baseline_now_w
 from wattlease.control.metering.history import History
-from wattlease.control.power.admission import Admission, FirmOffer
+from wattlease.control.power import gate
+from wattlease.control.power.admission import Admission, FirmOffer, harm
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import Limit, levels
 from wattlease.control.power.schedule import Schedule
@@ -163,8 +165,8 @@ class Events:
         self._check_times(event, now, late=event.due != old.due)
         if deeper := asks_more(old, event):
             self._admit(event, self.commitments.parts(event)[-1], snapshot)
-        elif event.end > old.end:
-            self._admit_longer(event, snapshot)
+        else:
+            self._admit_reached(old, event, snapshot)
         self._begin(Pending(event, actor, now, [reply], deeper, request.attempt), snapshot)
 
     def settle(self, snapshot: FleetSnapshot) -> None:
@@ -210,11 +212,11 @@ class Events:
 
     def admission(self, event: EventRecord, limit: Limit, schedule: Schedule) -> Admission:
         """Beside every other commitment, and the earlier parts of its own window."""
+        beside = None
         if event.revision or limit.id in self._pending:
-            earlier = [x for x in self.commitments.parts(event)[:-1] if x.end > schedule.now]
-            schedule = schedule.of([*(x for x in schedule.limits if x.id != limit.id), *earlier])
+            beside = _replaced(schedule, limit.id, self.commitments.parts(event)[:-1])
         load_w = self.history.load_w(limit.scope) if limit.floating else None
-        return Admission(schedule, limit, load_w)
+        return Admission(schedule, limit, load_w, beside)
 
     def _fits(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> bool:
         admission = self.admission(event, limit, self.schedules.current(snapshot))
@@ -234,19 +236,13 @@ class Events:
                 raise ProblemError("unavailable", "the scheduler's adapter has not reported yet")
             self._refuse_with_offer(event, limit, snapshot)
 
-    def _admit_longer(self, event: EventRecord, snapshot: FleetSnapshot) -> None:
-        """The target is promised already, so only the added time is in question."""
-        schedule, name = self.schedules.current(snapshot), event.request.id
-        longer = schedule.of(
-            [*(x for x in schedule.limits if x.id != name), *self.commitments.parts(event)]
-        )
-        limit = self.commitments.parts(event)[-1]
-        if fault := snapshot.unmetered(limit.scope):
+    def _admit_reached(self, old: EventRecord, event: EventRecord, snapshot: FleetSnapshot) -> None:
+        """Terms with no target that has yet to be promised."""
+        schedule, parts = self.schedules.current(snapshot), self.commitments.parts(event)
+        if event.end > old.end and (fault := snapshot.unmetered(parts[-1].scope)):
             self._refuse(event, 0.0, fault)
-        elif other := schedule.eroded_in(longer):
-            self._refuse(event, 0.0, f"event {other.id!r} needs that time to park or end jobs")
-        elif not longer.is_sure(name):
-            self._refuse(event, 0.0, "it is at risk as it stands, so it cannot be made longer")
+        elif other := gate.objection(schedule, _replaced(schedule, event.request.id, parts)):
+            self._refuse(event, 0.0, harm(other, event.request.id))
 
     def _still_feasible(self, limit: Limit, pending: Pending, snapshot: FleetSnapshot) -> bool:
         afresh = replace(limit, due=snapshot.now + limit.due - pending.since)
@@ -301,15 +297,18 @@ class Events:
         return encode(views.Amendment(accepted, feasible_mw, reason, view))
 
 
+def _replaced(schedule: Schedule, name: str, parts: list[Limit]) -> Schedule:
+    others = (limit for limit in schedule.limits if limit.id != name)
+    return schedule.of([*others, *(limit for limit in parts if limit.end > schedule.now)])
+
+
 def _check_baseline(baseline_w: float, scope: int, snapshot: FleetSnapshot) -> None:
     """A drop from a baseline that is a mistake would be kept by shedding nothing."""
-    inventory = snapshot.inventory
-    most_w = inventory.total(inventory.peak_w, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)
-    if baseline_w > MOST_BASELINE * most_w:
+    if baseline_w > MOST_BASELINE * (peak_w := most_w(snapshot, scope)):
         where = "site" if scope == WHOLE_SITE else "hall"
         raise ProblemError(
             "invalid",
-            f"the baseline is {watts(baseline_w)}, and the {where} can draw {watts(most_w)} at "
+            f"the baseline is {watts(baseline_w)}, and the {where} can draw {watts(peak_w)} at "
             "most: check its unit",
         )
 

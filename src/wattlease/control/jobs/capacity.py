@@ -9,6 +9,7 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask
 from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.power import gate
 from wattlease.control.power.arrivals import ends_at
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.load import Arrival
@@ -151,7 +152,8 @@ class Capacity:
             floor_cache = replace(floor_cache, returning=list)
             schedule = schedule.under(floor_cache)
         restoring_gb = 0.0 if returning else sum(x.spec.checkpoint_gb for x in arrivals)
-        return schedule.eroded_in(schedule.under(floor_cache.beside(arrivals, gone), restoring_gb))
+        proposed = schedule.under(floor_cache.beside(arrivals, gone), restoring_gb)
+        return gate.objection(schedule, proposed)
 
     def type_of(self, workload: str) -> int:
         inventory = self._inventory

@@ -8,6 +8,7 @@ from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.validation import server_type
 from wattlease.control.metering.history import History
+from wattlease.control.power import gate
 from wattlease.control.power.arrivals import GRANTED_S, Arrivals
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
@@ -41,7 +42,7 @@ class OtherScheduler:
         kind = server_type(request.workload, self.inventory.site)
         schedule = self.schedules.current(snapshot)
         with_it = replace(schedule.floor_cache, arrivals=self.arrivals.let_in(snapshot, request))
-        if eroded := schedule.eroded_in(schedule.under(with_it)):
+        if eroded := gate.objection(schedule, schedule.under(with_it)):
             return views.Reservation(False, f"event {eroded.id!r} could not bear it")
         # Long after an event it starts jobs as it likes, so the ramp is no reason to wait.
         if self._is_held(now) or now < self._held_at + BACKLOG_S:

@@ -9,9 +9,10 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.power import gate
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import BASELINE_S, Limit
-from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.schedule import Asked, Schedule
 from wattlease.control.power.slots import NEAR_S, Need
 
 QUICKEST_REACH_S = 0.1
@@ -26,11 +27,25 @@ class FirmOffer(NamedTuple):
     limited_by: str
 
 
+def harm(limit: Limit, by: str) -> str:
+    """The gate's objection to new terms for the event `by`, in words."""
+    if limit.id == by:
+        return "it is at risk as it stands, so it cannot be made longer"
+    return f"event {limit.id!r} needs jobs to run meanwhile, to park or end"
+
+
 class Admission:
     """For one request. A booked drop is owed from the load at its start, which is now `load_w`."""
 
-    def __init__(self, schedule: Schedule, asked: Limit, load_w: float | None = None) -> None:
-        self._schedule = schedule
+    def __init__(
+        self,
+        schedule: Schedule,
+        asked: Limit,
+        load_w: float | None = None,
+        beside: Schedule | None = None,
+    ) -> None:
+        """`beside` is the schedule with the rest of an amendment made."""
+        self._schedule, self._beside = schedule, beside or schedule
         self._floor_cache = schedule.floor_cache
         self._snapshot = snapshot = schedule.floor_cache.snapshot
         self._site = snapshot.inventory.site
@@ -56,7 +71,8 @@ class Admission:
         draft = replace(asked, target_w=target_w)
         # More time never hurts, but the cover for a few caps that may fail can grow with it.
         times_s = (left_s, reach_s), (self._sure_s, self._site.timing.reach_s)
-        return any(not self._objection(draft, *each, 0.0, held_w) for each in times_s)
+        proposed = (self._beside.asking(self._asking(draft, *each, held_w)) for each in times_s)
+        return any(gate.objection(self._schedule, each) is None for each in proposed)
 
     def need(self) -> Need | None:
         """What would be parked for it."""
@@ -75,7 +91,7 @@ class Admission:
 
         def objection(target_w: float) -> str:
             draft = replace(asked, target_w=target_w, end=asked.end + after_s)
-            return self._objection(draft, sure_s, timing.reach_s, after_s)
+            return self._doubt(draft, sure_s, timing.reach_s, after_s)
 
         floor = self._floor(sure_s, timing.reach_s)
         target_w = floor.power_w
@@ -111,36 +127,41 @@ class Admission:
             held_w=held_w,
         )
 
-    def _objection(
-        self,
-        draft: Limit,
-        left_s: float,
-        reach_s: float,
-        after_s: float,
-        held_w: Floats | None = None,
-    ) -> str:
-        """Why these terms cannot be promised; empty if they can."""
-        floor, need = self._floor(left_s, reach_s, held_w), None
+    def _asking(
+        self, draft: Limit, left_s: float, reach_s: float, held_w: Floats | None = None
+    ) -> Asked:
+        floor = self._floor(left_s, reach_s, held_w)
         if floor.power_w > draft.target_w:
             need = Need(draft, floor, floor.parking.needed(draft.target_w), NEAR_S)
+            return Asked(draft, need, pauses=True)
+        # What it pauses matters only to a commitment that parks jobs.
+        gentle = not self._may_park or (
+            self._floor(left_s, reach_s, gentle=True).power_w <= draft.target_w
+        )
+        return Asked(draft, None, pauses=not gentle)
+
+    @cached_property
+    def _may_park(self) -> bool:
+        return bool(self._beside.limits and self._delayed[0].needs)
+
+    def _doubt(self, draft: Limit, left_s: float, reach_s: float, after_s: float) -> str:
+        """Why these terms cannot be offered; empty if they can."""
+        asked = self._asking(draft, left_s, reach_s)
         schedule, other = self._delayed
-        if other is None and (need or schedule.needs):
-            gentle_w = NEVER if need else self._floor(left_s, reach_s, gentle=True).power_w
-            other = schedule.eroded_by(draft, need, after_s) if gentle_w > draft.target_w else None
+        if other is None and asked.pauses:
+            other = schedule.eroded_by(draft, asked.need, after_s)
         if other is draft:
             return "too few jobs can be parked in time"
-        return f"event {other.id!r} needs jobs to run meanwhile, to park or end" if other else ""
+        return harm(other, draft.id) if other else ""
 
     @cached_property
     def _delayed(self) -> tuple[Schedule, Limit | None]:
-        """The schedule once this event has delayed jobs' ends, and a commitment that it erodes."""
-        schedule = self._schedule
-        if not (
-            np.isfinite(self._snapshot.ends_at).any() or self._floor_cache.arrivals(WHOLE_SITE)
-        ):
-            return schedule, None
-        delayed = schedule.delayed_by(self._asked)
-        return delayed, schedule.eroded_in(delayed)
+        """The schedule with all of this event but its new target, and what that much harms."""
+        schedule = self._beside
+        if np.isfinite(self._snapshot.ends_at).any() or self._floor_cache.arrivals(WHOLE_SITE):
+            schedule = schedule.delayed_by(self._asked)
+        changed = schedule is not self._schedule
+        return schedule, gate.objection(self._schedule, schedule) if changed else None
 
     def _ending_w(self) -> float:
         """The load that time limits end before the start. Further off, new jobs replace it."""

@@ -7,15 +7,22 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask
+from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import lead_s
-from wattlease.control.power.load import Arrival, Load
+from wattlease.control.power.load import LINGER_S, Arrival, Load
 from wattlease.control.power.parking import Rates
 from wattlease.model.timing import LeaseTime
 
 MOST_END_TIMES = 6
 """For each scope. Further commitments count on no more jobs ending than the last of these."""
+
+
+def most_w(snapshot: FleetSnapshot, scope: int) -> float:
+    """With every server at its peak."""
+    rest_w = snapshot.overhead_w if scope == WHOLE_SITE else 0.0
+    return snapshot.inventory.total(snapshot.inventory.peak_w, scope) + rest_w
 
 
 @dataclass
@@ -33,6 +40,7 @@ class FloorCache:
     _ends: dict[tuple[int, bool], tuple[Floats, list[int]]] = field(
         default_factory=dict, init=False
     )
+    _peaks_w: dict[int, float] = field(default_factory=dict, init=False)
 
     @cached_property
     def steady_s(self) -> float:
@@ -72,6 +80,11 @@ class FloorCache:
             )
         return self._floors[key]
 
+    def peak_w(self, scope: int) -> float:
+        if scope not in self._peaks_w:
+            self._peaks_w[scope] = most_w(self.snapshot, scope)
+        return self._peaks_w[scope]
+
     def floor_after(self, scope: int, near: bool, at: LeaseTime) -> Floor:
         """Without the jobs whose time limits end them before `at`."""
         load = self._load(scope, near)
@@ -98,8 +111,19 @@ class FloorCache:
             if not near:
                 back = [x for x in self._returning if not load.busy[x.servers].any()]
                 load = load.beside(back, self.snapshot).later(self.snapshot)
-            self._loads[scope, near] = load
+            self._loads[scope, near] = self._outstaying(load)
         return self._loads[scope, near]
+
+    def _outstaying(self, load: Load) -> Load:
+        """One silent server stops a whole gang's time limit from running down.
+
+        The cover for cut-off servers has the others at idle, which is right only if they freeze.
+        """
+        if not (self.snapshot.inventory.silent_budget and load.native.any()):
+            return load
+        stays = load.native & load.gangs.servers(load.gangs.size > 1)
+        stays &= ~load.pausable | (load.duty > 0)
+        return replace(load, ends_at=load.ends_at + LINGER_S * stays, native=load.native & ~stays)
 
     @cached_property
     def _present(self) -> Load:

@@ -8,6 +8,7 @@ from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator
 from functools import cached_property
 from itertools import takewhile
+from typing import NamedTuple
 
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.power.floor_cache import FloorCache
@@ -24,11 +25,21 @@ from wattlease.control.power.slots import (
     SlotFinder,
     merged,
 )
+from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import LeaseTime
 
 RECOVERY_S = 60.0
 """How long jobs are taken to be held back after a window."""
 WAIT_SLACK = 0.003
+
+
+class Asked(NamedTuple):
+    """A target that has yet to be promised, so that it has only the time left to be reached."""
+
+    limit: Limit
+    need: Need | None
+    pauses: bool
+    """It may take the pausing of jobs that could be parked."""
 
 
 class Schedule:
@@ -49,6 +60,7 @@ class Schedule:
         self._site = site
         self.lead_s = lead_s(site.timing, site.ratings)
         self._delay: Limit | None = None
+        self._asked: Asked | None = None
         self._paused: dict[int, list[Interval]] = {}
         """By scope: when commitments may keep its jobs paused, so that they cannot checkpoint."""
 
@@ -64,6 +76,14 @@ class Schedule:
         delayed = self.of(self.limits)
         delayed._delay = limit
         return delayed
+
+    def asking(self, asked: Asked) -> "Schedule":
+        proposed = self.of([*self.limits, asked.limit])
+        proposed._asked = asked
+        return proposed
+
+    def is_asked(self, limit: Limit) -> bool:
+        return self._asked is not None and limit is self._asked.limit
 
     def is_near(self, limit: Limit) -> bool:
         return limit.due - self.now < NEAR_S or limit.id in self._acting
@@ -82,6 +102,9 @@ class Schedule:
         floors_w: dict[tuple[int, bool], float] = {}
         needs = []
         for limit, last_end in self.last_ends():
+            if self._asked and limit is self._asked.limit:
+                needs += filter(None, [self._asked.need])
+                continue
             key = limit.scope, self.is_near(limit)
             if key not in floors_w:
                 floors_w[key] = self.floor_cache.floor(*key).power_w
@@ -94,10 +117,10 @@ class Schedule:
     @cached_property
     def slots(self) -> list[Slot]:
         """In the order in which they get the storage."""
-        return sorted(self._slots_by_due, key=lambda slot: slot.since)
+        return sorted(self.slots_by_due, key=lambda slot: slot.since)
 
     @cached_property
-    def _slots_by_due(self) -> list[Slot]:
+    def slots_by_due(self) -> list[Slot]:
         finder = SlotFinder(self.now + self._busy_s)
         return [self._place(finder, need) for need in reversed(self.needs)][::-1]
 
@@ -124,21 +147,13 @@ class Schedule:
         spare_s = since - SPARE_S - self._busy_s - self.now
         return spare_s * self._site.storage_gb_per_s
 
-    def is_sure(self, name: str) -> bool:
-        return all(slot.holds for slot in self.slots if slot.need.limit.id == name)
-
-    def eroded_in(self, other: "Schedule") -> Limit | None:
-        """A commitment that fares worse in the other schedule, and is no longer sure there."""
-        was = {slot.need.limit.key: slot for slot in self._slots_by_due}
-        worse = (x for x in other._slots_by_due if x.worse_than(was.get(x.need.limit.key)))
-        return next((slot.need.limit for slot in worse), None)
-
     def eroded_by(self, draft: Limit, need: Need | None, after_s: float) -> Limit | None:
-        """The same with one more commitment that pauses jobs, which may itself be the one.
+        """What the gate would say, `after_s` from now, to one more commitment that pauses jobs.
 
-        Only the slots near it are laid out again, as there can be a year of them.
+        An offer tries many targets, so only the slots near it are laid out again: there can be a
+        year of them.
         """
-        slots, changed_from = self._slots_by_due, self._parked_by(draft)
+        slots, changed_from = self.slots_by_due, self._parked_by(draft)
         affected, beyond = (
             bisect_left(
                 slots, draft.end + horizons * PARK_HORIZON_S, key=lambda x: x.need.limit.due
@@ -165,16 +180,22 @@ class Schedule:
     def last_ends(self) -> Iterator[tuple[Limit, LeaseTime]]:
         """For each commitment, the time limit that still ends a job before shedding begins.
 
-        Earlier events hold jobs back, and jobs get that time back.
+        Earlier events hold jobs back, and jobs get that time back. Even a limit that is above the
+        present load does so once more jobs have started.
         """
         lent_s, held_until, delay = 0.0, self.now, self._delay
+        ending_s = ENDING_S + self._site.power_off_s * self.floor_cache.snapshot.inventory.may_sleep
         for limit in sorted([*self.limits, delay], key=lambda x: x.due) if delay else self.limits:
             begin = limit.due - self.lead_s
             if limit is not delay:
-                yield limit, begin - ENDING_S - lent_s + max(held_until - max(begin, self.now), 0)
-            if limit.target_w < limit.baseline_w:
+                yield limit, begin - ending_s - lent_s + max(held_until - max(begin, self.now), 0)
+            if limit.target_w < limit.baseline_w or limit.target_w < self._most_w(limit.scope):
                 lent_s += max(limit.end + RECOVERY_S - max(begin, held_until), 0)
                 held_until = max(held_until, limit.end + RECOVERY_S)
+
+    def _most_w(self, scope: int) -> float:
+        """A target above this holds no job back, whatever starts."""
+        return self.floor_cache.peak_w(scope) * (1 + TARGET_SLACK)
 
     def _parked_by(self, limit: Limit) -> LeaseTime:
         return limit.due - self.lead_s - PARK_FINISH_S
@@ -185,9 +206,18 @@ class Schedule:
             pausing = (x for x in self.limits if x.meets(scope) and not self._gentle(x))
             self._paused[scope] = merged((self._parked_by(x), x.end) for x in pausing)
         more = [(self._parked_by(draft), draft.end)] if draft and draft.meets(scope) else []
-        return finder.place(need, self._parked_by(need.limit), self._paused.get(scope, []), more)
+        by = self._parked_by(need.limit) - self._power_off_s(need)
+        return finder.place(need, by, self._paused.get(scope, []), more)
+
+    def _power_off_s(self, need: Need) -> float:
+        """Once a commitment's last server is on its way down, that time is being spent."""
+        asked = need.horizon_s < PARK_HORIZON_S
+        under_way = need.limit.id in self._acting and not need.count and not asked
+        return 0.0 if under_way else self._site.power_off_s
 
     def _gentle(self, limit: Limit) -> bool:
         """Whether it is met with every job that could be parked still running."""
+        if self._asked and limit is self._asked.limit:
+            return not self._asked.pauses
         floor = self.floor_cache.floor(limit.scope, self.is_near(limit), gentle=True)
         return floor.power_w <= limit.target_w

@@ -16,7 +16,7 @@ NEAR_S = 900.0
 PARK_HORIZON_S = 3600.0
 """Jobs that start after an acceptance may lengthen its parking up to this."""
 PARK_FINISH_S = 20.0
-"""The time to stop a job and power its servers off, through a failover."""
+"""The time to stop a job and tell its servers to power off, through a failover."""
 SPARE_S = 30.0
 
 Interval = tuple[LeaseTime, LeaseTime]

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from wattlease.control.leader import Leader
+from wattlease.control.power import gate
 from wattlease.control.power.changed_fleet import schedule_for
 from wattlease.control.power.floors import watts
 from wattlease.control.power.schedule import Schedule
@@ -81,7 +82,7 @@ def _refusals(diff: SiteDiff, leader: Leader, now: LeaseTime) -> list[str]:
 
 
 def _broken(present: Schedule, changed: Schedule) -> list[str]:
-    if (limit := present.eroded_in(changed)) is None:
+    if (limit := gate.objection(present, changed)) is None:
         return []
     floor = changed.floor_cache.floor(limit.scope, changed.is_near(limit))
     return [

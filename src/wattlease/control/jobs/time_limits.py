@@ -1,0 +1,149 @@
+"""Time limits, which count only the time in which a job is known to have run freely.
+
+The leader keeps the exact figures. The log's are never less, so a successor can only give a job
+more time. Leaders advance one count as they watch, and a job is logged only as its limit starts
+or stops running down with that count.
+"""
+
+from dataclasses import InitVar, dataclass
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
+from wattlease.control.clock import CalendarClock
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.ledger.entries import JobStopping, TimeCounted, TimeLeft
+from wattlease.ledger.records import JobRecord
+from wattlease.model.leases import Phase
+from wattlease.model.timing import LeaseTime
+
+LOG_EVERY_S = 2.0
+"""A failover gives jobs this much, at most, beside its own length."""
+MOST_IN_AN_ENTRY = 250
+"""Applying more would hold up every controller's heartbeats."""
+MOST_ENDED_A_ROUND = 300
+"""Each is an entry, and a whole array of jobs can reach its limit at once."""
+FREE_CAP = 0.99
+"""A cap at this share of a job's peak holds nothing back: the peak is no better known."""
+SLIP_S = 30.0
+"""Launches and failovers make a job end a little late. Up to this, `ENDING_S` has room for it."""
+UNLOGGED_S = 30.0
+"""Format 2 logged the time that events cost a job up to this late."""
+SAME_S = 1e-3
+
+
+@dataclass(eq=False)
+class TimeLimits:
+    """Each array has a job's figure at its first server."""
+
+    allocations: Allocations
+    decisions: Decisions
+    clock: CalendarClock
+    now: InitVar[LeaseTime]
+
+    def __post_init__(self, now: LeaseTime) -> None:
+        count = self.allocations.inventory.count
+        self._token = np.zeros(count, np.uint32)
+        self._left_s, self._logged_s, self._unheld_end_s = np.zeros((3, count))
+        self._logged_at_s = np.full(count, NEVER)
+        self._held_at = np.full(count, now)
+        self._counted_s = self.allocations.ledger.state.counted_s
+        self._watched_at, self._log_at = LONG_AGO, now
+        for head in self._heads().tolist():
+            if job := self.allocations.job_on(head):
+                self._note(job, head, now)
+        self._forecast(self._heads(), now)
+
+    def changed(self, job: JobRecord, now: LeaseTime) -> None:
+        servers = self.allocations.servers_of.get(job.number)
+        if servers and self.allocations.ends_s[servers[0]] < NEVER:
+            self._note(job, servers[0], now)
+            self.allocations.ends_s[servers] = self._end_s(servers[0], now)
+
+    def tick(self, snapshot: FleetSnapshot) -> None:
+        now, site = snapshot.now, snapshot.inventory.site
+        since, self._watched_at = self._watched_at, now
+        if not len(heads := self._heads()):
+            return
+        self._held_at[heads[_held(snapshot)[snapshot.gangs.row[heads]]]] = now
+        free = self._held_at[heads] < since - site.ratings.cap_settle_s
+        # After a longer gap, a lease may have lapsed and been renewed unseen.
+        if now - since <= site.timing.silent_s:
+            self._counted_s += now - since
+            self._left_s[heads[free]] -= now - since
+        self._forecast(heads, now)
+        self._end(heads[(self._left_s[heads] <= 0) & ~self.allocations.stopping[heads]])
+        if self.allocations.ledger.state.format >= 3 and now >= self._log_at:
+            self._log(heads, free, now)
+
+    def _heads(self) -> Ints:
+        heads = self.allocations.gangs.heads
+        return heads[self.allocations.ends_s[heads] < NEVER]
+
+    def _note(self, job: JobRecord, head: int, now: LeaseTime) -> None:
+        """Take in what the ledger says. Its figure stands only for an instance that is new here."""
+        limit_s, calendar_s = job.spec.time_limit_s or NEVER, self.clock.seconds(now)
+        unheld_end_s = (job.started_at.timestamp() if job.started_at else calendar_s) + limit_s
+        at_s = NEVER if job.left_at_s is None else job.left_at_s
+        self._logged_s[head] = NEVER if job.left_s is None else job.left_s
+        self._logged_at_s[head] = at_s
+        if self._token[head] == job.token:
+            return
+        if job.left_s is None:
+            left_s = min(unheld_end_s + job.lent_s + UNLOGGED_S - calendar_s, limit_s)
+            left_s = max(left_s, SAME_S)
+        else:
+            left_s = job.left_s - max(self._counted_s - at_s, 0.0)
+        self._token[head], self._left_s[head], self._held_at[head] = job.token, left_s, now
+        self._unheld_end_s[head] = unheld_end_s
+
+    def _end_s(self, heads: Ints | int, now: LeaseTime) -> float:
+        soonest_s = self.clock.seconds(now) + self._left_s[heads]
+        end_s: float = np.maximum(soonest_s - SLIP_S, self._unheld_end_s[heads])
+        return end_s
+
+    def _forecast(self, heads: Ints, now: LeaseTime) -> None:
+        """The schedule counts a job as there for all the time that it has been given."""
+        ends_s, limited = self.allocations.ends_s, np.flatnonzero(self.allocations.ends_s < NEVER)
+        ends_s[heads] = self._end_s(heads, now)
+        ends_s[limited] = ends_s[self.allocations.head[limited]]
+
+    def _end(self, heads: Ints) -> None:
+        for head in heads[:MOST_ENDED_A_ROUND].tolist():
+            if job := self.allocations.job_on(head):
+                note = "it ran past its time limit"
+                change = JobStopping(job.number, job.token, "done", "failed", note)
+                self.decisions.decide(job.number, change)
+
+    def _log(self, heads: Ints, free: Mask, now: LeaseTime) -> None:
+        """The count advances only with every job that it would otherwise overcharge."""
+        if "time limits" in self.decisions:
+            return
+        run_down_s = np.maximum(self._counted_s - self._logged_at_s[heads], 0)
+        given_s = self._logged_s[heads] - run_down_s - self._left_s[heads]
+        overcharged = np.flatnonzero(given_s < -SAME_S)
+        stopped = self._logged_at_s[heads] == NEVER
+        behind = np.flatnonzero((given_s > LOG_EVERY_S) | (stopped & (given_s > SAME_S)))
+        rows = np.append(overcharged, behind)
+        counted_s = self._counted_s
+        if len(overcharged) > MOST_IN_AN_ENTRY:
+            counted_s = self.allocations.ledger.state.counted_s
+        jobs = [self._left(int(heads[row]), bool(free[row])) for row in rows[:MOST_IN_AN_ENTRY]]
+        self._log_at = now + LOG_EVERY_S * (len(rows) <= MOST_IN_AN_ENTRY)
+        if jobs or free.any():
+            self.decisions.decide("time limits", TimeCounted(counted_s, jobs))
+
+    def _left(self, head: int, free: bool) -> TimeLeft:
+        number, token = int(self.allocations.number[head]), int(self._token[head])
+        return TimeLeft(number, token, float(self._left_s[head]), self._counted_s if free else None)
+
+
+def _held(snapshot: FleetSnapshot) -> Mask:
+    """By job: whether any server of its is, or may be, capped, paused, sliced or not yet going."""
+    phase, draws = snapshot.phase, snapshot.draws
+    going = snapshot.run & ((phase == Phase.RUNNING) | (phase == Phase.SAVING))
+    going &= (snapshot.cap_w >= FREE_CAP * draws.high_w) | draws.capless
+    free = (going | (phase == Phase.DONE)) & snapshot.responsive & snapshot.current
+    return snapshot.gangs.tally(~free) > 0

@@ -1,0 +1,44 @@
+"""The one test that every change must pass, be it an event, a job's start or a new site file.
+
+The caller builds the schedule that would follow, and works out nothing else.
+"""
+
+from collections import defaultdict
+
+from wattlease.control.power.limits import Limit
+from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.slots import Slot
+
+SAME_S = 0.05
+"""Two readings of one calendar time, on the lease clock, differ by less than this."""
+
+
+def objection(present: Schedule, proposed: Schedule) -> Limit | None:
+    """A commitment, new or old, that would be worse off and not met. None if the change may be.
+
+    So one that faults have put at risk blocks only what would harm it further.
+    """
+    unsure = [slot for slot in proposed.slots_by_due if not slot.holds]
+    promised = _Promised(present) if unsure else None
+    for slot in unsure:
+        if proposed.is_asked(slot.need.limit) or slot.worse_than(promised and promised.slot(slot)):
+            return slot.need.limit
+    return None
+
+
+class _Promised:
+    def __init__(self, present: Schedule) -> None:
+        self._ends: dict[str, float] = {}
+        for limit in present.limits:
+            self._ends[limit.id] = max(limit.end, self._ends.get(limit.id, limit.end))
+        self._slots: defaultdict[str, list[Slot]] = defaultdict(list)
+        for slot in present.slots_by_due:
+            self._slots[slot.need.limit.id].append(slot)
+
+    def slot(self, proposed: Slot) -> Slot | None:
+        """How the same part of a window fares now. A part that outlasts the promise is new."""
+        limit = proposed.need.limit
+        if limit.end > self._ends.get(limit.id, limit.due) + SAME_S:
+            return None
+        begun = [x for x in self._slots[limit.id] if x.need.limit.due <= limit.due + SAME_S]
+        return begun[-1] if begun else None
