@@ -23,6 +23,7 @@ from wattlease.control.jobs.instances import InstanceReconciler
 from wattlease.control.jobs.other_scheduler import OtherScheduler
 from wattlease.control.jobs.placement import Placement
 from wattlease.control.jobs.sleep import SleepManager
+from wattlease.control.jobs.time_limits import TimeKeeper
 from wattlease.control.metering.history import History
 from wattlease.control.metering.outage import OutageBackfill
 from wattlease.control.metering.power_recorder import PowerRecorder
@@ -130,6 +131,7 @@ class Leader:
             host,
             rng,
         )
+        self._time_limits = TimeKeeper(allocations, self.decisions, clock, now)
         self._checkpoints = Checkpoints(
             inventory,
             allocations,
@@ -285,7 +287,7 @@ class Leader:
         now = snapshot.now
         commitments = self.commitments
         self.events.time_shedding(snapshot)
-        begun = commitments.begun(now)
+        begun = commitments.governed(now)
         doing = self.governor.doing
         parking_needs = self.evacuation.parking_needs(self._checkpoints.starved)
         self.governor.cycle(snapshot, begun, parking_needs, self.may_raise(now))
@@ -336,6 +338,7 @@ class Leader:
     def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
         for job in jobs:
             self.copy_manager.changed(job, now)
+            self._time_limits.changed(job, now)
             if job.state == "stopping":
                 self._instances.stop(job, now)
             else:
@@ -375,6 +378,7 @@ class Leader:
         self.events.settle(snapshot)
         self.govern(snapshot)
         self._instances.tick(snapshot)
+        self._time_limits.tick(snapshot)
         limited = bool(self.commitments.begun(now))
         self._checkpoints.tick(snapshot, limited, self.evacuation.parking)
         if now - self._evacuated_at >= EVACUATE_S:

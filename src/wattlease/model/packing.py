@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from wattlease.model.relay_pairs import Pair
-from wattlease.model.site import Relay, Server, ServerType, Site, Workload
+from wattlease.model.site import POWER_OFF_S, Relay, Server, ServerType, Site, Workload
 from wattlease.model.timing import Ratings
 
 MAX_UNPACKED_BYTES = 128 << 20
@@ -26,6 +26,7 @@ class _Shared(Struct):
     ratings: Ratings
     ramp_mw_per_s: float
     storage_gb_per_s: float
+    power_off_s: float = POWER_OFF_S
 
 
 class Contents(NamedTuple):

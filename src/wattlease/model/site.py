@@ -14,6 +14,10 @@ SILENT_SHARE = 0.05
 """The fault budget: this share of all servers may be cut off."""
 TARGET_SLACK = 0.03
 """Power may pass an event's target by this share of it."""
+POWER_OFF_S = 120.0
+"""By default systemd waits 90 s for a unit that will not stop, and then has the rest to do."""
+SITE_VALUES = ("ramp_mw_per_s", "storage_gb_per_s", "power_off_s")
+"""The numbers at the top of a site file."""
 
 
 class ServerType(Struct, frozen=True, forbid_unknown_fields=True):
@@ -89,6 +93,8 @@ class Site(Struct, frozen=True, dict=True):
     timing: Timing = Timing()
     sections: dict[str, Any] = field(default_factory=dict)
     """The site file's tables for adapters and devices, each checked by the code that uses it."""
+    power_off_s: float = POWER_OFF_S
+    """The longest from a server's being told to shut down until it draws only `off_w`."""
 
     @cached_property
     def halls(self) -> tuple[str, ...]:

@@ -6,7 +6,7 @@ from itertools import islice
 
 from msgspec import Struct, structs
 
-from wattlease.model.site import Server, Site
+from wattlease.model.site import SITE_VALUES, Server, Site
 
 MOST_NAMED = 5
 _SERVER_FIELDS = ("type", "hall", "rack", "host", "relays")
@@ -47,7 +47,7 @@ class SiteDiff:
             *_tables("server type", old.type_named, new.type_named),
             *_tables("workload", old.workload_named, new.workload_named),
             *_values("ratings", old.ratings, new.ratings, old.ratings.__struct_fields__),
-            *_values("the site", old, new, ("ramp_mw_per_s", "storage_gb_per_s")),
+            *_values("the site", old, new, SITE_VALUES),
         ]
 
 

@@ -15,7 +15,16 @@ from wattlease.config.sitefile.tables import read_table, read_tables
 from wattlease.model import site_rules
 from wattlease.model.names import hint
 from wattlease.model.relay_pairs import with_relays
-from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
+from wattlease.model.site import (
+    SITE_VALUES,
+    Controller,
+    Relay,
+    Server,
+    ServerType,
+    Site,
+    Store,
+    Workload,
+)
 from wattlease.model.timing import Ratings, Timing
 from wattlease.security.keys import roles
 
@@ -35,6 +44,7 @@ class _Top(Struct):
     inventory: str | None = None
     ramp_mw_per_s: float | None = None
     storage_gb_per_s: float | None = None
+    power_off_s: float | None = None
 
 
 def load(path: Path, checks: Mapping[str, SectionCheck] | None = None) -> Site:
@@ -85,7 +95,7 @@ def _read_all_but_servers(document: Document, top: _Top) -> Site:
     for key, table in sections.items():
         if not isinstance(table, dict):
             raise document.error((key,), f"{key} must be one table, headed [{key}]")
-    rates = {key: getattr(top, key) for key in ("ramp_mw_per_s", "storage_gb_per_s") if key in root}
+    rates = {key: getattr(top, key) for key in SITE_VALUES if key in root}
     return Site(
         name=top.name,
         server_types=read_tables(document, "server_types", ServerType),

@@ -7,7 +7,7 @@ from typing import Any
 import tomli_w
 from msgspec import Struct, structs
 
-from wattlease.model.site import Site
+from wattlease.model.site import SITE_VALUES, Site
 
 
 def dumps(site: Site) -> str:
@@ -16,8 +16,7 @@ def dumps(site: Site) -> str:
         {
             "format": 1,
             "name": site.name,
-            "ramp_mw_per_s": site.ramp_mw_per_s,
-            "storage_gb_per_s": site.storage_gb_per_s,
+            **{key: getattr(site, key) for key in SITE_VALUES},
             "ratings": _table(site.ratings),
             "timing": _table(site.timing),
             **{key: [_table(entry) for entry in getattr(site, key)] for key in lists},

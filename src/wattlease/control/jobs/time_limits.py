@@ -9,7 +9,7 @@ from dataclasses import InitVar, dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
@@ -35,7 +35,7 @@ SAME_S = 1e-3
 
 
 @dataclass(eq=False)
-class TimeLimits:
+class TimeKeeper:
     """Each array has a job's figure at its first server."""
 
     allocations: Allocations
@@ -99,9 +99,9 @@ class TimeLimits:
         self._token[head], self._left_s[head], self._held_at[head] = job.token, left_s, now
         self._unheld_end_s[head] = unheld_end_s
 
-    def _end_s(self, heads: Ints | int, now: LeaseTime) -> float:
+    def _end_s(self, heads: Ints | int, now: LeaseTime) -> Floats:
         soonest_s = self.clock.seconds(now) + self._left_s[heads]
-        end_s: float = np.maximum(soonest_s - SLIP_S, self._unheld_end_s[heads])
+        end_s: Floats = np.maximum(soonest_s - SLIP_S, self._unheld_end_s[heads])
         return end_s
 
     def _forecast(self, heads: Ints, now: LeaseTime) -> None:

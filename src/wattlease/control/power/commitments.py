@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator
+from dataclasses import replace
 
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.inventory import Inventory
@@ -16,6 +17,8 @@ EARLY_S = 0.06
 LINGER_S = 0.25
 """A limit is kept this long past its window, for the difference between calendars."""
 POSTPONED_S = 1.0
+ROOM_S = 5.0
+"""Room is kept for this long after it was last asked for. A client asks again sooner."""
 CALENDAR_SLIP_S = 0.01
 """Limits are worked out afresh once the calendar has moved this far against the lease clock."""
 
@@ -38,6 +41,7 @@ class Commitments:
         self.acting: set[str] = set()
         """The events for which jobs have left or servers slept."""
         self.version = 0
+        self._room: tuple[LeaseTime, dict[int, float]] = now, {}
         self._rebuild(list(ledger.open_events), now)
 
     def __contains__(self, name: str) -> bool:
@@ -51,6 +55,17 @@ class Commitments:
 
     def begun(self, now: LeaseTime) -> list[Limit]:
         return [limit for limit in self.near if self.has_begun(limit, now)]
+
+    def governed(self, now: LeaseTime) -> list[Limit]:
+        """Those that have begun, less any room that is being made."""
+        until, room_w = self._room
+        if now >= until:
+            return self.begun(now)
+        return [replace(x, target_w=x.target_w - room_w.get(x.scope, 0.0)) for x in self.begun(now)]
+
+    def make_room(self, room_w: dict[int, float], now: LeaseTime) -> None:
+        """By scope, for load that the leader does not know yet."""
+        self._room = now + ROOM_S, room_w
 
     def has_begun(self, limit: Limit, now: LeaseTime) -> bool:
         return max(limit.due - self.lead_s, limit.waits_until) <= now < limit.end

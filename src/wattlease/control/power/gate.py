@@ -18,10 +18,11 @@ def objection(present: Schedule, proposed: Schedule) -> Limit | None:
 
     So one that faults have put at risk blocks only what would harm it further.
     """
-    unsure = [slot for slot in proposed.slots_by_due if not slot.holds]
-    promised = _Promised(present) if unsure else None
+    if not (unsure := [slot for slot in proposed.slots_by_due if not slot.holds]):
+        return None
+    promised = _Promised(present)
     for slot in unsure:
-        if proposed.is_asked(slot.need.limit) or slot.worse_than(promised and promised.slot(slot)):
+        if proposed.is_asked(slot.need.limit) or slot.worse_than(promised.slot(slot)):
             return slot.need.limit
     return None
 

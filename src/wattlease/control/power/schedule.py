@@ -100,7 +100,7 @@ class Schedule:
     @cached_property
     def needs(self) -> list[Need]:
         floors_w: dict[tuple[int, bool], float] = {}
-        needs = []
+        needs: list[Need] = []
         for limit, last_end in self.last_ends():
             if self._asked and limit is self._asked.limit:
                 needs += filter(None, [self._asked.need])
