@@ -134,11 +134,6 @@ class InstanceReconciler:
             self._break(job, f"{names[server]} lost power")
         for server, job in self._jobs_on(live & allocations.dead):
             self._break(job, f"{names[server]} was declared dead")
-        for _, job in self._jobs_on(live & (allocations.ends_s < self.clock.seconds(snapshot.now))):
-            note = "it ran past its time limit"
-            self.decisions.decide(
-                job.number, JobStopping(job.number, job.token, "done", "failed", note)
-            )
         reporting = live & snapshot.current & snapshot.responsive
         for server, job in self._jobs_on(reporting & (snapshot.phase == Phase.FAILED)):
             self._break(job, f"its rank on {names[server]} failed: see its log", failed=True)

@@ -203,6 +203,7 @@ class Placement:
             snapshot.allocations.number > job.number,
         )
         last_end = next(end for each, end in schedule.last_ends() if each is limit)
+        last_end = min(last_end, arrival.ends_at)  # It may outstay its limit, if cut off.
         queue = in_turn and bool(passed.any()) and not capacity.objection([arrival], gone=passed)
         self._backoffs.append(
             Backoff(job, limit, last_end, snapshot.now + BACKOFF_S + len(self._backoffs), queue)
