@@ -9,10 +9,11 @@ from random import Random
 from msgspec import Struct
 from msgspec.structs import replace
 
+from wattlease.control.fleet.phases import phases_for
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.jobs import JobSpec, Manifest, Shard, ShardKey
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site, Store, Workload
-from wattlease.model.slices import PERIOD_S, pattern_of
+from wattlease.model.slices import pattern_of
 from wattlease.model.timing import Ratings
 from wattlease_lab.plant.files import first_content, shard_bytes
 from wattlease_lab.plant.hardware import (
@@ -116,7 +117,7 @@ class Genesis:
         for group, servers in self._place(rng):
             self._add(group, servers, rng)
         self.running = [
-            replace(job, pattern=pattern_of(job.spec, phase_s))
+            replace(job, pattern=pattern_of(job.spec, phase_s, self.site.ratings))
             for job, phase_s in zip(self.running, self._phases(), strict=True)
         ]
         later = [
@@ -142,8 +143,8 @@ class Genesis:
         self.running.append(Running(f"job-{number}", number, number, spec, servers, progress_s))
 
     def _phases(self) -> list[float]:
-        """Of the running jobs' slices, spread by the golden ratio."""
-        return [job.number * 0.618034 % 1 * PERIOD_S for job in self.running]
+        """Of the running jobs' slices, as a leader would have chosen them."""
+        return phases_for(self.site, [(job.spec, job.servers) for job in self.running])
 
     def _place(self, rng: Random) -> Iterator[tuple[JobGroup, tuple[int, ...]]]:
         servers = self.site.servers
