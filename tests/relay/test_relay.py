@@ -2,10 +2,12 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from wattlease.model.leases import Grant, Report
 from wattlease.model.site import Relay as RelayAddress
 from wattlease.model.site import Server, ServerType, Site
+from wattlease.model.tasks import Stopped
 from wattlease.relay.core import ORDER, READING, RelayCore
 
 
@@ -36,12 +38,11 @@ class Bench:
         self.relay.on_grant("c", Grant(2), self.now)
         self.relay.tick(self.now)
 
-    def grant(self, grant_s=4.5, number=1, term=2, table=True, push=False):
+    def grant(self, grant_s=4.5, number=1, term=2, table=True, push=False, history=0):
         rows = np.array([(number, 600, 0, 0, True, push)] * 4, ORDER).tobytes() if table else None
         digest = self.digests[-1]
-        self.relay.on_grant(
-            "c", Grant(term, digest.boot, digest.stamp, grant_s, number, rows), self.now
-        )
+        grant = Grant(term, digest.boot, digest.stamp, grant_s, number, rows, history=history)
+        self.relay.on_grant("c", grant, self.now)
 
     def report(self, session=11, draw_w=500.0):
         self.counter += 1
@@ -80,6 +81,30 @@ def test_a_deposed_leaders_table_is_ignored(bench):
     bench.grant(number=9, term=1)
     bench.send()
     assert (bench.leases[-1].term, bench.leases[-1].sequence) == (2, 1)
+
+
+@pytest.mark.parametrize("term", [1, 2])
+def test_a_later_history_outranks_every_term_of_an_earlier_one(bench, term):
+    bench.grant(number=9)
+    bench.grant(number=3, term=term, history=5)
+    bench.grant(number=4, term=99)
+    bench.send()
+    lease = bench.leases[-1]
+    assert (lease.history, lease.term, lease.sequence) == (5, term, 3)
+
+
+def test_what_an_agent_says_in_another_history_is_no_acknowledgement_or_answer(bench):
+    def told(history):
+        said = {"term": 2, "sequence": 9, "replies": (Stopped(1, 1),), "history": history}
+        bench.send(structs.replace(bench.report(), **said))
+        if history == 0:
+            bench.grant(history=5)
+        bench.now += 0.3
+        bench.relay.tick(bench.now)
+        (reading,) = np.frombuffer(bench.digests[-1].readings, READING)
+        return reading["term"], reading["sequence"], len(bench.digests[-1].replies)
+
+    assert [told(0), told(0), told(5)] == [(0, 0, 0), (0, 0, 0), (2, 9, 1)]
 
 
 def test_replays_are_rejected_within_a_session_and_across_a_restart(bench):

@@ -89,6 +89,8 @@ class Report(Struct, array_like=True, gc=False):
     Under a pattern it counts from the end of the last slice, and so stays under one period.
     It is also negative while there is no edge to count from that is known to have happened.
     """
+    history: int = 0
+    """That of `term`."""
 
 
 class Lease(Struct, array_like=True, gc=False):
@@ -117,6 +119,8 @@ class Lease(Struct, array_like=True, gc=False):
     """The site has a commitment that has not ended, or its leader does not say."""
     release_s: float = 0.0
     """Over how long `wattlease release` spreads the site's rise; 0 if unknown."""
+    history: int = 0
+    """The log's, which a restore raises. Terms and tokens compare only within one history."""
 
 
 READING_FIELDS = [
@@ -184,6 +188,7 @@ class Digest(Struct, array_like=True, tag=True):
     tallies: list[Tally] = []
     """For a new leader: the seconds since the last one was heard."""
     build: int = 0
+    history: int = 0
 
 
 class Grant(Struct, array_like=True, tag=True):
@@ -203,3 +208,4 @@ class Grant(Struct, array_like=True, tag=True):
     committed: bool = True
     release_s: float = 0.0
     """These two are for each lease."""
+    history: int = 0

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from random import Random
 
 import numpy as np
+from msgspec import structs
 
 from wattlease.model.leases import (
     ORDER_FIELDS,
@@ -61,7 +62,7 @@ class RelayCore:
         self._boot = rng.getrandbits(63) | 1
         self._born = now
         self._leader: str | None = None
-        self._leader_term = self._format = 0
+        self._leader_term = self._format = self._history = 0
         self._release_terms = True, 0.0
         self._grant_end = -NEVER
         self._digest_at = now
@@ -102,6 +103,12 @@ class RelayCore:
                 self._last[slot], self._quoted[slot] = last[old], quoted[old]
         self._readings["server"] = [row.server for row in roster.rows]
 
+    def _begin_history(self, history: int) -> None:
+        """The log was restored, and its new terms may repeat old ones."""
+        self._history, self._leader_term = history, 0
+        self._take_roster(self.roster)
+        self._readings["term"] = self._readings["sequence"] = 0
+
     @property
     def wake_at(self) -> LeaseTime:
         return min(self._digest_at, self._push_at)
@@ -121,6 +128,8 @@ class RelayCore:
             challenge = Lease(report.session, report.counter, self._boot, now, answer=True)
             self._to_agent(server, challenge)
             return False
+        if report.history != self._history:  # It acknowledges and answers nothing in this one.
+            report = structs.replace(report, term=0, sequence=0, replies=())
         if not self._record(slot, server, report, now):
             return False
         if report.replies and len(self._replies) < MAX_REPLIES:
@@ -132,9 +141,11 @@ class RelayCore:
         return True
 
     def on_grant(self, controller: str, grant: Grant, now: LeaseTime) -> None:
-        if grant.term < self._leader_term:
+        if (grant.history, grant.term) < (self._history, self._leader_term):
             return
         self.release.require(grant.format)
+        if grant.history > self._history:
+            self._begin_history(grant.history)
         self._format = grant.format
         self._release_terms = grant.committed, grant.release_s
         if grant.term > self._leader_term:
@@ -215,7 +226,7 @@ class RelayCore:
             return
         if answer:
             self.expecting_until = now + ANSWER_S
-        lease = Lease(session, counter, self._boot, now, format=self._format)
+        lease = Lease(session, counter, self._boot, now, format=self._format, history=self._history)
         lease.committed, lease.release_s = self._release_terms
         row = self.roster.rows[slot]
         if self._orders:
@@ -277,5 +288,6 @@ class RelayCore:
             replies,
             self._tallies.told() if self._leader_has == -NEVER else [],
             self.release.build,
+            self._history,
         )
         self._to_controller(self._leader, digest)

@@ -73,7 +73,10 @@ class Grants:
     def receive(self, sender: str, digest: Digest, now: LeaseTime) -> bool:
         """Take a digest and renew the relay's grant. False if it was not for us, or is late."""
         index = self._index_of.get(sender)
-        if index is None or digest.term != self._fleet.term:
+        if index is None or (digest.history, digest.term) != (
+            self._fleet.history,
+            self._fleet.term,
+        ):
             return False
         link = self.links[index]
         if digest.site != self._inventory.site.digest:
@@ -161,7 +164,9 @@ class Grants:
         if now - link.introduced_at > self._patience_s:
             link.introduced_at = link.sent_at = now
             roster = Roster.of(self._inventory.site, index)
-            self._send(link.name, Grant(self._fleet.term, format=self._fleet.format, roster=roster))
+            fleet = self._fleet
+            grant = Grant(fleet.term, format=fleet.format, roster=roster, history=fleet.history)
+            self._send(link.name, grant)
 
     def _renumber(self, link: RelayLink, now: LeaseTime) -> None:
         link.table_number += 1
@@ -178,7 +183,7 @@ class Grants:
             grant = Grant(
                 grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks
             )
-        grant.format = self._fleet.format
+        grant.format, grant.history = self._fleet.format, self._fleet.history
         grant.committed, grant.release_s = self.committed(), self._release_s
         self._send(link.name, grant)
 

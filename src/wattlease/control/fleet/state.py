@@ -20,6 +20,8 @@ class Fleet:
         self.since = now
         self.format = 0
         """The one in use, which every grant names."""
+        self.history = 0
+        """The name of the log's history, in which `term` counts."""
         count = inventory.count
         self.readings = np.zeros(count, READING)
         self.readings["heard"] = LONG_AGO
