@@ -17,10 +17,10 @@ from tests.formats.plain import differences, plain
 from wattlease import raft
 from wattlease.cli.setup import load_site
 from wattlease.daemons.controller import ControllerDaemon as Controller
-from wattlease.ledger.records import FORMAT
 from wattlease.ledger.state import decode, encode
 from wattlease.model import api
 from wattlease.model.copies import Fence
+from wattlease.model.formats import FIRST_ROLLING_FORMAT
 from wattlease.model.jobs import ShardKey
 from wattlease.persistence import backups, genesis
 from wattlease.persistence.logdisk import LogDisk
@@ -64,7 +64,7 @@ def test_the_log_and_the_next_snapshot_of_it(old):
     with closing(LogDisk(old / "controller")) as disk:
         state = backups.replay(disk.load())
     assert lost_from(state) == []
-    assert (state.format, decode(encode(state))) == (FORMAT, state)
+    assert (state.format, decode(encode(state))) == (FIRST_ROLLING_FORMAT, state)
 
 
 def test_the_backup_restores(old):

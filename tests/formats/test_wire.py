@@ -1,13 +1,14 @@
 """Two releases on one link, and at the ends of one exchange of datagrams."""
 
 import asyncio
-from importlib.metadata import version
+import tomllib
 
 import pytest
 from msgspec.structs import replace
 
 from tests.daemons.rig import LEASE, REPORT, keyrings, small_site
-from tests.formats.rollout import LATER
+from tests.formats.installs import REPOSITORY
+from tests.formats.later import successor
 from tests.ports import free_address
 from wattlease.ledger.records import State
 from wattlease.model.formats import Build, FormatError, ProductRelease
@@ -18,7 +19,10 @@ from wattlease.transport.datagrams import MOST_UNANSWERED, agent_codec, relay_co
 from wattlease.transport.links import Links, Peer
 
 RINGS = keyrings(small_site())
-OLD, NEW = THIS.newest, LATER.newest
+EARLIER = ProductRelease((0, 9, 0), {THIS.newest: THIS.codecs[THIS.newest]})
+"""This release with only its newest format."""
+LATER = successor(EARLIER)
+OLD, NEW = EARLIER.newest, LATER.newest
 ONLY_NEW = ProductRelease((9, 0, 0), {NEW: LATER.codecs[NEW]})
 
 
@@ -36,7 +40,8 @@ def exchange(agent, relay, in_use):
 
 
 def test_the_release_is_the_packages():
-    assert THIS.version == version("wattlease") == Build.unpack(THIS.build).version
+    project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
+    assert THIS.version == project["version"] == Build.unpack(THIS.build).version
 
 
 def test_datagrams_change_format_only_once_it_is_in_use():
@@ -45,13 +50,21 @@ def test_datagrams_change_format_only_once_it_is_in_use():
     assert seen == [(OLD, OLD)] * 4 + [(NEW, NEW)] * 3
 
 
-@pytest.mark.parametrize("releases", [(THIS, LATER), (LATER, THIS)])
+@pytest.mark.parametrize("releases", [(EARLIER, LATER), (LATER, EARLIER)])
 def test_datagrams_cross_between_releases(releases):
     assert exchange(*ends(*releases), OLD) == (OLD, OLD)
 
 
 def test_an_agent_that_is_too_old_can_read_that_it_is():
-    assert exchange(*ends(THIS, LATER), NEW) == (OLD, OLD)
+    assert exchange(*ends(EARLIER, LATER), NEW) == (OLD, OLD)
+
+
+@pytest.mark.parametrize(("release", "answered_in"), [(EARLIER, OLD), (LATER, NEW)])
+def test_a_restarted_agent_gets_its_first_lease_in_the_format_in_use(release, answered_in):
+    agent, relay = ends(release, LATER)
+    report = agent.seal("r0", replace(REPORT, build=release.build))
+    relay.open(report)
+    assert (report[0], relay.seal("n0", replace(LEASE, format=NEW))[0]) == (OLD, answered_in)
 
 
 def test_an_agent_finds_a_relay_that_has_dropped_its_oldest_format():

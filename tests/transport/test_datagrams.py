@@ -31,7 +31,8 @@ def test_messages_cross_both_ways():
 
 def test_the_format_is_as_documented():
     key = RINGS["n0"].pair("relay", "r0", 1)
-    assert forge(b"n0", msgspec.msgpack.encode(REPORT), key, "agent", SEALED[NONCE]) == SEALED
+    body = msgspec.msgpack.encode(msgspec.structs.astuple(REPORT)[:20])  # Format 2 has 20 fields.
+    assert forge(b"n0", body, key, "agent", SEALED[NONCE]) == SEALED
 
 
 def test_no_nonce_comes_back_after_a_restart_a_fork_or_in_the_other_direction():

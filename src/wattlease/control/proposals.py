@@ -11,7 +11,7 @@ from wattlease.control.clock import CalendarClock
 from wattlease.control.host import Host
 from wattlease.control.requests.handler import REQUEST_CRASHED
 from wattlease.ledger import entries
-from wattlease.model.formats import ProductRelease
+from wattlease.model.formats import ProductRelease, TooNewError
 from wattlease.model.timing import LeaseTime
 
 CLIENT_BYTES = 256 << 10
@@ -39,6 +39,7 @@ class Proposals:
         self._node, self._clock, self._host = node, clock, host
         self._release, self._format_in_use = release, format_in_use
         self._raised_to = 0
+        self._held_back: set[type] = set()
         self._by_index: dict[int, _Proposal] = {}
         self._client_bytes = 0
 
@@ -62,7 +63,11 @@ class Proposals:
         self, change: entries.Change, actor: str, applied: Callable[[], None], now: LeaseTime
     ) -> bool:
         record = entries.Record(self._format, self._clock.calendar(now), actor, change)
-        data = self._release.encode(record)
+        try:
+            data = self._release.encode(record)
+        except TooNewError:
+            self._hold_back(change)
+            return False
         if len(data) > ENTRY_BYTES:
             return self._append_in_halves(change, actor, applied, now)
         try:
@@ -72,6 +77,11 @@ class Proposals:
         proposal = self._by_index[index] = _Proposal(applied, len(data) if actor else 0)
         self._client_bytes += proposal.client_bytes
         return True
+
+    def _hold_back(self, change: entries.Change) -> None:
+        if type(change) not in self._held_back:
+            self._held_back.add(type(change))
+            self._host.log("entry waits for the upgrade", kind=type(change).__name__)
 
     def applied(self, index: int) -> None:
         if (proposal := self._by_index.pop(index, None)) is None:

@@ -20,8 +20,9 @@ from wattlease.control.requests.router import LeaderTerm, RequestRouter
 from wattlease.ledger import entries, state
 from wattlease.ledger.records import State
 from wattlease.model import packing
-from wattlease.model.api import Caller, Request, Role
+from wattlease.model.api import Caller, Problem, Request, Role
 from wattlease.model.copies import Fetched, Synced
+from wattlease.model.formats import TooNewError
 from wattlease.model.lanes import Lane
 from wattlease.model.leases import Digest
 from wattlease.model.release import THIS
@@ -58,7 +59,7 @@ class Replica:
         """Packed now, so that adopting a large site does not hold up the heartbeats."""
         self._inventory = Inventory(site, host.has_switches)
         self._followed = self._filed_packed
-        self._adopting_term = 0
+        self._adopting = 0, 0
         self._changing = False
         """An inventory entry is on its way, and requests wait to be judged by it."""
         self._allocations = Allocations(self._inventory, self.ledger_type(State()))
@@ -161,8 +162,22 @@ class Replica:
 
     def take(self, request: Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         self._now = now
-        self._requests.take(request, caller, reply, now)
+        if self._in_format(request, reply) is not None:
+            self._requests.take(request, caller, reply, now)
         self._advance(now)
+
+    def _in_format(self, request: Request, reply: Reply) -> Request | None:
+        """During an upgrade a request means what it would to the old release, or is turned away."""
+        try:
+            return self.release.as_held_in(in_use := self.ledger.state.format, request)
+        except TooNewError as error:
+            why = f"format {in_use} is in use, and cannot hold this request ({error})"
+            reply(Problem("unavailable", f"finish the upgrade first: {why}"))
+            return None
+
+    def _handle(self, request: Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
+        if self._handler and (held := self._in_format(request, reply)) is not None:
+            self._handler.handle(held, caller, reply, now)
 
     def written(self, write_id: int, now: LeaseTime) -> None:
         self._now = now
@@ -198,9 +213,9 @@ class Replica:
 
     def _adopt(self, leader: Leader, now: LeaseTime) -> None:
         """Log the site file, once a server has shown that it is one that works."""
-        untried = self._adopting_term != leader.term
-        if untried and leader.settled and leader.recent(now).responsive.any():
-            self._adopting_term = leader.term
+        attempt = leader.term, self.ledger.state.format
+        if attempt != self._adopting and leader.settled and leader.recent(now).responsive.any():
+            self._adopting = attempt
             self._append(entries.InventoryChanged(0, self._filed_packed), "", lambda: None)
 
     def _check_site(self) -> None:
@@ -226,7 +241,7 @@ class Replica:
             return
         if lane is not None:
             self._served, self._served_at = lane, now
-            self._requests.serve(lane, self._handler.handle, now)
+            self._requests.serve(lane, self._handle, now)
 
     def _tell_peers(self, message: wire.ClockSample | BaselineSync) -> None:
         for member in self.node.members:

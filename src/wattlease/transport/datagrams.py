@@ -6,7 +6,8 @@ The message is msgpack, sealed with AES-256-GCM-SIV under a key for its pair and
 header as associated data. Each nonce is drawn from the kernel, so no restart or old disk can bring
 one back; and if a cloned machine did, this mode would show only whether two messages are the same.
 
-An agent writes in the format that its leases say is in use, and a relay answers in the same one.
+An agent writes in the format that its leases say is in use. A relay answers in that one too, unless
+the agent is too old to read it: an older format could leave out part of an order.
 
 Nothing here stops a replay: reports and leases quote each other, so the cores can tell an old one.
 """
@@ -21,7 +22,7 @@ from typing import Any, Generic, TypeVar
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
-from wattlease.model.formats import ProductRelease
+from wattlease.model.formats import Build, ProductRelease, TooNewError
 from wattlease.model.leases import Lease, Report
 from wattlease.model.release import THIS
 from wattlease.security.keys import Keyring, Role, derive
@@ -54,6 +55,7 @@ class DatagramCodec(Generic[Inbound]):
     """Seals datagrams for a fixed set of peers, and opens theirs."""
 
     __slots__ = (
+        "_builds",
         "_by_name",
         "_by_sender",
         "_format_of",
@@ -72,6 +74,7 @@ class DatagramCodec(Generic[Inbound]):
         self._kind: type[Inbound] = kind
         self._release = release
         self._format_of: dict[str, int] = {}
+        self._builds: dict[str, int] = {}
         self._unanswered: dict[str, int] = {}
         self.rekey()
 
@@ -98,6 +101,10 @@ class DatagramCodec(Generic[Inbound]):
         if cipher is None:
             return None
         chosen = self._format_for(peer)
+        if isinstance(message, Lease) and message.format > chosen:
+            chosen = max(
+                chosen, min(message.format, Build.unpack(self._builds.get(peer, 0)).newest)
+            )
         header, nonce = bytes([chosen]) + self._sender, os.urandom(NONCE_BYTES)
         body = self._release.codecs[chosen].encode(message)
         return header + nonce + cipher.encrypt(nonce, body, header)
@@ -124,7 +131,10 @@ class DatagramCodec(Generic[Inbound]):
             return "bad_mac"
         except (ValueError, RecursionError):
             return "garbled"
-        in_use = message.format if isinstance(message, Lease) else found
+        if isinstance(message, Lease):
+            in_use = message.format
+        else:
+            in_use, self._builds[peer] = found, message.build
         self._format_of[peer] = in_use if in_use in self._release.formats else found
         self._unanswered.pop(peer, None)
         return peer, message
@@ -163,7 +173,11 @@ class Endpoint(Generic[Inbound]):
         self.codec: DatagramCodec[Inbound] = codec
 
     def send(self, peer: str, address: SocketAddress, message: Report | Lease) -> None:
-        datagram = self.codec.seal(peer, message)
+        try:
+            datagram = self.codec.seal(peer, message)
+        except TooNewError:
+            self.drops["too_new"] += 1
+            return
         if datagram is None:
             self.drops["no_key"] += 1
         else:
