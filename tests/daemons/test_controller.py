@@ -9,7 +9,9 @@ from tests.daemons.rig import keyrings, on_loop, small_site, until
 from wattlease.control.wire import ForwardedRequest
 from wattlease.daemons.controller import ControllerDaemon
 from wattlease.model import api
+from wattlease.model.copies import ToStore
 from wattlease.model.leases import Digest, Grant
+from wattlease.model.members import Members
 from wattlease.persistence import genesis
 from wattlease.persistence.logdisk import LogDisk
 from wattlease.security.tokens import Tokens
@@ -69,6 +71,24 @@ async def test_a_member_that_the_others_site_files_lack_can_be_added(tmp_path):
         await cluster.ready()
         await until(lambda: cluster.running["c2"].health().commit_index > 1)
         assert cluster.running["c2"].health().role == "follower"
+
+
+@on_loop
+async def test_a_new_member_is_refused_at_its_api_address_and_a_store_is_told_of_it(tmp_path):
+    async with founded(tmp_path, 2) as cluster:
+        await cluster.start(cluster.site, 2)
+        new, follower, heard = cluster.site.controllers[2], cluster.follower(), []
+        await until(lambda: new.name in follower.listening)
+        refusal = await follower.request(api.AddMember(new.name, new.api), "operator")
+        assert (refusal.code, new.address in refusal.message) == ("invalid", True)
+        await follower.request(api.AddMember(new.name, new.address), "operator")
+        accepts = {"controller": ToStore | Members}
+        store = Links(cluster.keys["s0"], accepts, lambda _, it: heard.append(it), Log("s0"))
+        with closing(store):
+            own = next(each for each in cluster.site.controllers if each.name == follower.name)
+            store.dial({Peer("controller", own.name): own.address})
+            lists = lambda: [it.addresses for it in heard if isinstance(it, Members)]  # noqa: E731
+            await until(lambda: lists() and lists()[-1].get(new.name) == new.address)
 
 
 @on_loop

@@ -5,7 +5,7 @@ import gc
 import ssl
 import sys
 from collections.abc import Callable, Coroutine, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import UTC, datetime
 from functools import partial, reduce
 from operator import or_
@@ -22,11 +22,13 @@ from wattlease.control.wire import ToController
 from wattlease.daemons.network import DIRECT, Connectors
 from wattlease.daemons.switching import SwitchPool
 from wattlease.ledger.access import Access
+from wattlease.model import addresses
 from wattlease.model.access import ID_DIGITS, EnrolledNode, Identity, TokenChanges
 from wattlease.model.access import Role as TokenRole
-from wattlease.model.api import Caller, Enrol, Outcome, Problem, Request, SyncTokens
+from wattlease.model.api import AddMember, Caller, Enrol, Outcome, Problem, Request, SyncTokens
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
+from wattlease.model.members import Listening, Members
 from wattlease.model.ports import Switches
 from wattlease.model.site import Relay, Site
 from wattlease.persistence import genesis
@@ -51,7 +53,11 @@ THREAD_TURN_S = 0.0005
 
 _FROM_OTHER_ROLES = (Digest, *get_args(FromStore))
 _FromController = reduce(or_, (it for it in get_args(ToController) if it not in _FROM_OTHER_ROLES))
-_ACCEPTS: dict[Role, object] = {"controller": _FromController, "relay": Digest, "store": FromStore}
+_ACCEPTS: dict[Role, object] = {
+    "controller": _FromController | Listening,
+    "relay": Digest,
+    "store": FromStore,
+}
 _STOPPING = Problem("unavailable", "this controller is stopping")
 
 
@@ -77,6 +83,8 @@ class ControllerDaemon:
         self.has_switches = switches is not None
         self._asking: set[asyncio.Future[Outcome]] = set()
         self._dialled: tuple[tuple[Member, ...], tuple[Relay, ...]] | None = None
+        self.listening: dict[str, str] = {}
+        """Where controllers that were not members have said that they listen."""
         self._open = True
         self._validator = DigestValidator(site)
         self._replica = Replica(site, self.name, stored, self, Random(), clock.now())
@@ -114,6 +122,8 @@ class ControllerDaemon:
         except (OverflowError, ValueError) as error:
             # Such as an integer past 64 bits, which would fail only on the way to the leader.
             return Problem("invalid", f"the request holds a value that cannot be sent: {error}")
+        if isinstance(request, AddMember) and (problem := self._misaddressed(request)):
+            return problem
         answer: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         self._asking.add(answer)
         try:
@@ -186,7 +196,10 @@ class ControllerDaemon:
         self._ticker.close()
         stop_daemon(error)
 
-    def _deliver(self, sender: str, message: ToController) -> None:
+    def _deliver(self, sender: str, message: ToController | Listening) -> None:
+        if isinstance(message, Listening):
+            self.listening[sender] = message.address
+            return
         if self._validator.site is not self.site:
             self._validator = DigestValidator(self.site)
         if isinstance(message, Digest) and not self._validator.covers(sender, message):
@@ -204,11 +217,31 @@ class ControllerDaemon:
     def _switch_read(self, server: str, on: bool | None) -> None:
         self._step(self._replica.switch_read, server, on)
 
+    def _misaddressed(self, request: AddMember) -> Problem | None:
+        """It would join over the links that it dials itself, and no store could ever reach it."""
+        own = self.listening.get(request.name, request.address)
+        with suppress(ValueError):
+            if addresses.split(own)[1] != addresses.split(request.address)[1]:
+                return Problem("invalid", f"{request.name} takes cluster traffic at {own}")
+        return None
+
+    def _introduce(self) -> None:
+        node, site = self._replica.node, self.site
+        members = {each.name: each.address for each in node.members}
+        message: Members | Listening = Members((node.term, node.commit_index), members)
+        peers = [store.name for store in site.stores]
+        if self.name not in members:
+            filed = {each.name: each.address for each in site.controllers}
+            message, peers = Listening(filed[self.name]), list(filed)
+        for peer in filter(self.links.connected, peers):
+            self.links.send(peer, message)
+
     def _follow_members(self) -> None:
         """The site file's controllers are dialled too, as an old disk may name none that live."""
         if not self._open:
             return
         asyncio.get_running_loop().call_later(MEMBERS_S, self._follow_members)
+        self._introduce()
         members = self._replica.members
         if self._dialled != (members, self.site.relays):
             self._dialled = members, self.site.relays

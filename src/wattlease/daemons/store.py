@@ -8,12 +8,14 @@ from pathlib import Path
 from wattlease.config import sitefile
 from wattlease.daemons.network import DIRECT, Connectors
 from wattlease.model.copies import FromStore, ToStore
+from wattlease.model.members import Members
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
 from wattlease.shards.disk import ShardDisk
 from wattlease.shards.scrub import StoreSettings, retry_suspects, scrub
 from wattlease.shards.server import ShardServer
 from wattlease.shards.throttle import Throttle
+from wattlease.store.controllers import KnownControllers
 from wattlease.system.logs import Log
 from wattlease.system.service import run_service
 from wattlease.transport.links import Peer
@@ -40,10 +42,21 @@ def run_store(
             if not stop.is_set():
                 loop.call_soon_threadsafe(links.send, controller, message)
 
+        def dial() -> None:
+            links.dial({Peer("controller", name): at for name, at in controllers.addresses.items()})
+
+        def receive(controller: str, message: ToStore | Members) -> None:
+            if isinstance(message, Members):
+                controllers.hear(message)
+                dial()
+            else:
+                server.receive(controller, message)
+
+        controllers = KnownControllers(site)
         server = ShardServer(site, keys, disk, send, network.channel, throttle)
-        links = network.links(keys, {"controller": ToStore}, server.receive, log)
+        links = network.links(keys, {"controller": ToStore | Members}, receive, log)
         server.listen()
-        links.dial({Peer("controller", each.name): each.address for each in site.controllers})
+        dial()
         stopped = threading.Event()
         for task in (scrub, retry_suspects):
             threading.Thread(target=task, args=(server, settings, stopped), daemon=True).start()
