@@ -8,13 +8,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from tests.shards import trees
 from wattlease.shards import pack
 from wattlease.shards.pack import END, ENTRY, FILE, FOLDER, HEADER, MAGIC, PackError
 
 
-def packed(path):
+def packed(path, exact=True):
     with pack.open_folder(str(path)) as folder:
-        return b"".join(pack.pack(folder, pack.measure(folder)))
+        return b"".join(pack.pack(folder, pack.measure(folder, exact)))
 
 
 def unpack(stream, path):
@@ -53,15 +54,51 @@ def test_a_tree_comes_back_the_same(tmp_path, inside):
     assert (inside / "deep" / "big").read_bytes() == (source / "deep" / "big").read_bytes()
 
 
+def test_times_modes_links_and_holes_come_back(tmp_path, inside):
+    trees.plant(tmp_path / "source")
+    stream = packed(tmp_path / "source")
+    unpack(stream, inside)
+    assert trees.described(inside) == trees.described(tmp_path / "source")
+    assert len(stream) < trees.HOLE / 16
+    with pack.open_folder(str(inside)) as folder:
+        pack.empty(folder)
+    assert not os.listdir(inside)
+
+
+def test_a_link_is_packed_and_never_followed(tmp_path, inside):
+    (tmp_path / "private").write_text("not the job's")
+    (inside / "file").symlink_to(tmp_path / "private")
+    (inside / "folder").symlink_to(tmp_path)
+    assert b"not the job's" not in packed(inside)
+
+
+def test_while_old_agents_may_read_it_the_stream_is_theirs(inside):
+    (inside / "state").write_bytes(b"step 100")
+    (inside / "state").chmod(0o600)
+    old = HEADER.pack(MAGIC, 8) + entry(FILE, b"state", b"step 100") + entry(END, mode=0)
+    assert packed(inside, exact=False) == old
+
+
+def test_a_file_that_is_rewritten_while_it_is_read_fails_the_pack(inside):
+    (inside / "x").write_bytes(bytes(3 * pack.CHUNK_BYTES))
+    os.utime(inside / "x", (1, 1))
+    with pack.open_folder(str(inside)) as folder:
+        chunks = pack.pack(folder, pack.measure(folder))
+        next(chunks)
+        (inside / "x").write_bytes(b"1" * 3 * pack.CHUNK_BYTES)
+        with pytest.raises(PackError, match="'x' changed"):
+            list(chunks)
+
+
 @pytest.mark.parametrize("kind", ["file link", "folder link", "pipe"])
-def test_links_and_special_files_are_not_packed(tmp_path, inside, kind):
+def test_a_plain_stream_takes_no_links_or_special_files(tmp_path, inside, kind):
     (tmp_path / "private").write_text("not the job's")
     if kind == "pipe":
         os.mkfifo(inside / "x")
     else:
         (inside / "x").symlink_to(tmp_path / "private" if kind == "file link" else tmp_path)
     with pytest.raises(PackError, match="link or a special file"):
-        packed(inside)
+        packed(inside, exact=False)
 
 
 @pytest.mark.full
@@ -124,6 +161,31 @@ def test_a_link_already_in_the_folder_is_not_followed(tmp_path, inside, kind):
 def test_setuid_and_shared_write_bits_are_dropped(inside):
     unpack(archive(entry(FILE, b"x", mode=0o6777)), inside)
     assert (inside / "x").stat().st_mode & 0o7022 == 0
+
+
+@settings(derandomize=True, deadline=None, database=None)
+@given(
+    st.lists(
+        st.tuples(
+            st.sampled_from([FILE, FOLDER, END, pack.SYMLINK, pack.HARD_LINK, pack.PIPE]),
+            st.sampled_from([b"a", b"b", b"out"]),
+            st.sampled_from([b"", b".", b"..", b"../out"]),
+        )
+    )
+)
+def test_no_link_in_an_archive_leads_the_unpacker_outside(entries):
+    stream = HEADER.pack(pack.EXACT_MAGIC, 0)
+    for kind, name, content in [*entries, *[(END, b"", b"")] * (len(entries) + 1)]:
+        head = ENTRY.pack(kind, 0o777, len(content), len(name)) + name + pack.TIME.pack(5, 0)
+        stream += entry(END) if kind == END else head + content * (kind in (FILE, pack.SYMLINK))
+    with tempfile.TemporaryDirectory() as name:
+        top = Path(name)
+        (top / "inside").mkdir()
+        (top / "out").touch(0o600)
+        before = (top / "out").stat(), top.stat()
+        with contextlib.suppress(PackError, FileExistsError, PermissionError):
+            unpack(stream, top / "inside")
+        assert ((top / "out").stat(), top.stat()) == before
 
 
 @settings(derandomize=True, deadline=None, database=None)

@@ -1,6 +1,7 @@
 """An agent's way to the stores. A transfer has threads of its own; an idle shipper has none."""
 
 import contextlib
+import errno
 import random
 import threading
 from collections.abc import Callable, Iterator
@@ -92,6 +93,8 @@ class StoreTransfer:
         try:
             yield
         except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                raise _GivenUpError(f"this server's disk is full: {error.strerror}") from error
             self._failures.append(f"{store}: {error}")
             if isinstance(error, StoreRefusedError) and error.reason == "stale":
                 self.fenced = True
@@ -110,16 +113,15 @@ class StoreTransfer:
 
 
 class _Upload(StoreTransfer):
-    def run(self, path: str, stores: tuple[str, ...]) -> None:
+    def run(self, path: str, stores: tuple[str, ...], exact: bool) -> None:
         try:
             with pack.open_folder(path) as folder:
-                self._upload(folder, stores)
+                self._upload(folder, stores, pack.measure(folder, exact))
         finally:
             if self.fenced and self._shipper.on_stale is not None:
                 self._shipper.on_stale(self._key, self._token)
 
-    def _upload(self, folder: int, stores: tuple[str, ...]) -> None:
-        extent = pack.measure(folder)
+    def _upload(self, folder: int, stores: tuple[str, ...], extent: pack.Extent) -> None:
         if extent.size > MAX_SHARD_BYTES:
             raise _GivenUpError(f"a shard may have {MAX_SHARD_BYTES} bytes, not {extent.size}")
         willing = self._willing(stores, Put(self._key, self._token, extent.size))
@@ -251,10 +253,10 @@ class StoreShipper:
         self._last_download: StoreTransfer | None = None
 
     def upload(
-        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]
+        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...], exact: bool = True
     ) -> StoreTransfer:
         upload = _Upload(self, key, token)
-        return self._begin(upload, lambda: upload.run(folder, stores))
+        return self._begin(upload, lambda: upload.run(folder, stores, exact))
 
     def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> StoreTransfer:
         """The folder is left empty unless the transfer succeeds."""
