@@ -1,18 +1,22 @@
 """One rank's part in its gang's pauses and checkpoints."""
 
 import shutil
-import sys
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from wattlease.job import meeting
-from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT, Mailbox, RankStatus
+from wattlease.job.links import make_portable
+from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT, MAX_CAUSE, Mailbox, RankStatus, say
+from wattlease.job.seats import Seat, local_place
 
 POLL_S = 0.05
+
+Save = Callable[[Path], object]
 
 
 class Proposal(NamedTuple):
@@ -37,13 +41,14 @@ class GangMember:
         self.mailbox = Mailbox(Path(environment[FOLDER_VARIABLE]))
         self.status = RankStatus()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
-        local_rank = int(environment.get("LOCAL_RANK", 0))
-        local_size = int(environment.get("LOCAL_WORLD_SIZE", 1))
+        local_rank, local_size = place = local_place(environment)
+        self._seat = Seat(self.mailbox.outbox, place)
         self._speaks = local_rank == 0
         """Of a server's processes, one keeps the status and the checkpoint's folder."""
         self._attempted = 0
         self._unmoved = False
-        self._published = self.status
+        self._due = self.status
+        self._published: RankStatus | None = None
         self._meeting = meeting.join(
             environment["WATTLEASE_HOSTS"].split(",")[0],
             int(environment["WATTLEASE_MEETING_PORT"]),
@@ -53,6 +58,8 @@ class GangMember:
         )
 
     def proposal(self) -> Proposal:
+        self._seat.check()
+        self._publish()
         orders = self.mailbox.read_orders()
         fresh = orders.save > self._attempted
         # An order that comes after the gang has left its checkpoint behind must not stop it.
@@ -76,9 +83,7 @@ class GangMember:
             time.sleep(POLL_S)
         self.report(waiting=False)
 
-    def attend(
-        self, proposal: Proposal, save: Callable[[Path], object] | None, progress_s: float
-    ) -> None:
+    def attend(self, proposal: Proposal, save: Save | None, progress_s: float) -> None:
         """Stay at this point of the work until no rank has a reason to."""
         while proposal.pause or proposal.save or proposal.hold:
             if proposal.save and not proposal.pause:
@@ -89,40 +94,67 @@ class GangMember:
                 time.sleep(POLL_S)
             proposal = self.agree()
         self._unmoved = False
+        self.status = replace(self.status, left=self._attempted)
         self.report(waiting=False)
 
     def report(self, waiting: bool) -> None:
         held = self._attempted if waiting and self._unmoved else 0
         self.status = replace(self.status, waiting=waiting, held=held)
-        if self._speaks and self.status != self._published:
-            with suppress(OSError):  # A full disk must not kill the job. The next call tries again.
-                self.mailbox.write_status(self.status)
-                self._published = self.status
+        self._due = self.status
+        self._publish()
+
+    def _publish(self) -> None:
+        if self._speaks and self._due != self._published:
+            with suppress(OSError):  # A full disk must not kill the job. The next step tries again.
+                self.mailbox.write_status(self._due)
+                self._published = self._due
 
     def close(self) -> None:
         self._meeting.close()
+        self._seat.leave()
 
-    def _attempt(
-        self, number: int, save: Callable[[Path], object] | None, progress_s: float
-    ) -> None:
+    def fail(self, number: int, cause: str) -> None:
+        """Answer an order to save with "no"."""
+        self._attempted, self._unmoved = number, False  # There is nothing to hold for.
+        self.status = replace(self.status, failed=number, cause=cause[:MAX_CAUSE])
+        if self._speaks:
+            shutil.rmtree(self.mailbox.checkpoint(number), ignore_errors=True)
+        self.report(waiting=False)
+        if cause:
+            say(f"checkpoint-{number} failed: {cause}")
+
+    def _attempt(self, number: int, save: Save | None, progress_s: float) -> None:
         folder = self.mailbox.checkpoint(number)
         if self._speaks:
             shutil.rmtree(self.mailbox.checkpoint(self._attempted), ignore_errors=True)
         self._attempted, self._unmoved = number, True
-        if not self.on_any_rank(save is None or not _written(folder, save)):
+        cause = _failure(partial(_write, folder, save))
+        failed = self.on_any_rank(bool(cause))
+        if self._speaks and not failed:
+            cause = _failure(partial(make_portable, folder, self.mailbox.folder))
+        if failed or cause:
+            self.fail(number, cause)
+        else:
             self.status = replace(self.status, saved=number, saved_progress_s=progress_s)
             self.report(waiting=False)
-            return
-        self._unmoved = False  # There is nothing to hold for.
-        if self._speaks:
-            shutil.rmtree(folder, ignore_errors=True)
 
 
-def _written(folder: Path, save: Callable[[Path], object]) -> bool:
+def _write(folder: Path, save: Save | None) -> None:
+    if save is None:
+        raise ValueError("the program gives `safe_point` no `save`")
+    folder.mkdir(exist_ok=True)
+    save(folder)
+
+
+def _failure(work: Callable[[], None]) -> str:
+    """The job needs no checkpoint to run, so no error in one may end it.
+
+    On a full disk PyTorch raises `RuntimeError`, and its distributed checkpoints a `BaseException`.
+    """
     try:
-        folder.mkdir(exist_ok=True)
-        save(folder)
-    except OSError as error:
-        print(f"wattlease: {folder.name} failed: {error}", file=sys.stderr, flush=True)
-        return False
-    return True
+        work()
+    except (KeyboardInterrupt, SystemExit):
+        raise
+    except BaseException as error:
+        return f"{type(error).__name__}: {error}"
+    return ""

@@ -2,6 +2,8 @@
 
 import json
 import os
+import sys
+from contextlib import suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
@@ -10,6 +12,10 @@ FORMAT = 1
 
 FOLDER_VARIABLE = "WATTLEASE_FOLDER"
 MAX_PROGRESS_S = 1e12
+MAX_STATUS_BYTES = 4096
+"""One block, so that a full disk still has room for a status where the last one was."""
+MAX_CAUSE = 250
+"""Characters. JSON may spend 12 bytes on each, and the status must hold them."""
 
 
 @dataclass(frozen=True)
@@ -31,6 +37,12 @@ class RankStatus:
     saved: int = 0
     """The checkpoint whose files are complete in the outbox."""
     saved_progress_s: float = 0.0
+    left: int = 0
+    """The newest checkpoint from which it has gone on, and at which it so cannot be held."""
+    failed: int = 0
+    """The newest checkpoint that the gang could not write."""
+    cause: str = ""
+    """Why not; nothing if the fault was in another process."""
 
     def __post_init__(self) -> None:
         if max(abs(self.progress_s), abs(self.saved_progress_s)) > MAX_PROGRESS_S:
@@ -56,17 +68,25 @@ class Mailbox:
             return Orders()
 
     def write_orders(self, orders: Orders) -> None:
-        try:
+        if orders != self.read_orders():  # A repeated order needs no room on the disk.
             replace_file(self.orders, json.dumps(asdict(orders)).encode())
-        except OSError:
-            # On a full disk, no orders at all are better than a hold that cannot be lifted.
-            self.orders.unlink(missing_ok=True)
 
     def write_status(self, status: RankStatus) -> None:
-        replace_file(self.status, json.dumps(asdict(status)).encode())
+        content = json.dumps(asdict(status)).encode()
+        try:
+            replace_file(self.status, content)
+        except OSError:
+            with self.status.open("rb+", buffering=0) as file:
+                file.write(content.ljust(MAX_STATUS_BYTES))
 
     def checkpoint(self, number: int) -> Path:
         return self.outbox / f"checkpoint-{number}"
+
+
+def say(message: str) -> None:
+    """Put a line in the rank's log. The program may have sent its errors to a full disk."""
+    with suppress(OSError):
+        print(f"wattlease: {message}", file=sys.stderr, flush=True)
 
 
 def replace_file(path: Path, content: bytes, *, mode: int = 0o644, durable: bool = False) -> None:

@@ -4,6 +4,7 @@ A program's own collectives give up after a while, and a pause has no bound. So 
 over plain TCP instead: each sends its numbers to rank 0, which answers with the greatest of each.
 """
 
+import ipaddress
 import resource
 import selectors
 import socket
@@ -12,12 +13,14 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 
-from wattlease.job.mailbox import FORMAT
+from wattlease.job.mailbox import FORMAT, say
 
 WIDTH = 4
 """How many numbers each rank brings to a round."""
 RETRY_S = 0.1
 MAX_STRANGERS = 64
+COMPLAIN_S = 30.0
+"""Ranks start some seconds apart. One that has not met its gang by now says so in its log."""
 
 # Format, token, round, rank, then the numbers.
 _MESSAGE = struct.Struct(f"!IQQI{WIDTH}q")
@@ -35,16 +38,21 @@ class Coordinator:
         self._guests: dict[int, socket.socket] = {}
         soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, soft + size + MAX_STRANGERS), hard))
-        family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        self._listener = socket.create_server(address, family=family, backlog=size + MAX_STRANGERS)
+        self._listener = _listen(host, port, backlog=size + MAX_STRANGERS)
         self._selector = selectors.DefaultSelector()
         self._selector.register(self._listener, selectors.EVENT_READ, self._listener)
 
     def maximum(self, numbers: Sequence[int]) -> list[int]:
         self._round += 1
         brought = {0: numbers}
+        patience_s = COMPLAIN_S if self._round == 1 else None
         while len(brought) < self._size:
-            for key, _ in self._selector.select():
+            ready = self._selector.select(patience_s)
+            if patience_s and not ready:
+                missing = [rank for rank in range(self._size) if rank not in brought]
+                port, patience_s = self._listener.getsockname()[1], None
+                say(f"still waiting on port {port} for ranks {missing[:8]} of {self._size}")
+            for key, _ in ready:
                 if key.data is self._listener:
                     self._accept()
                 elif key.data in self._partial:
@@ -111,9 +119,15 @@ class Participant:
     def maximum(self, numbers: Sequence[int]) -> list[int]:
         self._round += 1
         question = _MESSAGE.pack(FORMAT, self._token, self._round, self._rank, *numbers)
+        complain_at = time.monotonic() + COMPLAIN_S
         while True:
-            with suppress(OSError):
+            try:
                 return self._ask(question)
+            except OSError as error:
+                if time.monotonic() > complain_at:
+                    complain_at = float("inf")
+                    host, port = self._address
+                    say(f"still trying to reach rank 0 at {host}, port {port}: {error}")
             self.close()
             time.sleep(RETRY_S)
 
@@ -163,6 +177,16 @@ def join(host: str, port: int, token: int, rank: int, size: int) -> Meeting:
     return (
         Coordinator(host, port, token, size) if rank == 0 else Participant(host, port, token, rank)
     )
+
+
+def _listen(host: str, port: int, backlog: int) -> socket.socket:
+    """Debian makes a server's own name 127.0.1.1 to itself, which is not where the others call."""
+    family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+    if host in (address[0], "localhost") or not ipaddress.ip_address(address[0]).is_loopback:
+        return socket.create_server(address, family=family, backlog=backlog)
+    both = socket.has_dualstack_ipv6()
+    family = socket.AF_INET6 if both else socket.AF_INET
+    return socket.create_server(("", port), family=family, backlog=backlog, dualstack_ipv6=both)
 
 
 def _receive(connection: socket.socket, size: int) -> bytes:

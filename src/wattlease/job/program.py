@@ -19,7 +19,8 @@ class Job:
     """This process's place in its job. Make one in each process that takes part in the steps.
 
     A server may have several, numbered by LOCAL_RANK and LOCAL_WORLD_SIZE as torchrun sets them.
-    They share one checkpoint folder. `rank` and `size` count servers.
+    They share one checkpoint folder. `rank` and `size` count servers. If one of them would be
+    left out of checkpoints, `RuntimeError` is raised in all.
 
     `maximum` is the program's own all-reduce: given a few integers on each rank, it returns the
     greatest of each. Without it a gang agrees over TCP through rank 0, which is slower when large.
@@ -40,6 +41,7 @@ class Job:
         self._member = GangMember(environment) if self.managed else None
         self._progress_s = float(environment.get("WATTLEASE_PROGRESS_S", 0))
         self._reported_at = -math.inf
+        self._acknowledged = 0
 
     def wait_for_gang(self) -> None:
         """Return once every rank is here. Call it before a rendezvous that can time out."""
@@ -49,8 +51,8 @@ class Job:
     def safe_point(self, save: Callable[[Path], object] | None = None) -> None:
         """Pause or checkpoint here if any rank was asked to. Every rank calls it at each step.
 
-        `save` writes this rank's state, as plain files, into the new folder that it is given.
-        It is called on all ranks or on none. An `OSError` from it fails only that checkpoint.
+        `save` writes this rank's state, into the new folder that it is given.
+        It is called on all ranks or on none. An exception from it fails only that checkpoint.
         """
         if self._member is None:
             return
@@ -76,7 +78,10 @@ class Job:
     @property
     def acknowledged(self) -> int:
         """The number of the newest checkpoint known to be safe on two stores; 0 if none is."""
-        return self._member.mailbox.read_orders().acknowledged if self._member else 0
+        if self._member is not None:
+            told = self._member.mailbox.read_orders().acknowledged
+            self._acknowledged = max(self._acknowledged, told)
+        return self._acknowledged
 
     def close(self) -> None:
         """Close the gang's sockets. Ending the process does the same."""
