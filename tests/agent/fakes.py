@@ -16,7 +16,7 @@ SHARD = Shard(1, b"digest", ("a", "b"))
 
 
 class Transfer:
-    finished, shard, boots = False, SHARD, (1, 2)
+    finished, shard, boots, error = False, SHARD, (1, 2), "no room"
 
     def cancel(self):
         self.finished, self.shard = True, None

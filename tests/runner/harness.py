@@ -1,5 +1,6 @@
 """Runners on folders that a job's user can reach."""
 
+import io
 import os
 import re
 import shutil
@@ -14,10 +15,11 @@ from typing import TypeVar
 
 import wattlease.job
 from wattlease.model.jobs import JobSpec, Shard
-from wattlease.model.ports import LocalCheckpoint, Rank
+from wattlease.model.ports import LocalCheckpoint, Rank, SaveError
 from wattlease.model.tasks import Start
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings, job_account
+from wattlease.shards import pack
 
 Found = TypeVar("Found")
 
@@ -96,13 +98,20 @@ class Yard:
             first = self.start(spec, rank, token=2)
             start = Start(0, 2, 1, first.job_id, spec, rank, first.hosts, number, Shard(0, b"", ()))
             target = self.runner(f"moved{rank}")
-            shutil.copytree(saved.folder, target.restore_folder(start), dirs_exist_ok=True)
+            ship(saved.folder, target.restore_folder(start))
             moved.append((target, start))
         for runner in gang:
             stop(runner, "moved")
         for target, start in moved:
             target.launch(start)
         return [target for target, _ in moved]
+
+
+def ship(source: str, target: str) -> None:
+    with pack.open_folder(source) as folder:
+        stream = io.BytesIO(b"".join(pack.pack(folder, pack.measure(folder))))
+    with pack.open_folder(target) as folder:
+        pack.Unpacker(stream.read).unpack(folder)
 
 
 def shell(script: str, **options) -> JobSpec:
@@ -117,6 +126,15 @@ def scan(runner: ProcessRunner) -> Rank:
 
 def snapshot(runner: ProcessRunner, number: int) -> LocalCheckpoint:
     return eventually(lambda: runner.snapshot(number))
+
+
+def refusal(runner: ProcessRunner, number: int) -> str:
+    """The cause with which a save is answered."""
+    try:
+        saved = snapshot(runner, number)
+    except SaveError as error:
+        return str(error)
+    raise AssertionError(f"it was saved in {saved.folder}")
 
 
 def exit_code(runner: ProcessRunner, timeout_s: float = 60) -> int | None:

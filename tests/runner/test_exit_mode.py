@@ -10,6 +10,7 @@ from tests.runner.harness import (
     eventually,
     exit_code,
     pause,
+    refusal,
     scan,
     shell,
     snapshot,
@@ -17,6 +18,8 @@ from tests.runner.harness import (
     steps,
 )
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
+
+ENDED = "wattlease: checkpoint-1 failed: a rank has ended, so there is no whole gang to resume\n"
 
 either_way = pytest.mark.parametrize("how", [{"signal": "USR1"}, {"stop_file": "stop"}], ids=str)
 
@@ -80,10 +83,10 @@ def test_a_gang_with_a_finished_rank_is_not_resumed(yard):
     eventually(lambda: gang[0].log(1))
     assert stands_still(gang[0])
     gang[1].save(1, hold=False)
-    assert stands_still(gang[1])
+    assert refusal(gang[1], 1) == "" and stands_still(gang[1])
     (yard.work("b") / "go").touch()
     assert [exit_code(runner) for runner in gang] == [0, 0]
-    assert gang[0].log(1) == "done\n" and gang[1].snapshot(1) is None
+    assert gang[0].log(1) == "done\n" + ENDED
 
 
 @pytest.mark.parametrize(

@@ -17,6 +17,7 @@ from tests.runner.harness import (
     eventually,
     exit_code,
     pause,
+    refusal,
     scan,
     snapshot,
     stands_still,
@@ -98,6 +99,7 @@ def test_a_late_order_for_an_abandoned_hold_does_not_stop_the_gang(gang):
     assert advances(gang[1])
     gang[1].save(1, hold=True)
     assert advances(gang[1]) and scan(gang[1]).held == 0
+    assert "gone on" in refusal(gang[1], 1)
 
 
 def test_a_paused_gang_writes_nothing_until_it_is_resumed(gang):
@@ -108,11 +110,12 @@ def test_a_paused_gang_writes_nothing_until_it_is_resumed(gang):
     assert saved_step(gang[1], 1) == saved_step(gang[2], 1)
 
 
-def test_a_full_disk_fails_the_checkpoint_and_not_the_job(yard, gang):
-    (yard.work("b") / "disk-full").touch()
+@pytest.mark.parametrize("error", ["OSError", "RuntimeError", "BaseException"])
+def test_a_save_that_raises_is_answered_on_every_rank_and_the_job_goes_on(yard, gang, error):
+    (yard.work("b") / "disk-full").write_text(error)
     gang[1].save(1, hold=True)
-    eventually(lambda: "checkpoint-1 failed" in gang[1].log(1))
-    assert advances(gang[1]) and gang[1].snapshot(1) is None
+    assert [refusal(runner, 1) for runner in gang] == ["", f"{error}: no room", ""]
+    assert advances(gang[1]) and "checkpoint-1 failed" in gang[1].log(1)
     (yard.work("b") / "disk-full").unlink()
     gang[1].save(2, hold=False)
     assert saved_step(gang[1], 2) == saved_step(gang[0], 2)
@@ -143,16 +146,51 @@ def test_several_processes_on_a_server_stop_at_one_step(yard):
     assert advances(gang[0])
 
 
-def test_a_checkpoint_with_a_link_in_it_is_refused(yard):
-    [runner] = yard.launch_gang(yard.stepper())
+def test_a_link_is_kept_as_a_link_and_what_it_names_is_not_touched(yard):
+    spec = yard.stepper()
+    [runner] = yard.launch_gang(spec)
     private = yard.folder / "private"
     private.mkdir(0o750)
     (yard.work() / "link-to").write_text(str(private))
+    [moved] = yard.move([runner], spec, 1)
+    assert advances(moved)
+    assert (yard.work("moved0").parent / "restore/deep/link").readlink() == private
+    assert (private.stat().st_mode & 0o777, private.stat().st_uid) == (0o750, os.geteuid())
+
+
+def test_a_full_path_into_the_checkpoint_still_leads_there_after_a_move(yard):
+    [runner] = yard.launch_gang(yard.stepper())
+    inside = yard.work().parent / "outbox/checkpoint-1/deep/state.json"
+    (yard.work() / "link-to").write_text(str(inside))
     runner.save(1, hold=True)
-    eventually(lambda: scan(runner).held)
-    assert runner.snapshot(1) is None
-    assert "'link' is not a plain file" in runner.log(1) and advances(runner)
-    assert private.stat().st_mode & 0o777 == 0o750
+    assert Path(snapshot(runner, 1).folder, "deep/link").readlink() == Path("state.json")
+
+
+@pytest.mark.parametrize("target", ["{work}/data", "../../../work/data"])
+def test_a_link_to_what_a_move_leaves_behind_is_refused_by_name(yard, target):
+    [runner] = yard.launch_gang(yard.stepper())
+    (yard.work() / "link-to").write_text(target.format(work=yard.work()))
+    runner.save(1, hold=True)
+    assert "'deep/link' is a link to" in refusal(runner, 1) and advances(runner)
+
+
+def test_processes_are_counted_under_a_launcher_that_gives_only_the_whole_size(yard):
+    spec = yard.stepper(pause="step")
+    script = f"export WORLD_SIZE=2; LOCAL_RANK=1 {shlex.join(spec.command)} > second &"
+    script += f" LOCAL_RANK=0 {shlex.join(spec.command)}"
+    [runner] = yard.launch_gang(replace(spec, command=("sh", "-c", script)))
+    assert advances(runner)
+    runner.save(1, hold=True)
+    step = saved_step(runner, 1)
+    assert (yard.work() / "second").read_text().splitlines()[-1].startswith(f"step {step} ")
+
+
+@pytest.mark.parametrize("second", ["LOCAL_RANK=1", "", "LOCAL_RANK=1 LOCAL_WORLD_SIZE=2"])
+def test_a_process_that_checkpoints_would_leave_out_ends_the_rank(yard, second):
+    spec = yard.stepper(pause="step")
+    script = f"{second} {shlex.join(spec.command)} & {shlex.join(spec.command)}"
+    [runner] = yard.launch_gang(replace(spec, command=("sh", "-c", script)))
+    assert exit_code(runner) == 1 and "LOCAL_WORLD_SIZE" in scan(runner).cause
 
 
 @pytest.mark.parametrize("planted", ["link", "pipe", "folder", "huge", "deep"])

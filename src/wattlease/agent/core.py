@@ -293,8 +293,7 @@ class Agent:
         self._counter += 1
         self._sent_at[self._counter % REMEMBERED_REQUESTS] = now
         self._told = term, sequence, version, phase, flags = self._news()
-        replies = tuple(self._lifecycle.replies)
-        self._lifecycle.replies.clear()
+        replies = self._lifecycle.take_replies()
         report = Report(
             self._session,
             self._counter,

@@ -2,8 +2,20 @@
 
 from wattlease.model.jobs import ShardKey
 from wattlease.model.leases import Phase
-from wattlease.model.ports import Rank, Runner, Shipper, Transfer
-from wattlease.model.tasks import Release, Reply, Save, Saved, Start, Stop, Stopped
+from wattlease.model.ports import Rank, Runner, SaveError, Shipper, Transfer
+from wattlease.model.tasks import (
+    MAX_CAUSE,
+    Failed,
+    Release,
+    Reply,
+    Save,
+    Saved,
+    Start,
+    Stop,
+    Stopped,
+)
+
+NOT_HELD = "the job has gone on from this checkpoint"
 
 
 class RankLifecycle:
@@ -65,13 +77,22 @@ class RankLifecycle:
             return Phase.SAVING
         return Phase.HELD if rank.held else Phase.RUNNING
 
+    def take_replies(self) -> tuple[Reply, ...]:
+        """For one report. Any report may be lost, so each one tells of a rank that has failed."""
+        replies, rank = tuple(self.replies), self.rank
+        self.replies.clear()
+        if rank is not None and rank.exit_code:
+            return *replies, Failed(rank.token, rank.exit_code, rank.cause[:MAX_CAUSE])
+        return replies
+
     def poll(self) -> None:
         self.rank = self._runner.scan()
         if self._stop:
             self._go_on_stopping(self._stop)
         if self._fetch and self._fetch.finished:
-            if self._fetch.shard is None:
-                self._start = None  # The leader sees an empty server and asks again.
+            if self._start and self._fetch.shard is None:
+                self.replies.append(Failed(self._start.token, None, self._fetch.error[:MAX_CAUSE]))
+                self._start = None  # The leader asks again, here or elsewhere.
             self._fetch = None
         if self._save:
             self._go_on_saving(self._save)
@@ -81,7 +102,7 @@ class RankLifecycle:
             return
         self._runner.pause()
         if self._save:
-            self._end_save(self._save)
+            self._fail(self._save, "the job was paused")
         self.rank = self._runner.scan()
 
     def run(self) -> None:
@@ -110,17 +131,18 @@ class RankLifecycle:
 
     def save(self, save: Save) -> None:
         if self.rank is None or self.rank.token != save.token:
+            self.replies.append(_refusal(save, "the instance is not on this server"))
             return
-        if self._saved and self._saved.number == save.number:
-            self.replies.append(self._saved)
-        if save.number <= self._newest_save:
-            return
-        self._drop_upload()
-        self._newest_save, self._save = save.number, save
-        if self.running:
-            self._runner.save(save.number, save.hold)
+        if save.number > self._newest_save:
+            self._drop_upload()
+            self._newest_save, self._save = save.number, save
+        if self._save and self._save.number == save.number:
+            self._order(save)
+        elif self._saved and self._saved.number == save.number:
+            stands = self._saved.shard is None or self._holds(save)
+            self.replies.append(self._saved if stands else _refusal(save, NOT_HELD))
         else:
-            self._end_save(save)
+            self.replies.append(_refusal(save, "the attempt is over"))
 
     def release(self, release: Release) -> None:
         if self.rank is None or self.rank.token != release.token:
@@ -150,35 +172,68 @@ class RankLifecycle:
         if self.rank is not None and self.rank.token <= stop.token:
             self._drop_upload()
             self._save = None
+            if stop.grace_s and self._runner.wind_down(stop.grace_s):
+                return
             self._runner.stop(stop.why)
             self.rank = self._runner.scan()
         if self.rank is None or self.rank.token > stop.token:
             self.replies.append(Stopped(stop.token, stop.challenge))
             self._stop = None
 
-    def _go_on_saving(self, save: Save) -> None:
-        rank = self.rank
-        if rank is None or not self.running:
-            self._end_save(save)
-        elif self._upload is None:
-            if snapshot := self._runner.snapshot(save.number):
-                key = ShardKey(rank.job, save.number, rank.rank)
-                transfer = self._shipper.upload(key, save.token, snapshot.folder, save.stores)
-                self._upload = transfer, snapshot.progress_s
-        elif self._upload[0].finished:
-            transfer, progress_s = self._upload
-            saved = Saved(save.token, save.number, transfer.shard, transfer.boots, progress_s)
-            self._end_save(save, saved)
+    def _order(self, save: Save) -> None:
+        try:
+            self._require_running()
+            self._runner.save(save.number, save.hold)
+        except SaveError as error:
+            self._fail(save, str(error))
 
-    def _end_save(self, save: Save, saved: Saved | None = None) -> None:
-        self._saved = saved or Saved(save.token, save.number, None, (), 0.0)
-        self.replies.append(self._saved)
-        self._drop_upload()
-        self._save = None
-        if self._saved.shard is None and self.rank is not None:
+    def _go_on_saving(self, save: Save) -> None:
+        try:
+            rank = self._require_running()
+            if self._upload is None:
+                self._begin_upload(save, rank)
+            elif self._upload[0].finished:
+                self._end_save(self._uploaded(save, *self._upload))
+        except SaveError as error:
+            self._fail(save, str(error))
+
+    def _require_running(self) -> Rank:
+        if self.rank is None or not self.running:
+            raise SaveError("the job is paused, or has ended")
+        return self.rank
+
+    def _begin_upload(self, save: Save, rank: Rank) -> None:
+        if snapshot := self._runner.snapshot(save.number):
+            key, folder = ShardKey(rank.job, save.number, rank.rank), snapshot.folder
+            transfer = self._shipper.upload(key, save.token, folder, save.stores, save.exact)
+            self._upload = transfer, snapshot.progress_s
+
+    def _uploaded(self, save: Save, transfer: Transfer, progress_s: float) -> Saved:
+        if transfer.shard is None:
+            raise SaveError(transfer.error)
+        if not self._holds(save):
+            raise SaveError(NOT_HELD)
+        return Saved(save.token, save.number, transfer.shard, transfer.boots, progress_s)
+
+    def _holds(self, save: Save) -> bool:
+        """The leader stops a job on the answer to a hold, so any work since then would be lost."""
+        return not save.hold or (self.rank is not None and self.rank.held == save.number)
+
+    def _fail(self, save: Save, cause: str) -> None:
+        self._end_save(_refusal(save, cause))
+        if self.rank is not None:
             self._runner.release()
+
+    def _end_save(self, saved: Saved) -> None:
+        self._saved, self._save = saved, None
+        self.replies.append(saved)
+        self._drop_upload()
 
     def _drop_upload(self) -> None:
         if self._upload and not self._upload[0].finished:
             self._upload[0].cancel()
         self._upload = None
+
+
+def _refusal(save: Save, cause: str) -> Saved:
+    return Saved(save.token, save.number, None, (), 0.0, cause[:MAX_CAUSE])

@@ -13,6 +13,10 @@ class DeviceError(Exception):
     """A cap, meter or switch did not do what was asked."""
 
 
+class SaveError(Exception):
+    """A checkpoint will not come. The text is the cause, or nothing if another rank knows it."""
+
+
 class Power(Protocol):
     """One server's power controls. Each call may raise `DeviceError`."""
 
@@ -51,6 +55,8 @@ class Rank(Struct, gc=False):
     """Set once every process has ended by itself."""
     pattern: Pattern | None = None
     """For a sliced job: what it does while `paused`. Its slices do not change that flag."""
+    cause: str = ""
+    """What is known of why it failed."""
 
 
 class LocalCheckpoint(Struct, frozen=True):
@@ -88,16 +94,25 @@ class Runner(Calendar, Protocol):
     def resume(self) -> None: ...
 
     def save(self, number: int, hold: bool) -> None:
-        """Have the gang write a checkpoint at one point. A held rank gives the same one again."""
+        """Have the gang write a checkpoint at one point. A held rank gives the same one again.
+
+        May be repeated. Raises `SaveError` if the order cannot be given.
+        """
 
     def snapshot(self, number: int) -> LocalCheckpoint | None:
-        """The files, once they are written. They stay until the next `save` or `release`."""
+        """The files, once they are written. They stay until the next `save` or `release`.
+
+        With a hold, only once the rank is held. Raises `SaveError` once that can no longer be.
+        """
 
     def release(self) -> None:
         """Give up any save in progress, and let a held rank go on."""
 
     def acknowledge(self, number: int) -> None:
         """Tell the job that this checkpoint is in the log. May be repeated."""
+
+    def wind_down(self, grace_s: float) -> bool:
+        """Ask the program to end. Repeat it for as long as it gives True, and then `stop`."""
 
     def stop(self, why: StopReason) -> None:
         """Kill every process and forget the rank. May be repeated until `scan` finds nothing."""
@@ -120,11 +135,17 @@ class Transfer(Protocol):
     def boots(self) -> tuple[int, ...]:
         """After an upload: the boot id in each of the two stores' receipts."""
 
+    @property
+    def error(self) -> str:
+        """Why it failed."""
+
     def cancel(self) -> None: ...
 
 
 class Shipper(Protocol):
-    def upload(self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]) -> Transfer:
+    def upload(
+        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...], exact: bool = True
+    ) -> Transfer:
         """Pack a folder and have it fsynced by two of `stores`, preferring the first."""
 
     def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> Transfer:

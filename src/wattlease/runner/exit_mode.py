@@ -5,27 +5,44 @@ in the working folder leads nowhere that the job could not go itself.
 """
 
 import encodings.idna  # noqa: F401  (sockets load it late, when the job's user may not read it)
-import glob
-import shutil
+import os
 import signal
-import subprocess
 import time
 from pathlib import Path, PurePath
 
-from wattlease.job.attendance import POLL_S, GangMember
+from wattlease.job.attendance import POLL_S, GangMember, Proposal
+from wattlease.job.mailbox import say
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
 from wattlease.model.tasks import Start
 from wattlease.runner import procfs
+from wattlease.runner.folders import KEEPER_LOST
+from wattlease.runner.kept_files import KeptFiles, Stamp
+from wattlease.runner.procfs import Process
+from wattlease.runner.unmodified import Program, expects, files_being_written
+
+HANDLER_PATIENCE_S = 30.0
+"""How long an order waits for a starting program to set its handler, before it is answered "no"."""
+HELPER_PATIENCE_S = 5.0
+"""How long the files must stand still before what is left, such as a monitor, is killed."""
+WRITER_PATIENCE_S = 600.0
+"""The same, while what is left may yet write them. It is the leader's patience with a save."""
+LOOK_S = 0.5
+"""Each look at what is left reads the whole process table."""
+PASSED_ON = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM)
+"""A wrapper may turn our signal into any of these."""
 
 
 class ExitMode:
     def __init__(self, start: Start, environment: dict[str, str]) -> None:
         self._rule = checked_rule(start.spec)
         self._signal = _signal_named(self._rule.signal) if self._rule.signal else None
+        self._saved_codes = {0, 128 + self._signal if self._signal else 0, *self._rule.saved_codes}
         self._environment = environment
         self._member = GangMember(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"})
+        self._files = KeptFiles(self._rule, self._member.mailbox.work)
         self._first = self._rule.resume if start.shard is not None else start.spec.command
-        self._ran_s = start.progress_s
+        self._helper_patience_s = HELPER_PATIENCE_S + start.spec.pause_s
+        self._ran_s = self._started_s = start.progress_s
 
     def run(self) -> int:
         """Run the program, and again after each checkpoint, until it really ends."""
@@ -34,63 +51,120 @@ class ExitMode:
             proposal = self._member.agree(extra=code is None)
             if not proposal.extra:
                 return 0
-            # Once one rank has finished, there is no whole gang to resume.
-            if not proposal.save or self._member.on_any_rank(code is not None):
+            if proposal.save and not os.stat(".").st_nlink:
+                say("its working folder has been deleted, so it goes back to its last checkpoint")
+                return KEEPER_LOST
+            if not proposal.save or not self._may_interrupt(program, proposal):
                 self._sleep()
                 continue
-            before = self._files()
-            code = self._interrupt(program)
-            wrote = any(before.get(name) != stamp for name, stamp in self._files().items())
-            obeyed = self._signal is not None and code == 128 + self._signal and wrote
-            if code and not obeyed:
-                break
+            before = self._files.stamps()
+            codes = self._interrupt(program, before)
+            wrote = self._wrote(before)
+            if code := self._failure(codes, wrote):
+                return code
             if not self._member.on_any_rank(wrote):
                 return 0  # It ended without writing its files, so its work is done.
-            self._member.attend(self._member.agree(), self._copy_files, self._ran_s)
+            self._member.attend(self._member.agree(), self._files.copy, self._ran_s)
             program = self._start(self._rule.resume)
-        return shell_code(code)
+        return code
 
-    def _start(self, command: tuple[str, ...]) -> subprocess.Popen[bytes]:
+    def _start(self, command: tuple[str, ...]) -> Program:
         if self._rule.stop_file:
             Path(self._rule.stop_file).unlink(missing_ok=True)
-        return subprocess.Popen(command, env=self._environment)
+        self._started_s = self._ran_s
+        return Program(command, self._environment)
 
-    def _interrupt(self, program: subprocess.Popen[bytes]) -> int:
-        """Tell the program to checkpoint, and wait for its exit code."""
+    def _may_interrupt(self, program: Program, proposal: Proposal) -> bool:
+        """Whatever can be known to fail is refused now, while no rank has been stopped."""
+        cause = self._obstacle(program)
+        if self._member.on_any_rank(bool(cause)):
+            self._member.fail(proposal.save, cause)
+            return False
+        return not self._member.on_any_rank(not self._listens(program))
+
+    def _obstacle(self, program: Program) -> str:
+        if program.poll() is not None:
+            return "a rank has ended, so there is no whole gang to resume"
+        if not self._listens(program):
+            late = self._ran_s - self._started_s > HANDLER_PATIENCE_S
+            return f"the program has no handler for {self._rule.signal}" if late else ""
+        try:
+            self._files.check()
+        except (OSError, ValueError) as error:
+            return str(error)
+        return ""
+
+    def _listens(self, program: Program) -> bool:
+        """Until the program has set its handler, the signal would kill it."""
+        return self._signal is None or expects(program.pid, self._signal)
+
+    def _interrupt(self, program: Program, before: dict[Path, Stamp]) -> list[int]:
+        """Tell the program to checkpoint, and wait for all of it. Gives the codes that matter."""
         if self._rule.stop_file:
             Path(self._rule.stop_file).touch()
-        unsent = self._signal
-        while program.poll() is None:
-            # Until the program has set its handler, the signal would kill it.
-            if unsent is not None and _expects(program.pid, unsent):
-                program.send_signal(unsent)
-                unsent = None
+        if self._signal is not None:
+            program.watch(filter(self._can_be_told, program.processes()))
+            os.kill(program.pid, self._signal)
+        while (code := program.poll()) is None:
             self._sleep()
-        return shell_code(program.wait())
+        if code not in self._saved_codes:
+            return [code]
+        whole = self._outwait(program, before)
+        codes = [code, *program.watched_codes] if whole else [128 + signal.SIGKILL]
+        while not program.gone:
+            procfs.send(program.processes(), signal.SIGKILL)
+            self._sleep()
+            program.poll()
+        return codes
+
+    def _outwait(self, program: Program, before: dict[Path, Stamp]) -> bool:
+        """A wrapper's `wait` returns at the signal, while its program has yet to write.
+
+        False if a process had one of the files open for writing, and never finished.
+        """
+        seen, still_since = before, self._ran_s
+        while self._lingers(program):
+            if (stamps := self._files.stamps()) != seen:
+                seen, still_since = stamps, self._ran_s
+            left, inodes = program.processes(), {inode for inode, _, _ in stamps.values()}
+            writers = [each.name for each in left if inodes & files_being_written(each.pid)]
+            may_write = writers or not self._wrote(before) or any(map(self._can_be_told, left))
+            patience_s = WRITER_PATIENCE_S if may_write else self._helper_patience_s
+            if self._ran_s - still_since > patience_s:
+                names = ", ".join(writers or [each.name for each in left])
+                say(f"{names} did not end with the program, and is killed")
+                return not writers
+        return True
+
+    def _lingers(self, program: Program) -> bool:
+        until_s = self._ran_s + LOOK_S
+        while not program.gone and self._ran_s < until_s:
+            self._sleep()
+            program.poll()
+        return not program.gone
+
+    def _can_be_told(self, process: Process) -> bool:
+        signals = (self._signal, *PASSED_ON) if self._signal else ()
+        return any(expects(process.pid, number) for number in signals)
+
+    def _wrote(self, before: dict[Path, Stamp]) -> bool:
+        return any(before.get(name) != stamp for name, stamp in self._files.stamps().items())
+
+    def _failure(self, codes: list[int], wrote: bool) -> int:
+        """The code with which a program that was told to save has failed; 0 if it has not."""
+        code = next((x for x in codes if x not in (self._saved_codes if wrote else {0})), 0)
+        if code and wrote:
+            say(
+                f"it wrote its files when told to, but exited with {code}, so they are not used. "
+                f"If that code means that it has saved, submit it with --saved-code {code}"
+            )
+        elif code:
+            say(f"it was told to save, but exited with {code} and wrote none of its files")
+        return code
 
     def _sleep(self) -> None:
         time.sleep(POLL_S)
         self._ran_s += POLL_S  # Counted, not read from a clock, to leave out time spent frozen.
-
-    def _files(self) -> dict[Path, tuple[int, int, int]]:
-        """Each file that matches, with what changes when it is written."""
-        patterns = self._rule.files
-        matches = {Path(name) for each in patterns for name in glob.glob(each, recursive=True)}
-        paths = matches.union(*(path.rglob("*") for path in matches if path.is_dir()))
-        paths.discard(Path(self._rule.stop_file or "."))
-        stamps = {}
-        for path in filter(Path.is_file, paths):
-            try:
-                found = path.stat()
-            except FileNotFoundError:  # The running program has just replaced it.
-                continue
-            stamps[path] = (found.st_ino, found.st_mtime_ns, found.st_size)
-        return stamps
-
-    def _copy_files(self, folder: Path) -> None:
-        for path in self._files():
-            (folder / path).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy2(path, folder / path)
 
 
 def checked_rule(spec: JobSpec) -> ExitCheckpoint:
@@ -106,21 +180,8 @@ def checked_rule(spec: JobSpec) -> ExitCheckpoint:
     return rule
 
 
-def shell_code(return_code: int) -> int:
-    """A death by signal as a shell reports it."""
-    return return_code if return_code >= 0 else 128 - return_code
-
-
 def _signal_named(name: str) -> signal.Signals:
     number = signal.Signals.__members__.get("SIG" + name.upper().removeprefix("SIG"))
     if number is None or number in (signal.SIGKILL, signal.SIGSTOP):
         raise ValueError(f"{name!r} is not a signal that a program can catch")
     return number
-
-
-def _expects(pid: int, number: signal.Signals) -> bool:
-    status = procfs.status(pid)
-    caught, blocked = (int(status.get(name, ["0"])[0], 16) for name in ("SigCgt", "SigBlk"))
-    # Blocking one signal means waiting for it. Shells block them all for a moment, to fork.
-    awaited = 0 if blocked >> (signal.SIGSEGV - 1) & 1 else blocked
-    return bool((caught | awaited) >> (number - 1) & 1)

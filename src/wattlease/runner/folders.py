@@ -1,26 +1,27 @@
 """The runner's files, and the rules for touching what a job could have written."""
 
 import os
-import stat
+import signal
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
-from wattlease.job.mailbox import Mailbox, RankStatus
+from wattlease.job.mailbox import MAX_STATUS_BYTES, Mailbox, RankStatus, replace_file
 from wattlease.model.tasks import Start
 from wattlease.runner.settings import Account
 
 FORMAT = 1
-MAX_STATUS_BYTES = 4096
-MAX_CHECKPOINT_FILES = 10_000
 LOG_FILE_BYTES = 4 << 20
 LOG_TAIL_BYTES = 4096
 
 # Exit codes that are ours, not the program's.
 CANNOT_START = 127
 KEEPER_LOST = 255
+
+GRACE_SIGNAL = signal.SIGURG
+"""Tells a keeper to let the job's processes end by themselves. It does nothing by default."""
 
 
 class Launch(Struct, frozen=True):
@@ -30,6 +31,7 @@ class Launch(Struct, frozen=True):
     account: Account
     port: int
     cgroup: str | None
+    private_memory: bool = False
 
 
 class InstanceRecord(Struct, frozen=True):
@@ -55,14 +57,29 @@ class RankFolder(Mailbox):
         self.private = folder / "private"
         self.launch = self.private / "launch.json"
         self.exit = self.private / "exit"
+        self.spare_exit = self.private / "spare-exit"
         self.stopping = self.private / "stopping"
         # A marker is set by renaming its opposite, which works on a disk that the job has filled.
         self.unpaused = folder / "unpaused"
         self.wanted = self.private / "wanted"
         self.download = self.private / "download"
-        self.sealing = self.private / "sealing"
         self.log = self.private / "log"
         self.older_log = self.private / "log.1"
+
+    def prepare(self) -> None:
+        """Make what is missing of all that must not depend, later, on room on the disk."""
+        make_folder(self.folder, 0o711)
+        make_folder(self.private, 0o700)
+        for marker, opposite in ((self.unpaused, self.paused), (self.wanted, self.stopping)):
+            if not opposite.exists():
+                marker.touch()
+        self.spare_exit.write_bytes(b"0")
+
+    def furnish(self, account: Account) -> None:
+        """Make the folders that the job may write."""
+        for path in (self.work, self.outbox):
+            make_folder(path, 0o700)
+            os.chown(path, account.uid, account.gid)
 
     def sealed(self, number: int) -> Path:
         return self.private / f"checkpoint-{number}"
@@ -82,6 +99,22 @@ class RankFolder(Mailbox):
             return int(self.exit.read_bytes())
         except FileNotFoundError:
             return None
+
+    def write_exit_code(self, code: int) -> None:
+        try:
+            replace_file(self.exit, b"%d" % code, durable=True)
+        except OSError:
+            if code:  # Success needs no write at all, even where files are never changed in place.
+                with self.spare_exit.open("rb+") as file:
+                    file.write(b"%d" % code)
+            self.spare_exit.rename(self.exit)
+
+    def last_words(self, exit_code: int) -> str:
+        """What there is to say of a failure."""
+        if exit_code == KEEPER_LOST and not self.exit.exists():
+            return "its keeper was killed, so its exit code is not known"
+        said = self.log_tail().strip().rpartition("\n")[2].removeprefix("wattlease: ")
+        return f"the server's disk is full. {said}".strip() if is_full(self.folder) else said
 
     def append_log(self, text: bytes) -> None:
         """Keep two files at most. A full disk loses the text and nothing else."""
@@ -114,29 +147,17 @@ def make_folder(path: Path, mode: int) -> None:
     path.chmod(mode)  # Whatever the daemon's umask is.
 
 
-def seal(folder: Path, owner: int) -> None:
-    """Take a tree from the job, or raise `ValueError` unless it is all plain files of the job's.
-
-    The tree must already stand in a private folder. The job may still hold handles to its folders,
-    so each is taken over before its entries are looked at: after that they cannot be swapped.
-    """
-    waiting, count = [folder], 0
-    while waiting:
-        path = waiting.pop()
-        found = path.lstat()
-        if found.st_uid == owner and stat.S_ISDIR(found.st_mode):
-            os.chown(path, os.geteuid(), os.getegid())
-            path.chmod(0o700)
-            for entry in os.scandir(path):
-                count += 1
-                if count > MAX_CHECKPOINT_FILES:
-                    raise ValueError(f"it has more than {MAX_CHECKPOINT_FILES} files")
-                waiting.append(Path(entry.path))
-        elif path == folder or found.st_uid != owner or not stat.S_ISREG(found.st_mode):
-            raise ValueError(f"{path.name!r} is not a plain file or folder of the job's own")
+def is_full(folder: Path) -> bool:
+    """For a job, which may not use the blocks that are kept for root."""
+    with suppress(OSError):
+        disk = os.statvfs(folder)
+        return bool((disk.f_blocks and not disk.f_bavail) or (disk.f_files and not disk.f_favail))
+    return False
 
 
 def hand_over(folder: Path, account: Account) -> None:
     """Give the job a tree that it could not reach until now."""
-    for path in [*folder.rglob("*"), folder]:
-        os.chown(path, account.uid, account.gid, follow_symlinks=False)
+    for parent, folders, files in os.walk(folder, topdown=False):
+        for name in (*folders, *files):
+            os.chown(Path(parent, name), account.uid, account.gid, follow_symlinks=False)
+    os.chown(folder, account.uid, account.gid)

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from wattlease.job.mailbox import FOLDER_VARIABLE
-from wattlease.runner import procfs
+from wattlease.runner import marks, procfs
 from wattlease.runner.procfs import Process
 
 STOP_PASSES = 4
@@ -73,7 +73,7 @@ class Family(SignalledGroup):
     def __init__(self, keeper: tuple[int, int], folder: Path) -> None:
         super().__init__()
         self._keeper = keeper
-        self._folder = str(folder)
+        self._folder = folder
 
     def alive(self) -> bool:
         return procfs.look_again(*self._keeper) is not None or bool(self.members())
@@ -82,8 +82,10 @@ class Family(SignalledGroup):
         table = procfs.everything()
         if procfs.look_again(*self._keeper):
             return procfs.descendants([self._keeper[0]], table)
-        # If the keeper was killed, only their environment tells its orphans from other processes.
-        marked = [p for p in table if procfs.has_variable(p.pid, FOLDER_VARIABLE, self._folder)]
+        # The keeper was killed. The variable finds the orphans of a rank that could not be marked.
+        folder, token = str(self._folder), int(self._folder.name.partition("-")[0])
+        marked = marks.marked(self._folder.parent).get(token, [])
+        marked += [p for p in table if procfs.has_variable(p.pid, FOLDER_VARIABLE, folder)]
         return list(dict.fromkeys(marked + procfs.descendants((p.pid for p in marked), table)))
 
     def end(self) -> bool:
@@ -118,6 +120,9 @@ class Cgroup(Group):
 
     def alive(self) -> bool:
         return "populated 1" in self._read(self.path / "cgroup.events")
+
+    def frozen(self) -> bool:
+        return "1" in self._read(self.job / "cgroup.freeze")
 
     def freeze(self) -> bool:
         self._set_frozen("1")

@@ -80,6 +80,7 @@ class Instance:
             progress_s=status.progress_s,
             exit_code=exit_code,
             pattern=self._slices.pattern if self._slices and not waiting else None,
+            cause=folder.last_words(exit_code) if exit_code else "",
         )
 
     def _keep(self, paused: bool) -> bool:

@@ -16,12 +16,12 @@ from typing import NoReturn
 
 import msgspec
 
-from wattlease.job.mailbox import replace_file
-from wattlease.runner import procfs
+from wattlease.runner import procfs, shared_memory
 from wattlease.runner.environment import job_environment
-from wattlease.runner.exit_mode import ExitMode, shell_code
-from wattlease.runner.folders import CANNOT_START, Launch, RankFolder, hand_over, make_folder
+from wattlease.runner.exit_mode import ExitMode
+from wattlease.runner.folders import CANNOT_START, GRACE_SIGNAL, Launch, RankFolder, hand_over
 from wattlease.runner.groups import Cgroup
+from wattlease.runner.unmodified import shell_code
 
 PR_SET_CHILD_SUBREAPER = 36
 PR_SET_NO_NEW_PRIVS = 38
@@ -45,9 +45,7 @@ def _furnish(folder: RankFolder, launch: Launch) -> None:
         hand_over(folder.download, launch.account)
         exits = launch.start.spec.checkpoint == "exit"
         folder.download.rename(folder.work if exits else folder.restore)
-    for path in (folder.work, folder.outbox):
-        make_folder(path, 0o700)
-        os.chown(path, launch.account.uid, launch.account.gid)
+    folder.furnish(launch.account)
 
 
 def _become_job(folder: RankFolder, launch: Launch, output: int) -> NoReturn:
@@ -59,6 +57,7 @@ def _become_job(folder: RankFolder, launch: Launch, output: int) -> NoReturn:
         _confine(folder, launch)
         environment = job_environment(launch, folder)
         if launch.start.spec.checkpoint == "exit":
+            _prctl(PR_SET_CHILD_SUBREAPER)
             code = ExitMode(launch.start, environment).run()
         else:
             os.execvpe(launch.start.spec.command[0], launch.start.spec.command, environment)
@@ -80,6 +79,8 @@ def _confine(folder: RankFolder, launch: Launch) -> None:
         raise InterruptedError("it was stopped before it began")
     _shed_inheritance()
     if os.geteuid() == 0:
+        if launch.private_memory:
+            shared_memory.make_private(launch.account.uid)
         os.setgroups(launch.account.groups)
         os.setgid(launch.account.gid)
         os.setuid(launch.account.uid)
@@ -100,13 +101,15 @@ def _shed_inheritance() -> None:
 
 
 def _watch(folder: RankFolder, child: int, output: int) -> int:
-    """Log until the first process ends, then kill what it left behind."""
+    """Log until the first process ends, then kill what it left behind, unless that has grace."""
     woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
     signal.signal(signal.SIGCHLD, lambda *_: None)
+    grace: list[object] = []
+    signal.signal(GRACE_SIGNAL, lambda *heard: grace.append(heard))
     codes: dict[int, int] = {}
     while _reap(child, codes):
-        if codes:
+        if codes and not grace:
             procfs.send(procfs.descendants([os.getpid()], procfs.everything()), signal.SIGKILL)
         for ready in select.select([output, woken], [], [], 0.1 if codes else None)[0]:
             text = os.read(ready, READ_BYTES)
@@ -143,7 +146,7 @@ def main() -> None:
     except OSError as error:
         folder.note(f"cannot start the job: {error}")
         code = CANNOT_START
-    replace_file(folder.exit, str(code).encode(), durable=True)
+    folder.write_exit_code(code)
 
 
 if __name__ == "__main__":

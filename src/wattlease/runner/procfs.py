@@ -63,6 +63,15 @@ def has_variable(pid: int, name: str, value: str) -> bool:
     return os.fsencode(f"{name}={value}") in _read(f"/proc/{pid}/environ").split(b"\0")
 
 
+def variable(pid: int, name: str) -> bytes | None:
+    pairs = (each.partition(b"=") for each in _read(f"/proc/{pid}/environ").split(b"\0"))
+    return next((value for key, _, value in pairs if key == name.encode()), None)
+
+
+def limits(pid: int) -> bytes:
+    return _read(f"/proc/{pid}/limits")
+
+
 def cgroups(pid: int) -> list[str]:
     """One `HIERARCHY:CONTROLLERS:PATH` for each hierarchy."""
     return os.fsdecode(_read(f"/proc/{pid}/cgroup")).splitlines()

@@ -9,7 +9,10 @@ atomically, and no lock is taken, since the guard must act when the agent is fro
     trash/              being deleted in the background
 """
 
+import errno
 import os
+import signal
+import stat
 import subprocess
 import sys
 import zlib
@@ -19,25 +22,26 @@ from pathlib import Path
 
 import msgspec
 
-from wattlease.job.mailbox import FOLDER_VARIABLE, Orders, replace_file
+from wattlease.job.mailbox import FOLDER_VARIABLE, Orders, RankStatus, replace_file
 from wattlease.model.jobs import StopReason
-from wattlease.model.ports import LocalCheckpoint, Rank
+from wattlease.model.ports import LocalCheckpoint, Rank, SaveError
 from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start
-from wattlease.runner import procfs
+from wattlease.runner import marks, procfs, survivors
 from wattlease.runner.calendar import Calendar
 from wattlease.runner.environment import gang_port
 from wattlease.runner.folders import (
     CANNOT_START,
     FORMAT,
+    GRACE_SIGNAL,
     InstanceRecord,
     Launch,
     RankFolder,
     flip,
+    is_full,
     make_folder,
-    seal,
 )
-from wattlease.runner.groups import Cgroup
+from wattlease.runner.groups import Cgroup, Family
 from wattlease.runner.instance import Instance
 from wattlease.runner.settings import JobSettings, job_account
 from wattlease.runner.slicing import Slices, Slicing
@@ -45,6 +49,9 @@ from wattlease.runner.slurm import SlurmJob
 from wattlease.system import clock
 
 KEPT_RANKS = 16
+RM = ("/bin/rm", "-rf", "--one-file-system", "--")
+OPEN_AND_RM = ("/bin/sh", "-c", f'chmod -R u+rwX -- "$@"; exec {" ".join(RM)} "$@"', "-")
+"""Only root can delete from a folder that the job has made read-only."""
 
 
 class ProcessRunner:
@@ -66,18 +73,21 @@ class ProcessRunner:
         self._known: Instance | None = None
         self._unstarted: Rank | None = None
         self._children: list[subprocess.Popen[bytes]] = []
-        for path in (self._folder, self._ranks):
-            make_folder(path, 0o711)
-        for path in (self._active, self._trash):
-            make_folder(path, 0o700)
+        self._doomed: dict[int, Family] = {}
+        """By token: ranks that were found running, and can be given no record."""
+        self._grace = 0, 0.0
+        """The token that has been asked to end, and until when it may take."""
+        self._recover()
 
     def scan(self) -> Rank | None:
         self._children = [child for child in self._children if child.poll() is None]
         instance = self._instance()
+        if token := self._kill_doomed():
+            return Rank(token, 0, 0, False, False, False, 0, -1.0, None)
         if instance is None:
             return self._unstarted
         if instance.folder.stopping.exists() and self._end(instance):
-            return None
+            return self.scan()
         return instance.look(self._boot)
 
     def restore_folder(self, start: Start) -> str:
@@ -110,9 +120,8 @@ class ProcessRunner:
         except (OSError, ValueError) as error:
             folder.note(f"cannot start the job: {error}")
             # Kept in memory, since the disk may be what failed.
-            self._unstarted = Rank(
-                start.token, start.job, start.rank, False, False, False, 0, -1.0, CANNOT_START
-            )
+            place, cause = (start.token, start.job, start.rank), f"cannot start the job: {error}"
+            self._unstarted = Rank(*place, False, False, False, 0, -1.0, CANNOT_START, cause=cause)
 
     def pause(self) -> None:
         if (instance := self._instance()) and instance.pausable:
@@ -136,30 +145,54 @@ class ProcessRunner:
         if instance := self._instance():
             folder = instance.folder
             self._discard_sealed(folder, but=number)
-            folder.write_orders(replace(folder.read_orders(), save=number, hold=hold))
+            try:
+                folder.write_orders(replace(folder.read_orders(), save=number, hold=hold))
+            except OSError as error:
+                raise SaveError(f"the order cannot be written: {error.strerror}") from error
 
     def snapshot(self, number: int) -> LocalCheckpoint | None:
         instance = self._instance()
         if instance is None:
             return None
         folder, status = instance.folder, instance.folder.read_status()
-        if status.saved != number:
+        if not _is_ready(folder, status, number):
             return None
-        if not folder.sealed(number).exists() and not self._take(folder, number):
-            return None
+        if not folder.sealed(number).exists():
+            self._take(folder, number)
         return LocalCheckpoint(str(folder.sealed(number)), status.saved_progress_s)
 
     def release(self) -> None:
         if instance := self._instance():
-            folder = instance.folder
+            folder, orders = instance.folder, instance.folder.read_orders()
             self._discard_sealed(folder)
-            folder.write_orders(replace(folder.read_orders(), save=0, hold=False))
+            if orders.save and orders.save == folder.read_status().saved:
+                self._discard(folder.checkpoint(orders.save))
+            try:
+                folder.write_orders(replace(orders, save=0, hold=False))
+            except OSError:
+                # On a full disk, no orders at all are better than a hold that cannot be lifted.
+                folder.orders.unlink(missing_ok=True)
 
     def acknowledge(self, number: int) -> None:
         if instance := self._instance():
             orders = instance.folder.read_orders()
             if number > orders.acknowledged:
-                instance.folder.write_orders(replace(orders, acknowledged=number))
+                with suppress(OSError):  # The job does without the news, and any hold stands.
+                    instance.folder.write_orders(replace(orders, acknowledged=number))
+
+    def wind_down(self, grace_s: float) -> bool:
+        instance = self._instance()
+        if instance is None or instance.record.external or instance.record.boot != self._boot:
+            return False
+        record, folder = instance.record, instance.folder
+        # To end by itself a paused job would have to run, on power that it has not been given.
+        if folder.paused.exists() or folder.stopping.exists() or not instance.group.alive():
+            return False
+        if self._grace[0] != record.token:
+            self._grace = record.token, clock.now() + grace_s
+            procfs.send(filter(None, [procfs.look_again(*record.keeper)]), GRACE_SIGNAL)
+            procfs.send(Family(record.keeper, folder.folder).members(), signal.SIGTERM)
+        return clock.now() < self._grace[1]
 
     def stop(self, why: StopReason) -> None:
         self._unstarted = None
@@ -181,37 +214,84 @@ class ProcessRunner:
         return RankFolder(kept[-1]).log_tail() if kept else ""
 
     def _instance(self) -> Instance | None:
-        tokens = [int(name) for name in os.listdir(self._active) if name.isdigit()]
-        if not tokens:
+        record, known = self._record(), self._known
+        if known and (record.token if record else 0) < known.record.token:
+            self._known = None
+            if not known.record.external and known.group.alive():  # The folder has been replaced.
+                self._recover()
+                record = self._record()
+        if record is None:
             return None
-        try:
-            content = (self._active / str(max(tokens))).read_bytes()
-        except FileNotFoundError:
-            return self._instance()
-        if not content:  # Only a power cut empties a record, and then no process is left.
-            (self._active / str(max(tokens))).unlink(missing_ok=True)
-            return self._instance()
-        record = msgspec.json.decode(content, type=InstanceRecord)
-        if record.format != FORMAT:
-            raise ValueError(f"{self._active} is in format {record.format}, not {FORMAT}")
         if self._known is None or self._known.record != record:
             folder = self._folder_of(record)
             self._known = Instance(record, folder, self._server, self._calendar)
         return self._known
 
+    def _recorded(self) -> list[int]:
+        try:
+            return [int(name) for name in os.listdir(self._active) if name.isdigit()]
+        except FileNotFoundError:
+            return []
+
+    def _record(self, token: int = 0) -> InstanceRecord | None:
+        """This token's, or else the newest."""
+        for each in [token] if token else sorted(self._recorded(), reverse=True):
+            with suppress(FileNotFoundError):
+                if content := (self._active / str(each)).read_bytes():
+                    record = msgspec.json.decode(content, type=InstanceRecord)
+                    if record.format != FORMAT:
+                        found = record.format
+                        raise ValueError(f"{self._active} is in format {found}, not {FORMAT}")
+                    return record
+                (self._active / str(each)).unlink()  # Only a power cut empties a record.
+        return None
+
+    def _make_folders(self) -> None:
+        for path in (self._folder, self._ranks):
+            make_folder(path, 0o711)
+        for path in (self._active, self._trash):
+            make_folder(path, 0o700)
+
+    def _recover(self) -> None:
+        """Make the records agree with the server's real processes."""
+        try:
+            self._make_folders()
+        except OSError as error:
+            if error.errno != errno.ENOSPC:  # A full disk is no reason to hold no lease.
+                raise
+        for token, processes in marks.marked(self._ranks).items():
+            if record := self._record(token) or self._adopt(survivors.origin_of(processes)):
+                survivors.keep_paused(self._folder_of(record), record, processes)
+            else:
+                self._doomed[token] = Family((0, 0), self._ranks / f"{token}-0")
+
+    def _adopt(self, origin: survivors.Origin | None) -> InstanceRecord | None:
+        if origin is None:
+            return None
+        try:
+            survivors.rebuild(self._folder_of(origin.record), origin, self._account)
+            self._write(origin.record)
+        except OSError:
+            return None
+        return origin.record
+
+    def _kill_doomed(self) -> int:
+        """Nothing could pause them, or learn how they end. Gives the newest that is still there."""
+        if self._doomed:
+            self._doomed = {token: x for token, x in self._doomed.items() if not x.end()}
+        return max(self._doomed, default=0)
+
     def _folder_of(self, instance: Start | InstanceRecord) -> RankFolder:
         return RankFolder(self._ranks / f"{instance.token}-{instance.job}")
 
     def _prepare(self, folder: RankFolder) -> None:
+        self._make_folders()
         if folder.stopping.exists():
             self._discard(folder.folder)
         for old in self._kept()[:-KEPT_RANKS]:
             if old != folder.folder:
                 self._discard(old)
-        make_folder(folder.folder, 0o711)
-        make_folder(folder.private, 0o700)
-        folder.unpaused.touch()
-        folder.wanted.touch()
+        folder.prepare()
 
     def _prepare_slices(self, start: Start, folder: RankFolder) -> None:
         if pattern := start.pattern or pattern_of(start.spec):
@@ -225,7 +305,12 @@ class ProcessRunner:
         name = f"wattlease-{zlib.crc32(bytes(self._folder)):08x}-{start.token}"
         cgroup = Cgroup.create(name) if self._settings.cgroups else None
         path = str(cgroup.path) if cgroup else None
-        launch = Launch(start, self._account, gang_port(start, self._settings), path)
+        port, record = (
+            gang_port(start, self._settings),
+            msgspec.structs.replace(record, cgroup=path),
+        )
+        launch = Launch(start, self._account, port, path, self._settings.private_memory)
+        origin = msgspec.json.encode(survivors.Origin(record, Slicing(folder).read()))
         folder.launch.write_bytes(msgspec.json.encode(launch))
         keeper = subprocess.Popen(
             [sys.executable, "-I", "-m", "wattlease.runner.keeper", folder.folder],
@@ -233,7 +318,7 @@ class ProcessRunner:
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
             cwd="/",
-            env={FOLDER_VARIABLE: str(folder.folder)},
+            env={FOLDER_VARIABLE: str(folder.folder), survivors.ORIGIN_VARIABLE: origin.decode()},
             start_new_session=True,
         )
         self._children.append(keeper)
@@ -244,27 +329,24 @@ class ProcessRunner:
             if cgroup is not None:
                 (cgroup.keeper / "cgroup.procs").write_text(str(keeper.pid), "ascii")
             identity = (found.pid, found.started)
-            self._write(msgspec.structs.replace(record, cgroup=path, keeper=identity))
+            self._write(msgspec.structs.replace(record, keeper=identity))
+            marks.mark(keeper.pid, self._ranks, start.token)
             go.write(b"1")
 
     def _write(self, record: InstanceRecord) -> None:
         replace_file(self._active / str(record.token), msgspec.json.encode(record))
 
-    def _take(self, folder: RankFolder, number: int) -> bool:
-        self._discard(folder.sealing)
+    def _take(self, folder: RankFolder, number: int) -> None:
+        """Move the files out of the job's reach. Packing them checks what is inside."""
+        sealed = folder.sealed(number)
         try:
-            folder.checkpoint(number).rename(folder.sealing)
-        except OSError:
-            return False
-        try:
-            seal(folder.sealing, self._account.uid)
-        except (OSError, ValueError) as error:
-            folder.note(f"checkpoint {number} is refused: {error}")
-            self._discard(folder.sealing)
-            self.release()
-            return False
-        folder.sealing.rename(folder.sealed(number))
-        return True
+            folder.checkpoint(number).rename(sealed)
+        except OSError as error:
+            raise SaveError(f"its files cannot be taken: {error.strerror}") from error
+        found = sealed.lstat()
+        if not stat.S_ISDIR(found.st_mode) or found.st_uid != self._account.uid:
+            self._discard(sealed)
+            raise SaveError("the checkpoint is not a folder of the job's own")
 
     def _end(self, instance: Instance) -> bool:
         if not instance.group.end():
@@ -279,7 +361,7 @@ class ProcessRunner:
         return True
 
     def _kept(self) -> list[Path]:
-        return sorted(self._ranks.iterdir(), key=lambda path: int(path.name.partition("-")[0]))
+        return sorted(self._ranks.glob("*-*"), key=lambda path: int(path.name.partition("-")[0]))
 
     def _discard_sealed(self, folder: RankFolder, but: int = 0) -> None:
         for path in folder.private.glob("checkpoint-*"):
@@ -292,5 +374,21 @@ class ProcessRunner:
             path.rename(self._trash / os.urandom(8).hex())
         except OSError:
             return
-        command = ["/bin/rm", "-rf", "--one-file-system", "--", *map(str, self._trash.iterdir())]
-        self._children.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        command = [*(OPEN_AND_RM if os.geteuid() else RM), *map(str, self._trash.iterdir())]
+        with suppress(OSError):  # The next one takes this too.
+            self._children.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+
+
+def _is_ready(folder: RankFolder, status: RankStatus, number: int) -> bool:
+    """Whether the rank has written this checkpoint, and waits at it if it was told to."""
+    orders = folder.read_orders()
+    unheld = orders.hold and orders.save == number != status.held
+    if status.failed == number:
+        raise SaveError(status.cause)
+    if max(status.failed, status.saved) > number or (unheld and status.left >= number):
+        raise SaveError("the job has gone on from this checkpoint")
+    if status.saved == number and not unheld:
+        return True
+    if is_full(folder.folder):  # The job may have no way to say so.
+        raise SaveError("the server's disk is full")
+    return False

@@ -15,6 +15,8 @@ class JobSettings(Struct, frozen=True, forbid_unknown_fields=True):
     user: str = "nobody"
     """Used when the agent is root. Any other agent can only run jobs as itself."""
     cgroups: bool = True
+    private_memory: bool = True
+    """Under a root agent, each rank has a /dev/shm and System V IPC of its own."""
     trust_clock: bool = False
     """For clocks that are kept within 5 ms by something that does not tell the kernel so."""
     first_port: Port = 20_000

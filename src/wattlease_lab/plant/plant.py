@@ -311,7 +311,9 @@ class Plant:
         elif not self._pauses.asked[column] and (instance := self._instances.on(column)):
             if instance.launch.step_s and not at_safe_point and number not in instance.points:
                 return
-            self._reals[at.SAVED_PROGRESS, column] = self._instances.point(instance, number)
+            self._reals[at.SAVED_PROGRESS, column] = point = self._instances.point(instance, number)
+            # As with a real program, an order cannot take it back to a point that it has left.
+            hold *= bool(point == self._instances.progress_s[instance.row])
             words[at.SAVED][column] = number
             words[at.HELD][column] = number * hold
             self._unheld[column] = 1.0 - hold

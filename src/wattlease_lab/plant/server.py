@@ -238,6 +238,9 @@ class PlantServer:
             self._board.reals[at.ACKNOWLEDGED_AT][self._column] = self._clock()
             self._set(at.ACKNOWLEDGED, number)
 
+    def wind_down(self, grace_s: float) -> bool:
+        return False
+
     def stop(self, why: StopReason) -> None:
         if occupant := self._occupant():
             ending = Ending(self._clock(), why, self._get(at.ACKNOWLEDGED))

@@ -19,8 +19,10 @@ class PlantShipper:
         self._open: set[_Watched] = set()
         server.set_moving(False)
 
-    def upload(self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]) -> Transfer:
-        return self._watch(self._shipper.upload(key, token, folder, stores), writes=True)
+    def upload(
+        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...], exact: bool = True
+    ) -> Transfer:
+        return self._watch(self._shipper.upload(key, token, folder, stores, exact), writes=True)
 
     def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> Transfer:
         return self._watch(self._shipper.download(key, token, shard, folder), writes=False)
@@ -64,6 +66,10 @@ class _Watched:
     @property
     def boots(self) -> tuple[int, ...]:
         return self.transfer.boots
+
+    @property
+    def error(self) -> str:
+        return self.transfer.error
 
     def cancel(self) -> None:
         self._shipper.close(self)

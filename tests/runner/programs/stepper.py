@@ -1,5 +1,6 @@
 """A gang program that folds each step into a hash: stepper.py STEPS."""
 
+import builtins
 import hashlib
 import json
 import os
@@ -18,7 +19,7 @@ if job.restore_folder:
 
 def save(folder: Path) -> None:
     if Path("disk-full").exists():
-        raise OSError(28, "No space left on device")
+        raise getattr(builtins, Path("disk-full").read_text())("no room")
     (folder / "deep").mkdir(exist_ok=True)
     (folder / "deep" / "state.json").write_text(json.dumps(state))
     if Path("link-to").exists():

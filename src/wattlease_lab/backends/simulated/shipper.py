@@ -19,7 +19,9 @@ class SimShipper:
         self.uploads = 0
         """Those under way."""
 
-    def upload(self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]) -> "Upload":
+    def upload(
+        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...], exact: bool = True
+    ) -> "Upload":
         return Upload(self, key, token, self.files.read(folder), stores)
 
     def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> "Download":
@@ -28,6 +30,8 @@ class SimShipper:
 
 class SimTransfer:
     """Tries stores in turn. It stands still while its agent is frozen, and dies with it."""
+
+    error = "no store would serve"
 
     def __init__(
         self, shipper: SimShipper, key: ShardKey, token: int, names: Iterator[str]

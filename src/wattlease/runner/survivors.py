@@ -1,0 +1,51 @@
+"""Ranks that are running, whatever the state folder says: it may be empty, or an old copy.
+
+Each keeper carries its rank's record in its environment, so the folder can be made again.
+"""
+
+import os
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from wattlease.runner import procfs
+from wattlease.runner.folders import InstanceRecord, RankFolder, flip
+from wattlease.runner.groups import Cgroup
+from wattlease.runner.procfs import Process
+from wattlease.runner.settings import Account
+from wattlease.runner.slicing import Slices, Slicing
+
+ORIGIN_VARIABLE = "WATTLEASE_ORIGIN"
+
+
+class Origin(Struct, frozen=True):
+    record: InstanceRecord
+    slices: Slices | None
+
+
+def origin_of(processes: list[Process]) -> Origin | None:
+    """None if their keeper is gone. Only a process of the agent's own user is believed."""
+    for process in processes:
+        uids = procfs.status(process.pid).get("Uid", [])
+        keeps = process.session == process.pid and set(uids) == {str(os.geteuid())}
+        if keeps and (text := procfs.variable(process.pid, ORIGIN_VARIABLE)):
+            origin = msgspec.json.decode(text, type=Origin)
+            keeper = process.pid, process.started
+            return replace(origin, record=replace(origin.record, keeper=keeper))
+    return None
+
+
+def rebuild(folder: RankFolder, origin: Origin, account: Account) -> None:
+    folder.prepare()
+    folder.furnish(account)
+    if origin.slices is not None:
+        Slicing(folder).prepare(origin.slices)
+
+
+def keep_paused(folder: RankFolder, record: InstanceRecord, processes: list[Process]) -> None:
+    """A frozen job stays paused until a lease says otherwise, though the disk has forgotten it."""
+    in_freezer = record.cgroup is not None and Cgroup(Path(record.cgroup)).frozen()
+    if record.pause == "freeze" and (in_freezer or any(x.state == "T" for x in processes)):
+        flip(folder.unpaused, folder.paused)
