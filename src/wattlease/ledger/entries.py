@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from wattlease.ledger.access import AccessChange
 from wattlease.ledger.records import EventRecord, Point, Service, Sleep, StartLoad, Step
+from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
 from wattlease.model.copies import Relocation
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
@@ -174,6 +175,10 @@ class SiteChangeRefused(_Entry, frozen=True):
     attempt: str
 
 
+class StopsMeasured(_Entry, frozen=True):
+    samples: Samples
+
+
 class Noted(_Entry, frozen=True):
     """Only for the audit record."""
 
@@ -203,6 +208,7 @@ Change = (
     | InventoryChanged
     | SiteChangeRefused
     | TimeCounted
+    | StopsMeasured
     | Noted
     | AccessChange
 )

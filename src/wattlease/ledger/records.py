@@ -6,10 +6,12 @@ from typing import Literal
 from msgspec import Struct, field
 
 from wattlease.ledger.access import Access
+from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.release import THIS
 from wattlease.model.site_changes import SiteRevision
+from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.views import AuditLine, Departures, Figures, JobState, Period
 
 FORMAT = THIS.newest
@@ -199,6 +201,8 @@ class JobRecord(Struct, gc=False):
     """What is left of its time limit, at most. None for an instance placed in format 2."""
     left_at_s: float | None = None
     """While that is running down: the `State.counted_s` at which it was so."""
+    stop: StopMeasure | None = None
+    """What its last measured stop gave."""
 
     @property
     def placed(self) -> bool:
@@ -240,6 +244,7 @@ class State(Struct):
     """The name that a restore or an override last gave the log. A later one is higher."""
     roll_call: RollCall | None = None
     """Until every server and store has said what the replaced history left on it."""
+    stops: Samples = {}
 
     def awaits_roll_call(self, job: JobRecord) -> bool:
         """Whether it may be running on a server that has yet to report."""

@@ -12,6 +12,7 @@ import msgspec
 from wattlease.ledger import entries
 from wattlease.ledger.access import AccessEntry
 from wattlease.ledger.records import EventRecord, JobRecord, State
+from wattlease.ledger.stops import add_samples
 from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.ledger.traces import add_points, drop_trace
 from wattlease.model import packing
@@ -77,6 +78,7 @@ class Ledger:
         for event in list(state.events.values()):
             self._index(event)
         traced = (event for event in self._accepted if event.closed and event.points)
+        self.stops_version = 0
         self._traced = sorted(traced, key=_by_end)
         self._listed = packing.contents(state.inventory.packed) if state.inventory else None
 
@@ -132,6 +134,9 @@ class Ledger:
                 self._refuse_site_change(change, record)
             case entries.TimeCounted():
                 changed = self._count_time(change)
+            case entries.StopsMeasured():
+                changed = add_samples(self.state.stops, change.samples, self.state.jobs)
+                self.stops_version += 1
             case entries.Noted():
                 self._audit(record, change.action, change.subject)
             case AccessEntry():

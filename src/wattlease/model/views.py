@@ -113,12 +113,33 @@ class Firm(Struct):
     limited_by: str
 
 
+class StopView(Struct):
+    """What stops give, for a workload's sliced jobs or for its frozen ones."""
+
+    workload: str
+    server_type: str
+    pause: Literal["slice", "freeze"]
+    jobs: int
+    jobs_measured: int
+    """Offers count each of these by its own stop, and the rest by the samples."""
+    samples: int
+    giving_nothing: int
+    """The samples in which the draw did not fall."""
+    lag_s: float | None
+    """How much later than rated the draw is taken to fall. None until it is measured."""
+    left: float | None
+    """The share of the draw above idle that a stop is taken to leave."""
+    held_back_mw: float
+    """What its slices would give beyond caps, as rated, while nothing is measured."""
+
+
 class Offer(Struct):
     hall: str | None
     baseline_mw: float
     firm: list[Firm]
     hold_s: float = 3600.0
     """The longest hold for which these stand. A preview answers for any other."""
+    stops: list[StopView] = []
 
 
 class Sample(Struct):
@@ -355,6 +376,7 @@ class Status(Struct):
     """Why the leader cannot govern. Leases lapse meanwhile, and the figures here are not live."""
     failed_shutdowns: list[str] = []
     """Up to 100 servers that were told to power off, and are still on past their rated time."""
+    stops: list[StopView] = []
 
 
 class CheckpointView(Struct):

@@ -1,0 +1,44 @@
+"""The stops that have been measured: the newest few of each kind of job."""
+
+from collections.abc import Mapping
+from typing import Protocol, TypeVar
+
+from msgspec import Struct
+
+from wattlease.model.stop_curves import StopMeasure
+
+KEPT_STOPS = 64
+"""For each kind. Enough to show a kind of program that one job in twenty runs."""
+
+
+class StopSample(Struct, frozen=True, array_like=True, gc=False):
+    job: int
+    measure: StopMeasure
+
+
+Samples = dict[str, list[StopSample]]
+"""By `stop_kind`, oldest first."""
+
+
+def stop_kind(server_type: str, workload: str, sliced: bool) -> str:
+    return f"{'slice' if sliced else 'freeze'} {server_type} {workload}"
+
+
+class Measurable(Protocol):
+    stop: StopMeasure | None
+
+
+Job = TypeVar("Job", bound=Measurable)
+
+
+def add_samples(kept: Samples, new: Samples, jobs: Mapping[int, Job]) -> list[Job]:
+    """Returns the jobs whose own figures changed. Each counts once, however often it is tried."""
+    changed = []
+    for kind, samples in new.items():
+        measures = {sample.job: sample.measure for sample in samples}
+        others = [sample for sample in kept.get(kind, []) if sample.job not in measures]
+        kept[kind] = [*others, *samples][-KEPT_STOPS:]
+        for number in filter(jobs.__contains__, measures):
+            jobs[number].stop = measures[number]
+            changed.append(jobs[number])
+    return changed
