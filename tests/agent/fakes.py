@@ -50,6 +50,9 @@ class Machine:
         self.launched.append(start.token)
         self.rank = Rank(start.token, start.job, 0, True, False, False, 0, 0.0, None)
 
+    def launched_by(self):
+        return None
+
     def pause(self):
         self.rank.paused = True
 

@@ -17,7 +17,17 @@ from wattlease.model.ports import DeviceError, Power, Runner, Shipper, Watchdog
 from wattlease.model.release import THIS
 from wattlease.model.roster import Assignment
 from wattlease.model.site import ServerType
-from wattlease.model.tasks import LogText, ReadLog, Release, Save, ShutDown, Start, Stop, Task
+from wattlease.model.tasks import (
+    Describe,
+    LogText,
+    ReadLog,
+    Release,
+    Save,
+    ShutDown,
+    Start,
+    Stop,
+    Task,
+)
 from wattlease.model.timing import LeaseTime, Ratings, Timing
 
 POLL_S = 0.05
@@ -62,7 +72,7 @@ class Agent:
         self._session = leases.session(ports.boot or rng.getrandbits(63), rng.getrandbits(63))
         self._version = rng.randrange(1, 1 << 31)
         self._stagger_s = rng.random() * timing.spread_s
-        self._term = self._sequence = self._counter = self._lapses = 0
+        self._history = self._term = self._sequence = self._counter = self._lapses = 0
         self._sent_at = array("d", [-NEVER] * REMEMBERED_REQUESTS)
         self._stamps = dict.fromkeys(relays, (0, 0.0))
         self._turn = rng.randrange(2)
@@ -120,7 +130,10 @@ class Agent:
         if lease.term == 0:
             if lease.answer and lease.counter == self._counter:
                 self._report(relay, 0, now)
-        elif lease.term >= self._term:
+        elif (lease.history, lease.term) >= (self._history, self._term):
+            if lease.history > self._history:
+                self._history, self._term, self._sequence = lease.history, 0, 0
+                self._lifecycle.begin_history()
             self._answered_by = relay
             if lease.assignment is not None:
                 self._follow(lease.assignment, now)
@@ -223,6 +236,8 @@ class Agent:
                 self._lifecycle.release(task)
             case Stop():
                 self._lifecycle.stop(task)
+            case Describe():
+                self._lifecycle.describe(task.token)
             case ReadLog():
                 self._lifecycle.replies.append(
                     LogText(task.challenge, self._ports.runner.log(task.job))
@@ -315,6 +330,7 @@ class Agent:
             self.release.build,
             self._checksum,
             self._stopped_s,
+            self._history,
         )
         self._send(relay, report)
 

@@ -5,6 +5,7 @@ from wattlease.model.leases import Phase
 from wattlease.model.ports import Rank, Runner, SaveError, Shipper, Transfer
 from wattlease.model.tasks import (
     MAX_CAUSE,
+    Described,
     Failed,
     Release,
     Reply,
@@ -163,6 +164,23 @@ class RankLifecycle:
         if self.token == stop.token:
             self._acknowledge(stop.acknowledged)
         self._stop = stop
+
+    def describe(self, token: int) -> None:
+        if not (held := self.rank or self._start) or held.token != token:
+            return
+        reply, start = (
+            Described(token, held.job, held.rank),
+            self._start or self._runner.launched_by(),
+        )
+        if start and start.token == token:
+            phase_s = start.pattern.phase_s if start.pattern else 0.0
+            reply = Described(token, held.job, held.rank, start.job_id, start.spec, phase_s)
+        self.replies.append(reply)
+
+    def begin_history(self) -> None:
+        """The log was restored. Its tokens need not be above those of the history it replaced."""
+        self._spent_token = 0
+        self.replies.clear()
 
     def _acknowledge(self, number: int) -> None:
         if self._saved and self._saved.number == number:

@@ -88,6 +88,9 @@ class Runner(Calendar, Protocol):
     def launch(self, start: Start) -> None:
         """Start the rank, or adopt an external one. A failure shows as an exit code."""
 
+    def launched_by(self) -> Start | None:
+        """The order that started the rank that is here, if that is still known."""
+
     def pause(self) -> None:
         """Freeze it, hold it between steps, or leave its pattern running, until `resume`."""
 

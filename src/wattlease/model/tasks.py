@@ -87,6 +87,12 @@ class MeasureStop(_Tagged, frozen=True):
     """With `busy_w`: the least and the mean that its job draws here with no cap."""
 
 
+class Describe(_Tagged, frozen=True):
+    """Say what this instance is. A restored log may never have heard of it."""
+
+    token: int
+
+
 class Saved(_Tagged, frozen=True):
     token: int
     number: int
@@ -126,5 +132,15 @@ class StopMeasured(_Tagged, frozen=True):
     """None if the job was not at work."""
 
 
-Task = Start | Save | Release | Stop | ShutDown | ReadLog | MeasureStop
-Reply = Saved | Stopped | LogText | Failed | StopMeasured
+class Described(_Tagged, frozen=True):
+    token: int
+    job: int
+    rank: int
+    job_id: str = ""
+    spec: JobSpec | None = None
+    """None if the server no longer has the order that started it."""
+    phase_s: float = 0.0
+
+
+Task = Start | Save | Release | Stop | ShutDown | ReadLog | MeasureStop | Describe
+Reply = Saved | Stopped | LogText | Failed | StopMeasured | Described

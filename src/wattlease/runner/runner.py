@@ -123,6 +123,12 @@ class ProcessRunner:
             place, cause = (start.token, start.job, start.rank), f"cannot start the job: {error}"
             self._unstarted = Rank(*place, False, False, False, 0, -1.0, CANNOT_START, cause=cause)
 
+    def launched_by(self) -> Start | None:
+        if instance := self._instance():
+            with suppress(OSError, ValueError):
+                return msgspec.json.decode(instance.folder.launch.read_bytes(), type=Launch).start
+        return None
+
     def pause(self) -> None:
         if (instance := self._instance()) and instance.pausable:
             flip(instance.folder.unpaused, instance.folder.paused)

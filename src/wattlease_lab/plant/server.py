@@ -72,7 +72,7 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
 class PlantServer:
     """Its `Power`, `Runner` and `Watchdog`. `clock` is the one that the plant is stepped by."""
 
-    __slots__ = ("_board", "_clock", "_column", "_files", "_rng", "_written")
+    __slots__ = ("_board", "_clock", "_column", "_files", "_rng", "_start", "_written")
 
     def __init__(
         self,
@@ -87,6 +87,7 @@ class PlantServer:
         self._clock = clock
         self._rng = rng
         self._files = files
+        self._start: Start | None = None
         self._written: tuple[int, int, LocalCheckpoint] | None = None
 
     @property
@@ -199,6 +200,10 @@ class PlantServer:
         describe(self._board, self._column, launch, shard_bytes(spec, self._board.byte_scale))
         self._board.put_launch(self._column, number, launch)
         self._set(at.LAUNCHES, number)
+        self._start = start
+
+    def launched_by(self) -> Start | None:
+        return self._start
 
     @property
     def paused(self) -> bool:
