@@ -10,6 +10,7 @@ from msgspec import Struct
 from wattlease.agent.capping import Capper
 from wattlease.agent.job_profiler import JobProfiler
 from wattlease.agent.rank_lifecycle import RankLifecycle
+from wattlease.agent.stop_meter import StopMeter
 from wattlease.agent.stop_watch import NO_EDGE, StopWatch
 from wattlease.model import leases
 from wattlease.model.leases import Lease, Phase, Report
@@ -20,6 +21,7 @@ from wattlease.model.site import ServerType
 from wattlease.model.tasks import (
     Describe,
     LogText,
+    MeasureStop,
     ReadLog,
     Release,
     Save,
@@ -87,6 +89,7 @@ class Agent:
         self._seen = self._lifecycle.token, self._lifecycle.running
         self._watch = StopWatch(ports.runner)
         self._stopped_s = NO_EDGE
+        self._stop_meter: StopMeter | None = None
         self._slices_shown_until = now
         self._clock_in_doubt = ports.runner.clock_in_doubt()
         self._capper = Capper(ratings, ports.power)
@@ -149,6 +152,17 @@ class Agent:
         self._capper.check(now, at_top)
         stopping = rank is not None and rank.pausing
         self._stopped_s = NO_EDGE if stopping or self._capper.unmetered else watch.stopped_s(now)
+        if (meter := self._stop_meter) and meter.wants_reading(self._lifecycle.token, now):
+            meter.read(self._capper.draw_w, self._stopped_s, watch, now)
+            if meter.answer:
+                self._lifecycle.replies.append(meter.answer)
+
+    def _measure_stop(self, task: MeasureStop, now: LeaseTime) -> None:
+        if self._stop_meter is None or self._stop_meter.task != task:
+            self._stop_meter = StopMeter(task, self._kind, self._ratings, now)
+        self._stop_meter.asked_at = now
+        if self._stop_meter.answer:
+            self._lifecycle.replies.append(self._stop_meter.answer)
 
     def _pause(self, now: LeaseTime) -> None:
         if not self._lifecycle.running:
@@ -186,7 +200,7 @@ class Agent:
         if lease.tasks and now < end:
             for task in lease.tasks:
                 self._lifecycle.poll()
-                self._do(task)
+                self._do(task, now)
             self._lifecycle.poll()
         self._note_job_change(now)
 
@@ -226,7 +240,7 @@ class Agent:
             if run and not self._lifecycle.running:
                 self._lifecycle.run()
 
-    def _do(self, task: Task) -> None:
+    def _do(self, task: Task, now: LeaseTime) -> None:
         match task:
             case Start() if task.session == self._session:
                 self._lifecycle.start(task)
@@ -238,6 +252,8 @@ class Agent:
                 self._lifecycle.stop(task)
             case Describe():
                 self._lifecycle.describe(task.token)
+            case MeasureStop():
+                self._measure_stop(task, now)
             case ReadLog():
                 self._lifecycle.replies.append(
                     LogText(task.challenge, self._ports.runner.log(task.job))
@@ -341,4 +357,6 @@ class Agent:
         if self._capper.unproven and self._watch.pattern is not None:
             after = max(now + POLL_S, self._capper.settled_at)
             wake_at = min(wake_at, self._watch.next_top(self._ratings, after))
-        self.wake_at = min(wake_at, now + POLL_S) if self._lifecycle.busy else wake_at
+        meter = self._stop_meter
+        busy = self._lifecycle.busy or (meter and meter.wants_reading(self._lifecycle.token, now))
+        self.wake_at = min(wake_at, now + POLL_S) if busy else wake_at

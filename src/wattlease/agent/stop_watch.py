@@ -59,6 +59,16 @@ class StopWatch:
         # The first gap is a short one, so a time from its start would not show that it is over.
         return NO_EDGE if position_s < pattern.run_s else since_pause_s
 
+    def is_whole(self, now: LeaseTime) -> bool:
+        """Whether the last stop lasts its full time. A pattern's first gap is a short one."""
+        pattern = self.pattern
+        if pattern is None:
+            return True
+        since_slice_s = (
+            pattern.position_s(now + self._offset_s) - pattern.run_s
+        ) % pattern.period_s
+        return abs(since_slice_s - self.stopped_s(now)) < SLOT_S
+
     def shows_top(self, ratings: Ratings, now: LeaseTime) -> bool:
         """Whether the meter now shows the job at its full draw, as far as slices go."""
         if self.pattern is None:

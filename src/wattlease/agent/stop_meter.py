@@ -1,0 +1,66 @@
+"""Reading the meter quickly through one stop, when the leader asks what a stop gives."""
+
+from wattlease.agent.stop_watch import StopWatch
+from wattlease.model.site import ServerType
+from wattlease.model.slices import Pattern
+from wattlease.model.stop_curves import (
+    LEAST_WATCH_S,
+    MOST_WATCH_S,
+    Reading,
+    has_fallen,
+    measure_stop,
+)
+from wattlease.model.tasks import MeasureStop, StopMeasured
+from wattlease.model.timing import LeaseTime, Ratings
+
+GAP_S = 0.3
+"""Readings further apart than this could miss most of a slice."""
+PATIENCE_S = 20.0
+"""The leader repeats a request while it wants the answer. This long after the last, it is over."""
+
+
+class StopMeter:
+    """Answers one request."""
+
+    def __init__(
+        self, task: MeasureStop, kind: ServerType, ratings: Ratings, now: LeaseTime
+    ) -> None:
+        self.task, self.asked_at = task, now
+        self._ratings, self._idle_w = ratings, kind.idle_w
+        self._span_w = max(task.busy_w - kind.idle_w, 1.0)
+        self._top = min(max(min(task.low_w, kind.min_cap_w) - kind.idle_w, 1.0) / self._span_w, 1)
+        self._readings: list[Reading] = []
+        self._stopped_at: LeaseTime | None = None
+        self._read_at = now
+        self.answer: StopMeasured | None = None
+
+    def wants_reading(self, token: int, now: LeaseTime) -> bool:
+        return self.answer is None and token == self.task.token and now < self.asked_at + PATIENCE_S
+
+    def read(self, draw_w: float, stopped_s: float, watch: StopWatch, now: LeaseTime) -> None:
+        """`stopped_s` is negative unless the job is paused, and was last stopped that long ago."""
+        pattern = watch.pattern
+        unbroken, self._read_at = now - self._read_at <= GAP_S, now
+        share = (draw_w - self._idle_w) / self._span_w
+        if stopped_s < 0 or not unbroken:
+            self._stopped_at = None
+        if self._stopped_at is None:
+            if not (0 <= stopped_s <= GAP_S and watch.is_whole(now)):
+                self._readings = [Reading(0.0, share)]
+                return
+            self._stopped_at = now - stopped_s
+            # A meter with no lag may already show the fall, so the reading before it counts too.
+            before_s = -self._ratings.meter_lag_s
+            self._readings = [Reading(before_s, last.share) for last in self._readings[-1:]]
+        after_s = now - self._stopped_at - self._ratings.meter_lag_s
+        self._readings.append(Reading(after_s, share))
+        if self._is_over(after_s, pattern):
+            settle_s = self._ratings.pause_settle_s
+            measure = measure_stop(self._readings, self._top, settle_s, pattern)
+            self.answer = StopMeasured(self.task.token, self.task.challenge, measure)
+
+    def _is_over(self, after_s: float, pattern: Pattern | None) -> bool:
+        if pattern is not None:
+            return after_s >= pattern.period_s
+        fallen = after_s >= LEAST_WATCH_S and has_fallen(self._readings, self._top)
+        return fallen or after_s >= MOST_WATCH_S
