@@ -179,6 +179,31 @@ class StopsMeasured(_Entry, frozen=True):
     samples: Samples
 
 
+class InstanceFound(_Entry, frozen=True):
+    """The roll call has found this instance, which a replaced history started.
+
+    With fewer servers than ranks it is broken, and is stopped so that it can start again.
+    """
+
+    job: int
+    id: str
+    spec: JobSpec
+    token: int
+    servers: tuple[str, ...]
+    phase_s: float
+
+
+class CheckpointFound(_Entry, frozen=True):
+    """The stores hold all of this checkpoint, which a replaced history took."""
+
+    job: int
+    manifest: Manifest
+
+
+class RollCalled(_Entry, frozen=True):
+    """Every server and store is accounted for, so the restored jobs may start."""
+
+
 class Noted(_Entry, frozen=True):
     """Only for the audit record."""
 
@@ -209,6 +234,9 @@ Change = (
     | SiteChangeRefused
     | TimeCounted
     | StopsMeasured
+    | InstanceFound
+    | CheckpointFound
+    | RollCalled
     | Noted
     | AccessChange
 )

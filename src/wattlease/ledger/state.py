@@ -32,6 +32,8 @@ KEPT_ATTEMPTS = 100
 KEPT_TRACES = 100
 KEPT_AUDIT_LINES = 20_000
 MAX_FAILURES = 3
+ADOPTER = "wattlease"
+"""Who adopts a job after a restore, in the audit record."""
 
 encode = msgspec.msgpack.Encoder().encode
 
@@ -137,6 +139,10 @@ class Ledger:
             case entries.StopsMeasured():
                 changed = add_samples(self.state.stops, change.samples, self.state.jobs)
                 self.stops_version += 1
+            case entries.InstanceFound():
+                changed = self._adopt(change, record)
+            case entries.RollCalled():
+                self.state.roll_call = None
             case entries.Noted():
                 self._audit(record, change.action, change.subject)
             case AccessEntry():
@@ -249,11 +255,32 @@ class Ledger:
         self.state.last_job += 1
         job = JobRecord(submitted.id, self.state.last_job, submitted.spec, record.actor)
         job.servers = submitted.servers
+        self._add(job)
+        if not job.spec.external or record.format == 1:  # Its own scheduler keeps that record.
+            self._audit(record, "job submitted", job.id)
+        return [job]
+
+    def _add(self, job: JobRecord) -> None:
         self.state.jobs[job.number] = self.job_named[job.id] = job
         self.job_counts[job.state] += 1
         self.spec_bytes += _spec_bytes(job)
-        if not job.spec.external or record.format == 1:  # Its own scheduler keeps that record.
-            self._audit(record, "job submitted", job.id)
+
+    def _adopt(self, found: entries.InstanceFound, record: entries.Record) -> list[JobRecord]:
+        state = self.state
+        name = f"{found.id}.{found.job}" if found.id in self.job_named else found.id
+        job = state.jobs.get(found.job) or JobRecord(name, found.job, found.spec)
+        waits = job.state in ("queued", "parked") and job.token < found.token
+        if not (state.roll_call and waits and self._can_place(job, found.servers)):
+            return []
+        if job.number not in state.jobs:
+            self._add(job)
+        state.last_token = max(state.last_token, found.token)
+        self._occupy(job, found.token, found.servers, (), found.phase_s, record)
+        job.note = ""
+        if len(found.servers) < job.spec.servers:
+            job.why, job.then, job.note = "crashed", "queued", "some of its ranks were not found"
+            self._enter(job, "stopping")
+        self._audit(msgspec.structs.replace(record, actor=ADOPTER), "job adopted", job.id)
         return [job]
 
     def _step(self, job: JobRecord, change: entries.Change, record: entries.Record) -> bool:
@@ -271,6 +298,10 @@ class Ledger:
                 self._enter(job, "running")
             case entries.JobCheckpointed() as saved, "running" | "leaving":
                 return self._checkpoint(job, saved, record.at)
+            case entries.CheckpointFound(manifest=manifest), _ if not job.finished:
+                if job.checkpoint and job.checkpoint.number >= manifest.number:
+                    return False
+                job.checkpoint = manifest
             case entries.JobStopping(token=job.token) as stopping, "running" | "leaving":
                 job.failures += stopping.failed
                 job.why, job.note, job.hall = stopping.why, stopping.note, None
@@ -329,20 +360,33 @@ class Ledger:
         del finished[:count]
 
     def _place(self, job: JobRecord, placed: entries.JobPlaced, record: entries.Record) -> bool:
-        state, at = self.state, record.at
-        if any(name in self.job_on or name in state.asleep for name in placed.servers):
-            return False
-        if self._listed and not _fits(job, placed.servers, self._listed):
+        state = self.state
+        if state.awaits_roll_call(job) or not self._can_place(job, placed.servers):
             return False
         state.last_token += 1
-        job.token, job.servers, job.sessions = state.last_token, placed.servers, placed.sessions
-        job.checkpoint_at, job.started_at, job.hall, job.lent_s = at, at, None, 0.0
-        job.phase_s = placed.phase_s
+        self._occupy(job, state.last_token, placed.servers, placed.sessions, placed.phase_s, record)
+        return True
+
+    def _can_place(self, job: JobRecord, servers: tuple[str, ...]) -> bool:
+        if any(name in self.job_on or name in self.state.asleep for name in servers):
+            return False
+        return not self._listed or _fits(job, servers, self._listed)
+
+    def _occupy(
+        self,
+        job: JobRecord,
+        token: int,
+        servers: tuple[str, ...],
+        sessions: tuple[int, ...],
+        phase_s: float,
+        record: entries.Record,
+    ) -> None:
+        job.token, job.servers, job.sessions, job.phase_s = token, servers, sessions, phase_s
+        job.checkpoint_at, job.started_at, job.hall, job.lent_s = record.at, record.at, None, 0.0
         if record.format >= 3:
             job.left_s, job.left_at_s = job.spec.time_limit_s, None
         self.job_on.update(dict.fromkeys(job.servers, job))
         self._enter(job, "running")
-        return True
 
     def _checkpoint(self, job: JobRecord, saved: entries.JobCheckpointed, at: datetime) -> bool:
         manifest, last = saved.manifest, job.checkpoint
@@ -401,6 +445,8 @@ class Ledger:
         state.inventory = SiteRevision(change.revision, change.packed, record.actor, record.at)
         state.start_caps_w, self._listed = change.start_caps_w, listed
         state.refused_site_attempts = []
+        if state.roll_call:
+            state.roll_call.unlisted = 0
         for marks in (state.asleep, state.service):
             for name in marks.keys() - listed.servers:
                 del marks[name]
