@@ -118,7 +118,10 @@ def test_a_raise_that_waited_too_long_is_dropped(bmc, tmp_path):
 def test_sampling_rests_until_it_is_needed(wake):
     samples = []
     control = SimpleNamespace(
-        sample_s=0.002, draw_w=lambda: samples.append(0) or 2000, set_cap=lambda _: None
+        hung_calls=0,
+        sample_s=0.002,
+        draw_w=lambda: samples.append(0) or 2000,
+        set_cap=lambda _: None,
     )
     with closing(ServerPower(control, GPU, ())) as power:
         assert eventually(lambda: len(samples) == power_module.REST_SAMPLES)

@@ -105,4 +105,6 @@ async def _site_meter(daemon: "ControllerDaemon") -> None:
 
     if meter := open_site_meter(daemon.site):
         with closing(meter):
-            await metering.poll(meter, daemon.site_meter, daemon.log)
+            await metering.poll(
+                meter, lambda: daemon.health().role == "leader", daemon.site_meter, daemon.log
+            )

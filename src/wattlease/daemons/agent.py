@@ -1,13 +1,12 @@
 """Runs agents: one on a real server, or thousands in a drill, each with its own socket and keys."""
 
-import socket
 from collections import Counter
-from contextlib import suppress
 from functools import cache
 from random import SystemRandom
 
 from wattlease.agent.core import Agent, Ports
 from wattlease.daemons.assignments import AssignmentFile, best_known
+from wattlease.daemons.routes import Route
 from wattlease.model.leases import Lease, Report
 from wattlease.model.roster import Assignment
 from wattlease.model.site import Site
@@ -24,7 +23,7 @@ class Agents:
         self.loop, self.site, self.open_endpoint = loop, site, open_endpoint
         # Session ids must never repeat, even in forked processes, so there is no seed.
         self.rng = SystemRandom()
-        self.resolve = cache(addresses.resolve)
+        self.address_book = cache(addresses.AddressBook)
         self._hosted: dict[str, _Hosted] = {}
 
     def __contains__(self, name: str) -> bool:
@@ -62,7 +61,7 @@ class Agents:
 
 
 class _Hosted:
-    __slots__ = ("_addresses", "_alarm", "_core", "_file", "_host", "_loop", "endpoint")
+    __slots__ = ("_alarm", "_core", "_file", "_loop", "_routes", "endpoint")
 
     def __init__(
         self,
@@ -72,16 +71,16 @@ class _Hosted:
         bind_host: str | None,
         file: AssignmentFile | None,
     ) -> None:
-        site, self._loop, self._host, self._file = host.site, host.loop, host, file
+        site, self._loop, self._file = host.site, host.loop, file
         relays = site.relays_of(site.index_of[keys.name])
-        found = [host.resolve(site.relay_named[relay].address) for relay in relays]
-        self._addresses = {relay: {at} for relay, (_, at) in zip(relays, found, strict=True)}
-        """Until a lease says where each relay is, both the site file and the disk are tried."""
         known = best_known(site, keys.name, file)
-        for relay, address in self._look_up(known).items():
-            self._addresses[relay].add(address)
-        bound = socket.socket(found[0][0], socket.SOCK_DGRAM)
-        bound.bind((bind_host or "", 0))
+        bound = addresses.datagram_socket(bind_host)
+        book, on_disk = host.address_book(bound.family), {it.name: it for it in known.relays}
+        self._routes = {
+            filed.name: Route(book, filed.address, on_disk.get(filed.name, filed).address)
+            for filed in (site.relay_named[relay] for relay in relays)
+        }
+        """Until a lease says where each relay is, both the site file and the disk are tried."""
         codec = agent_codec(keys, list(relays))
         self.endpoint: Endpoint[Lease] = host.open_endpoint(bound, codec, host.drops)
         self._alarm = Alarm(self._loop, self._tick)
@@ -100,19 +99,13 @@ class _Hosted:
         self._alarm.ring_at(self._core.wake_at)
 
     def _send(self, relay: str, report: Report) -> None:
-        for address in self._addresses[relay]:
+        for address in self._routes[relay].next_targets():
             self.endpoint.send(relay, address, report)
 
-    def _look_up(self, assignment: Assignment) -> dict[str, SocketAddress]:
-        found = {}
-        for relay in assignment.relays:
-            with suppress(OSError):  # It goes on with the address that it has.
-                if relay.name in self._addresses:
-                    found[relay.name] = self._host.resolve(relay.address)[1]
-        return found
-
     def _follow(self, assignment: Assignment) -> None:
-        self._addresses |= {relay: {at} for relay, at in self._look_up(assignment).items()}
+        for relay in assignment.relays:
+            if relay.name in self._routes:
+                self._routes[relay.name].follow(relay.address)
         if self._file is not None:
             self._file.write(assignment)
 
@@ -120,7 +113,8 @@ class _Hosted:
         # There is seldom a second one, and epoll will say so for less than a failed read costs.
         self.endpoint.drain(self._on_lease, most=1)
 
-    def _on_lease(self, relay: str, lease: Lease, _: SocketAddress) -> None:
+    def _on_lease(self, relay: str, lease: Lease, source: SocketAddress) -> None:
+        self._routes[relay].answered_from(source)
         known, terms = self._core.assignment, self._core.release_terms
         self._core.receive(relay, lease, clock.now())
         if (assignment := self._core.assignment) is not known and assignment is not None:

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Coroutine
 
-from wattlease.model.ports import DeviceError, Switches
+from wattlease.model.ports import Switches
 from wattlease.system.logs import Log
 from wattlease.system.service import start_task
 
@@ -12,7 +12,10 @@ TIMEOUT_S = 10.0
 
 
 class SwitchPool:
-    """Every read is answered, later, through `answer`: with None if the switch is out of reach."""
+    """Every read is answered, later, through `answer`: with None if the switch is out of reach.
+
+    No driver's fault, of whatever kind, may stop a controller.
+    """
 
     def __init__(
         self, switches: Switches | None, answer: Callable[[str, bool | None], None], log: Log
@@ -42,7 +45,7 @@ class SwitchPool:
             try:
                 async with self._turns, asyncio.timeout(TIMEOUT_S):
                     on = await self._switches.is_on(server)
-            except (DeviceError, TimeoutError) as error:
+            except Exception as error:
                 self._log.rarely("switch_unreadable", server=server, why=repr(error))
         self._answer(server, on)
 
@@ -53,5 +56,5 @@ class SwitchPool:
             # The wait for a turn counts too: a boot that comes late is outside the ramp budget.
             async with asyncio.timeout(TIMEOUT_S), self._turns:
                 await self._switches.turn_on(server)
-        except (DeviceError, TimeoutError) as error:
+        except Exception as error:
             self._log.rarely("switch_failed", server=server, why=repr(error))

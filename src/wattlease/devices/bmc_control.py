@@ -25,6 +25,8 @@ Answer = TypeVar("Answer")
 
 class BmcControl:
     sample_s = SAMPLE_S
+    hung_calls = 0
+    """A BMC is one part, and each request to it has a timeout."""
 
     def __init__(self, bmc: Bmc, clock: TimeSource) -> None:
         self._bmc = bmc

@@ -3,8 +3,9 @@
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from typing import Protocol
+from typing import NoReturn, Protocol
 
+from wattlease.devices.calls import DriverCalls
 from wattlease.devices.control import PROBE_SHARE, Limited, Limits, restoring
 from wattlease.devices.split import ChipDemand, split
 from wattlease.model.ports import DeviceError
@@ -37,19 +38,62 @@ Found = tuple[Sequence[Chip], Sequence[ChipMeter]]
 """Alike chips that are capped, and parts that are only metered."""
 
 
+class MissingChip:
+    """Stands for a part that could not be opened, so that the others still can be."""
+
+    def __init__(self, name: str, cause: str) -> None:
+        self.name, self._cause = name, cause
+
+    def _fail(self, *_: object, **__: object) -> NoReturn:
+        raise DeviceError(self._cause)
+
+    draw_w = range_w = limit_w = set_limit = limits = restore = _fail
+
+
+class _IsolatedChip:
+    def __init__(self, chip: Chip, calls: DriverCalls) -> None:
+        self.name = chip.name
+        self._chip, self._call = chip, partial(calls.call, chip.name)
+
+    def draw_w(self) -> float:
+        return self._call(self._chip.draw_w)
+
+    def range_w(self) -> tuple[float, float]:
+        return self._call(self._chip.range_w)
+
+    def limit_w(self) -> float:
+        return self._call(self._chip.limit_w)
+
+    def set_limit(self, limit_w: float) -> None:
+        self._call(self._chip.set_limit, limit_w)
+
+    def limits(self) -> Limits:
+        return self._call(self._chip.limits)
+
+    def restore(self, limits: Limits) -> None:
+        self._call(self._chip.restore, limits)
+
+
 class Bank:
     """One driver's parts. After a failure they are looked for again: the driver may be back."""
 
     def __init__(self, find: Callable[[], Found]) -> None:
         self._find = find
+        self.calls = DriverCalls()
         self._found: Found | None = None
         self._chip_draws_w: deque[float] = deque(maxlen=MEMORY_SAMPLES)
         self._other_draws_w: deque[float] = deque(maxlen=MEMORY_SAMPLES)
 
     def _parts(self) -> Found:
-        if self._found is None:
-            self._found = self._find()
-        return self._found
+        # A driver is not started afresh under a call that it has yet to answer.
+        if self.calls.failed and not self.calls.hung:
+            self._found, self.calls.failed = None, False
+        return self._found or self.calls.call("the driver", self._open)
+
+    def _open(self) -> Found:
+        chips, others = self._find()
+        found = self._found = [_IsolatedChip(chip, self.calls) for chip in chips], others
+        return found
 
     @property
     def chips(self) -> Sequence[Chip]:
@@ -61,26 +105,30 @@ class Bank:
 
     def draw_w(self) -> float:
         chips, others = self._parts()
-        try:
-            chips_w = [chip.draw_w() for chip in chips]
-            others_w = sum(part.draw_w() for part in others)
-        except DeviceError:
-            self._found = None
-            raise
+        chips_w = [chip.draw_w() for chip in chips]
         self._chip_draws_w.append(max(chips_w, default=0.0))
-        self._other_draws_w.append(others_w)
-        return sum(chips_w) + others_w
+        self._read_others(others)
+        return sum(chips_w) + self._other_draws_w[-1]
 
-    def claims(self) -> list[tuple[Chip, ChipDemand]]:
+    def _read_others(self, others: Sequence[ChipMeter]) -> None:
+        self._other_draws_w.append(sum(self.calls.call(part.name, part.draw_w) for part in others))
+
+    def claim(self, claims: list[tuple[Chip, ChipDemand]]) -> None:
+        """Add a claim for each chip that answers, and then raise the first failure."""
+        chips, others = self._parts()
+        steps = [partial(self._claim_for, chip, claims) for chip in chips]
+        if not self._other_draws_w:  # What has never been read must not count as nothing.
+            steps.append(partial(self._read_others, others))
+        if failures := _try_each(steps):
+            raise failures[0]
+
+    def _claim_for(self, chip: Chip, claims: list[tuple[Chip, ChipDemand]]) -> None:
         """All claim the busiest one's draw, since a job runs at its slowest chip's speed."""
         drawn_w = max(self._chip_draws_w, default=0.0)
-        claims = []
-        for chip in self.chips:
-            lowest_w, highest_w = chip.range_w()
-            held = drawn_w >= HELD_SHARE * chip.limit_w()
-            wanted_w = highest_w if held else HEADROOM * drawn_w
-            claims.append((chip, ChipDemand(lowest_w, wanted_w, highest_w)))
-        return claims
+        lowest_w, highest_w = chip.range_w()
+        held = drawn_w >= HELD_SHARE * chip.limit_w()
+        wanted_w = highest_w if held else HEADROOM * drawn_w
+        claims.append((chip, ChipDemand(lowest_w, wanted_w, highest_w)))
 
 
 class ChipControl:
@@ -91,6 +139,10 @@ class ChipControl:
     def __init__(self, banks: Sequence[Bank], rest_w: float) -> None:
         self._banks = banks
         self._rest_w = rest_w
+
+    @property
+    def hung_calls(self) -> int:
+        return sum(bank.calls.hung for bank in self._banks)
 
     def draw_w(self) -> float:
         return self._rest_w + sum(bank.draw_w() for bank in self._banks)
@@ -104,21 +156,17 @@ class ChipControl:
 
     def set_cap(self, cap_w: float) -> None:
         claims: list[tuple[Chip, ChipDemand]] = []
-        failures: list[DeviceError] = []
-        for bank in self._banks:
-            try:
-                claims += bank.claims()
-            except DeviceError as error:
-                failures.append(error)
-        # Chips that cannot be reached may draw anything, which leaves the others nothing.
-        budget_w = 0.0 if failures else cap_w - self._uncapped_w()
-        limits_w = split(budget_w, [claim for _, claim in claims])
+        failures = _try_each(partial(bank.claim, claims) for bank in self._banks)
+        limits_w = split(cap_w - self._uncapped_w(), [claim for _, claim in claims])
         wanted = [(chip, limit_w) for (chip, _), limit_w in zip(claims, limits_w, strict=True)]
         # Lowering first keeps the sum under the cap while watts move from one chip to another.
-        failures += _try_each(partial(_lower, *each) for each in wanted)
-        failures = failures or _try_each(partial(_raise, *each) for each in wanted)
+        failures = failures or _try_each(partial(_lower, *each) for each in wanted)
         if failures:
+            # A chip that takes no limit may draw anything, which leaves the others nothing.
+            _try_each(partial(_lower, chip, claim.lowest_w) for chip, claim in claims)
             raise failures[0]
+        for each in wanted:
+            _raise(*each)
         floor_w = self._rest_w + sum(limits_w)
         if floor_w > FLOOR_SLACK * cap_w:
             raise DeviceError(

@@ -26,6 +26,10 @@ class Control(Limited, Protocol):
     def sample_s(self) -> float:
         """How often it is worth reading."""
 
+    @property
+    def hung_calls(self) -> int:
+        """How many threads are lost in a part that does not answer. Another can reach the rest."""
+
     def draw_w(self) -> float: ...
 
     def set_cap(self, cap_w: float) -> None: ...

@@ -81,10 +81,9 @@ def _attempt(
 
 
 def _cpus(machine: Drivers) -> Iterator[Diagnosis]:
-    _, meters = rapl.find_cpus(machine.powercap, machine.clock, cap=False)
-    yield Diagnosis(
-        "CPU meters", "ok", f"{sum(part.draw_w() for part in meters):.0f} W, with memory"
-    )
+    missing, meters = rapl.find_cpus(machine.powercap, machine.clock, cap=False)
+    draw_w = sum(part.draw_w() for part in (*missing, *meters))
+    yield Diagnosis("CPU meters", "ok", f"{draw_w:.0f} W, with memory")
     chips, _ = rapl.find_cpus(machine.powercap, machine.clock, cap=True)
     for chip in chips:
         if chip.limit_w() == float("inf"):

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
-from wattlease.devices.chips import Found
+from wattlease.devices.chips import Found, MissingChip
 from wattlease.devices.control import Limits
 from wattlease.model.ports import DeviceError
 
@@ -19,9 +19,20 @@ class Gpu:
     def __init__(self, library: Library, index: int) -> None:
         self._nvml = library
         self.name = f"GPU {index}"
-        with _explained(library, self.name):
-            self._handle = library.nvmlDeviceGetHandleByIndex(index)
-            self.model: str = library.nvmlDeviceGetName(self._handle)
+        self._index = index
+        self._opened: object = None
+
+    @property
+    def _handle(self) -> object:
+        """Asked for late, so that a lost GPU does not stop the others being opened."""
+        if self._opened is None:  # Not `cached_property`, whose lock all GPUs would share.
+            self._opened = self._nvml.nvmlDeviceGetHandleByIndex(self._index)
+        return self._opened
+
+    @property
+    def model(self) -> str:
+        with _explained(self._nvml, self.name):
+            return str(self._nvml.nvmlDeviceGetName(self._handle))
 
     def draw_w(self) -> float:
         """From Ampere on, the plain reading is a mean over a second, so the instant one leads."""
@@ -68,7 +79,7 @@ class Gpu:
 
 def open_gpus(library: Library) -> list[Gpu]:
     """Start the library afresh: handles from before a driver's reload are useless."""
-    with suppress(library.NVMLError):
+    with suppress(Exception):  # It may not have been started.
         library.nvmlShutdown()
     with _explained(library, "the NVIDIA driver"):
         library.nvmlInit()
@@ -80,7 +91,8 @@ def find_gpus(library: Library, count: int) -> Found:
     gpus = open_gpus(library)
     # A GPU that the driver has dropped still draws power, which a sum of the others would hide.
     if len(gpus) != count:
-        raise DeviceError(f"the driver shows {len(gpus)} GPUs, but the site file says {count}")
+        cause = f"the driver shows {len(gpus)} GPUs, but the site file says {count}"
+        return [MissingChip("a missing GPU", cause), *gpus], []
     return gpus, []
 
 

@@ -45,15 +45,17 @@ class ServerPower:
         self._read_at = float("-inf")
         self._unasked_samples = 0
         self._closed = False
-        self._thread = threading.Thread(target=self._serve, name="power", daemon=True)
+        self._threads: list[threading.Thread] = []
+        """The last one serves. The others are lost in a driver, and end when it answers."""
         with self._changed:
-            self._thread.start()
+            self._keep_a_thread()
             self._changed.wait_for(lambda: self._reading is not None, OPEN_WAIT_S)
 
     def set_cap(self, cap_w: float) -> None:
         if not 0 < cap_w < float("inf"):
             raise DeviceError(f"{cap_w} W is no cap")
         with self._changed:
+            self._keep_a_thread()
             self._asked = cap_w, time.monotonic()
             self._unasked_samples = 0
             self._changed.notify_all()
@@ -63,6 +65,7 @@ class ServerPower:
 
     def read_w(self) -> float:
         with self._changed:
+            self._keep_a_thread()
             if self._resting:
                 self._changed.notify_all()
             self._unasked_samples = 0
@@ -89,9 +92,10 @@ class ServerPower:
     def close(self) -> None:
         """Finish setting the last cap, which stays, and raise `DeviceError` if that failed."""
         with self._changed:
+            self._keep_a_thread()
             self._closed = True
             self._changed.notify_all()
-        self._thread.join(CLOSE_WAIT_S)
+        self._threads[-1].join(CLOSE_WAIT_S)
         if self._asked is not None or self._cap_failure is not None:
             raise DeviceError(self._cap_failure or "the hardware did not answer the last cap")
 
@@ -99,9 +103,20 @@ class ServerPower:
     def _resting(self) -> bool:
         return self._unasked_samples >= REST_SAMPLES
 
+    @property
+    def _replaced(self) -> bool:
+        return threading.current_thread() is not self._threads[-1]
+
+    def _keep_a_thread(self) -> None:
+        """Each part can hold up one thread at most, which bounds their number."""
+        self._threads = [thread for thread in self._threads if thread.is_alive()]
+        if self._control.hung_calls >= len(self._threads):
+            self._threads.append(threading.Thread(target=self._serve, name="power", daemon=True))
+            self._threads[-1].start()
+
     def _serve(self) -> None:
         sample_at = 0.0
-        while True:
+        while not self._replaced:
             with self._changed:
                 self._changed.wait_for(lambda: not self._resting or self._closed)
                 self._changed.wait_for(
@@ -112,7 +127,7 @@ class ServerPower:
                     return
             if asked is not None:
                 self._apply(asked)
-            if time.monotonic() >= sample_at:
+            if time.monotonic() >= sample_at and not self._replaced:
                 sample_at = time.monotonic() + self._control.sample_s
                 self._sample()
 
@@ -127,6 +142,8 @@ class ServerPower:
         except Exception as error:
             failure = _cause(error, self._cap_failure)
         with self._changed:
+            if self._replaced:
+                return
             self._cap_failure = failure
             if self._asked is asked:
                 self._asked = None

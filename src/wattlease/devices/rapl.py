@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Protocol
 
-from wattlease.devices.chips import Found
+from wattlease.devices.chips import Chip, Found, MissingChip
 from wattlease.devices.control import Limits, TimeSource
 from wattlease.model.ports import DeviceError
 
@@ -177,34 +177,53 @@ def find_cpus(
 ) -> Found:
     """Packages and their memory. `core`, `uncore` and `psys` overlap them and are left out."""
     with _explained(POWERCAP):
-        folders = filter(_ZONE.fullmatch, files.names(""))
-        kinds = {folder: files.read(f"{folder}/name") for folder in folders}
-    kinds = _without_repeats(files, clock, kinds)
-    packages = [folder for folder, kind in kinds.items() if kind.startswith("package-")]
-    if not packages:
+        folders = list(filter(_ZONE.fullmatch, files.names("")))
+    finder = _ZoneFinder(files, clock)
+    for folder in folders:
+        try:
+            finder.add(folder, cap, lowest_w)
+        except Exception as error:  # One zone's fault must not hide the others.
+            finder.chips.append(MissingChip(folder, str(error)))
+    if not (finder.chips or any(isinstance(part, Package) for part in finder.meters)):
         raise DeviceError(f"{POWERCAP} shows no CPU package: is intel_rapl_msr loaded?")
-    memory = [Zone(files, folder, clock) for folder, kind in kinds.items() if kind == "dram"]
-    if cap:
-        return [CappedPackage(files, folder, clock, lowest_w) for folder in packages], memory
-    return [], [*(Package(files, folder, clock) for folder in packages), *memory]
+    return finder.chips, finder.meters
 
 
-def _without_repeats(
-    files: PowercapFiles, clock: TimeSource, kinds: dict[str, str]
-) -> dict[str, str]:
-    """Each of Intel's dies has a counter. On older kernels each of AMD's shows its socket's."""
-    kept = {}
-    seen: defaultdict[tuple[str, str], list[Zone]] = defaultdict(list)
-    for folder, kind in kinds.items():
+class _ZoneFinder:
+    def __init__(self, files: PowercapFiles, clock: TimeSource) -> None:
+        self._files, self._clock = files, clock
+        self._seen: defaultdict[tuple[str, str], list[Zone]] = defaultdict(list)
+        self.chips: list[Chip] = []
+        self.meters: list[Zone] = []
+
+    def add(self, folder: str, cap: bool, lowest_w: float | None) -> None:
+        kind = self._kind(folder)
+        package = kind.startswith("package-")
+        if folder.count(":") == 1 and not kind.startswith(("package-", "psys", "dram")):
+            raise DeviceError(f"{folder} is named {kind!r}, so its power cannot be counted")
+        if not (package or kind == "dram") or self._repeats(folder, kind):
+            return
+        if package and cap:
+            self.chips.append(CappedPackage(self._files, folder, self._clock, lowest_w))
+        else:
+            self.meters.append((Package if package else Zone)(self._files, folder, self._clock))
+
+    def _kind(self, folder: str) -> str:
+        with _explained(f"{folder}/name"):
+            return self._files.read(f"{folder}/name")
+
+    def _repeats(self, folder: str, kind: str) -> bool:
+        """Each of Intel's dies has a counter. On older kernels each of AMD's shows its socket's."""
         top = ":".join(folder.split(":")[:2])
-        socket, _, die = kinds.get(top, "").partition("-die-")
-        if die:
-            zone, alike = Zone(files, folder, clock), seen[socket, "" if folder == top else kind]
-            if any(map(zone.repeats, alike)):
-                continue
-            alike.append(zone)
-        kept[folder] = kind
-    return kept
+        socket, _, die = self._kind(top).partition("-die-")
+        if not die:
+            return False
+        zone = Zone(self._files, folder, self._clock)
+        alike = self._seen[socket, "" if folder == top else kind]
+        if any(map(zone.repeats, alike)):
+            return True
+        alike.append(zone)
+        return False
 
 
 @contextmanager

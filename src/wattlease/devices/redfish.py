@@ -15,8 +15,9 @@ from wattlease.devices.settings import RedfishSettings
 from wattlease.model.ports import DeviceError
 
 MAX_BODY_BYTES = 1 << 20
-LOCKOUT_S = 60.0
-"""How long to stay away after a refused password. Polling with it would lock the account."""
+REFUSAL_WAITS_S = (0.5, 4.0, 60.0)
+"""How long to stay away after each refusal of a password in a row. A busy BMC refuses a good one
+now and then, and polling with a bad one would lock the account."""
 MAX_PAGES = 100
 _LARGEST = 1e15
 """JSON can hold NaN, and integers that no float can."""
@@ -95,7 +96,8 @@ class Bmc:
         self.url = settings.url_of(server)
         self._connection: http.client.HTTPConnection | None = None
         self._system_path = settings.system_of(server)
-        self._refused_at = -inf
+        self._refusals = 0
+        self._away_until = -inf
         self._precondition: Precondition = "tag"
 
     def system(self) -> Resource:
@@ -182,7 +184,7 @@ class Bmc:
         body: dict[str, Any] | None = None,
         headers: dict[str, str] | None = None,
     ) -> tuple[http.client.HTTPResponse, bytes]:
-        if time.monotonic() - self._refused_at < LOCKOUT_S:
+        if time.monotonic() < self._away_until:
             raise DeviceError(f"{self.url} refused the user name or password")
         reused = self._connection is not None
         try:
@@ -238,11 +240,13 @@ class Bmc:
         self, method: str, path: str, response: http.client.HTTPResponse, body: bytes
     ) -> None:
         if response.status == 401:
-            self._refused_at = time.monotonic()
+            wait_s = REFUSAL_WAITS_S[min(self._refusals, len(REFUSAL_WAITS_S) - 1)]
+            self._refusals, self._away_until = self._refusals + 1, time.monotonic() + wait_s
             raise DeviceError(f"{self.url} refused the user name or password")
         if response.status // 100 != 2:
             cause = f"{method} {self.url}{path}: {response.status} {_message(body)}"
             raise BmcRefusedError(cause, response.status)
+        self._refusals = 0
 
 
 @cache

@@ -1,10 +1,10 @@
 """The site's own meter, over Modbus TCP. A reading that may be wrong is an error."""
 
+import asyncio
 import time
 from collections.abc import Callable
 
 from pymodbus.client import AsyncModbusTcpClient
-from pymodbus.exceptions import ModbusException
 from pymodbus.pdu import PDUexception
 
 from wattlease.devices.settings import SiteMeterSettings
@@ -39,6 +39,10 @@ class ModbusMeter:
         self._words: list[int] = []
         self._changed_at = now()
 
+    @property
+    def trusted(self) -> bool:
+        return self._plausible_in_a_row >= TRUST_READINGS
+
     async def read_w(self) -> float:
         """The servers' draw: the meter's reading less `other_load_w`."""
         words = await self._fetch()
@@ -48,7 +52,7 @@ class ModbusMeter:
             raise DeviceError(self._implausible(words))
         self._require_moving(words)
         self._plausible_in_a_row += 1
-        if self._plausible_in_a_row < TRUST_READINGS:
+        if not self.trusted:
             raise DeviceError(
                 f"the site meter has given {self._plausible_in_a_row} plausible readings in a "
                 f"row, and is trusted from {TRUST_READINGS}"
@@ -64,12 +68,16 @@ class ModbusMeter:
         holding = settings.table == "holding"
         read = client.read_holding_registers if holding else client.read_input_registers
         try:
-            if not client.connected and not await client.connect():
-                raise DeviceError(f"the site meter at {settings.address} is out of reach")
-            answer = await read(settings.register, count=count, device_id=settings.unit)
-        except (ModbusException, OSError) as error:
+            async with asyncio.timeout(2 * settings.timeout_s):  # To connect, and to be answered.
+                if not await client.connect():
+                    raise ConnectionError("out of reach")
+                answer = await read(settings.register, count=count, device_id=settings.unit)
+        except Exception as error:
+            cause = str(error) or "no answer"
+            raise DeviceError(f"the site meter at {settings.address}: {cause}") from error
+        finally:
+            # Many meters take one connection, which a stalled or dead controller must not hold.
             client.close()
-            raise DeviceError(f"the site meter at {settings.address}: {error}") from error
         if isinstance(answer, PDUexception):
             raise DeviceError(
                 f"the site meter refused {count} {settings.table} registers at "
