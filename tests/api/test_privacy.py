@@ -5,6 +5,7 @@ import pytest
 
 from tests.control.simulated import Simulated
 from wattlease.api.routes import ROUTES
+from wattlease.control.requests.privacy import HIDDEN
 from wattlease.model import api
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
 
@@ -58,7 +59,23 @@ def test_a_read_token_sees_no_value_of_an_environment_variable(site):
     assert "9zq" not in seen
     spec = site.ask(api.GetJob(JOB), role="read")["spec"]
     assert spec["env"].keys() == SPEC.env.keys()
-    assert spec["command"][:3] == ["train", "--epochs", "1"]
+    assert spec["command"] == ["train", HIDDEN]
+
+
+@pytest.mark.parametrize(
+    ("command", "env", "shown"),
+    [
+        (("psql", f"db://user:{SECRET}@db/x"), {"KEY": SECRET}, ["psql", HIDDEN]),
+        (("/bin/sh", "-c", f"run --password {SECRET}"), {}, ["/bin/sh", HIDDEN]),
+        ((f"KEY={SECRET} run",), {}, [HIDDEN]),
+        ((f"/keys/{SECRET}/run", "x"), {"KEY": SECRET}, [HIDDEN]),
+        (("./run",), {}, ["./run"]),
+    ],
+)
+def test_a_read_token_sees_the_program_and_no_argument(site, command, env, shown):
+    name = f"shown-{len(site.ask(api.ListJobs())['items'])}"
+    site.ask(api.SubmitJob(name, JobSpec("work", command, servers=4, env=env)))
+    assert site.ask(api.GetJob(name), role="read")["spec"]["command"] == shown
 
 
 def test_the_operator_sees_them(site):

@@ -1,5 +1,7 @@
 """What each role may not see. Every answer passes through here."""
 
+import re
+
 from msgspec.structs import replace
 
 from wattlease.model import views
@@ -8,7 +10,8 @@ from wattlease.model.jobs import JobSpec
 
 HIDDEN = "(hidden)"
 SHORTEST_SECRET = 8
-"""A shorter value, such as `1`, is in a command by chance."""
+"""A shorter value, such as `1`, is in a program's path by chance."""
+_PATH = re.compile(r"[\w./+-]+")
 
 
 def visible(view: object, role: Role) -> object:
@@ -18,21 +21,24 @@ def visible(view: object, role: Role) -> object:
             return view
         case views.Page():
             return replace(view, items=[visible(item, role) for item in view.items])
-        case views.JobView() if view.spec.env:
-            return replace(view, spec=_without_env_values(view.spec))
+        case views.JobView():
+            return replace(view, spec=_without_secrets(view.spec))
         case views.Trace() if role == "grid":
             return replace(view, costs=[])
     return view
 
 
-def _without_env_values(spec: JobSpec) -> JobSpec:
-    secrets = {value for value in spec.env.values() if len(value) >= SHORTEST_SECRET}
-    on_exit = spec.on_exit and replace(spec.on_exit, resume=_without(secrets, spec.on_exit.resume))
+def _without_secrets(spec: JobSpec) -> JobSpec:
+    on_exit = spec.on_exit and replace(spec.on_exit, resume=_program(spec.on_exit.resume, spec))
     env = dict.fromkeys(spec.env, HIDDEN)
-    return replace(spec, env=env, command=_without(secrets, spec.command), on_exit=on_exit)
+    return replace(spec, env=env, command=_program(spec.command, spec), on_exit=on_exit)
 
 
-def _without(secrets: set[str], command: tuple[str, ...]) -> tuple[str, ...]:
-    return tuple(
-        HIDDEN if word in secrets or word.partition("=")[2] in secrets else word for word in command
-    )
+def _program(command: tuple[str, ...], spec: JobSpec) -> tuple[str, ...]:
+    """No rule can tell which part of an argument is a secret, so none is shown."""
+    if not command:
+        return ()
+    secrets = (value for value in spec.env.values() if len(value) >= SHORTEST_SECRET)
+    if not _PATH.fullmatch(command[0]) or any(secret in command[0] for secret in secrets):
+        return (HIDDEN,)
+    return (command[0], HIDDEN)[: len(command)]
