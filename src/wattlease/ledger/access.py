@@ -29,6 +29,9 @@ class EnrolmentRecord(Struct, gc=False):
     """By node: the hash of the secret with which it enrolled, or nothing until it has."""
     revoked: bool = False
 
+    def is_good(self, at: datetime) -> bool:
+        return not self.revoked and at < self.expires_at
+
 
 class AccessEntry(Struct, frozen=True, tag=True):
     pass
@@ -54,6 +57,8 @@ class EnrolmentOpened(AccessEntry, frozen=True):
     sha256: str
     names: tuple[str, ...]
     expires_at: datetime
+    make_room: bool = False
+    """First forget the names of every token that is of no more use."""
 
 
 class EnrolmentRevoked(AccessEntry, frozen=True):
@@ -97,6 +102,10 @@ class Access(Struct):
         """Until then, it is too early to say that a token is unknown."""
         heard = self.first_tokens
         return heard is None or 2 * len(heard.keys() & members) > len(members)
+
+    def good_names(self, at: datetime) -> int:
+        """How many nodes the enrolment tokens that are still good name, in all."""
+        return sum(len(it.claims) for it in self.enrolments.values() if it.is_good(at))
 
     def news_in(self, file: TokenChanges) -> TokenChanges | None:
         """What adopting a tokens file would change."""
@@ -155,6 +164,8 @@ class Access(Struct):
 
     def _open(self, opened: EnrolmentOpened, at: datetime, actor: str) -> list[Deed]:
         self._forget_enrolments(at)
+        if opened.make_room:
+            self._make_room(at)
         is_new = opened.sha256 not in self.enrolments
         record = EnrolmentRecord(opened.expires_at, actor)
         claims = self.enrolments.setdefault(opened.sha256, record).claims
@@ -170,6 +181,14 @@ class Access(Struct):
                 return
             self.enrolment_names -= len(self.enrolments.pop(oldest).claims)
 
+    def _make_room(self, at: datetime) -> None:
+        """A revoked token stays until it expires, so that no late request can bring it back."""
+        self.enrolments = {key: it for key, it in self.enrolments.items() if at < it.expires_at}
+        for enrolment in self.enrolments.values():
+            if enrolment.revoked:
+                enrolment.claims = {}
+        self.enrolment_names = self.good_names(at)
+
     def _revoke_enrolment(self, sha256: str) -> list[Deed]:
         enrolment = self.enrolments.get(sha256)
         if enrolment is None or enrolment.revoked:
@@ -179,7 +198,7 @@ class Access(Struct):
 
     def _enrol(self, enrolled: NodeEnrolled, at: datetime) -> list[Deed]:
         enrolment = self.enrolments.get(enrolled.sha256)
-        if enrolment is None or enrolment.revoked or at >= enrolment.expires_at:
+        if enrolment is None or not enrolment.is_good(at):
             return []
         if enrolment.claims.get(enrolled.name) != "":
             return []

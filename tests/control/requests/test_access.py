@@ -4,6 +4,7 @@ import pytest
 
 from tests.control.simulated import Simulated
 from wattlease.model import api
+from wattlease.model.access import MAX_ENROLMENT_NAMES
 from wattlease.model.api import Caller
 from wattlease.model.jobs import JobSpec
 
@@ -84,3 +85,25 @@ def test_a_token_is_good_only_for_its_nodes_and_its_time(site):
     assert "expired" in site.ask(api.Enrol(ENROLMENT, two, "a")).message
     assert site.ask(api.RevokeEnrolment(view["id"]))["waiting"] == [two]
     assert "revoked" in site.ask(api.Enrol(ENROLMENT, one, "a")).message
+
+
+@pytest.mark.parametrize("ending", ["revoked", "expired"])
+def test_only_enrolment_tokens_that_are_still_good_count_against_the_limit(site, ending):
+    def create(number, valid_s):
+        return site.ask(api.CreateEnrolment(str(number) * 64, names, valid_s))
+
+    names = tuple(server.name for server in site.cluster.site.servers)
+    create(1, 86_400)
+    made = create(2, 2 if ending == "expired" else 86_400)
+    site.world.run_for(0.2)
+    for controller in site.cluster.controllers:
+        state = controller.core.ledger.state.access
+        padding = dict.fromkeys(map(str, range(MAX_ENROLMENT_NAMES - state.enrolment_names)), "")
+        state.enrolments["2" * 64].claims |= padding
+        state.enrolment_names += len(padding)
+    assert create(3, 60).code == "over_limit"
+    if ending == "revoked":
+        site.ask(api.RevokeEnrolment(made["id"]))
+    site.world.run_for(2)
+    assert create(3, 60)["nodes"] == len(names)
+    assert site.leader.core.ledger.state.access.enrolment_names == 2 * len(names)

@@ -139,15 +139,16 @@ class AccessHandler:
         return entries.TokensAdopted(news, members) if news else None, view
 
     def _open(self, request: api.CreateEnrolment, at: datetime) -> _Plan:
-        enrolments, sha256 = self._state.enrolments, request.sha256
+        state, sha256, most = self._state, request.sha256, access.MAX_ENROLMENT_NAMES
         for name in request.names:
             self._role(name)
-        if self._state.enrolment_names + len(request.names) > access.MAX_ENROLMENT_NAMES:
-            most = access.MAX_ENROLMENT_NAMES
-            raise ProblemError("over_limit", f"enrolment tokens may name {most} nodes in all")
+        crowded = state.enrolment_names + len(request.names) > most
+        if crowded and state.good_names(at) + len(request.names) > most:
+            why = f"enrolment tokens may name {most} nodes in all: revoke some, or let them expire"
+            raise ProblemError("over_limit", why)
         expires_at = at + timedelta(seconds=request.valid_s)
-        opened = entries.EnrolmentOpened(sha256, request.names, expires_at)
-        return opened, lambda: _view(sha256, enrolments[sha256])
+        opened = entries.EnrolmentOpened(sha256, request.names, expires_at, crowded)
+        return opened, lambda: _view(sha256, state.enrolments[sha256])
 
     def _enrolments(self, request: api.ListEnrolments) -> Page[EnrolmentView]:
         found = self._state.enrolments
