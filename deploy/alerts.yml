@@ -3,7 +3,8 @@
 groups:
   - name: wattlease
     rules:
-      # Put your contract here: the drop in watts, and its deadline (1, 2, 10, 60 or 600).
+      # Put your contract here: the drop in watts, and its deadline (1, 2, 10, 60 or 600). It holds
+      # for every site. For a site with another, repeat this rule with the label `site` too.
       - record: wattlease:contract_watts
         expr: vector(6e6)
         labels: { within_seconds: "10" }
@@ -11,7 +12,10 @@ groups:
       - alert: WattleaseOfferBelowContract
         expr: >
           min by (site, within_seconds) (wattlease_offer_watts)
-          < on (within_seconds) group_left wattlease:contract_watts
+          < on (site, within_seconds) wattlease:contract_watts
+          or
+          (min by (site, within_seconds) (wattlease_offer_watts) unless on (site) wattlease:contract_watts)
+          < on (within_seconds) group_left wattlease:contract_watts{site=""}
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -115,13 +119,31 @@ groups:
           summary: "{{ $value }} jobs in {{ $labels.site }} cannot be proved stopped"
           action: "`wattlease job list --state stranded` says what each is waiting for."
 
+      # A dead controller's series vanish. This remembers its site for as long as it is scraped.
+      - record: wattlease:scraped
+        expr: >
+          group by (job, instance, site) (wattlease_quorum)
+          or on (job, instance)
+          (group by (job, instance, site) (last_over_time(wattlease:scraped[1h])) and on (job, instance) up)
+
       - alert: WattleaseNoLeader
-        expr: max by (site) (wattlease_quorum) == 0 or absent(wattlease_quorum)
+        expr: >
+          group by (site) (wattlease:scraped) unless on (site) wattlease_quorum == 1
+          or (absent(wattlease_quorum) and absent(wattlease:scraped))
         for: 15s
         labels: { severity: critical }
         annotations:
-          summary: "No leader: servers are at their safe caps, and no event can be accepted"
+          summary: "No leader in {{ or $labels.site `any site` }}: servers are at their safe caps, and no event can be accepted"
           action: "Start the missing controllers, or mend the network between them."
+
+      # This also finds a site that was dead before Prometheus ever saw it.
+      - alert: WattleaseScrapeFailing
+        expr: up{job=~"wattlease.*"} == 0 or (up == 0 and on (job, instance) wattlease:scraped)
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Prometheus cannot scrape the controller at {{ $labels.instance }}"
+          action: "Start it, or check its certificate and the token: the Targets page gives the error."
 
       - alert: WattleaseDaemonSilent
         expr: >
