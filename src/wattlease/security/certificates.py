@@ -14,6 +14,8 @@ from wattlease.system.files import CredentialError
 AUTHORITY_LIFE = timedelta(days=3650)
 CONTROLLER_LIFE = timedelta(days=825)
 """The longest that Apple's clients accept."""
+STAGGER = 0.02
+"""Each controller's certificate lasts this share less than the one before, which is 16 days."""
 CLOCK_SLACK = timedelta(days=1)
 
 _SIGNS_CERTIFICATES = x509.KeyUsage(
@@ -42,8 +44,14 @@ def new_authority(cluster_name: str) -> tuple[bytes, bytes]:
     return _key_pem(key), certificate.public_bytes(serialization.Encoding.PEM)
 
 
-def new_certificate(authority_key: bytes, authority: bytes, hosts: list[str]) -> bytes:
-    """A server's private key and its certificate for `hosts`, in one PEM text."""
+def new_certificate(
+    authority_key: bytes, authority: bytes, hosts: list[str], place: int = 0
+) -> bytes:
+    """A server's private key and its certificate for `hosts`, in one PEM text.
+
+    Those of different places end on different days, so that one oversight stops one controller.
+    """
+    life = CONTROLLER_LIFE - (CONTROLLER_LIFE - CLOCK_SLACK) * STAGGER * place
     signer = serialization.load_pem_private_key(authority_key, password=None)
     if not isinstance(signer, ec.EllipticCurvePrivateKey):
         raise CredentialError("the authority's key is not one that `wattlease init` made")
@@ -51,7 +59,7 @@ def new_certificate(authority_key: bytes, authority: bytes, hosts: list[str]) ->
     key = ec.generate_private_key(ec.SECP256R1())
     signer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key())
     certificate = (
-        _draft(_subject(hosts[0]), issuer, key, CONTROLLER_LIFE)
+        _draft(_subject(hosts[0]), issuer, key, life)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
         .add_extension(_alternative_names(hosts), critical=False)
@@ -59,6 +67,11 @@ def new_certificate(authority_key: bytes, authority: bytes, hosts: list[str]) ->
         .sign(signer, hashes.SHA256())
     )
     return _key_pem(key) + certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def expiry(pem: bytes) -> datetime:
+    """When the first certificate in a PEM text ends."""
+    return x509.load_pem_x509_certificate(pem).not_valid_after_utc
 
 
 def _subject(name: str) -> x509.Name:

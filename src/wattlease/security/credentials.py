@@ -60,9 +60,9 @@ class Credentials:
             # These can be issued again, and a sync for each of 120,000 would take minutes.
             keys = cluster_key.issue(site, role_of[name], name)
             keys.save(self.node_folder(name) / NODE_KEY_FILE, sync=False)
-        for controller in site.controllers:
+        for place, controller in enumerate(site.controllers):
             if controller.name in wanted:
-                self._equip(controller)
+                self._equip(controller, place)
         for identity in self.tokens().identities:
             self._write_profile(site, identity.name)
 
@@ -93,10 +93,11 @@ class Credentials:
         for controller in site.controllers:
             tokens.save(self.node_folder(controller.name) / TOKENS_FILE)
 
-    def _equip(self, controller: Controller) -> None:
+    def _equip(self, controller: Controller, place: int) -> None:
         folder, authority = self.node_folder(controller.name), self.ca_file.read_bytes()
         hosts = [addresses.split(controller.api)[0], controller.name]
-        certificate = certificates.new_certificate(read_private(self.ca_key_file), authority, hosts)
+        authority_key = read_private(self.ca_key_file)
+        certificate = certificates.new_certificate(authority_key, authority, hosts, place)
         write_private(folder / TLS_FILE, certificate)
         write_private(folder / AUTHORITY_FILE, authority)
         self.tokens().save(folder / TOKENS_FILE)
