@@ -9,14 +9,15 @@ from wattlease.ledger import entries as e
 from wattlease.ledger.records import FORMAT, EventRecord, Point, State
 from wattlease.ledger.state import KEPT_TRACES, Ledger, decode, encode
 from wattlease.model.api import EventRequest
+from wattlease.model.failures import Blame
 from wattlease.model.jobs import JobSpec, Manifest, Shard
 
 NOON = datetime(2027, 1, 1, 12, tzinfo=UTC)
 
 
-def apply(ledger, *changes, at=NOON):
+def apply(ledger, *changes, at=NOON, format=FORMAT):
     for change in changes:
-        ledger.apply(encode(e.Record(FORMAT, at, "operator", change)))
+        ledger.apply(encode(e.Record(format, at, "operator", change)))
     return ledger
 
 
@@ -45,13 +46,44 @@ def test_a_move_stops_only_at_a_held_checkpoint_and_restarts_under_a_new_token()
     assert (job.state, job.token, job.checkpoint.number) == ("running", 2, 6)
 
 
-def test_a_job_that_keeps_failing_between_checkpoints_is_given_up():
-    ledger = running()
+def test_entries_of_format_2_still_give_up_a_job_at_its_third_failure():
+    ledger = apply(running(), checkpoint(1, 1))
     for token in (1, 2, 3):
         assert ledger.state.jobs[1].state == "running"
-        apply(ledger, e.JobStopping(1, token, "crashed", "queued", failed=True))
-        apply(ledger, e.JobStopped(1, token), e.JobPlaced(1, token, ("s1",), (1,)))
-    assert ledger.state.jobs[1].state == "failed"
+        apply(ledger, e.JobStopping(1, token, "crashed", "queued", failed=True), format=2)
+        apply(ledger, e.JobStopped(1, token), e.JobPlaced(1, token, ("s1",), (1,)), format=2)
+    assert (ledger.state.jobs[1].state, ledger.state.jobs[1].checkpoint) == ("failed", None)
+
+
+def failed_for_good():
+    stopping = e.JobStopping(1, 1, "crashed", "failed", failed=True)
+    return apply(running(), checkpoint(5, 1), stopping, e.JobStopped(1, 1))
+
+
+def test_a_failed_job_keeps_its_checkpoint_and_is_not_forgotten_meanwhile():
+    ledger = Ledger(decode(encode(failed_for_good().state)))
+    job = ledger.state.jobs[1]
+    assert (job.state, job.kept_until) == ("failed", NOON + timedelta(days=30))
+    assert not ledger.state.finished_jobs
+    apply(ledger, e.JobRestarted(1, 1), e.CheckpointExpired(1, 1))
+    assert (job.state, job.checkpoint.number, job.kept_until) == ("queued", 5, None)
+
+
+@pytest.mark.parametrize(
+    ("change", "state"), [(e.JobCancelled(1), "cancelled"), (e.CheckpointExpired(1, 1), "failed")]
+)
+def test_a_failed_job_gives_up_its_checkpoint_once(change, state):
+    ledger = apply(failed_for_good(), change, change, e.JobRestarted(1, 1))
+    assert (ledger.state.jobs[1].state, ledger.state.jobs[1].checkpoint) == (state, None)
+    assert (ledger.state.finished_jobs, ledger.spec_bytes) == ([1], 0)
+
+
+def test_the_leaders_blame_never_undoes_an_operators_drain():
+    blame = Blame("it failed", NOON)
+    ledger = apply(running(), e.ServiceChanged("s2", "faulty", blame))
+    assert ledger.state.blames == {"s2": blame}
+    apply(ledger, e.ServiceChanged("s2", "drained"), e.ServiceChanged("s2", None, blame))
+    assert (ledger.state.service, ledger.state.blames) == ({"s2": "drained"}, {})
 
 
 jobs, tokens = st.integers(1, 2), st.integers(0, 4)

@@ -9,6 +9,7 @@ from wattlease.ledger.records import EventRecord, Point, Service, Sleep, StartLo
 from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
 from wattlease.model.copies import Relocation
+from wattlease.model.failures import Blame, Failure
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.views import Departures, JobState
 
@@ -112,6 +113,7 @@ class JobStopping(_Entry, frozen=True):
     then: JobState
     note: str = ""
     failed: bool = False
+    failure: Failure | None = None
 
 
 class JobStopped(_Entry, frozen=True):
@@ -123,6 +125,20 @@ class JobStopped(_Entry, frozen=True):
 
 class JobCancelled(_Entry, frozen=True):
     job: int
+
+
+class JobRestarted(_Entry, frozen=True):
+    """A failed job is queued again, to go on from its checkpoint."""
+
+    job: int
+    token: int
+
+
+class CheckpointExpired(_Entry, frozen=True):
+    """A failed job has kept its checkpoint for the stated time."""
+
+    job: int
+    token: int
 
 
 class JobFinished(_Entry, frozen=True):
@@ -160,6 +176,8 @@ class SleepChanged(_Entry, frozen=True):
 class ServiceChanged(_Entry, frozen=True):
     server: str
     service: Service | None
+    blame: Blame | None = None
+    """Set when the leader makes a server faulty, or ends that. An operator's word outranks it."""
 
 
 class InventoryChanged(_Entry, frozen=True):
@@ -227,6 +245,8 @@ Change = (
     | JobStopped
     | JobCancelled
     | JobFinished
+    | JobRestarted
+    | CheckpointExpired
     | CopiesMoved
     | SleepChanged
     | ServiceChanged

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 from wattlease.ledger.access import Access
 from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
+from wattlease.model.failures import Blame, Failure
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.release import THIS
 from wattlease.model.site_changes import SiteRevision
@@ -18,7 +19,7 @@ FORMAT = THIS.newest
 """That of a new cluster."""
 
 Sleep = Literal["stopping", "off", "waking"]
-Service = Literal["drained", "dead"]
+Service = Literal["drained", "dead", "faulty"]
 
 
 class Point(Struct, frozen=True, array_like=True, gc=False):
@@ -203,6 +204,10 @@ class JobRecord(Struct, gc=False):
     """While that is running down: the `State.counted_s` at which it was so."""
     stop: StopMeasure | None = None
     """What its last measured stop gave."""
+    failed_on: tuple[Failure, ...] = ()
+    """The newest failures since its last checkpoint. From format 3 on."""
+    kept_until: datetime | None = None
+    """Once it has failed for good: when its checkpoint is to be deleted."""
 
     @property
     def placed(self) -> bool:
@@ -211,6 +216,11 @@ class JobRecord(Struct, gc=False):
     @property
     def finished(self) -> bool:
         return self.state in ("done", "failed", "cancelled")
+
+    @property
+    def over(self) -> bool:
+        """Finished for good. A failed job can be started again while it has its checkpoint."""
+        return self.finished and self.checkpoint is None
 
 
 class RollCall(Struct):
@@ -245,6 +255,8 @@ class State(Struct):
     roll_call: RollCall | None = None
     """Until every server and store has said what the replaced history left on it."""
     stops: Samples = {}
+    blames: dict[str, Blame] = {}
+    """For each server whose service is `faulty`."""
 
     def awaits_roll_call(self, job: JobRecord) -> bool:
         """Whether it may be running on a server that has yet to report."""

@@ -17,6 +17,7 @@ from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.ledger.traces import add_points, drop_trace
 from wattlease.model import packing
 from wattlease.model.copies import Relocation
+from wattlease.model.failures import KEPT_FOR, MOST_FAILURES
 from wattlease.model.formats import FIRST_ROLLING_FORMAT, ProductRelease
 from wattlease.model.release import THIS
 from wattlease.model.site_changes import SiteRevision
@@ -32,6 +33,7 @@ KEPT_ATTEMPTS = 100
 KEPT_TRACES = 100
 KEPT_AUDIT_LINES = 20_000
 MAX_FAILURES = 3
+"""Before format 3 the ledger itself failed a job, at this many. Now the leader decides."""
 ADOPTER = "wattlease"
 """Who adopts a job after a restore, in the audit record."""
 
@@ -70,10 +72,10 @@ class Ledger:
         self.job_on = {name: job for job in jobs if job.placed for name in job.servers}
         self.job_counts: Counter[JobState] = Counter(job.state for job in jobs)
         if not state.finished_jobs:  # Format 1 has no such list.
-            state.finished_jobs = [job.number for job in jobs if job.finished]
-        self.spec_bytes = sum(_spec_bytes(job) for job in jobs if not job.finished)
+            state.finished_jobs = [job.number for job in jobs if job.over]
+        self.spec_bytes = sum(_spec_bytes(job) for job in jobs if not job.over)
         """The size of the unfinished jobs' descriptions."""
-        self._finished_spec_bytes = sum(_spec_bytes(job) for job in jobs if job.finished)
+        self._finished_spec_bytes = sum(_spec_bytes(job) for job in jobs if job.over)
         self.open_events = {name: event for name, event in state.events.items() if not event.closed}
         self._accepted: list[EventRecord] = []
         self._refused: defaultdict[str, deque[str]] = defaultdict(deque)
@@ -152,7 +154,7 @@ class Ledger:
                 job = self.state.jobs.get(change.job)
                 if job is not None and self._step(job, change, record):
                     changed = [job]
-                    if job.finished:
+                    if job.over:
                         self._retire(job, record)
         return change, changed
 
@@ -303,16 +305,22 @@ class Ledger:
                     return False
                 job.checkpoint = manifest
             case entries.JobStopping(token=job.token) as stopping, "running" | "leaving":
-                job.failures += stopping.failed
-                job.why, job.note, job.hall = stopping.why, stopping.note, None
-                job.then = "failed" if job.failures >= MAX_FAILURES else stopping.then
-                job.restarts += job.then == "queued"
-                self._enter(job, "stopping")
+                self._stop(job, stopping, record)
             case entries.JobStopped(token=job.token), "stopping":
                 for name in job.servers:
                     del self.job_on[name]
+                if job.then == "failed" and job.checkpoint and record.format >= 3:
+                    job.kept_until = record.at + KEPT_FOR
                 self._enter(job, job.then)
-            case entries.JobCancelled(), _ if not job.finished:
+            case entries.JobRestarted(token=job.token), "failed" if not job.over:
+                job.failures, job.failed_on, job.kept_until, job.note = 0, (), None, ""
+                job.why, job.restarts = "crashed", job.restarts + 1
+                self._enter(job, "queued")
+                self._audit(record, "job restarted", job.id)
+            case entries.CheckpointExpired(token=job.token), "failed" if not job.over:
+                job.checkpoint = job.kept_until = None
+            case entries.JobCancelled(), _ if not job.over:
+                job.kept_until = None
                 job.why, job.then, job.note = "done", "cancelled", f"cancelled by {record.actor}"
                 self._enter(job, "stopping" if job.placed else "cancelled")
                 self._audit(record, "job cancelled", job.id)
@@ -323,12 +331,24 @@ class Ledger:
                 return False
         return True
 
+    def _stop(self, job: JobRecord, stopping: entries.JobStopping, record: entries.Record) -> None:
+        job.failures += stopping.failed
+        job.why, job.then, job.note, job.hall = stopping.why, stopping.then, stopping.note, None
+        if record.format < 3 and job.failures >= MAX_FAILURES:
+            job.then = "failed"
+        elif record.format >= 3 and stopping.failure:
+            job.failed_on = (*job.failed_on, stopping.failure)[-MOST_FAILURES:]
+        job.restarts += job.then == "queued"
+        self._enter(job, "stopping")
+
     def _enter(self, job: JobRecord, state: JobState) -> None:
         self.job_counts[job.state] -= 1
         self.job_counts[state] += 1
         job.state = state
-        if job.finished:
+        if job.finished and job.kept_until is None:
             job.checkpoint = None
+        if job.finished:
+            job.failed_on = job.failed_on[-1:] if state == "failed" else ()
 
     def _retire(self, job: JobRecord, record: entries.Record) -> None:
         finished, size = self.state.finished_jobs, _spec_bytes(job)
@@ -393,6 +413,7 @@ class Ledger:
         if not self._is_current(job, manifest.token) or (last and last.number >= manifest.number):
             return False
         job.checkpoint, job.checkpoint_at, job.failures = manifest, at, 0
+        job.failed_on = ()
         if saved.held and job.state == "leaving":
             self._enter(job, "stopping")
         return True
@@ -418,6 +439,11 @@ class Ledger:
                 asleep[name] = change.sleep
 
     def _service(self, change: entries.ServiceChanged, record: entries.Record) -> None:
+        if change.blame and self.state.service.get(change.server, "faulty") != "faulty":
+            return
+        self.state.blames.pop(change.server, None)
+        if change.blame and change.service:
+            self.state.blames[change.server] = change.blame
         if change.service is None:
             self.state.service.pop(change.server, None)
         else:
@@ -447,7 +473,7 @@ class Ledger:
         state.refused_site_attempts = []
         if state.roll_call:
             state.roll_call.unlisted = 0
-        for marks in (state.asleep, state.service):
+        for marks in (state.asleep, state.service, state.blames):
             for name in marks.keys() - listed.servers:
                 del marks[name]
         self._audit(record, "site changed", f"revision {change.revision}: {change.summary}")

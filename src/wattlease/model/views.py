@@ -327,6 +327,13 @@ class RollCallView(Struct):
     """Servers of the site file that the restored inventory lacks."""
 
 
+class FaultyServer(Struct):
+    name: str
+    why: str
+    until: datetime
+    """When it is tried again."""
+
+
 class Status(Struct):
     site: str
     at: datetime
@@ -377,6 +384,8 @@ class Status(Struct):
     failed_shutdowns: list[str] = []
     """Up to 100 servers that were told to power off, and are still on past their rated time."""
     stops: list[StopView] = []
+    faulty_servers: list[FaultyServer] = []
+    """Those that the leader has taken out of use, because jobs failed there."""
 
 
 class CheckpointView(Struct):
@@ -403,6 +412,12 @@ class JobView(Struct):
     checkpoint: CheckpointView | None
     restarts: int
     submitted_by: str
+    exit_code: int | None = None
+    """Of the last rank that failed, until the job next checkpoints."""
+    cause: str = ""
+    """What its server said of the last failed run, restore or checkpoint. Only for operators."""
+    kept_until: datetime | None = None
+    """Until then a failed job can be restarted from its checkpoint."""
 
 
 class JobLog(Struct):
@@ -436,7 +451,7 @@ class NodeView(Struct):
     hall: str
     rack: str
     state: ServerState
-    service: Literal["in service", "drained", "dead"]
+    service: Literal["in service", "drained", "dead", "faulty"]
     job: str | None
     cap_w: float | None
     draw_w: float | None

@@ -1,8 +1,9 @@
 """Where jobs can go: the free servers, and whether every commitment can bear a start."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import replace
+from datetime import datetime
 from functools import cached_property
 
 import numpy as np
@@ -120,8 +121,19 @@ class Capacity:
         floor_w = self._schedule.floor_cache.floor(hall, False).power_w
         return self._inventory.total(self._staying_w, hall) - max(drops_w) - floor_w
 
-    def take(self, job: JobRecord, halls: list[int]) -> Arrival | None:
+    def take(self, job: JobRecord, halls: list[int], at: datetime) -> Arrival | None:
         """Servers for a job, in the first of these halls that has enough."""
+        if not job.failed_on:
+            return self._take(job, halls)
+        tried = {name for failure in job.failed_on for name in failure.servers}
+        arrival = self._take(job, halls, tried)
+        if arrival is None and at >= job.failed_on[-1].shunned_until:
+            return self._take(job, halls)
+        return arrival
+
+    def _take(
+        self, job: JobRecord, halls: list[int], shunned: Set[str] = frozenset()
+    ) -> Arrival | None:
         count = job.spec.servers
         home = self._homes.get(job.number, [])
         if len(home) == count and self._inventory.hall[home[0]] in halls:
@@ -130,9 +142,12 @@ class Capacity:
             if self.spare(job.spec.workload, hall) >= count:
                 key = hall, self.type_of(job.spec.workload)
                 free = self._free[key]
-                if job.why == "moved":
+                if job.why == "moved" or job.failed_on:
+                    # The rank that a gang lost first may not be the one that failed.
                     names, left = self._inventory.names, set(job.servers)
-                    free.sort(key=lambda server: names[server] in left)
+                    free.sort(key=lambda server: (names[server] in shunned, names[server] in left))
+                    if names[free[count - 1]] in shunned:
+                        continue
                 servers, self._free[key] = free[:count], free[count:]
                 return self.arrival(job, servers)
         return None

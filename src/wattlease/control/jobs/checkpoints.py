@@ -26,6 +26,8 @@ from wattlease.model.timing import LeaseTime
 ASK_AGAIN_S = 0.5
 VOUCH_S = 2.0
 RETRY_S = 3.0
+LONGEST_RETRY_S = 60.0
+"""Each try costs the job a write, so routine ones that keep failing come ever less often."""
 PATIENCE_S = 600.0
 """How long a job may take to reach a safe point and write its files."""
 RESUME_PATIENCE_S = 60.0
@@ -51,6 +53,18 @@ class Attempt:
     logged: bool = False
 
 
+@dataclass
+class Setback:
+    """An instance's last attempt failed."""
+
+    job: JobRecord
+    token: int
+    number: int
+    why: str
+    cause: str = ""
+    count: int = 1
+
+
 @dataclass(eq=False)
 class Checkpoints:
     inventory: Inventory
@@ -66,9 +80,11 @@ class Checkpoints:
     def __post_init__(self) -> None:
         self._number = first_number(self.fleet.term)
         self.attempts: dict[int, Attempt] = {}
+        self._setbacks: dict[int, Setback] = {}
         self._leaving_since: dict[int, LeaseTime] = {}
         count = self.inventory.count
         self._not_before = np.full(count, LONG_AGO)
+        self._routine_after = np.full(count, LONG_AGO)
         self._released_at = np.full(count, LONG_AGO)
         self._requested_token = np.zeros(count, np.uint32)
         self._attempting = np.zeros(count, bool)
@@ -76,7 +92,12 @@ class Checkpoints:
         """A leaving job is waiting for the power to write its checkpoint."""
 
     def request(self, job: JobRecord) -> None:
-        self._requested_token[self.allocations.servers_of[job.number][0]] = job.token
+        head = self.allocations.servers_of[job.number][0]
+        self._requested_token[head], self._routine_after[head] = job.token, LONG_AGO
+
+    def setback(self, job: JobRecord) -> Setback | None:
+        setback = self._setbacks.get(job.number)
+        return setback if setback and setback.token == job.token else None
 
     def urgent(self, now: LeaseTime) -> bool:
         """Whether a leaving job is using the storage, so that all else should wait."""
@@ -109,19 +130,29 @@ class Checkpoints:
             self._begin_routine(snapshot, unfit, limited or restoring)
         self._ask(snapshot)
         self._release_forgotten(snapshot)
+        self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
 
     def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
         attempt = self.attempts.get(int(self.allocations.number[server]))
         if attempt is None or (attempt.token, attempt.number) != (saved.token, saved.number):
+            self._explain(server, saved)
             return
         if attempt.logged:
             return
         if saved.shard is None:
             self._give_up(attempt, "a shard could not be written", now)
+            self._explain(server, saved)
             return
         attempt.saved[server] = saved
         if len(attempt.saved) == len(attempt.servers):
             self._log(attempt, now)
+
+    def _explain(self, server: int, saved: Saved) -> None:
+        """The rank that knows the cause may not be the first to answer."""
+        setback = self._setbacks.get(int(self.allocations.number[server]))
+        if setback and setback.number == saved.number and saved.cause and not setback.cause:
+            setback.why += f" on {self.inventory.names[server]}"
+            setback.cause = saved.cause
 
     def _begin(self, job: JobRecord, now: LeaseTime) -> None:
         self._number += 1
@@ -160,6 +191,7 @@ class Checkpoints:
             | allocations.leaving
             | allocations.stopping
             | self.resting(now)
+            | (self._routine_after > now)
         )
         heads = np.flatnonzero(wanted & snapshot.has_job)
         if not len(heads) or len(self.copy_manager.choose(now)) < 2:
@@ -190,7 +222,8 @@ class Checkpoints:
         count = self.governor.claim(servers, snapshot.checkpoint_rise_w(servers), now)
         self.starved = any(attempt.hold for attempt, _ in unasked[count:])
         for attempt, server in unasked[:count]:
-            save = Save(attempt.token, attempt.number, attempt.hold, self.copy_manager.choose(now))
+            stores = self.copy_manager.choose(now)
+            save = Save(attempt.token, attempt.number, attempt.hold, stores, exact=True)
             attempt.asked[server], attempt.asked_at = save, now
             self.grants.give(server, save)
 
@@ -234,6 +267,7 @@ class Checkpoints:
     def _acknowledge(self, attempt: Attempt) -> None:
         self._end(attempt)
         self._requested_token[attempt.servers[0]] = 0
+        self._setbacks.pop(attempt.job.number, None)
         if attempt.job.state != "stopping":  # Then the order to stop carries the news.
             self._release(attempt.job, attempt.servers, attempt.number)
 
@@ -242,6 +276,11 @@ class Checkpoints:
         self.host.log("checkpoint given up", job=job.id, why=why)
         self._end(attempt)
         self._not_before[attempt.servers] = now + rest_s
+        if rest_s:
+            count = last.count + 1 if (last := self.setback(job)) else 1
+            self._setbacks[job.number] = Setback(job, job.token, attempt.number, why, count=count)
+            wait_s = min(rest_s * max(1, count - 1) ** 2, LONGEST_RETRY_S)
+            self._routine_after[attempt.servers[0]] = now + wait_s
         self._release(job, attempt.servers, attempt.number)
 
     def _end(self, attempt: Attempt) -> None:

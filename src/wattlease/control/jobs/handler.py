@@ -19,6 +19,7 @@ from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.views import caps_in_force_w
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.checkpoints import Checkpoints
+from wattlease.control.jobs.failures import describe
 from wattlease.control.jobs.instances import InstanceReconciler
 from wattlease.control.jobs.validation import check_job
 from wattlease.control.power.commitments import Commitments
@@ -81,6 +82,17 @@ class JobRequestHandler:
         if job.spec != request.spec:
             raise ProblemError("conflict", f"job {request.id!r} exists with a different body")
         return self.view(job)
+
+    def restart(self, job: JobRecord) -> entries.Change | None:
+        """None if it is under way already, as after a repeated request."""
+        if not job.finished:
+            return None
+        if job.over:
+            raise ProblemError(
+                "conflict", f"job {job.id!r} is {job.state} and has no checkpoint: submit a new job"
+            )
+        check_job(api.SubmitJob(job.id, job.spec), self.inventory)
+        return entries.JobRestarted(job.number, job.token)
 
     def checkpoint(self, job: JobRecord) -> None:
         self._check_saves(job)
@@ -182,8 +194,16 @@ class JobRequestHandler:
                 self.copy_manager.copies(job),
             )
             view.checkpoint = views.CheckpointView(saved.number, saved.progress_s, size, copies)
+        if job.failed_on:
+            view.exit_code, view.cause = job.failed_on[-1].exit_code, job.failed_on[-1].cause
         if job.placed:
             self._describe(job, view)
+            self._add_trouble(job, view)
+        elif job.kept_until is not None:
+            view.kept_until = job.kept_until
+            view.why += ". `wattlease job restart` goes on from its checkpoint"
+        elif job.state == "queued" and job.failed_on:
+            view.why = f"{describe(job.failed_on[-1])}; waiting for servers, others if possible"
         elif job.state == "parked":
             view.why = "parked at a checkpoint for an event; it returns when that is over"
         elif job.state == "queued":
@@ -221,6 +241,16 @@ class JobRequestHandler:
             view.action, view.why = "pausing", f"not yet seen to stop on {job.servers[unpaused[0]]}"
         elif view.speed < FULL_SPEED and (snapshot.phase[servers] < Phase.DONE).all():
             view.action, view.why = "capped" if view.speed > 0 else "paused", cause
+
+    def _add_trouble(self, job: JobRecord, view: views.JobView) -> None:
+        """Say what is failing, and being tried again."""
+        if view.action == "starting" and (restore := self.instances.failures.failed_restore(job)):
+            name, view.cause = self.inventory.names[restore[0]], restore[1]
+            view.why += f"; its restore on {name} failed, and is being tried again"
+        elif job.state != "stopping" and (setback := self.checkpoints.setback(job)):
+            before = f"{view.why}; " if view.action != "none" else ""
+            view.why = f"{before}its last checkpoint failed: {setback.why}"
+            view.cause = setback.cause
 
     def _binding_event(self, hall: int, snapshot: FleetSnapshot) -> str | None:
         """Of the events for which a hall's jobs are held back, the one with the lowest target."""

@@ -19,15 +19,18 @@ from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
+from wattlease.control.jobs.failures import Failures
 from wattlease.control.power.governor import Governor
 from wattlease.ledger.entries import JobStopped, JobStopping
 from wattlease.ledger.records import JobRecord
-from wattlease.model.leases import Phase, same_boot
+from wattlease.model.leases import Phase
 from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
 
 ASK_AGAIN_S = 0.5
+CANCEL_GRACE_S = 10.0
+"""From SIGTERM to SIGKILL, as `docker stop` allows. No plan waits on a cancelled job's end."""
 
 
 @dataclass
@@ -53,6 +56,9 @@ class InstanceReconciler:
 
     def __post_init__(self) -> None:
         self._proofs: dict[int, Proof] = {}
+        self.failures = Failures(
+            self.allocations, self.copy_manager, self.decisions, self.clock, self.host
+        )
         count = self.inventory.count
         self._asked_at = np.full(count, LONG_AGO)
         self._absent_since = np.full(count, NEVER)
@@ -60,6 +66,7 @@ class InstanceReconciler:
 
     def tick(self, snapshot: FleetSnapshot) -> None:
         self._end_broken(snapshot)
+        self.failures.tick(snapshot)
         self._stop_strays(snapshot)
         self._start(snapshot)
         for job in self.allocations.departing.values():
@@ -96,12 +103,15 @@ class InstanceReconciler:
         proof.missing -= {server for server in proof.missing if self._is_gone(server, job.token)}
         fresh = job.checkpoint if job.why in ("moved", "parked") else None
         acknowledged = fresh.number if fresh else 0
+        grace_s = CANCEL_GRACE_S if job.then == "cancelled" else 0.0
+        stop = Stop(job.token, job.why, proof.challenge, acknowledged, grace_s)
         for server in proof.missing:
-            self.grants.give(server, Stop(job.token, job.why, proof.challenge, acknowledged))
+            self.grants.give(server, stop)
         self._conclude(job, proof)
 
     def forget(self, job: JobRecord) -> None:
         self._proofs.pop(job.number, None)
+        self.failures.forget(job)
 
     def _is_gone(self, server: int, token: int) -> bool:
         return bool(self._gone_token[server] == token or self.allocations.dead[server])
@@ -117,11 +127,11 @@ class InstanceReconciler:
         )
         return [(server, job) for server, job in pairs if job is not None]
 
-    def _break(self, job: JobRecord, note: str, failed: bool = False) -> None:
+    def _break(self, job: JobRecord, note: str) -> None:
         if job.state not in ("running", "leaving"):
             return
         self.host.log("instance broken", job=job.id, token=job.token, why=note)
-        change = JobStopping(job.number, job.token, "crashed", "queued", note, failed)
+        change = JobStopping(job.number, job.token, "crashed", "queued", note)
         if job.spec.external:
             change = JobStopping(job.number, job.token, "done", "done", note)
         self.decisions.decide(job.number, change)
@@ -135,8 +145,7 @@ class InstanceReconciler:
         for server, job in self._jobs_on(live & allocations.dead):
             self._break(job, f"{names[server]} was declared dead")
         reporting = live & snapshot.current & snapshot.responsive
-        for server, job in self._jobs_on(reporting & (snapshot.phase == Phase.FAILED)):
-            self._break(job, f"its rank on {names[server]} failed: see its log", failed=True)
+        self._end_failed(reporting & (snapshot.phase == Phase.FAILED), snapshot.now)
         done = reporting & (snapshot.phase == Phase.DONE)
         if done.any():
             for head in gangs.heads[gangs.tally(done) == gangs.size].tolist():
@@ -144,6 +153,14 @@ class InstanceReconciler:
                     self.decisions.decide(
                         ended.number, JobStopping(ended.number, ended.token, "done", "done")
                     )
+
+    def _end_failed(self, failed: Mask, now: LeaseTime) -> None:
+        for job in {job.number: job for _, job in self._jobs_on(failed)}.values():
+            servers = [each for each in self.allocations.servers_of[job.number] if failed[each]]
+            if job.spec.external:
+                self._break(job, f"its rank on {self.inventory.names[servers[0]]} has ended")
+            else:
+                self.failures.exited(job, servers, now)
 
     def _due(self, servers: Mask, now: LeaseTime) -> Ints:
         return np.flatnonzero(servers & (self._asked_at < now - ASK_AGAIN_S))
@@ -177,9 +194,9 @@ class InstanceReconciler:
     def _order(self, job: JobRecord, server: int, now: LeaseTime) -> Start | None:
         site, servers = self.inventory.site, self.allocations.servers_of[job.number]
         rank, session = servers.index(server), int(self.fleet.readings["session"][server])
-        # Within one boot a rank that has run leaves its record, so an empty server never ran it.
-        if not (job.spec.external or (job.sessions and same_boot(job.sessions[rank], session))):
-            # It may have run before the server lost power, so this token cannot start again.
+        # An agent remembers what it has launched. Its successor has only a disk, which may be old.
+        if not (job.spec.external or (job.sessions and job.sessions[rank] == session)):
+            # It may have run already, so this token cannot start again.
             # Waiting for a second report rules out one that was overtaken on its way.
             self._absent_since[server] = min(self._absent_since[server], now)
             if self.fleet.readings["heard"][server] > self._absent_since[server]:

@@ -132,7 +132,7 @@ class Placement:
     def _returns(
         self, back: list[JobRecord], capacity: Capacity, restoring_until: LeaseTime, now: LeaseTime
     ) -> Iterator[tuple[JobRecord, Arrival]]:
-        restoring_until = max(restoring_until, now)
+        restoring_until, at = max(restoring_until, now), self.commitments.clock.calendar(now)
         roomless: set[tuple[str, int, int | None, bool]] = set()
         for job in back:
             shape = job.spec.workload, job.spec.servers, self._home(job), job.state == "parked"
@@ -140,16 +140,16 @@ class Placement:
             lacking = shape in roomless and not capacity.has_home(job)
             if (job.checkpoint and backlog) or lacking or not self._known(job):
                 continue
-            if arrival := capacity.take(job, self._halls(job, capacity, now)):
+            if arrival := capacity.take(job, self._halls(job, capacity, now), at):
                 restoring_until += self._restore_s(job)
                 yield job, arrival
-            elif not self._backoffs:
+            elif not (self._backoffs or job.failed_on):
                 roomless.add(shape)
 
     def _starts(
         self, capacity: Capacity, snapshot: FleetSnapshot
     ) -> Iterator[tuple[JobRecord, Arrival]]:
-        allocations = self.allocations
+        allocations, at = self.allocations, self.commitments.clock.calendar(snapshot.now)
         roomless: set[tuple[str, int]] = set()
         first_waiting: set[int] = set()
         for job in islice(allocations.waiting.values(), LOOK_AHEAD + len(allocations.interrupted)):
@@ -158,7 +158,7 @@ class Placement:
             if elsewhere or shape in roomless or not self._known(job):
                 continue
             halls = self._halls(job, capacity, snapshot.now)
-            if not job.token and (arrival := capacity.take(job, halls)):
+            if not job.token and (arrival := capacity.take(job, halls, at)):
                 yield job, arrival
             elif (
                 halls

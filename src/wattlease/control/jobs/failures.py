@@ -1,0 +1,155 @@
+"""What follows when a rank fails: the job is tried elsewhere, and is given up only on evidence."""
+
+from dataclasses import dataclass, field
+from datetime import timedelta
+
+from wattlease.control.arrays import LONG_AGO
+from wattlease.control.clock import CalendarClock
+from wattlease.control.copies.manager import CopyManager
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.host import Host
+from wattlease.control.jobs.blame import EARLY_S, Blames
+from wattlease.ledger.entries import CheckpointExpired, JobStopping
+from wattlease.ledger.records import JobRecord
+from wattlease.model.failures import Failure
+from wattlease.model.tasks import Failed
+from wattlease.model.timing import LeaseTime
+from wattlease.model.views import JobState
+
+TRIES = 3
+"""A job fails for good once it has failed in this many places, with no checkpoint between."""
+RESTORE_TRIES = 3
+"""On one server, while the stores that hold the shard are up. One could be a passing fault."""
+SHUN_S, LONGEST_SHUN_S = 5.0, 300.0
+"""How long a job waits for other servers before it takes the same again. It doubles each time."""
+EXPIRY_LOOK_S = 600.0
+"""Checkpoints are kept for weeks, and each look goes through every job."""
+
+
+@dataclass
+class Reports:
+    """What the agents have said of one instance, by server."""
+
+    token: int
+    exits: dict[int, Failed] = field(default_factory=dict)
+    restores: dict[int, int] = field(default_factory=dict)
+    last_restore: tuple[int, str] | None = None
+    """The server and the cause."""
+
+
+@dataclass(eq=False)
+class Failures:
+    allocations: Allocations
+    copy_manager: CopyManager
+    decisions: Decisions
+    clock: CalendarClock
+    host: Host
+
+    def __post_init__(self) -> None:
+        self._names = self.allocations.inventory.names
+        self._blames = Blames(self.allocations, self.decisions, self.clock, self.host)
+        self._reports: dict[int, Reports] = {}
+        self._expired_at = LONG_AGO
+
+    def tick(self, snapshot: FleetSnapshot) -> None:
+        self._blames.tick(snapshot)
+        if snapshot.now - self._expired_at > EXPIRY_LOOK_S:
+            self._expired_at = snapshot.now
+            self._expire(snapshot.now)
+
+    def hear(self, server: int, failed: Failed, now: LeaseTime) -> None:
+        job = self.allocations.job_on(server)
+        if job is None or job.token != failed.token or job.state == "stopping":
+            return
+        reports = self._reports_of(job)
+        if failed.exit_code is not None:
+            reports.exits.setdefault(server, failed)
+            return
+        reports.last_restore = server, failed.cause
+        if self._can_be_read(job, server, now):
+            reports.restores[server] = reports.restores.get(server, 0) + 1
+            if reports.restores[server] >= RESTORE_TRIES:
+                self._end(job, [server], failed, now, ran=False)
+
+    def exited(self, job: JobRecord, servers: list[int], now: LeaseTime) -> None:
+        """The ranks on these servers have ended with an error. An old agent does not say which."""
+        exits = self._reports_of(job).exits
+        servers = list(dict.fromkeys([*exits, *servers]))
+        self._end(job, servers, exits.get(servers[0]) or Failed(job.token, None, ""), now, ran=True)
+
+    def failed_restore(self, job: JobRecord) -> tuple[int, str] | None:
+        reports = self._reports.get(job.number)
+        return reports.last_restore if reports and reports.token == job.token else None
+
+    def forget(self, job: JobRecord) -> None:
+        if not job.placed:
+            self._reports.pop(job.number, None)
+
+    def _reports_of(self, job: JobRecord) -> Reports:
+        reports = self._reports.get(job.number)
+        if reports is None or reports.token != job.token:
+            reports = self._reports[job.number] = Reports(job.token)
+        return reports
+
+    def _can_be_read(self, job: JobRecord, server: int, now: LeaseTime) -> bool:
+        """If not, no other server would do better."""
+        if job.checkpoint is None or not self.copy_manager.copies(job):
+            return False
+        shard = job.checkpoint.shards[self.allocations.servers_of[job.number].index(server)]
+        return any(map(self.copy_manager.up(now).get, shard.stores))
+
+    def _end(
+        self, job: JobRecord, servers: list[int], said: Failed, now: LeaseTime, ran: bool
+    ) -> None:
+        if job.state not in ("running", "leaving") or job.number in self.decisions:
+            return
+        at, names = self.clock.calendar(now), tuple(self._names[server] for server in servers)
+        lasted_s = (at - (job.started_at or at)).total_seconds()
+        shun_s = min(SHUN_S * 2 ** len(job.failed_on), LONGEST_SHUN_S)
+        until = at + timedelta(seconds=0.0 if ran and lasted_s > EARLY_S else shun_s)
+        failure = Failure(at, names, lasted_s, until, ran, said.exit_code, said.cause)
+        then: JobState = "failed" if ran and self._is_hopeless(job, failure) else "queued"
+        note = describe(failure)
+        self.host.log("instance broken", job=job.id, token=job.token, why=note)
+        change = JobStopping(job.number, job.token, "crashed", then, note, ran, failure)
+        self.decisions.decide(job.number, change)
+        self._blames.suspect(job, failure)
+
+    def _is_hopeless(self, job: JobRecord, newest: Failure) -> bool:
+        """To fail again at once on the same server says nothing new about the job."""
+        blamed = self.allocations.ledger.state.blames
+        tried: set[str] = set()
+        count = telling = 0
+        for failure in (*job.failed_on, newest):
+            if failure.ran and not all(name in blamed for name in failure.servers):
+                count += 1
+                telling += failure.lasted_s > EARLY_S or tried.isdisjoint(failure.servers)
+            tried.update(failure.servers)
+        return telling >= TRIES or (count >= TRIES and not self._fits_without(job, tried))
+
+    def _fits_without(self, job: JobRecord, tried: set[str]) -> bool:
+        """Whether some hall has enough other servers for it, busy or not."""
+        allocations, inventory = self.allocations, self.allocations.inventory
+        kind, index_of = (
+            inventory.type[allocations.servers_of[job.number][0]],
+            inventory.site.index_of,
+        )
+        others = (inventory.type == kind) & ~allocations.withdrawn
+        others[[index_of[name] for name in tried if name in index_of]] = False
+        return bool(inventory.by_hall(others).max() >= job.spec.servers)
+
+    def _expire(self, now: LeaseTime) -> None:
+        at = self.clock.calendar(now)
+        for job in self.allocations.ledger.state.jobs.values():
+            if job.kept_until is not None and job.kept_until < at:
+                self.decisions.decide(job.number, CheckpointExpired(job.number, job.token))
+
+
+def describe(failure: Failure) -> str:
+    """In our own words alone, so that any reader may see it."""
+    if not failure.ran:
+        return f"its checkpoint could not be restored on {failure.servers[0]}"
+    code = "" if failure.exit_code is None else f" with exit code {failure.exit_code}"
+    return f"its rank on {failure.servers[0]} failed{code}"
