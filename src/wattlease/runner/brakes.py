@@ -11,6 +11,9 @@ from wattlease.runner import procfs
 from wattlease.runner.groups import Group, SignalledGroup
 from wattlease.runner.procfs import Process
 
+LAUNCHERS = ("srun", "mpirun", "mpiexec", "orterun", "prterun")
+"""Left awake: they only pass output on, and would print a line into it for every SIGCONT."""
+
 
 class Brake(Protocol):
     def hold(self, stopped: bool, paused: bool) -> bool:
@@ -81,6 +84,7 @@ class SignalBrake:
         while self._search.wait():
             self._search.clear()
             with suppress(OSError):  # The next edge searches again.
-                opened = [(each, procfs.open_handle(each)) for each in self._group.members()]
+                members = [each for each in self._group.members() if each.name not in LAUNCHERS]
+                opened = [(each, procfs.open_handle(each)) for each in members]
                 self._found.put([(each, held) for each, held in opened if held is not None])
                 os.write(self._bell, b"1")
