@@ -16,6 +16,8 @@ EXTERN_STEP = 0xFFFFFFFC
 """The step into which pam_slurm_adopt puts ssh sessions."""
 LEFT_AWAKE = (STEP_DAEMON, "sshd", "sshd-session")
 """Their peers give up on them if they do not answer."""
+SITE_SCRIPTS = (b"prolog_slurmd", b"epilog_slurmd", b"prolog_slurmctld", b"epilog_slurmctld")
+"""By `SLURM_SCRIPT_CONTEXT`. They have the job's variables, and one that is late drains the node."""
 
 _STEP_SOCKET = re.compile(r"/([^/]+)_(\d+)\.(\d+)(?:\.\d+)?$")
 
@@ -39,6 +41,11 @@ def step_daemons(table: list[Process]) -> list[StepDaemon]:
     ]
 
 
+def job_ids(external: str) -> list[str]:
+    """Several, for jobs that share servers and are sliced as one."""
+    return external.removeprefix(PREFIX).split(",")
+
+
 def job_cgroups(job: str, cgroups: Iterable[str]) -> tuple[str, ...]:
     """The job's own cgroups, each ending in a slash, given some that its steps are in."""
     above_steps = re.compile(rf".*/job_{job}/|.*/(?=step_[^/]+/)")
@@ -53,9 +60,9 @@ class SlurmJob(SignalledGroup):
 
     def __init__(self, external: str, node: str, complain: Callable[[str], None]) -> None:
         super().__init__()
-        if not re.fullmatch(rf"{PREFIX}\d+", external):
-            raise ValueError(f"{external!r} is not of the form {PREFIX}JOBID")
-        self._id = external.removeprefix(PREFIX)
+        if not re.fullmatch(rf"{PREFIX}\d+(,\d+)*", external):
+            raise ValueError(f"{external!r} is not of the form {PREFIX}JOBID[,JOBID...]")
+        self._ids = job_ids(external)
         self._node = node
         self._complain = complain
         self._complained = False
@@ -67,13 +74,15 @@ class SlurmJob(SignalledGroup):
 
     def members(self) -> list[Process]:
         table = procfs.everything()
-        daemons = [daemon for daemon in step_daemons(table) if daemon.job == self._id]
+        daemons = [daemon for daemon in step_daemons(table) if daemon.job in self._ids]
         ours = [daemon for daemon in daemons if daemon.node == self._node]
         elsewhere = [daemon for daemon in daemons if daemon.node != self._node]
-        pids = self._tracked(_trees(ours, table), table) | self._marked(elsewhere, table)
+        pids = self._marked(elsewhere, table)
+        for job in {daemon.job for daemon in ours}:
+            pids |= _tracked(job, _trees([it for it in ours if it.job == job], table), table)
         pids.update(each.pid for each in table if (each.pid, each.started) in self._seen)
         pids.update(each.pid for each in procfs.descendants(pids, table))
-        pids -= {os.getpid(), *_placeholders(ours, table)}
+        pids -= {os.getpid(), *_placeholders(ours, table), *_site_scripts(pids, table)}
         found = [each for each in table if each.pid in pids and each.name not in LEFT_AWAKE]
         self._seen = {(each.pid, each.started) for each in found}
         return sorted(found, key=lambda each: (each.started, each.pid))
@@ -85,26 +94,17 @@ class SlurmJob(SignalledGroup):
         if not (self._seen or self._complained):
             self._complained = True
             with suppress(OSError):
-                self._complain(f"cannot pause: found no process of Slurm job {self._id} here")
+                jobs = ",".join(self._ids)
+                self._complain(f"cannot pause: found no process of Slurm job {jobs} here")
         return frozen and bool(self._seen)
 
     def end(self) -> bool:
         return True
 
-    def _tracked(self, steps: list[Process], table: list[Process]) -> set[int]:
-        """What any of Slurm's proctrack plugins would count, whichever the site uses."""
-        sessions = {each.session for each in steps} - {0}
-        tops = job_cgroups(self._id, (path for each in steps for path in procfs.cgroups(each.pid)))
-        return {
-            each.pid
-            for each in table
-            if each.session in sessions
-            or (tops and any(f"{path}/".startswith(tops) for path in procfs.cgroups(each.pid)))
-        } | {each.pid for each in steps}
-
     def _marked(self, elsewhere: list[StepDaemon], table: list[Process]) -> set[int]:
         """Daemons, and ranks that a launcher started by ssh, if they kept the job's variables."""
-        marked = [each for each in table if procfs.has_variable(each.pid, "SLURM_JOB_ID", self._id)]
+        ids = {job.encode() for job in self._ids}
+        marked = [each for each in table if procfs.variable(each.pid, "SLURM_JOB_ID") in ids]
         if elsewhere:  # Several slurmd share this host.
             return {
                 each.pid
@@ -112,6 +112,23 @@ class SlurmJob(SignalledGroup):
                 if procfs.has_variable(each.pid, "SLURMD_NODENAME", self._node)
             }
         return {each.pid for each in marked}
+
+
+def _tracked(job: str, steps: list[Process], table: list[Process]) -> set[int]:
+    """What any of Slurm's proctrack plugins would count, whichever the site uses."""
+    sessions = {each.session for each in steps} - {0}
+    tops = job_cgroups(job, (path for each in steps for path in procfs.cgroups(each.pid)))
+    return {
+        each.pid
+        for each in table
+        if each.session in sessions
+        or (tops and any(f"{path}/".startswith(tops) for path in procfs.cgroups(each.pid)))
+    } | {each.pid for each in steps}
+
+
+def _site_scripts(pids: set[int], table: list[Process]) -> list[int]:
+    scripts = [pid for pid in pids if procfs.variable(pid, "SLURM_SCRIPT_CONTEXT") in SITE_SCRIPTS]
+    return scripts + [each.pid for each in procfs.descendants(scripts, table)]
 
 
 def _trees(daemons: list[StepDaemon], table: list[Process]) -> list[Process]:

@@ -12,7 +12,7 @@ import pytest
 from tests.runner.harness import eventually, pause, scan
 from wattlease.model.jobs import JobSpec
 from wattlease.runner.groups import Cgroup
-from wattlease.runner.slurm import EXTERN_STEP
+from wattlease.runner.slurm import EXTERN_STEP, SlurmJob
 
 STEP_DAEMON = """
 import socket, subprocess, sys
@@ -77,6 +77,26 @@ def test_a_rank_started_by_ssh_is_known_by_the_jobs_variable(node):
     node.start("/bin/sh", "-c", WORK, SLURM_JOB_ID=f"{node.job}0")
     pause(node.runner)
     assert {each.pid for each in node.stopped()} == {rank.pid}
+
+
+@pytest.mark.parametrize("context", ["prolog_slurmd", "epilog_slurmd", "prolog_slurmctld"])
+def test_the_sites_own_scripts_and_their_children_are_never_frozen(node, context):
+    script = f"env -i /bin/sh -c '{WORK}'; :"
+    node.start("/bin/sh", "-c", script, SLURM_JOB_ID=node.job, SLURM_SCRIPT_CONTEXT=context)
+    task = node.step(f"SLURM_SCRIPT_CONTEXT=prolog_task exec /bin/sh -c '{WORK}'")
+    pause(node.runner)
+    assert node.stopped() == [task]
+
+
+def test_jobs_that_are_registered_as_one_are_found_together(node):
+    first = node.job
+    tasks = [node.step(WORK)]
+    node.job = second = f"{first}1"
+    tasks.append(node.step(WORK))
+    node.job = f"{first}2"
+    node.step(WORK)
+    members = SlurmJob(f"slurm:{first},{second}", "n_1", print).members()
+    assert [each.pid for each in members] == [task.pid for task in tasks]
 
 
 def test_an_adopted_session_is_known_by_the_jobs_cgroup(node):
