@@ -1,6 +1,10 @@
+import pytest
+
 from tests.agent.fakes import SHARD, Bench, Machine
+from wattlease.agent.rank_lifecycle import NOT_HELD
 from wattlease.model.leases import Phase, same_boot
-from wattlease.model.tasks import Release, Save, Saved, ShutDown, Stop, Stopped
+from wattlease.model.ports import SaveError
+from wattlease.model.tasks import Failed, Release, Save, Saved, ShutDown, Stop, Stopped
 
 
 def test_a_rank_is_launched_only_by_a_raise_and_only_with_its_shard():
@@ -84,3 +88,64 @@ def test_sessions_differ_at_each_restart_and_tell_whether_the_server_rebooted():
     assert first != second
     assert same_boot(first, second)
     assert not same_boot(first, rebooted)
+
+
+def test_a_hold_is_vouched_for_only_while_the_rank_is_held():
+    bench, save = Bench(), Save(7, 20, True, ("a", "b"))
+    bench.grant(tasks=[save])
+    bench.machine.rank.held, bench.machine.transfers[0].finished = 0, True
+    bench.wait(0.1)
+    assert [(reply.shard, reply.cause) for reply in bench.replies] == [(None, NOT_HELD)]
+
+
+def test_an_answer_is_repeated_only_while_its_hold_stands():
+    bench, save = Bench(), Save(7, 20, True, ("a", "b"))
+    bench.grant(tasks=[save])
+    bench.machine.transfers[0].finished = True
+    bench.wait(0.1)
+    bench.grant(tasks=[save])
+    bench.machine.rank.held = 0
+    bench.grant(tasks=[save])
+    assert [reply.shard for reply in bench.replies] == [SHARD, SHARD, None]
+
+
+@pytest.mark.parametrize("call", ["save", "snapshot"])
+def test_a_save_that_fails_is_answered_with_its_cause_and_lets_the_job_go(call):
+    def fail(*_):
+        raise SaveError("no room")
+
+    bench = Bench(type("Failing", (Machine,), {call: fail})())
+    bench.grant(tasks=[Save(7, 20, True, ("a", "b"))])
+    assert bench.replies == [Saved(7, 20, None, (), 0.0, "no room")]
+    assert bench.report.phase == Phase.RUNNING
+
+
+def test_a_failed_restore_is_answered_with_its_cause():
+    bench = Bench(Machine(running=False))
+    bench.grant(tasks=[bench.start(8, shard=SHARD)])
+    bench.machine.transfers[0].cancel()
+    bench.wait(0.1)
+    assert (bench.replies, bench.report.token) == ([Failed(8, None, "no room")], 0)
+
+
+def test_every_report_tells_of_a_failed_rank():
+    bench = Bench()
+    bench.machine.rank.exit_code, bench.machine.rank.cause = 2, "no such file"
+    bench.wait(3)
+    assert {report.replies for report in bench.reports[-2:]} == {(Failed(7, 2, "no such file"),)}
+
+
+def test_no_process_is_killed_while_its_grace_lasts():
+    class Tidy(Machine):
+        tidying = True
+
+        def wind_down(self, grace_s):
+            return self.tidying
+
+    bench = Bench(Tidy())
+    bench.grant(tasks=[Stop(7, "done", 5, 0, grace_s=10)])
+    bench.wait(1)
+    assert bench.machine.rank and not bench.replies
+    bench.machine.tidying = False
+    bench.wait(0.1)
+    assert bench.replies == [Stopped(7, 5)]

@@ -16,8 +16,12 @@ from tests.runner.harness import (
     snapshot,
     stands_still,
     steps,
+    stop,
 )
+from tests.shards import trees
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
+from wattlease.runner.folders import hand_over
+from wattlease.runner.settings import JobSettings, job_account
 
 ENDED = "wattlease: checkpoint-1 failed: a rank has ended, so there is no whole gang to resume\n"
 
@@ -117,3 +121,83 @@ def test_an_end_just_after_the_order_is_not_taken_for_a_checkpoint(yard, ending,
 def test_a_rule_that_cannot_be_followed_fails_the_job_at_once(yard, spec, cause):
     [runner] = yard.launch_gang(spec)
     assert exit_code(runner) == 127 and cause in runner.log(1)
+
+
+SLOW_WRITER = """
+trap 'for i in 1 2 3 4 5; do echo $i >> state; sleep 0.1; done; exit $1' USR1
+echo begun; while :; do sleep 0.02; done
+"""
+
+
+def wrapped(yard, code=0, also="") -> JobSpec:
+    """The usual wrapper, whose `wait` returns as soon as the signal comes."""
+    (yard.folder / "writer.sh").write_text(SLOW_WRITER)
+    script = f"trap 'kill -USR1 $child' USR1; {also} sh {yard.folder}/writer.sh {code} & child=$!"
+    command = ("bash", "-c", f"{script}; wait $child")
+    return JobSpec(
+        "w", command, checkpoint="exit", on_exit=ExitCheckpoint(("state",), command, "USR1")
+    )
+
+
+@pytest.mark.parametrize("also", ["", "sleep 1000 &"], ids=["alone", "with a monitor"])
+def test_the_files_are_taken_only_once_the_wrappers_program_has_ended(yard, also):
+    [runner] = yard.launch_gang(wrapped(yard, also=also))
+    eventually(lambda: runner.log(1))
+    runner.save(1, hold=True)
+    assert Path(snapshot(runner, 1).folder, "state").read_text().split() == list("12345")
+    assert ("sleep did not end" in runner.log(1)) == bool(also)
+
+
+def test_a_program_that_fails_after_its_wrapper_has_left_gives_no_checkpoint(yard):
+    [runner] = yard.launch_gang(wrapped(yard, code=3))
+    eventually(lambda: runner.log(1))
+    runner.save(1, hold=True)
+    assert exit_code(runner) == 3 and runner.snapshot(1) is None
+
+
+def test_another_exit_code_means_saved_only_if_the_owner_says_so(yard):
+    [runner] = yard.launch_gang(counter(yard, {"signal": "USR1"}, code=85))
+    runner.save(1, hold=False)
+    assert exit_code(runner) == 85 and "--saved-code 85" in scan(runner).cause
+    stop(runner)
+    runner.launch(
+        yard.start(counter(yard, {"signal": "USR1", "saved_codes": (85,)}, code=85), token=2)
+    )
+    runner.save(1, hold=False)
+    assert snapshot(runner, 1) and advances(runner)
+
+
+def waiting_program(yard, files):
+    script = "echo begun; until [ -f stop ]; do sleep 0.02; done; date +%N > state"
+    spec = scripted(script, ("state", *files))
+    [runner] = yard.launch_gang(spec)
+    eventually(lambda: runner.log(1))
+    return runner, spec
+
+
+def test_a_folder_comes_back_from_a_move_as_it_was(yard):
+    runner, spec = waiting_program(yard, ["tree/*"])
+    trees.plant(tree := yard.work() / "tree")
+    hand_over(tree, job_account(JobSettings()))
+    before = trees.described(tree)
+    [moved] = yard.move([runner], spec, 1)
+    assert exit_code(moved) == 0
+    assert trees.described(yard.work("moved0") / "tree") == before
+
+
+def test_what_a_kept_link_leads_to_is_kept_too(yard):
+    runner, spec = waiting_program(yard, ["latest"])
+    (yard.work() / "run").mkdir()
+    (yard.work() / "run/res-120").write_text("120")
+    (yard.work() / "latest").symlink_to(yard.work() / "run/res-120")
+    [moved] = yard.move([runner], spec, 1)
+    assert exit_code(moved) == 0
+    assert (yard.work("moved0") / "latest").read_text() == "120"
+
+
+def test_a_link_that_cannot_be_kept_is_refused_by_name_before_the_program_is_told(yard):
+    runner, _ = waiting_program(yard, ["odd"])
+    (yard.work() / "odd").symlink_to("../outbox")
+    runner.save(1, hold=True)
+    assert "'odd' is a link to '../outbox'" in refusal(runner, 1)
+    assert not (yard.work() / "state").exists() and scan(runner).exit_code is None

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -226,7 +227,8 @@ def test_a_job_that_fills_the_disk_can_still_be_paused_and_stopped(yard):
         ticker = f"({TICKER}) > {yard.results}/ticks"
         [runner] = yard.launch_gang(shell(f"{fill}; {ticker}", pause="freeze"))
         eventually((yard.results / "ticks").exists)
-        runner.save(1, hold=True)
+        with pytest.raises(SaveError, match="No space"):
+            runner.save(1, hold=True)
         runner.release()
         pause(runner)
         assert scan(runner).paused
@@ -284,3 +286,34 @@ def test_the_runner_imports_nothing_heavy():
     check = "import sys, wattlease.runner.runner; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", check], text=True).split()
     assert not {"numpy", "typer", "rich", "aiohttp", "asyncio"} & set(loaded)
+
+
+@either_way
+def test_with_grace_every_process_may_clean_up_though_the_first_dies_at_once(yard, cgroups):
+    tidy = "trap 'sleep 0.3; echo tidied; exit' TERM; echo begun; while :; do sleep 0.02; done"
+    [runner] = yard.launch_gang(shell(f'sh -c "{tidy}"; true'), cgroups)
+    eventually(lambda: runner.log(1))
+    eventually(lambda: not runner.wind_down(60))
+    assert runner.log(1).endswith("tidied\n")
+
+
+def test_grace_ends_in_time_and_at_a_pause(yard):
+    [runner] = yard.launch_gang(shell(f"trap '' TERM; {TICKER}", pause="freeze"))
+    assert advances(runner) and runner.wind_down(60) and advances(runner)
+    runner.pause()
+    assert not runner.wind_down(60)
+    runner.resume()
+    later = yard.runner()
+    eventually(lambda: not later.wind_down(0.2))
+    assert advances(runner)
+
+
+@as_root
+def test_a_ranks_shared_memory_goes_with_it_and_the_operators_stays_in_view(yard):
+    left = Path("/dev/shm", f"{yard.folder.name}-left")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as staged:
+        Path(staged).chmod(0o755)
+        Path(staged, "data").write_text("staged\n")
+        [runner] = yard.launch_gang(shell(f"cat {staged}/data > {left} && cat {left}"))
+        assert (exit_code(runner), runner.log(1)) == (0, "staged\n")
+    assert not left.exists()

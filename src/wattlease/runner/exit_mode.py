@@ -52,6 +52,7 @@ class ExitMode:
             if not proposal.extra:
                 return 0
             if proposal.save and not os.stat(".").st_nlink:
+                self._kill(program)
                 say("its working folder has been deleted, so it goes back to its last checkpoint")
                 return KEEPER_LOST
             if not proposal.save or not self._may_interrupt(program, proposal):
@@ -107,15 +108,18 @@ class ExitMode:
             os.kill(program.pid, self._signal)
         while (code := program.poll()) is None:
             self._sleep()
-        if code not in self._saved_codes:
-            return [code]
-        whole = self._outwait(program, before)
-        codes = [code, *program.watched_codes] if whole else [128 + signal.SIGKILL]
+        codes = [code]
+        if code in self._saved_codes:
+            whole = self._outwait(program, before)
+            codes += program.watched_codes if whole else [128 + signal.SIGKILL]
+        self._kill(program)
+        return codes
+
+    def _kill(self, program: Program) -> None:
         while not program.gone:
             procfs.send(program.processes(), signal.SIGKILL)
             self._sleep()
             program.poll()
-        return codes
 
     def _outwait(self, program: Program, before: dict[Path, Stamp]) -> bool:
         """A wrapper's `wait` returns at the signal, while its program has yet to write.
