@@ -21,6 +21,7 @@ from tests.runner.harness import (
     stop,
 )
 from wattlease.model.jobs import JobSpec
+from wattlease.model.ports import SaveError
 from wattlease.runner import procfs
 from wattlease.runner.folders import LOG_FILE_BYTES, LOG_TAIL_BYTES
 from wattlease.runner.groups import cgroup_parent
