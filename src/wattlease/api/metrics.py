@@ -114,6 +114,7 @@ def _add_site(scrape: _Scrape, status: Status) -> None:
         ("work_ratio", "The rate of work over that with nothing held back.", status.work_share),
         ("lease_lapses", "Leases that ran out, over the agents' sessions.", status.lapses),
         ("stranded_jobs", "Jobs that cannot be proved stopped.", status.stranded_jobs),
+        ("faulty_servers", "Servers out of use for failing jobs.", len(status.faulty_servers)),
         ("single_copies", "Checkpoints with a shard on one store only.", status.single_copies),
         ("lost_copies", "Checkpoints with a shard on no store.", status.lost_copies),
     ):

@@ -48,7 +48,7 @@ def drain(name: Name, output: FormatOption = Format.TEXT, config: ConfigOption =
 
 @app.command()
 def undrain(name: Name, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
-    """Put a drained or dead server back in service."""
+    """Put a drained, faulty or dead server back in service."""
     with connect(config, undecided=_CHECK) as client:
         show(client.drain_node(name, drain=False), output, _render)
 

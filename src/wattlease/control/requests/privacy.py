@@ -22,7 +22,7 @@ def visible(view: object, role: Role) -> object:
         case views.Page():
             return replace(view, items=[visible(item, role) for item in view.items])
         case views.JobView():
-            return replace(view, spec=_without_secrets(view.spec))
+            return replace(view, spec=_without_secrets(view.spec), cause=view.cause and HIDDEN)
         case views.Trace() if role == "grid":
             return replace(view, costs=[])
     return view
