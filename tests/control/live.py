@@ -5,22 +5,27 @@ from msgspec.structs import replace
 
 from tests.lab.backends.simulated.sites import site
 from wattlease.api.routes import ROUTE_OF
-from wattlease.model import api
+from wattlease.cli.site import proposal
+from wattlease.model import api, packing
 from wattlease.model.jobs import JobSpec
 from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.genesis import WORK_VARIABLE
+from wattlease_lab.scenario.growth import _addressed
 
 DAY_S = 86_400
 
 
 class LiveSite:
-    def __init__(self, servers=20, sections=None, **tables):
-        run = Run(SimPlan(site(servers, **tables)))
+    def __init__(self, servers=20, sections=None, parts=PRODUCTION, changeable=False, **tables):
+        run = Run(SimPlan(site(servers, **tables)), parts)
         self.world, self.cluster = run.world, run.cluster
-        if sections:
-            self.cluster.site = replace(self.cluster.site, sections=sections)
+        if changeable:
+            self.cluster.site = _addressed(self.cluster.site)
+        if sections or changeable:
+            self.cluster.site = replace(self.cluster.site, sections=sections or {})
             for controller in self.cluster.controllers:
                 controller.kill()
                 controller.revive()
@@ -71,6 +76,14 @@ class LiveSite:
     def submit(self, name, work_s=None, **spec):
         env = {WORK_VARIABLE: str(work_s)} if work_s else {}
         return self.ask(api.SubmitJob(name, JobSpec("work", env=env, **spec)))
+
+    def site_in_force(self):
+        return packing.unpack(self.ask(api.GetSite()).packed, self.cluster.site)
+
+    def apply(self, **changes):
+        """Needs `changeable`."""
+        changed = replace(self.site_in_force(), **changes)
+        return self.ask(proposal(changed, self.ask(api.GetSite()))[1])
 
     def state(self, name):
         return self.ask(api.GetJob(name)).state

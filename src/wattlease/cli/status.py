@@ -116,6 +116,11 @@ def render(status: "Status") -> "RenderableType":
 
 
 def _alarms(status: "Status") -> Iterator[str]:
+    if status.leader_fault:
+        yield f"The leader has a fault: {status.leader_fault}. Its log has the traceback."
+    if status.failed_shutdowns:
+        names = ", ".join(status.failed_shutdowns[:RISKS_SHOWN])
+        yield f"Still on, though told to power off: {names}. Check their `shutdown` command."
     for risk in status.risks[:RISKS_SHOWN]:
         yield f"Event {risk.id}{f' in {risk.hall}' if risk.hall else ''} is at risk: {risk.why}"
     if more := len(status.risks[RISKS_SHOWN:]):

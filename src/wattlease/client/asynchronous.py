@@ -198,7 +198,8 @@ class AsyncClient:
         return await self._view(api.GetSite(), SiteRevision)
 
     async def apply_site(self, request: api.ApplySite) -> SitePlan:
-        return await self._view(request, SitePlan)
+        named = replace(request, attempt=request.attempt or secrets.token_urlsafe())
+        return await self._view(named, SitePlan)
 
     async def audit(self, *, offset: int = 0, limit: int = 100) -> Page[views.AuditLine]:
         return await self._view(api.ListAudit(offset, limit), Page[views.AuditLine])

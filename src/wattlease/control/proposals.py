@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from wattlease import raft
 from wattlease.control.clock import CalendarClock
 from wattlease.control.host import Host
-from wattlease.control.requests.handler import REQUEST_CRASHED
+from wattlease.control.requests.ledger_handler import REQUEST_CRASHED
 from wattlease.ledger import entries
 from wattlease.model.formats import ProductRelease, TooNewError
 from wattlease.model.timing import LeaseTime
@@ -18,7 +18,7 @@ CLIENT_BYTES = 256 << 10
 """Clients' changes wait while this much of them is uncommitted."""
 ENTRY_BYTES = raft.RaftLimits().entry_bytes
 RAISER = "wattlease"
-"""Who raised the format, in the audit record."""
+"""Who did what no client asked for, in the audit record."""
 
 
 class _Proposal(NamedTuple):

@@ -2,27 +2,34 @@
 
 from collections.abc import Callable
 from random import Random
+from traceback import format_exc
+from typing import ParamSpec
+
+import msgspec
 
 from wattlease import raft
 from wattlease.control import wire
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.clock import CLOCK_SAMPLE_S, CalendarClock
 from wattlease.control.decisions import Reply
+from wattlease.control.failures import LEADER_FAILED, Failures, Remedy
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.host import Health, Host
 from wattlease.control.leader import Leader
 from wattlease.control.metering.history import BaselineSync, History
 from wattlease.control.metering.rescoping import rescoped
-from wattlease.control.proposals import Proposals
+from wattlease.control.proposals import RAISER, Proposals
 from wattlease.control.requests.handler import RequestHandler
+from wattlease.control.requests.ledger_handler import Office
 from wattlease.control.requests.router import LeaderTerm, RequestRouter
+from wattlease.control.requests.stand_in import StandIn
 from wattlease.ledger import entries, state
-from wattlease.ledger.records import State
+from wattlease.ledger.records import JobRecord, State
 from wattlease.model import packing
 from wattlease.model.api import Caller, Problem, Request, Role
 from wattlease.model.copies import Fetched, Synced
-from wattlease.model.formats import TooNewError
+from wattlease.model.formats import FormatError, TooNewError
 from wattlease.model.lanes import Lane
 from wattlease.model.leases import Digest
 from wattlease.model.release import THIS
@@ -33,6 +40,9 @@ from wattlease.model.timing import LeaseTime
 COMPACT_BYTES = 4 << 20
 UNFIT_DELAY_S = 2.0
 """A controller that cannot lead stands this much later: it may hold entries that others need."""
+_SITE_CHANGES = entries.InventoryChanged, entries.SiteChangeRefused
+
+Given = ParamSpec("Given")
 
 
 class Replica:
@@ -62,12 +72,20 @@ class Replica:
         self._adopting = 0, 0
         self._changing = False
         """An inventory entry is on its way, and requests wait to be judged by it."""
-        self._allocations = Allocations(self._inventory, self.ledger_type(State()))
+        self.ledger = self.ledger_type(State())
+        self._allocations = Allocations(self._inventory, self.ledger)
+        self._stale = False
+        """An error has left the inventory or the allocations behind the ledger."""
         self._history = History(self._inventory.halls)
         self._clock = CalendarClock(host.calendar(), now)
         self._clock_sample_at = now
         self.leader: Leader | None = None
         self._handler: RequestHandler | None = None
+        self._stand_in: StandIn | None = None
+        """Set for as long as this controller is in office, which is in `_term`."""
+        self._term = 0
+        self._failures = Failures()
+        self._remedy: Remedy | None = None
         self._proposals = Proposals(
             self.node, self._clock, host, self.release, lambda: self.ledger.state.format
         )
@@ -82,10 +100,6 @@ class Replica:
         self._advance(now)
 
     @property
-    def ledger(self) -> state.Ledger:
-        return self._allocations.ledger
-
-    @property
     def site(self) -> Site:
         """Another object after each change to the inventory."""
         return self._inventory.site
@@ -97,27 +111,34 @@ class Replica:
     @property
     def wake_at(self) -> LeaseTime:
         wake_at = min(self._node_wake_at, self._clock_sample_at, self._requests.wake_at)
-        if self.leader is None:
+        if self._stand_in is None:
             return wake_at
         serve_at = NEVER if self._changing else self._requests.backlog.wake_at
-        return min(wake_at, self.leader.wake_at, serve_at)
+        return min(wake_at, self._due_at, serve_at)
+
+    @property
+    def _due_at(self) -> LeaseTime:
+        return self.leader.wake_at if self.leader else self._failures.retry_at
+
+    @property
+    def _unfit(self) -> bool:
+        return (self._fault is not None or self._failures.lasting) and self.node.role == "follower"
 
     @property
     def _node_wake_at(self) -> LeaseTime:
-        unfit = self._fault is not None and self.node.role == "follower"
-        return self.node.wake_at + UNFIT_DELAY_S * unfit
+        return self.node.wake_at + UNFIT_DELAY_S * self._unfit
 
     def health(self, now: LeaseTime) -> Health:
         node, fault = self.node, self._fault
         ready = node.role != "recovering" and self._requests.route is not None and not fault
-        waiting_for = tuple(node.waiting_for)
+        waiting_for, fault = tuple(node.waiting_for), fault or self._failures.fault
         return Health(
             node.role, node.leader, node.term, ready, node.commit_index, waiting_for, fault
         )
 
     def tick(self, now: LeaseTime) -> None:
         self._now, self._served = now, None
-        if self._fault is None or now >= self._node_wake_at:
+        if not self._unfit or now >= self._node_wake_at:
             self.node.tick(now)
         self._advance(now)
         if now >= self._clock_sample_at:
@@ -135,14 +156,14 @@ class Replica:
     def receive(self, sender: str, message: wire.ToController, now: LeaseTime) -> None:
         self._now = now
         if self.leader and isinstance(message, Digest | Synced | wire.ClockSample):
-            self.leader.upgrades.hear(sender, message.build, now)
+            self._contain(self.leader.upgrades.hear, sender, message.build, now)
         match message:
             case Digest():
                 if self.leader:
-                    self.leader.on_digest(sender, message, now)
+                    self._contain(self.leader.on_digest, sender, message, now)
             case Synced() | Fetched():
                 if self.leader:
-                    self.leader.copy_manager.receive(sender, message, now)
+                    self._contain(self.leader.copy_manager.receive, sender, message, now)
             case wire.ForwardedRequest() | wire.ForwardedAnswer() | wire.AnswerChunk():
                 self._requests.receive(sender, message, now)
             case wire.ClockSample():
@@ -176,8 +197,9 @@ class Replica:
             return None
 
     def _handle(self, request: Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
-        if self._handler and (held := self._in_format(request, reply)) is not None:
-            self._handler.handle(held, caller, reply, now)
+        handler = self._stand_in if self._failures.lasting else self._handler
+        if handler and (held := self._in_format(request, reply)) is not None:
+            handler.handle(held, caller, reply, now)
 
     def written(self, write_id: int, now: LeaseTime) -> None:
         self._now = now
@@ -189,27 +211,47 @@ class Replica:
 
     def switch_read(self, server: str, on: bool | None, now: LeaseTime) -> None:
         if self.leader and (index := self.site.index_of.get(server)) is not None:
-            self.leader.sleep.switch_read(index, on, now)
+            self._contain(self.leader.sleep.switch_read, index, on, now)
 
     def site_meter(self, power_w: float, now: LeaseTime) -> None:
         if self.leader:
-            self.leader.read_site_meter(power_w, now)
+            self._contain(self.leader.read_site_meter, power_w, now)
 
     def _clock_sample(self, now: LeaseTime) -> None:
         self._clock_sample_at = now + CLOCK_SAMPLE_S
         calendar = self._host.calendar()
         self._clock.adjust(calendar, {member.name for member in self.node.members}, now)
         self._tell_peers(wire.ClockSample(calendar.timestamp(), self.release.build))
+        self._failures.tick(now)
         if self.leader is None:
             self._check_site()
-        elif self.leader.cut_off(now):
+        else:
+            self._contain(self._review, self.leader, now)
+            self._advance(now)
+
+    def _review(self, leader: Leader, now: LeaseTime) -> None:
+        if leader.cut_off(now):
             self._host.log("resigning: most relays are out of reach")
             self.node.resign(now)
-            self._advance(now)
-        else:
-            self._proposals.raise_format(self.leader.upgrades.tick(self.release.build, now), now)
-            if self.ledger.state.inventory is None and not self._changing:
-                self._adopt(self.leader, now)
+            return
+        self._proposals.raise_format(leader.upgrades.tick(self.release.build, now), now)
+        if self.ledger.state.inventory is None and not self._changing:
+            self._adopt(leader, now)
+
+    def _contain(
+        self, work: Callable[Given, object], *given: Given.args, **named: Given.kwargs
+    ) -> None:
+        """Do some of the leader's work. If that fails, it is dropped and the log goes on."""
+        try:
+            work(*given, **named)
+        except Exception as error:
+            self._fail(error)
+
+    def _fail(self, error: Exception) -> None:
+        self._host.log(LEADER_FAILED, error=format_exc())
+        if self._failures.governing:
+            self._remedy = self._failures.failed(error, self._now)
+        self.leader = self._handler = None
 
     def _adopt(self, leader: Leader, now: LeaseTime) -> None:
         """Log the site file, once a server has shown that it is one that works."""
@@ -221,7 +263,8 @@ class Replica:
     def _check_site(self) -> None:
         known, self._fault = self._fault, None
         try:
-            self._allocations.check()
+            if not self._stale:
+                self._allocations.check()
         except ValueError as error:
             self._fault = str(error)
             if self._fault != known:
@@ -229,15 +272,18 @@ class Replica:
 
     def _work(self, now: LeaseTime) -> None:
         """One piece of work, so that the log and the links get a turn before the next."""
-        if self.leader is None or self._handler is None:
+        if self._stand_in is None:
             return
-        backlog, due_at = self._requests.backlog, self.leader.wake_at
+        backlog, due_at = self._requests.backlog, self._due_at
         if now < due_at:
             lane = None if self._changing else backlog.next_lane(now)
         elif self._served_at < due_at and not self._changing and backlog.is_ready("event", now):
             lane = "event"  # Only the grid goes before the power loop, and only for one step.
         else:
-            self.leader.tick(now)
+            if self.leader:
+                self._contain(self.leader.tick, now)
+            else:
+                self._remedy = "start afresh"
             return
         if lane is not None:
             self._served, self._served_at = lane, now
@@ -250,7 +296,7 @@ class Replica:
 
     def _append(self, change: entries.Change, actor: str, applied: Callable[[], None]) -> bool:
         appended = self._proposals.append(change, actor, applied, self._now)
-        self._changing |= appended and isinstance(change, entries.InventoryChanged)
+        self._changing |= appended and isinstance(change, _SITE_CHANGES)
         return appended
 
     def _advance(self, now: LeaseTime) -> None:
@@ -261,7 +307,7 @@ class Replica:
                 self._host.write(write)
             for to, message in effects.sends:
                 self._host.send(to, message)
-            if self.leader and (self.node.role != "leader" or self.node.term != self.leader.term):
+            if self._stand_in and (self.node.role, self.node.term) != ("leader", self._term):
                 self._leave_office()
             if effects.restore is not None:
                 self._restore(effects.restore)
@@ -271,44 +317,62 @@ class Replica:
             if effects.committed and self._logged_bytes > compact_bytes:
                 self._compact(effects.committed[-1].index)
             rerouted = self._follow_role(now)
-            for number in effects.reads if self.leader else ():
+            for number in effects.reads if self._stand_in else ():
                 self._requests.confirmed(number, now)
             if not (effects.committed or rerouted):
                 self._requests.backlog.log_full = self._proposals.full
                 return
 
     def _leave_office(self) -> None:
-        self.leader = self._handler = None
+        self.leader = self._handler = self._stand_in = self._remedy = None
         self._changing = False
+        self._failures.ended()
         self._proposals.clear()
 
-    def _follow_inventory(self, ledger: state.Ledger) -> bool:
+    def _follow_inventory(self) -> bool:
         """Take up the ledger's inventory. True if there is now another `Inventory`."""
-        logged, self._changing = ledger.state.inventory, False
+        logged = self.ledger.state.inventory
         packed = logged.packed if logged else self._filed_packed
         if packed == self._followed:
             return False
-        site, self._followed = packing.unpack(packed, self._filed), packed
+        site = packing.unpack(packed, self._filed)
         same_rows = (site.index_of, site.relays) == (self.site.index_of, self.site.relays)
-        if same_rows and not SiteDiff(self.site, site).lines:
-            return False
-        self._history = rescoped(self._history, self._allocations, site)
-        self._inventory = Inventory(site, self._host.has_switches)
-        self._host.log("inventory", revision=ledger.revision, servers=len(site.servers))
-        return True
+        if changed := not same_rows or bool(SiteDiff(self.site, site).lines):
+            inventory = Inventory(site, self._host.has_switches)
+            self._history = rescoped(self._history, self._allocations, site)
+            self._inventory = inventory
+            self._host.log("inventory", revision=self.ledger.revision, servers=len(site.servers))
+        self._followed = packed
+        return changed
 
-    def _inventory_changed(self, now: LeaseTime) -> None:
-        """A leader's arrays are all made anew in each term, and a new term lapses no lease."""
-        if self._follow_inventory(self.ledger):
-            self._allocations = Allocations(self._inventory, self.ledger)
-            if self.leader:
-                self._leave_office()
-                self.node.stand_again(now)
+    def _rebuild(self) -> None:
+        """Make afresh all that every controller derives from the ledger."""
+        self._stale = True
+        self._follow_inventory()
+        self._allocations, self._stale = Allocations(self._inventory, self.ledger), False
+
+    def _follow(self, change: entries.Change, jobs: list[JobRecord]) -> None:
+        """Keep that up to date. Once it is stale, it waits until this controller is to lead."""
+        was_stale, self._stale = self._stale, True
+        if isinstance(change, entries.InventoryChanged):
+            if self._follow_inventory() or was_stale:
+                # A leader's arrays are all made anew in each term, and a new term lapses no lease.
+                self._remedy = "start afresh" if self._stand_in else None
+                self.leader = self._handler = None
+                self._rebuild()
+        elif was_stale:
+            return
+        for job in jobs:
+            self._allocations.job_changed(job)
+        if isinstance(change, entries.SleepChanged):
+            self._allocations.servers_changed(change.servers)
+        elif isinstance(change, entries.ServiceChanged):
+            self._allocations.servers_changed([change.server])
+        self._stale = False
 
     def _restore(self, snapshot: bytes) -> None:
-        ledger = self.ledger_type(state.decode(snapshot, self.release))
-        self._follow_inventory(ledger)
-        self._allocations = Allocations(self._inventory, ledger)
+        self.ledger = self.ledger_type(state.decode(snapshot, self.release))
+        self._contain(self._rebuild)
         self._snapshot_bytes, self._logged_bytes = len(snapshot), 0
 
     def _compact(self, index: int) -> None:
@@ -320,18 +384,21 @@ class Replica:
         self._logged_bytes += len(entry.data) + 64
         if not entry.data:
             return
-        change, jobs = self.ledger.apply(entry.data, self.release)
-        for job in jobs:
-            self._allocations.job_changed(job)
-        if isinstance(change, entries.SleepChanged):
-            self._allocations.servers_changed(change.servers)
-        elif isinstance(change, entries.ServiceChanged):
-            self._allocations.servers_changed([change.server])
+        try:
+            change, jobs = self.ledger.apply(entry.data, self.release)
+        except (FormatError, msgspec.DecodeError):
+            raise  # Others can read it, so to go on would part this ledger from theirs.
+        except Exception as error:
+            # It fails at the same point on every controller, so their ledgers still agree.
+            self._stale, self._changing = True, False
+            self._fail(error)
+            return
+        self._contain(self._follow, change, jobs)
         if self.leader:
-            self.leader.applied(change, jobs, now)
-        self._proposals.applied(entry.index)
-        if isinstance(change, entries.InventoryChanged):
-            self._inventory_changed(now)
+            self._contain(self.leader.applied, change, jobs, now)
+        self._contain(self._proposals.applied, entry.index)
+        self._changing &= not isinstance(change, _SITE_CHANGES)
+        self._failures.ledger_changed(now)
 
     def _follow_role(self, now: LeaseTime) -> bool:
         """Take office if elected. True if that may have caused more effects."""
@@ -339,13 +406,21 @@ class Replica:
         if (node.role, node.term) != self._announced:
             self._announced = node.role, node.term
             self._host.log("role", role=node.role, term=node.term)
-        if self.leader is None and node.established:
+        if self._remedy in ("start afresh", "resign") and node.role == "leader":
+            (node.resign if self._remedy == "resign" else node.stand_again)(now)
+            self._leave_office()
+            return True
+        if self._stand_in is None and node.established:
             self._check_site()
             if self._fault:
                 node.resign(now)
                 return True
             self._take_office(now)
-        serving = node.leader != self._name or (self.leader is not None and self.leader.ready)
+            return True
+        ready = self.leader.ready if self.leader else False
+        serving = (
+            node.leader != self._name or ready or bool(self._stand_in and self._failures.lasting)
+        )
         route = LeaderTerm(node.leader, node.term) if node.leader and serving else None
         if route == self._requests.route:
             return False
@@ -353,7 +428,20 @@ class Replica:
         return True
 
     def _take_office(self, now: LeaseTime) -> None:
+        self._term, self._stand_in = self.node.term, StandIn(self._office())
+        if cause := self._failures.first:
+            self._append(entries.Noted(LEADER_FAILED, cause), RAISER, lambda: None)
+        self._failures.began(now)
+        self._contain(self._govern, now)
+
+    def _office(self) -> Office:
+        parts = self.node, self.ledger, self.site, self._clock, self._host, self._append
+        return Office(*parts, lambda: self._failures.fault)
+
+    def _govern(self, now: LeaseTime) -> None:
         node = self.node
+        if self._stale:
+            self._rebuild()
         self.leader = self.leader_type(
             node,
             self._allocations,
@@ -365,4 +453,4 @@ class Replica:
             lambda: self._tell_peers(self._history.baseline_sync(node.term)),
             now,
         )
-        self._handler = RequestHandler(self.leader, node, self._name)
+        self._handler = RequestHandler(self.leader, self._office())

@@ -1,5 +1,7 @@
 """Events as clients see them."""
 
+from datetime import datetime
+
 from wattlease.control.power.commitments import Commitments
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.terms import terms_views
@@ -8,12 +10,17 @@ from wattlease.model.timing import LeaseTime
 
 
 def event_view(event: EventRecord, commitments: Commitments, now: LeaseTime) -> views.EventView:
+    acting = commitments.is_acting(event.request.id, now)
+    return event_view_at(event, commitments.clock.calendar(now), acting)
+
+
+def event_view_at(event: EventRecord, at: datetime, acting: bool) -> views.EventView:
     accepted = event.target_w is not None
     return views.EventView(
         id=event.request.id,
         request=event.request,
         result="accepted" if accepted else "refused",
-        state=_event_state(event, commitments, now),
+        state=_event_state(event, at, acting),
         baseline_mw=event.baseline_w / 1e6,
         target_mw=None if event.target_w is None else event.target_w / 1e6,
         feasible_mw=None if event.feasible_w is None else event.feasible_w / 1e6,
@@ -37,16 +44,16 @@ def event_view(event: EventRecord, commitments: Commitments, now: LeaseTime) -> 
     )
 
 
-def _event_state(event: EventRecord, commitments: Commitments, now: LeaseTime) -> views.EventState:
+def _event_state(event: EventRecord, at: datetime, acting: bool) -> views.EventState:
     if event.target_w is None:
         return "refused"
     if event.cancelled_at is not None:
         return "cancelled"
-    if event.closed or now >= commitments.clock.lease_time(event.end):
+    if event.closed or at >= event.end:
         return "ended"
-    if commitments.clock.lease_time(event.due) <= now:
+    if event.due <= at:
         return "holding"
-    return "shedding" if commitments.is_acting(event.request.id, now) else "booked"
+    return "shedding" if acting else "booked"
 
 
 def _verdict(event: EventRecord) -> views.Verdict:

@@ -2,7 +2,7 @@
 switches and turns them on, since a switch checks no token."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -14,11 +14,14 @@ from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
+from wattlease.control.power import gate
 from wattlease.control.power.arrivals import OFFER_LIFE_S
 from wattlease.control.power.governor import Governor
+from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.ledger.entries import SleepChanged
 from wattlease.ledger.records import Sleep as SleepState
+from wattlease.model.api import ProblemError
 from wattlease.model.tasks import ShutDown
 from wattlease.model.timing import LeaseTime
 
@@ -30,6 +33,21 @@ TRIES_A_ROUND = 10
 BOOT_SHARE = 0.005
 """The share of the site that may be turned on in one round."""
 MOST_A_ROUND = 2000
+MOST_NAMED = 100
+
+
+def check_drain(server: int, schedule: Schedule) -> None:
+    """A drained server is never switched off, so no commitment may be counting on that."""
+    snapshot = schedule.floor_cache.snapshot
+    switchable = snapshot.switchable.copy()
+    switchable[server] = False
+    drained = replace(schedule.floor_cache, snapshot=replace(snapshot, switchable=switchable))
+    if limit := gate.objection(schedule, schedule.under(drained)):
+        name = snapshot.inventory.names[server]
+        raise ProblemError(
+            "conflict",
+            f"event {limit.id!r} needs {name} to be switched off: drain it once that is over",
+        )
 
 
 @dataclass(eq=False)
@@ -50,6 +68,7 @@ class SleepManager:
         self._read_at = np.full(count, LONG_AGO)
         self._reached_at = np.full(count, LONG_AGO)
         self._told_at = np.full(count, LONG_AGO)
+        self._overdue = np.zeros(count, bool)
 
     def tick(self, snapshot: FleetSnapshot, sleepy: Mask, may_raise: bool) -> None:
         now = snapshot.now
@@ -93,6 +112,11 @@ class SleepManager:
             # An offer made before they were to wake counted on their being off.
             due = self.fleet.switches.waking_since + OFFER_LIFE_S <= now
             self._turn_on(self._untold(due & self.fleet.switches.dark & ~needed, now), now)
+
+    def failed(self) -> list[str]:
+        """Some of the servers that are still on, past the time in which they should be off."""
+        overdue = np.flatnonzero(self._overdue)[:MOST_NAMED]
+        return [self.inventory.names[server] for server in overdue.tolist()]
 
     def switch_read(self, server: int, on: bool | None, now: LeaseTime) -> None:
         asked = self._reading.pop(server, None)

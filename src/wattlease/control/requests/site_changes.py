@@ -1,14 +1,19 @@
 """Reading the inventory, and judging a change to it."""
 
+from collections import defaultdict
 from collections.abc import Callable
+from typing import NamedTuple
 
+from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.leader import Leader
 from wattlease.control.power import gate
 from wattlease.control.power.changed_fleet import schedule_for
 from wattlease.control.power.floors import watts
+from wattlease.control.power.limits import binding, levels
 from wattlease.control.power.schedule import Schedule
+from wattlease.control.requests.ledger_handler import Step
 from wattlease.control.requests.site_refusals import Refusals, start_caps_w
-from wattlease.ledger.entries import InventoryChanged
+from wattlease.ledger.entries import InventoryChanged, SiteChangeRefused
 from wattlease.ledger.state import Ledger
 from wattlease.model import api, packing, site_rules
 from wattlease.model.api import ProblemError
@@ -21,11 +26,13 @@ MOST_SUMMARY = 500
 
 
 def change_site(
-    request: api.GetSite | api.ApplySite, leader: Leader, now: LeaseTime
-) -> tuple[InventoryChanged | None, Callable[[], object]]:
-    """What the request adds to the log, and how to make its answer after that."""
-    allocations = leader.recent(now).allocations
-    ledger, site = allocations.ledger, allocations.inventory.site
+    request: api.GetSite | api.ApplySite,
+    ledger: Ledger,
+    site: Site,
+    judge: Callable[[SiteDiff], list[str]],
+    prepare: Callable[[SiteDiff], None] = lambda _: None,
+) -> Step:
+    """`judge` gives the reasons to refuse a change, and `prepare` raises until it can be made."""
     if isinstance(request, api.GetSite):
         return None, lambda: ledger.state.inventory or SiteRevision(0, packing.pack(site))
     diff, revision = SiteDiff(site, _read(request.packed, site)), ledger.revision
@@ -36,10 +43,15 @@ def change_site(
     ]
     if diff.lines:
         _require_revision(request.revision, ledger)
-        refusals += _refusals(diff, leader, now)
+        refusals += judge(diff)
+        if not refusals and request.attempt in ledger.state.refused_site_attempts:
+            refusals = ["this attempt was refused before"]
     if request.dry_run or refusals or not diff.lines:
-        return None, lambda: SitePlan(revision, diff.lines, refusals, applied=False)
-    _require_calm(leader, now)
+        # A copy may still be on its way through another controller.
+        final = diff.lines and request.attempt and not request.dry_run
+        refused = SiteChangeRefused(request.attempt) if final else None
+        return refused, lambda: SitePlan(revision, diff.lines, refusals, applied=False)
+    prepare(diff)
 
     def answer() -> SitePlan:
         if ledger.revision == revision:
@@ -72,13 +84,42 @@ def _require_revision(revision: int, ledger: Ledger) -> None:
         )
 
 
-def _refusals(diff: SiteDiff, leader: Leader, now: LeaseTime) -> list[str]:
-    if not leader.settled:
-        raise ProblemError("unavailable", "the leader is still hearing from the servers")
-    present = leader.schedules.current(leader.look(now))
-    if (refusals := list(Refusals(diff, present))) or not present.limits:
-        return refusals
-    return _broken(present, schedule_for(diff.new, present, leader.fleet, leader.clock))
+class SiteJudge(NamedTuple):
+    leader: Leader
+    now: LeaseTime
+
+    def refusals(self, diff: SiteDiff) -> list[str]:
+        leader, now = self
+        if not leader.settled:
+            raise ProblemError("unavailable", "the leader is still hearing from the servers")
+        present = leader.schedules.current(leader.look(now))
+        down = {link.name for link in leader.grants.links if not leader.grants.up(link, now)}
+        if (refusals := list(Refusals(diff, present, down))) or not present.limits:
+            return refusals
+        return _broken(present, schedule_for(diff.new, present, leader.fleet, leader.clock))
+
+    def prepare(self, diff: SiteDiff) -> None:
+        leader, now = self
+        commitments, snapshot = leader.commitments, leader.recent(now)
+        # The new term must not use up the time that an event has kept for a failover.
+        if leader.events.awaiting_servers or any(now < x.due for x in commitments.begun(now)):
+            raise ProblemError("unavailable", "an event is being answered, or load shed for it")
+        # Shed, then promise: an added server may be switched on as soon as this is answered.
+        commitments.make_room(room_w := _added_idle_w(diff), now)
+        for limit in binding([x for x in commitments.governed(now) if x.scope in room_w], now):
+            if snapshot.bound_w(now, limit.scope) > levels(limit, snapshot).ceiling_w:
+                why = f"room for the added servers is being made under event {limit.id!r}"
+                raise ProblemError("unavailable", why)
+
+
+def _added_idle_w(diff: SiteDiff) -> dict[int, float]:
+    """By scope, as the leader numbers them now."""
+    new, scope_of = diff.new, {hall: scope for scope, hall in enumerate(diff.old.halls)}
+    added_w: defaultdict[int, float] = defaultdict(float)
+    for server in (new.servers[new.index_of[name]] for name in diff.added):
+        for scope in {WHOLE_SITE, scope_of.get(server.hall, WHOLE_SITE)}:
+            added_w[scope] += new.type_named[server.type].idle_w
+    return added_w
 
 
 def _broken(present: Schedule, changed: Schedule) -> list[str]:
@@ -89,9 +130,3 @@ def _broken(present: Schedule, changed: Schedule) -> list[str]:
         f"it would break event {limit.id!r}: its target is {watts(limit.target_w)}, and caps "
         f"and pauses would then be sure only of {watts(floor.power_w)}"
     ]
-
-
-def _require_calm(leader: Leader, now: LeaseTime) -> None:
-    """The new term must not use up the time that an event has kept for a failover."""
-    if leader.events.awaiting_servers or any(now < x.due for x in leader.commitments.begun(now)):
-        raise ProblemError("unavailable", "an event is being answered, or load shed for it")

@@ -16,21 +16,47 @@ def start_caps_w(ledger: Ledger, site: Site) -> dict[str, float]:
     return {x.name: max(x.min_cap_w, earlier.get(x.name, 0.0)) for x in site.server_types}
 
 
+def ledger_refusals(diff: SiteDiff, ledger: Ledger) -> list[str]:
+    """Those that need no reading and no schedule."""
+    refusals = list(_stranded(diff, ledger))
+    for name, event in ledger.open_events.items():
+        if event.request.hall not in (None, *diff.new.halls):
+            refusals.append(f"event {name!r} is for hall {event.request.hall!r}, which would go")
+    return refusals
+
+
+def _stranded(diff: SiteDiff, ledger: Ledger) -> Iterator[str]:
+    old, new = diff.old, diff.new
+    stranded = []
+    for job in ledger.state.jobs.values():
+        if job.finished or (was := old.workload_named.get(job.spec.workload)) is None:
+            continue
+        workload = new.workload_named.get(was.name)
+        if workload is None or workload.server_type != was.server_type:
+            stranded.append(job.id)
+        elif not job.placed and not job.spec.external:
+            most = (site.most_in_a_hall.get(was.server_type, 0) for site in (old, new))
+            if next(most) >= job.spec.servers > next(most):
+                stranded.append(job.id)
+    if stranded:
+        yield f"it would strand {some(stranded)}: a job needs its workload, and a hall to fit"
+
+
 class Refusals:
-    def __init__(self, diff: SiteDiff, schedule: Schedule) -> None:
-        self._diff, self._schedule = diff, schedule
+    def __init__(self, diff: SiteDiff, schedule: Schedule, relays_down: set[str]) -> None:
+        self._diff, self._schedule, self._relays_down = diff, schedule, relays_down
         self._snapshot = schedule.floor_cache.snapshot
         self._ledger = self._snapshot.allocations.ledger
 
     def __iter__(self) -> Iterator[str]:
         rules = (
             self._servers,
-            self._jobs,
             self._events,
             self._parking,
             self._safe_caps,
             self._relays,
         )
+        yield from ledger_refusals(self._diff, self._ledger)
         for rule in rules:
             yield from rule()
 
@@ -49,28 +75,9 @@ class Refusals:
             if live := self._among(diff.altered[key], snapshot.responsive):
                 yield f"the {key} of {some(live)} cannot be changed while running: stop its agent"
 
-    def _jobs(self) -> Iterator[str]:
-        old, new = self._diff.old, self._diff.new
-        stranded = []
-        for job in self._ledger.state.jobs.values():
-            if job.finished or (was := old.workload_named.get(job.spec.workload)) is None:
-                continue
-            workload = new.workload_named.get(was.name)
-            if workload is None or workload.server_type != was.server_type:
-                stranded.append(job.id)
-            elif not job.placed and not job.spec.external:
-                most = (site.most_in_a_hall.get(was.server_type, 0) for site in (old, new))
-                if next(most) >= job.spec.servers > next(most):
-                    stranded.append(job.id)
-        if stranded:
-            yield f"it would strand {some(stranded)}: a job needs its workload, and a hall to fit"
-
     def _events(self) -> Iterator[str]:
         """A server that left the count and went on drawing would be sold as part of a drop."""
         diff, snapshot, schedule = self._diff, self._snapshot, self._schedule
-        for name, event in self._ledger.open_events.items():
-            if event.request.hall not in (None, *diff.new.halls):
-                yield f"event {name!r} is for hall {event.request.hall!r}, which would go"
         lit = ~snapshot.off & ~(snapshot.allocations.dead & ~snapshot.responsive)
         for name, scope in dict.fromkeys(
             (x.id, x.scope) for x in schedule.limits if schedule.is_near(x)
@@ -115,7 +122,14 @@ class Refusals:
     def _relays(self) -> Iterator[str]:
         old, new = self._diff.old, self._diff.new
         moved = {x.name for x in old.relays if new.relay_named.get(x.name, x) != x}
-        if len(moved) > 1:
-            both = (x.name for n, x in enumerate(old.servers) if moved >= set(old.relays_of(n)))
-            if cut_off := self._among(both, self._snapshot.responsive):
-                yield f"both relays of {some(cut_off)} would move: change one address at a time"
+        # Only a relay that works can tell an agent that an address was wrong.
+        unsure = moved | self._relays_down
+        pairs = (
+            (x.name, set(old.relays_of(n))) for n, x in enumerate(old.servers if moved else ())
+        )
+        both = (name for name, pair in pairs if pair <= unsure and pair & moved)
+        if cut_off := self._among(both, self._snapshot.responsive):
+            yield (
+                f"both relays of {some(cut_off)} would move or be down: change one address at a "
+                "time, and wait until status shows that relay up"
+            )

@@ -16,6 +16,8 @@ from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.slots import Slot
 from wattlease.control.requests.offers import Offers
+from wattlease.ledger.records import EventRecord
+from wattlease.ledger.state import Ledger
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
@@ -24,6 +26,11 @@ RECENT_EVENTS = 10
 LISTED_EVENTS = 200
 FRESH_S = 1.0
 """Risks are worked out at most this often, however many clients ask."""
+
+
+def listed_events(ledger: Ledger) -> list[EventRecord]:
+    live = nsmallest(LISTED_EVENTS, ledger.open_events.values(), key=lambda event: event.start)
+    return [*live, *ledger.newest_closed(RECENT_EVENTS)]
 
 
 class Reports:
@@ -55,7 +62,6 @@ class Reports:
         hall_w = inventory.by_hall(snapshot.estimate_w).tolist()
         counts = servers.counts(inventory.hall, inventory.halls)
         single, lost = leader.copy_manager.counts()
-        live = nsmallest(LISTED_EVENTS, ledger.open_events.values(), key=lambda event: event.start)
         risks, holding = self._forecast(snapshot)
         calm_at = governor.raised_at + site.ratings.cap_settle_s + site.timing.raise_s
         return views.Status(
@@ -92,15 +98,13 @@ class Reports:
             relays=[views.PeerView(x.name, leader.grants.up(x, now)) for x in leader.grants.links],
             stores=[views.PeerView(*pair) for pair in leader.copy_manager.up(now).items()],
             accepted_ids=ledger.accepted_ids(RECENT_IDS),
-            events=[
-                event_view(x, leader.commitments, now)
-                for x in (*live, *ledger.newest_closed(RECENT_EVENTS))
-            ],
+            events=[event_view(x, leader.commitments, now) for x in listed_events(ledger)],
             risks=risks,
             unregistered_servers=int(leader.allocations.unregistered.sum()),
             scheduler_silent=snapshot.scheduler_silent,
             site_meter_fault=snapshot.meter_fault,
             versions=leader.upgrades.versions(now),
+            failed_shutdowns=leader.sleep.failed(),
             storage=leader.copy_manager.view(_checkpoints_gb(leader.allocations), now),
         )
 

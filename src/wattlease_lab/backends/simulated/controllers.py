@@ -8,8 +8,9 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from wattlease.control.failures import LEADER_FAILED
 from wattlease.control.host import Health
-from wattlease.control.requests.handler import REQUEST_CRASHED
+from wattlease.control.requests.ledger_handler import REQUEST_CRASHED
 from wattlease.control.wire import ForwardedAnswer, ToController
 from wattlease.model.api import Outcome, Request
 from wattlease.raft import Stored, Write
@@ -170,3 +171,5 @@ class ControllerProcess(SimProcess):
         self.world.note(self.name, event, **fields)
         if event == REQUEST_CRASHED:
             raise RuntimeError(fields)
+        if event == LEADER_FAILED:
+            raise  # The controller would carry on. Here the error that it caught ends the run.

@@ -1,0 +1,165 @@
+"""The requests that the log alone can answer. The leader's own handler adds the rest."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import islice
+from traceback import format_exc
+
+import msgspec
+
+from wattlease.control.clock import CalendarClock
+from wattlease.control.decisions import Append, Reply
+from wattlease.control.host import Host
+from wattlease.control.requests.access import AccessHandler
+from wattlease.control.requests.membership import change_members
+from wattlease.control.requests.privacy import visible
+from wattlease.ledger import entries
+from wattlease.ledger.records import EventRecord, JobRecord
+from wattlease.ledger.state import Ledger
+from wattlease.model import api, views
+from wattlease.model.api import Caller, Problem, ProblemError
+from wattlease.model.site import Site
+from wattlease.model.timing import LeaseTime
+from wattlease.raft import Node
+
+REQUEST_CRASHED = "request crashed"
+encode = msgspec.json.Encoder().encode
+
+Step = tuple[entries.Change | None, Callable[[], object]]
+"""What a request adds to the log, and how to make its answer after that."""
+
+
+@dataclass(frozen=True)
+class Office:
+    """What the controller that leads the log has, whether or not it can govern."""
+
+    node: Node
+    ledger: Ledger
+    site: Site
+    clock: CalendarClock
+    host: Host
+    append: Append
+    fault: Callable[[], str | None]
+    """How governing has lately failed."""
+
+
+class LedgerHandler(ABC):
+    def __init__(self, office: Office) -> None:
+        self._office = office
+        self._access = AccessHandler(
+            office.ledger.state.access,
+            office.append,
+            office.clock,
+            office.node,
+            lambda: office.site,
+        )
+
+    def handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
+        with self._errors_answered(request, reply):
+            self._access.check(caller)
+            if isinstance(request, api.AccessRequest):
+                self._access.handle(request, caller.name, reply, now)
+            else:
+                self._handle(request, caller, reply, now)
+
+    @abstractmethod
+    def _event_view(self, event: EventRecord, now: LeaseTime) -> views.EventView: ...
+
+    @abstractmethod
+    def _job_view(self, job: JobRecord) -> views.JobView: ...
+
+    @contextmanager
+    def _errors_answered(self, request: api.Request, reply: Reply) -> Iterator[None]:
+        try:
+            yield
+        except ProblemError as error:
+            reply(error.problem)
+        except Exception:
+            # A client would send the same request to each successor, and so cap the whole site.
+            # Only its kind is logged, since a job's description may hold secrets.
+            kind = type(request).__name__
+            self._office.host.log(REQUEST_CRASHED, request=kind, error=format_exc())
+            reply(Problem("unavailable", "the request hit a fault in the controller: see its log"))
+
+    def _handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
+        change, view = self._change(request, now)
+
+        def answer() -> None:
+            with self._errors_answered(request, reply):
+                reply(encode(visible(view(), caller.role)))
+
+        if change is None:
+            answer()
+        elif not self._office.append(change, caller.name, answer):
+            reply(Problem("unavailable", "the log is busy"))
+
+    def _change(self, request: api.Request, now: LeaseTime) -> Step:
+        match request:
+            case api.CancelEvent():
+                event = self._event(request.id)
+                live = not event.closed and event.cancelled_at is None
+                cancelled = entries.EventCancelled(request.id) if live else None
+                return cancelled, lambda: self._event_view(event, now)
+            case api.CancelJob():
+                job = self._job(request.id)
+                return entries.JobCancelled(job.number), lambda: self._job_view(job)
+            case api.FinishJob():
+                job = self._job(request.id)
+                if not job.spec.external:
+                    raise ProblemError("conflict", f"job {job.id!r} is no other scheduler's")
+                return entries.JobFinished(job.number), lambda: self._job_view(job)
+            case api.AddMember() | api.RemoveMember():
+                noted = change_members(request, self._office.node, self._office.site, now)
+                return noted, lambda: self._controllers(now)
+        return None, lambda: self._read(request, now)
+
+    def _read(self, request: api.Request, now: LeaseTime) -> object:
+        match request:
+            case api.GetEvent():
+                return self._event_view(self._event(request.id), now)
+            case api.ListEvents():
+                return self._events(request, now)
+            case api.GetJob():
+                return self._job_view(self._job(request.id))
+            case api.ListAudit():
+                lines = self._office.ledger.state.audit
+                chosen = islice(reversed(lines), request.offset, request.offset + request.limit)
+                return views.Page(list(chosen), len(lines))
+        raise self._unanswerable(request)
+
+    def _unanswerable(self, request: api.Request) -> ProblemError:
+        return ProblemError("invalid", f"{type(request).__name__} is not a read")
+
+    def _event(self, name: str) -> EventRecord:
+        if (event := self._office.ledger.state.events.get(name)) is None:
+            raise ProblemError("not_found", f"there is no event {name!r}")
+        return event
+
+    def _events(self, request: api.ListEvents, now: LeaseTime) -> views.Page[views.EventView]:
+        events = self._office.ledger.state.events
+        if request.prefix:
+            events = {name: it for name, it in events.items() if name.startswith(request.prefix)}
+        chosen = islice(reversed(events.values()), request.offset, request.offset + request.limit)
+        return views.Page([self._event_view(event, now) for event in chosen], len(events))
+
+    def _job(self, name: str) -> JobRecord:
+        if (job := self._office.ledger.job_named.get(name)) is None:
+            raise ProblemError("not_found", f"there is no job {name!r}")
+        return job
+
+    def _server(self, name: str) -> int:
+        if (server := self._office.site.index_of.get(name)) is None:
+            raise ProblemError("not_found", f"there is no server {name!r}")
+        return server
+
+    def _controllers(self, now: LeaseTime) -> list[views.ControllerView]:
+        node, patience_s = self._office.node, 2 * self._office.site.timing.election_s
+        listed = [views.ControllerView(x.name, x.address, "follower") for x in node.members]
+        for view in listed:
+            if view.name == node.name:
+                view.role = "leader"
+            elif now - node.heard_at(view.name) > patience_s:
+                view.role = "silent"
+        return listed
