@@ -21,7 +21,7 @@ SPEC = JobSpec("train", ("sleep", "1"))
 AMENDMENT = api.AmendEvent("e", 1, hold_s=90, attempt="first")
 OCCUPIED = (api.Occupied(("a", "b"), 60), api.Occupied(("c",), None))
 ABC_SHA256 = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"
-CHANGE = api.ApplySite(1, b"\x00\xff", {"name": "0"})
+CHANGE = api.ApplySite(1, b"\x00\xff", {"name": "0"}, attempt="first")
 CALLS = [
     (lambda c: c.submit_event(EVENT), api.SubmitEvent(EVENT)),
     (lambda c: c.preview_event(EVENT), api.PreviewEvent(EVENT)),

@@ -23,7 +23,7 @@ REMEDIES: tuple[Remedy, ...] = ("start afresh", "resign", "stand by")
 """In turn: the cause may be in this leader's memory, in this controller, or in the log."""
 
 
-class Failures:
+class LeaderFailures:
     def __init__(self) -> None:
         self._count, self._cause, self._at = 0, "", LONG_AGO
         self._began_at = self.retry_at = NEVER

@@ -12,7 +12,7 @@ from wattlease.control import wire
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.clock import CLOCK_SAMPLE_S, CalendarClock
 from wattlease.control.decisions import Reply
-from wattlease.control.failures import LEADER_FAILED, Failures, Remedy
+from wattlease.control.failures import LEADER_FAILED, LeaderFailures, Remedy
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.host import Health, Host
@@ -84,7 +84,7 @@ class Replica:
         self._stand_in: StandIn | None = None
         """Set for as long as this controller is in office, which is in `_term`."""
         self._term = 0
-        self._failures = Failures()
+        self._failures = LeaderFailures()
         self._remedy: Remedy | None = None
         self._proposals = Proposals(
             self.node, self._clock, host, self.release, lambda: self.ledger.state.format
