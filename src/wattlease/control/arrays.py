@@ -34,5 +34,14 @@ def largest(values: Floats, count: int) -> Floats:
     return np.sort(positive)[surplus:] if surplus > 0 else positive
 
 
+def only_largest(values: Floats, count: int) -> Floats:
+    """The same values, with all but the `count` largest made 0."""
+    kept = np.zeros_like(values)
+    if count > 0:
+        at = np.argpartition(values, -min(count, len(values)))[-count:]
+        kept[at] = values[at]
+    return kept
+
+
 def largest_sum(values: Floats, count: int) -> float:
     return float(largest(values, count).sum(dtype=np.float64))

@@ -59,6 +59,8 @@ LULL_S = 0.2
 class Leader:
     """Made only once the node has committed an entry of its own term, so it knows every promise."""
 
+    estimator_type = Estimator
+
     def __init__(
         self,
         node: Node,
@@ -82,7 +84,7 @@ class Leader:
         self.decisions = Decisions(append)
         self.fleet = fleet = Fleet(inventory, node.term, now)
         self.grants = Grants(inventory, fleet, host.send, self._vouched_at, now)
-        self._estimator = Estimator(inventory, allocations, fleet, self.grants, clock)
+        self._estimator = self.estimator_type(inventory, allocations, fleet, self.grants, clock)
         self.governor = Governor(inventory, fleet, self.make_ramp(allocations, now), now)
         self.copy_manager = CopyManager(
             inventory.site, ledger.state, node.term, host.send, self._relocate, rng, now
@@ -268,6 +270,10 @@ class Leader:
         self._snapshot = self._estimator.look(now, meter.most_overhead_w, meter.fault(now))
         return self._snapshot
 
+    @property
+    def latest(self) -> FleetSnapshot | None:
+        return self._snapshot
+
     def recent(self, now: LeaseTime) -> FleetSnapshot:
         """A snapshot that is good enough to show."""
         snapshot = self._snapshot
@@ -280,7 +286,8 @@ class Leader:
         if self._snapshot is None:
             raise RuntimeError("the leader has not yet looked at the fleet")
         if self._speeds is None or self._speeds[0] is not self._snapshot:
-            self._speeds = self._snapshot, self._estimator.speeds(self._snapshot)
+            speeds = self.power_recorder.throughput.speeds(self._snapshot, saves_stall=False)
+            self._speeds = self._snapshot, speeds
         return self._speeds
 
     def govern(self, snapshot: FleetSnapshot) -> None:

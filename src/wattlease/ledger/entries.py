@@ -5,7 +5,7 @@ from datetime import datetime
 from msgspec import Struct
 
 from wattlease.ledger.access import AccessChange
-from wattlease.ledger.records import EventRecord, Point, Service, Sleep, StartLoad, Step
+from wattlease.ledger.records import EventRecord, Judgement, Point, Service, Sleep, StartLoad, Step
 from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
 from wattlease.model.copies import Relocation
@@ -63,6 +63,8 @@ class EventWatched(_Entry, frozen=True):
     departures: list[Departures] = []
     """Since the last entry."""
     recovery_s: float | None = None
+    judgement: Judgement | None = None
+    """Up to the last of the points. Without one, the ledger judges them as format 2 did."""
 
 
 class JobSubmitted(_Entry, frozen=True):

@@ -9,6 +9,7 @@ from wattlease.ledger.access import Access
 from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
 from wattlease.model.failures import Blame, Failure
+from wattlease.model.findings import Finding
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.release import THIS
 from wattlease.model.site_changes import SiteRevision
@@ -48,6 +49,19 @@ class Evidence(Struct):
     least_excess_j: float = 0.0
     opened_unseen: bool = False
     """As the window opened, nothing was being read and the estimate was still too high."""
+    last_high_w: float = 0.0
+    """From format 3: the upper bound of the last sample that had one, at `shown_until_s`."""
+
+
+class Judgement(Struct, frozen=True):
+    """What the leader has made of a window so far."""
+
+    missed: bool
+    fell_short: bool
+    unwatched: bool
+    findings: list[Finding]
+    evidence: Evidence | None
+    """What it goes on from. None once the verdict is final."""
 
 
 class StartLoad(Struct, frozen=True):
@@ -123,6 +137,10 @@ class EventRecord(Struct, gc=False):
     """Once amended: every set, the first included."""
     withheld_w: float = 0.0
     """How much lower its baseline was for servers that had capped themselves."""
+    findings: list[Finding] = []
+    """The evidence for its verdict."""
+    confirmed: bool = False
+    """Servers acknowledged orders that met its first target, before it was accepted."""
 
     @property
     def floats(self) -> bool:

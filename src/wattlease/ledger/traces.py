@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.figures import figures_of
-from wattlease.ledger.records import EventRecord, Point
-from wattlease.ledger.verdicts import UNWATCHED_S, Judge
+from wattlease.ledger.records import EventRecord, Judgement, Point
+from wattlease.ledger.verdicts import UNWATCHED_S, Format2Judge
 from wattlease.model.views import Departures
 
 MAX_POINTS = 8000
@@ -18,14 +18,17 @@ WHOLE_S = 300.0
 
 def add_points(event: EventRecord, watched: EventWatched) -> None:
     event.traced_from = event.traced_from or watched.origin
-    judge = Judge(event, watched)
+    judge = None if watched.judgement else Format2Judge(event, watched)
     for point in watched.points:
         if not event.points or point.offset_s > event.points[-1].offset_s:
-            judge.take(point)
+            if judge:
+                judge.take(point)
             # The bounds have had their say, and would only swell the snapshot.
             event.points.append(replace(point, least_w=None, most_w=None))
-    if watched.closed:
+    if judge and watched.closed:
         judge.conclude()
+    if watched.judgement and not event.judged:
+        _store(event, watched.judgement)
     if len(event.points) > MAX_POINTS:
         event.points = _thinned(event.points, event.offset_s(event.due), event.offset_s(event.end))
     for job, lost_s in watched.lost_s.items():
@@ -36,6 +39,12 @@ def add_points(event: EventRecord, watched: EventWatched) -> None:
         event.recovery_s = watched.recovery_s
     event.site_meter |= watched.site_meter
     event.closed = watched.closed
+
+
+def _store(event: EventRecord, judgement: Judgement) -> None:
+    event.missed, event.fell_short = judgement.missed, judgement.fell_short
+    event.unwatched, event.findings = judgement.unwatched, judgement.findings
+    event.evidence, event.judged = judgement.evidence, judgement.evidence is None
 
 
 def drop_trace(event: EventRecord) -> None:

@@ -1,4 +1,7 @@
-"""Judging a window by its samples. Only readings can show a promise kept, or missed."""
+"""The rule by which entries of formats 1 and 2 give their verdicts. It must never change.
+
+Later entries carry the leader's own judgement, which the ledger only stores.
+"""
 
 from math import inf
 
@@ -15,7 +18,7 @@ READING_AGE_S = 1.0
 SAMPLE_S = 1.0
 
 
-class Judge:
+class Format2Judge:
     """Takes an event's samples in order, and keeps its findings in the event."""
 
     def __init__(self, event: EventRecord, watched: EventWatched) -> None:

@@ -6,6 +6,7 @@ from typing import Generic, Literal, TypeVar
 from msgspec import Struct
 
 from wattlease.model.api import EventRequest
+from wattlease.model.findings import Finding
 from wattlease.model.jobs import JobSpec
 
 OFFER_DEADLINES_S = (1.0, 2.0, 10.0, 60.0, 600.0)
@@ -82,6 +83,8 @@ class EventView(Struct):
     cancelled_at: datetime | None = None
     terms: list[TermsView] = []
     """Every set that was accepted, the first first. Their periods make up the window."""
+    evidence: list[Finding] = []
+    """What the verdict rests on, so far. Empty if release 0.2 or earlier gave it."""
 
 
 class Amendment(Struct):

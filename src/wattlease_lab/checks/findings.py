@@ -32,6 +32,7 @@ Rule = Literal[
     "fault",
     "process",
     "incomplete",
+    "envelope",
 ]
 
 BREAKS: dict[Rule, tuple[int, ...]] = {

@@ -14,17 +14,13 @@ def test_tallies_prove_the_lower_of_two_neighbours_and_nothing_across_a_gap():
     assert least_w == pytest.approx([87.3, 0, 19.4])
 
 
-@pytest.mark.parametrize("heard_by_this_leader", [True, False])
-def test_a_silent_job_is_known_to_run_on_only_if_no_other_leader_could_have_paused_it(
-    heard_by_this_leader,
-):
+@pytest.mark.parametrize(("reachable", "least_w"), [(True, GPU.idle_w), (False, GPU.off_w)])
+def test_a_silent_server_is_known_to_draw_only_what_its_switch_shows(reachable, least_w):
     live = LiveSite()
-    live.event("e", 1, limit_mw=1.0)
-    live.wait(1)
     for server in live.cluster.servers[:5]:
         live.cluster.network.cut[server.name] += 1
-    live.wait(4)
-    live.leader.fleet.readings["term"][:5] -= not heard_by_this_leader
-    live.wait(2)
-    silent_w = live.leader.history.seconds[-1].least_w[-1] - 15 * 6100
-    assert (silent_w > 2 * 5 * GPU.idle_w) == heard_by_this_leader
+        live.cluster.plant.set_cut(server.index, not reachable)
+    live.wait(12)
+    low_w, high_w = live.snapshot().envelope.seen
+    assert low_w[:5] == pytest.approx(least_w)
+    assert high_w[:5] == pytest.approx(GPU.min_cap_w, rel=0.01)

@@ -78,13 +78,15 @@ def test_the_figures_are_the_plants(kind, seed):
     assert own.figures.recovery_s == pytest.approx(true.recovery_s, rel=0.1, abs=ROUND_S)
 
 
-def test_a_miss_is_called_one_though_many_servers_are_silent():
-    deep = replace(offer("e", 10, 10, 10), notice_s=20)
-    silence = ScenarioFault("cut", "agent", at_s=15, share=0.7)
+@pytest.mark.parametrize(("kind", "verdict"), [("pause", "missed"), ("cut", "unknown")])
+def test_silent_servers_prove_a_miss_only_if_their_switches_show_them_on(kind, verdict):
+    """One that is out of all reach may have lost power, or its job may have ended."""
+    deep = offer("e", 10, 50, 5)
+    silence = ScenarioFault(kind, "agent", at_s=10.1, share=0.7)
     run, outcome = play(deep, faults=(silence,), jobs=(JobGroup("work", 40),))
     true = outcome.figures.events[-1]
     assert true.peak_mw > 1.03 * true.target_mw
-    assert report(run, true.id).trace.event.verdict == "missed"
+    assert report(run, true.id).trace.event.verdict == verdict
 
 
 def test_a_miss_with_every_controller_dead_is_called_one():

@@ -271,4 +271,4 @@ def test_a_reading_that_was_taken_as_the_load_fell_proves_no_more_as_it_ages():
             validator.read(150e3, leader.look(now), now + at_s)
     sample = Second(0.0, [100e3] * 2, [0.0] * 2, 1.0, [99e3] * 2, [100e3] * 2)
     validator.correct(sample, now + 7)
-    assert (sample.least_w[-1], sample.power_w[-1]) == (100e3, 150e3)
+    assert (sample.least_w[-1], sample.power_w[-1]) == (pytest.approx(99.5e3), 150e3)

@@ -40,6 +40,7 @@ def event_view_at(event: EventRecord, at: datetime, acting: bool) -> views.Event
         unwatched=event.unwatched,
         fell_short=event.fell_short,
         cancelled_at=event.cancelled_at,
+        evidence=event.findings,
         terms=terms_views(event),
     )
 

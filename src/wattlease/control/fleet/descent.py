@@ -2,23 +2,18 @@
 
 from dataclasses import dataclass
 from functools import cached_property
-from math import hypot
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask
 from wattlease.control.fleet.allocations import Gangs
+from wattlease.control.fleet.allowances import Risks
 from wattlease.control.fleet.ripple import Pulses, clipped_slice
 from wattlease.control.fleet.stops import StopCurve
 from wattlease.model.site import Site
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
-
-SIGMAS = 4.0
-"""Random effects are covered to this many standard deviations."""
-OVERHEAD_ERROR = 0.01
-"""The overhead is a difference of two large readings, so it is off by this share of the load."""
 
 
 def cap_course(ratings: Ratings, elapsed_s: Floats | float) -> tuple[Floats, Floats]:
@@ -27,33 +22,17 @@ def cap_course(ratings: Ratings, elapsed_s: Floats | float) -> tuple[Floats, Flo
     retried = np.clip((elapsed_s - ratings.cap_check_s) / max(ratings.cap_settle_s, 1e-3), 0, 1)
     ignored = ratings.cap_fail_rate * (1 - retried * (1 - ratings.cap_fail_rate))
     failed = np.minimum(ratings.cap_stuck_share + ignored, 1.0)
-    return left + (1 - left) * failed, failed
+    return left, failed
+
+
+def _expected_left(ratings: Ratings, elapsed_s: float) -> float:
+    left, failed = cap_course(ratings, elapsed_s)
+    return float(left + (1 - left) * failed)
 
 
 def pause_course(ratings: Ratings, elapsed_s: Floats) -> Floats:
     """The share of a pause's drop that is still to come."""
     return 1 - np.clip((elapsed_s + 1e-4) / (ratings.pause_settle_s + 1e-6), 0, 1)
-
-
-def failure_margin_w(drop_w: Floats, failed: Floats) -> float:
-    """Cover for more caps failing than their rated share, which matters on a small site."""
-    variance = float((drop_w * drop_w * (failed * (1 - failed))).sum(dtype=np.float64))
-    return min(SIGMAS * float(np.sqrt(variance)), float(drop_w.sum(dtype=np.float64)))
-
-
-def swing_margin_w(swings_w: Floats) -> float:
-    """Cover for jobs that swing by these amounts, each in its own phase."""
-    return min(float(swings_w.sum()), SIGMAS * float(np.sqrt((swings_w * swings_w).sum())))
-
-
-def meter_margin_w(ratings: Ratings, level_w: Floats) -> float:
-    deviation = np.hypot(ratings.meter_bias / np.sqrt(3), ratings.meter_noise / 3)
-    return float(3 * deviation * np.sqrt((level_w * level_w).sum(dtype=np.float64)))
-
-
-def overhead_margin_w(fallen_w: float) -> float:
-    """Cover for an overhead that was measured when the servers drew this much more."""
-    return OVERHEAD_ERROR * max(fallen_w, 0.0)
 
 
 class _Residue(NamedTuple):
@@ -181,7 +160,7 @@ class Descent:
 
     def capped_w(self, from_w: Floats, drop_w: Floats) -> Floats:
         """If a cap arrives that takes `drop_w` off in the end."""
-        left, _ = cap_course(self.site.ratings, self.left_s - self.reach_s)
+        left = _expected_left(self.site.ratings, self.left_s - self.reach_s)
         return from_w - drop_w * np.float32(1 - left)
 
     def paused_w(self, pause_s: Floats, from_cap_w: Floats, to_cap_w: Floats) -> Floats:
@@ -197,19 +176,20 @@ class Descent:
 
     def cut_w(self, from_w: Floats, leaseless_w: Floats) -> Floats:
         """If nothing arrives, so that it only lapses."""
-        left, _ = cap_course(self.site.ratings, self._unleased_s)
+        left = _expected_left(self.site.ratings, self._unleased_s)
         return from_w - np.maximum(from_w - leaseless_w, 0) * np.float32(1 - left)
 
-    def margin_w(self, ordered_w: Floats, lapsing_w: Floats) -> float:
-        """Cover for caps that fail: those that are ordered, and those of servers that lapse."""
-        margins_w = []
-        for drop_w, elapsed_s in (
-            (ordered_w, self.left_s - self.reach_s),
-            (lapsing_w, self._unleased_s),
-        ):
-            left, failed = cap_course(self.site.ratings, elapsed_s)
-            margins_w.append(failure_margin_w(drop_w * float(1 - left), failed))
-        return hypot(*margins_w)
+    def ordered_risks(self, drop_w: Floats) -> Risks:
+        """Of caps that are ordered now, and take `drop_w` off in the end."""
+        return self._risks(drop_w, self.left_s - self.reach_s)
+
+    def lapsing_risks(self, drop_w: Floats) -> Risks:
+        """Of the caps that servers set as their leases end."""
+        return self._risks(drop_w, self._unleased_s)
+
+    def _risks(self, drop_w: Floats, elapsed_s: float) -> Risks:
+        left, failed = cap_course(self.site.ratings, elapsed_s)
+        return Risks.of(drop_w * np.float32(1 - left), float(failed))
 
     @property
     def _unleased_s(self) -> float:

@@ -48,6 +48,7 @@ class Inventory:
         """How often another scheduler's adapter reports, if the site has one."""
         self.site_metered = "site_meter" in site.sections.get("devices", {})
         self._everywhere = np.ones(self.count, bool)
+        self.sizes = self.by_scope(self._everywhere)
 
     def _by_type(self, name: str) -> Floats:
         values = np.array([getattr(kind, name) for kind in self.site.server_types], np.float32)
@@ -71,3 +72,8 @@ class Inventory:
     def by_hall(self, values: Floats | Mask) -> Floats:
         runs = np.add.reduceat(values, self._runs, dtype=np.float64)
         return sum_by(self.hall[self._runs], runs, self.halls)
+
+    def by_scope(self, values: Floats | Mask) -> Floats:
+        """By hall, and then for the site."""
+        by_hall = self.by_hall(values)
+        return np.append(by_hall, by_hall.sum())

@@ -1,4 +1,4 @@
-"""The fleet at one moment, and the most that it can draw later. Levels are means, as in `Draws`."""
+"""The fleet at one moment. Levels are means, as in `Draws`."""
 
 from dataclasses import dataclass
 from functools import cached_property
@@ -7,14 +7,9 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.fleet.allocations import Allocations, Gangs
-from wattlease.control.fleet.descent import (
-    Draws,
-    cap_course,
-    failure_margin_w,
-    meter_margin_w,
-    pause_course,
-    swing_margin_w,
-)
+from wattlease.control.fleet.allowances import meter_margin_w, swing_margin_w
+from wattlease.control.fleet.descent import Draws
+from wattlease.control.fleet.envelope import Envelope
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.profiles import Profiles
 from wattlease.control.fleet.ripple import Pulses
@@ -30,6 +25,7 @@ class FleetSnapshot:
     gangs: Gangs
     profiles: Profiles
     draws: Draws
+    envelope: Envelope
     job_want_w: Floats
     measured: Mask
     """Its job's draw was seen with no cap, so raising the cap has a known effect."""
@@ -41,32 +37,12 @@ class FleetSnapshot:
     current: Mask
     """It reports the instance that the ledger puts there."""
     running: Mask
-    paused_by: Floats
-    """While it runs on to a safe point: when it will have got there."""
     cap_w: Floats
     """With `run`: its state once the orders already given have landed."""
     run: Mask
-    top_w: Floats
-    """The highest level that it has reported or may have been granted."""
-    top_cap_w: Floats
-    top_run: Mask
-    was_w: Floats
-    """Its level before its last change, which began at `changed_at`."""
-    changed_at: Floats
-    verified: Mask
-    """Its meter has been read since that change settled."""
-    lapse_at: Floats
-    error_w: Floats
-    """By hall: what the meters show beyond these levels."""
-    idle_errors_w: Floats
-    """The part of that on servers that run nothing, which no order will change."""
-    overhead_w: float
-    """What the site meter shows beyond the servers."""
     meter_fault: str | None
     estimate_w: Floats
     """The best guess at each server's draw now."""
-    metered: Mask
-    """That guess is a reading."""
     hot: Mask
     """Its last reading is above idle, whatever runs there."""
     taken: Mask
@@ -84,6 +60,42 @@ class FleetSnapshot:
     @property
     def ratings(self) -> Ratings:
         return self.inventory.site.ratings
+
+    @property
+    def top_w(self) -> Floats:
+        return self.envelope.top_w
+
+    @property
+    def top_cap_w(self) -> Floats:
+        return self.envelope.top_cap_w
+
+    @property
+    def top_run(self) -> Mask:
+        return self.envelope.top_run
+
+    @property
+    def changed_at(self) -> Floats:
+        return self.envelope.changes.at
+
+    @property
+    def verified(self) -> Mask:
+        return self.envelope.verified
+
+    @property
+    def lapse_at(self) -> Floats:
+        return self.envelope.lapse_at
+
+    @property
+    def error_w(self) -> Floats:
+        return self.envelope.error_w
+
+    @property
+    def overhead_w(self) -> float:
+        return self.envelope.overhead_w
+
+    @property
+    def loosest_cap_w(self) -> Floats:
+        return self.envelope.loosest_cap_w
 
     @cached_property
     def has_job(self) -> Mask:
@@ -119,53 +131,11 @@ class FleetSnapshot:
         return self.meter_fault if scope == WHOLE_SITE else None
 
     def offset_w(self, scope: int) -> float:
-        if scope == WHOLE_SITE:
-            return float(self.error_w.sum()) + self.overhead_w
-        return float(self.error_w[scope])
-
-    def idle_error_w(self, scope: int) -> float:
-        errors_w = self.idle_errors_w
-        return max(float(errors_w.sum() if scope == WHOLE_SITE else errors_w[scope]), 0.0)
+        return self.envelope.offset_w(scope)
 
     def held(self, at: LeaseTime, scope: int) -> tuple[Floats, float]:
-        """The most that each server draws at `at` by acknowledged orders alone, and a margin."""
-        held_w = self.top_w.copy()
-        falling = np.flatnonzero(~self.verified & (self.was_w > self.top_w))
-        drop_w = self.was_w[falling] - self.top_w[falling]
-        elapsed_s = at - self.changed_at[falling]
-        left, failed = cap_course(self.ratings, elapsed_s)
-        # A stop takes the first part of the drop, and the cap the rest.
-        stop_w = np.clip(self.was_w[falling] - self._just_stopped_w[falling], 0, drop_w)
-        stop_w *= ~self.running[falling]
-        drop_w -= stop_w
-        stop_left = pause_course(self.ratings, elapsed_s - self.draws.stop.lag_s[falling])
-        held_w[falling] += drop_w * left + stop_w * stop_left
-        drop_w *= self.inventory.within(scope)[falling]
-        margin_w = failure_margin_w(drop_w, failed)
-        stopping = np.flatnonzero(self.paused_by < at)
-        stopped_w = self._just_stopped_w[stopping]
-        elapsed_s = at - self.paused_by[stopping] - self.draws.stop.lag_s[stopping]
-        left = pause_course(self.ratings, elapsed_s)
-        paused_w = stopped_w + (self.draws.high_w[stopping] - stopped_w) * left
-        held_w[stopping] = np.minimum(held_w[stopping], paused_w)
-        if self.silent.any():
-            silent = np.flatnonzero(self.silent)
-            drop_w = np.maximum(held_w[silent] - self.leaseless_w[silent], 0)
-            left, failed = cap_course(self.ratings, at - self.lapse_at[silent])
-            held_w[silent] -= drop_w * (1 - left)
-            drop_w *= (1 - left) * self.inventory.within(scope)[silent]
-            margin_w = float(np.hypot(margin_w, failure_margin_w(drop_w, failed)))
-        return held_w, margin_w
-
-    @cached_property
-    def _just_stopped_w(self) -> Floats:
-        """Where a stop leaves it before the cap that came with the stop has had any effect."""
-        return self.draws.stopped_w(self.loosest_cap_w)
-
-    @cached_property
-    def loosest_cap_w(self) -> Floats:
-        """The highest cap that may be in force. One that is new may not have taken hold."""
-        return np.where(self.verified, self.top_cap_w, self.inventory.peak_w)
+        level_w, risks = self.envelope.high(at)
+        return level_w, risks.margin_w(self.inventory.within(scope))
 
     @cached_property
     def pulses(self) -> Pulses:
@@ -193,12 +163,8 @@ class FleetSnapshot:
         return {}
 
     def bound_w(self, at: LeaseTime, scope: int) -> float:
-        held_w, margin_w = self.held(at, scope)
-        return self.inventory.total(held_w, scope) + margin_w + self.offset_w(scope)
-
-    @cached_property
-    def leaseless_w(self) -> Floats:
-        return self.draws.level_w(self.inventory.safe_cap_w, self.top_run)
+        """The most that a scope draws then, by acknowledged orders alone."""
+        return self.envelope.total_w(self.envelope.high(at), scope)
 
     @cached_property
     def least_cap_w(self) -> Floats:

@@ -2,11 +2,15 @@
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.model.timing import LeaseTime
 
 WAKE_PATIENCE_S = 60.0
+LATELY_S = 3.0
+"""A switch in doubt is read every 2 s, and its answer stands for this long."""
+READS_PER_S = 500
+"""It stands for longer where so many are off that one turn through them takes a while."""
 
 
 class SwitchStates:
@@ -14,6 +18,8 @@ class SwitchStates:
         self._patience_s = 2 * inventory.boot_s + WAKE_PATIENCE_S
         self.off_at = np.full(inventory.count, LONG_AGO)
         """When it last read off. Nothing runs there until the server reports again."""
+        self.on_at = np.full(inventory.count, LONG_AGO)
+        """When it last read on."""
         self.dark = np.zeros(inventory.count, bool)
         """It read off when last asked."""
         self.unreachable = np.zeros(inventory.count, bool)
@@ -25,8 +31,17 @@ class SwitchStates:
 
     def read(self, server: int, on: bool, now: LeaseTime) -> None:
         self.dark[server] = not on
-        if not on:
-            self.off_at[server] = now
+        (self.on_at if on else self.off_at)[server] = now
+
+    def lately_on(self, servers: Ints, now: LeaseTime) -> Mask:
+        return np.greater(self.on_at[servers], np.maximum(self.off_at[servers], now - LATELY_S))
+
+    def lately_off(self, servers: Ints, vouched_at: Floats, now: LeaseTime) -> Mask:
+        """Of all the servers that are thought to be off. One never read goes by `vouched_at`."""
+        unread = np.maximum(self.off_at[servers], self.on_at[servers]) == LONG_AGO
+        seen_at = np.where(unread, vouched_at, self.off_at[servers])
+        lately = seen_at > now - LATELY_S - len(servers) / READS_PER_S
+        return (self.dark[servers] | unread) & lately
 
     def lit(self, servers: Mask | int) -> None:
         """They have reported, or are being turned on."""

@@ -148,7 +148,8 @@ class SleepManager:
         self.fleet.switches.lit(snapshot.responsive)
         overdue = self.fleet.readings["heard"] < now - 1.5 * self.inventory.site.timing.renew_s
         unsure = overdue | ~snapshot.responsive | self.allocations.asleep
-        unsure = (unsure | self.fleet.switches.unreachable) & ~self.allocations.confirmed_off
+        # Those that are kept off too: a server boots by itself when its power comes back.
+        unsure |= self.fleet.switches.unreachable
         servers = np.flatnonzero(unsure & (self._read_at < now - ASK_AGAIN_S))
         servers = servers[np.argsort(self._read_at[servers], kind="stable")]
         if self.inventory.may_sleep:

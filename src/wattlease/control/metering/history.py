@@ -147,6 +147,8 @@ class History:
     def add(self, reading: Second) -> bool:
         """Take a reading of every scope. True if it completes a second."""
         calendar_s, power_w = reading.calendar_s, np.array(reading.power_w)
+        while self.seconds and self.seconds[-1].calendar_s > calendar_s + 1:
+            self.seconds.pop()  # The calendar has been put back, and these bear wrong times.
         last_s, last_w = self._last or (calendar_s - 0.1, power_w)
         self._last = calendar_s, power_w
         span_s = float(np.clip(calendar_s - last_s, 1e-3, BASELINE_S))

@@ -60,7 +60,7 @@ class PowerRecorder:
             self.commitments,
             self.clock,
         )
-        self._throughput = Throughput(self.inventory, self.ledger, self.allocations, self.fleet)
+        self.throughput = Throughput(self.inventory, self.ledger, self.allocations, self.fleet)
         self._worked_at = self._demanded_at = LONG_AGO
         self.recorder = TraceRecorder(
             self.inventory,
@@ -119,7 +119,7 @@ class PowerRecorder:
             self._demanded_at = now
             history.note_demand(self._demand_w(snapshot), snapshot.profiles.understated)
         if history.held.any() or self.recorder.busy or now - self._worked_at >= IDLE_WORK_S:
-            progress = self._throughput.measure(snapshot)
+            progress = self.throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now
             self.recorder.note(progress, now)
         return history.add(self._sampler.take(snapshot, self.work_share))

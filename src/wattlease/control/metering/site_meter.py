@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER
-from wattlease.control.fleet.descent import overhead_margin_w
+from wattlease.control.fleet.allowances import overhead_margin_w
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.history import History, MeterTrust, Second
@@ -28,6 +28,8 @@ METER_ERROR = 0.015
 OVERHEAD_OF_LOAD = 0.5
 OVERHEAD_OF_PEAK = 0.25
 """Cooling and losses come to no more than these shares of the servers' load and peak, added."""
+PROOF_ERROR = 0.005
+"""A revenue meter is within this, so a smaller excess proves no miss."""
 MOVED = 0.02
 """A meter that works shows a change in the load of this share."""
 UNREAD = "the site meter has not been read, so the site's power is unknown"
@@ -42,6 +44,8 @@ class Servers(NamedTuple):
     most_w: float
     unread_w: float
     """The part of `power_w` that servers which give no readings may not be drawing."""
+    ripple_w: float = 0.0
+    """From trough to peak. The powers above are means over it, and the site's meter is not."""
 
 
 class SiteMeterValidator:
@@ -67,6 +71,10 @@ class SiteMeterValidator:
         self._contradicted_at = LONG_AGO
         self._unchanged = NEVER, 0.0
         """The last reading, and the servers' power when the meter first gave it."""
+        self._repeated = False
+        """It gave that reading twice, so it may have frozen, and says nothing new."""
+        self._frozen = False
+        """The load has moved while it gave that reading, which no later load can undo."""
 
     def take_over(self, now: LeaseTime) -> None:
         """Requests are judged before this leader has read the meter, if it ever can."""
@@ -120,13 +128,14 @@ class SiteMeterValidator:
         self._period_s = min(np.diff(self._read_at).tolist(), default=self._period_s)
         at, _, servers_w, *_ = zip(*self._servers, strict=True)
         then_w = float(np.interp(now - self._ratings.meter_lag_s, at, servers_w))
-        if not (repeated := self._unchanged[0] == power_w):
-            self._unchanged = power_w, then_w
-        frozen = all(map(self._ignores, servers_w))
-        if contradiction := self._implausible(power_w, frozen):
+        self._repeated = repeated = self._unchanged[0] == power_w
+        if not repeated:
+            self._unchanged, self._frozen = (power_w, then_w), False
+        self._frozen |= repeated and all(map(self._ignores, servers_w))
+        if contradiction := self._implausible(power_w):
             self._contradiction, self._contradicted_at = contradiction, now
-        elif self._is_cleared(power_w, then_w, now) and not self._ignores(then_w):
-            self._believe(power_w - then_w, repeated, snapshot, now)
+        elif self._is_cleared(power_w, then_w, now) and not (repeated and self._ignores(then_w)):
+            self._believe(power_w - then_w, snapshot, now)
 
     def _is_cleared(self, power_w: float, servers_w: float, now: LeaseTime) -> bool:
         """A meter that lost a phase looks right again at a low load, but with less overhead."""
@@ -145,8 +154,14 @@ class SiteMeterValidator:
             sample.estimated_w[WHOLE_SITE] += max(self.overhead_w, 0.0)
             sample.most_w[WHOLE_SITE] = NEVER
             return
-        power_w = sample.power_w[WHOLE_SITE] = self._servers[-1].power_w + self._beyond_w
-        least_w = power_w - self._moved_w
+        servers = self._servers[-1]
+        power_w = sample.power_w[WHOLE_SITE] = servers.power_w + self._beyond_w
+        if self._repeated:
+            # The servers' own bounds stand, with the rest of the site as it was last measured.
+            sample.estimated_w[WHOLE_SITE] = 0.0
+            sample.most_w[WHOLE_SITE] += max(self._beyond_w, self.overhead_w)
+            return
+        least_w = (power_w - self._moved_w - servers.ripple_w) * (1 - PROOF_ERROR)
         sample.least_w[WHOLE_SITE] = min(max(least_w, sample.least_w[WHOLE_SITE]), power_w)
         sample.estimated_w[WHOLE_SITE], sample.most_w[WHOLE_SITE] = 0.0, power_w
 
@@ -165,28 +180,26 @@ class SiteMeterValidator:
         apart_w = abs(servers_w - then_w), abs(servers_w + self._calm_w - power_w)
         return min(apart_w) > MOVED * power_w
 
-    def _implausible(self, power_w: float, frozen: bool) -> str | None:
-        least_w = min(each.least_w for each in self._servers)
-        most_w = max(each.most_w for each in self._servers)
+    def _implausible(self, power_w: float) -> str | None:
+        least_w = min(each.least_w - each.ripple_w for each in self._servers)
+        most_w = max(each.most_w + each.ripple_w for each in self._servers)
         lowest_w = least_w * (1 - METER_ERROR - self._ratings.meter_bias)
         highest_w = most_w * (1 + OVERHEAD_OF_LOAD) + OVERHEAD_OF_PEAK * self._peak_w
         reads = f"the site meter reads {power_w / 1e3:,.1f} kW"
         servers = f"the servers' own meters show {self._servers[-1].power_w / 1e3:,.1f} kW"
-        if frozen:
+        if self._frozen:
             return f"{reads} whatever the load does, while {servers}"
         if not lowest_w <= power_w <= highest_w:
             return f"{reads}, but {servers}: check its register, scale_w and other_load_w"
         return None
 
-    def _believe(
-        self, beyond_w: float, repeated: bool, snapshot: FleetSnapshot, now: LeaseTime
-    ) -> None:
+    def _believe(self, beyond_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
         if self.fault(now):
             self.overhead_w, self._load_w, self._averaged = beyond_w, self._servers[-1].power_w, 0
         # Neither a meter that may be frozen nor unregistered load's lagging readings lower it.
-        lagging = (snapshot.allocations.unregistered & ~snapshot.verified) | repeated
+        lagging = (snapshot.allocations.unregistered & ~snapshot.verified) | self._repeated
         lagging &= beyond_w < self.overhead_w
-        if (snapshot.responsive & (~snapshot.metered | lagging)).mean() < CHANGING_SHARE:
+        if (snapshot.responsive & (~snapshot.envelope.metered | lagging)).mean() < CHANGING_SHARE:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
             # A guess that is too high would hide overhead, which returns once the guess is mended.
             most_w = beyond_w + max(each.unread_w for each in self._servers)

@@ -54,9 +54,6 @@ class Throughput:
         )
         numbers = allocations.number[gangs.heads]
         values = np.where(numbers > 0, allocations.weight[gangs.heads], 1.0) * gangs.size
-        speeds = np.ones(gangs.count + 1)
-        slowed, server_speeds = self._server_speeds(snapshot)
-        np.minimum.at(speeds, gangs.row[slowed], server_speeds)
         values[self._not_at_work(snapshot, numbers)] = 0
         away = self._waiting(numbers)
         last_on = [inventory.site.index_of.get(job.servers[0], 0) for job in away]
@@ -64,15 +61,26 @@ class Throughput:
             np.append(numbers, np.array([job.number for job in away], int)),
             inventory.hall[np.append(gangs.heads, np.array(last_on, int))],
             np.append(values, [job.spec.weight * job.spec.servers for job in away]),
-            np.append(speeds[:-1], np.zeros(len(away))),
+            np.append(self.speeds(snapshot), np.zeros(len(away))),
         )
 
-    def _server_speeds(self, snapshot: FleetSnapshot) -> tuple[Ints, Floats]:
+    def speeds(self, snapshot: FleetSnapshot, saves_stall: bool = True) -> Floats:
+        """Each placed job's speed, which is its slowest server's."""
+        gangs = snapshot.gangs
+        speeds = np.ones(gangs.count + 1)
+        slowed, server_speeds = self._server_speeds(snapshot, saves_stall)
+        np.minimum.at(speeds, gangs.row[slowed], server_speeds)
+        if (slicing := snapshot.draws.sliced & ~snapshot.running).any():
+            duty = snapshot.draws.duty[gangs.heads]
+            speeds[:-1] *= np.where(gangs.tally(slicing) > 0, duty, 1)
+        return speeds[:-1]
+
+    def _server_speeds(self, snapshot: FleetSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""
         draws, phase, cap_w = snapshot.draws, snapshot.phase, self._effective_cap_w(snapshot)
         # A save ends by itself, so a silent server's last word of one is soon out of date.
-        saving = (phase == Phase.SAVING) & ~snapshot.silent
-        stalled = ~snapshot.running | saving | (phase == Phase.HELD)
+        saving = (phase == Phase.SAVING) & ~snapshot.silent & saves_stall
+        stalled = ~(snapshot.running | draws.sliced) | saving | (phase == Phase.HELD)
         slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~draws.capless))
         idle_w, cap_w = self.inventory.idle_w[slowed], cap_w[slowed]
         slowdown = snapshot.profiles.slowdown[self.allocations.workload[slowed]]
@@ -84,14 +92,15 @@ class Throughput:
 
     def _effective_cap_w(self, snapshot: FleetSnapshot) -> Floats:
         """A cap moves to its new value in a straight line. A lapse sets the safe cap."""
-        inventory, readings, now = self.inventory, self.fleet.readings, snapshot.now
-        timing, heard = inventory.site.timing, readings["heard"]
-        cap_w = np.where(heard > LONG_AGO, readings["cap_w"], inventory.peak_w)
-        lapse_s = timing.lease_s - timing.spread_s / 2
-        lapsed = snapshot.silent & (heard < now - lapse_s)
-        cap_w = np.where(lapsed, np.minimum(cap_w, inventory.safe_cap_w), cap_w)
+        inventory, standing, now = self.inventory, snapshot.envelope.standing, snapshot.now
+        cap_w, since = standing.cap_w.copy(), standing.heard.copy()
+        silent = np.flatnonzero(snapshot.silent)
+        lapse_at = standing.likely_lapse_at(silent, inventory.site.timing)
+        lapsed = silent[lapse_at < now]
+        cap_w[lapsed] = np.minimum(cap_w[lapsed], inventory.safe_cap_w[lapsed])
+        since[lapsed] = lapse_at[lapse_at < now]
         changed = np.flatnonzero(cap_w != self._cap_w)
-        at = (heard + lapsed * lapse_s)[changed]
+        at = since[changed]
         from_w = np.where(self._cap_w[changed] > 0, self._course_w(changed, at), cap_w[changed])
         # A lower cap has no effect until it is under what the job wants.
         most_w = np.maximum(snapshot.draws.high_w, cap_w)[changed]

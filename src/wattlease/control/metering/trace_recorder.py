@@ -11,12 +11,13 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.metering.claims import Claims
 from wattlease.control.metering.costs import Costs, Departure, Exits
 from wattlease.control.metering.history import History, Second
+from wattlease.control.metering.judge import Judge
 from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.metering.throughput import JobProgress
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.limits import BASELINE_S, lead_s
 from wattlease.ledger.entries import EventWatched
-from wattlease.ledger.records import EventRecord, Point, StartLoad
+from wattlease.ledger.records import EventRecord, Judgement, Point, StartLoad
 from wattlease.ledger.state import Ledger
 from wattlease.ledger.traces import summed
 from wattlease.ledger.verdicts import READING_AGE_S, SAMPLE_S
@@ -33,6 +34,8 @@ MAX_RECOVERY_S = 1200.0
 WORK_BACK_S = 60.0
 """A trace waits this long for work that faults keep down once its scope has been let go."""
 SAME_S = 1e-3
+STEP_S = 1.0
+"""A smaller jump of the calendar moves a sample by less than its own age."""
 
 
 @dataclass
@@ -44,6 +47,8 @@ class Recording:
     """The calendar time at which its trace begins."""
     costed_at: LeaseTime
     logged_at: LeaseTime = LONG_AGO
+    stepped: bool = False
+    """The calendar has jumped, so its samples may bear the wrong times."""
     costs: Costs = field(default_factory=Costs)
     departures: list[Departures] = field(default_factory=list)
 
@@ -68,7 +73,7 @@ class TraceRecorder:
         self._exits = Exits(self.inventory, self.allocations, self.clock)
         self._departed: list[Departure] = []
         self._progress: JobProgress | None = None
-        self._ticked_at = now
+        self._ticked_at, self._offset_s = now, self.clock.seconds(0)
 
     @property
     def busy(self) -> bool:
@@ -82,6 +87,7 @@ class TraceRecorder:
         calendar = self.clock.calendar(now)
         traced, unbegun = self._sort_out(calendar, now)
         self._recordings = {x.request.id: self._recording(x, calendar, now) for x in traced}
+        self._note_steps()
         self._claims.among(traced)
         self._charge(traced, calendar, now - self._ticked_at)
         for event in traced:
@@ -109,6 +115,12 @@ class TraceRecorder:
             return event.recovery_s
         full_s = (second.full_work_s for second in self.history.since(end_s))
         return next((max(at_s - end_s, 0.0) for at_s in full_s if at_s is not None), None)
+
+    def _note_steps(self) -> None:
+        was_s, self._offset_s = self._offset_s, self.clock.seconds(0)
+        if abs(self._offset_s - was_s) > STEP_S:
+            for recording in self._recordings.values():
+                recording.stepped = True
 
     def _sort_out(
         self, calendar: datetime, now: LeaseTime
@@ -160,7 +172,7 @@ class TraceRecorder:
         name = event.request.id
         to_judge = not event.judged and (calendar - event.end).total_seconds() > JUDGED_AFTER_S
         its_turn = now - self._recordings[name].logged_at >= LOG_EVERY_S
-        waiting = ("watch", name) in self.decisions
+        waiting = ("watch", name) in self.decisions or ("rebase", name) in self.decisions
         return not waiting and (its_turn or to_judge or self._is_over(event, calendar))
 
     def _is_over(self, event: EventRecord, calendar: datetime) -> bool:
@@ -180,9 +192,10 @@ class TraceRecorder:
         if closed or now - recording.costed_at >= COSTS_EVERY_S or not recording.costs.all_taken:
             recording.costed_at, lost_s = now, recording.costs.take()
         departures, recording.departures = summed(recording.departures), []
+        points = self.points(event)
         watched = EventWatched(
             event.request.id,
-            self.points(event),
+            points,
             lost_s,
             blur_s=SAMPLE_S / 2,
             site_meter=recording.scope == WHOLE_SITE and self.site_meter.fresh(now),
@@ -191,8 +204,17 @@ class TraceRecorder:
             start_load=self._start_load(event, recording.scope, calendar),
             departures=departures,
             recovery_s=self.recovery_s(event),
+            judgement=self._judge(event, points, calendar),
         )
         self._decide(watched)
+
+    def _judge(self, event: EventRecord, points: list[Point], calendar: datetime) -> Judgement:
+        judge = Judge(event)
+        if self._recordings[event.request.id].stepped:
+            judge.doubt("calendar_stepped")
+        if event.floats and event.request.drop_mw and event.due <= calendar:
+            judge.doubt("load_in_doubt")
+        return judge.weigh(points, last=(calendar - event.end).total_seconds() > JUDGED_AFTER_S)
 
     def _decide(self, watched: EventWatched) -> None:
         self.decisions.decide(("watch", watched.id), watched)

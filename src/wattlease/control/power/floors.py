@@ -8,13 +8,9 @@ from functools import cached_property
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Mask, largest, largest_sum
-from wattlease.control.fleet.descent import (
-    Descent,
-    meter_margin_w,
-    overhead_margin_w,
-    swing_margin_w,
-)
+from wattlease.control.arrays import NEVER, Floats, Mask, largest_sum, only_largest
+from wattlease.control.fleet.allowances import meter_margin_w, overhead_margin_w, swing_margin_w
+from wattlease.control.fleet.descent import Descent
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
@@ -67,6 +63,9 @@ class Floor:
         drop_w, running = (full_w - least_w) * inside, busy & ~pauses & inside
         residue_w = draws.stopped_w(inventory.peak_w) - draws.stopped_w(least_cap_w)
         cut_off = max(inventory.silent_budget, int(snapshot.silent.sum()))
+        risks = descent.ordered_risks(np.where(pauses, residue_w, drop_w)).beside(
+            descent.lapsing_risks(only_largest(drop_w, cut_off))
+        )
         full_swing_w, least_swing_w = (
             draws.swing_w(cap_w, running) * inside for cap_w in (inventory.peak_w, least_cap_w)
         )
@@ -80,11 +79,9 @@ class Floor:
             "jobs that cannot be paused in time": running_w,
             "paused, idle and switched-off servers": inventory.total(self._reached_w, scope)
             - running_w
-            + snapshot.idle_error_w(scope),
+            + snapshot.envelope.idle_error_w(scope),
             "cover for cut-off servers": self._cover_w(lost_w),
-            "cover for failed caps and meter error": descent.margin_w(
-                np.where(pauses, residue_w * inside, drop_w), largest(drop_w, cut_off)
-            )
+            "cover for failed caps and meter error": risks.margin_w(inside)
             + meter_margin_w(inventory.site.ratings, self._reached_w * inside),
             "cover for jobs' swings": swing_margin_w(load.gangs.sum(swing_w)),
             "the rest of the site": rest_w,

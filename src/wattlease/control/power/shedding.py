@@ -6,6 +6,7 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
 from wattlease.control.fleet.descent import Descent
+from wattlease.control.fleet.envelope import Outlook
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.limits import Levels, quick_s
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan, Planner
@@ -30,7 +31,7 @@ class Shed:
     def settled_w(self, levels: Levels) -> float:
         """Where the scope comes to rest, with silent servers at their worst."""
         snapshot, scope = self._snapshot, levels.limit.scope
-        held_w, _ = snapshot.held(levels.at, scope)
+        held_w = snapshot.envelope.high(levels.at).level_w
         level_w = np.where(snapshot.silent, held_w, self.level_w())
         return snapshot.inventory.total(level_w, scope) + snapshot.offset_w(scope)
 
@@ -136,8 +137,8 @@ class Shed:
     def _worst(self, levels: Levels) -> tuple[float, Floats]:
         """The scope's worst case, and each server's level if its order arrives."""
         snapshot, scope, descent = self._snapshot, levels.limit.scope, self._descent(levels)
-        inventory = snapshot.inventory
-        held_w, margin_w = snapshot.held(snapshot.now + descent.left_s, scope)
+        inventory, envelope = snapshot.inventory, snapshot.envelope
+        held_w, risks = envelope.high(snapshot.now + descent.left_s)
         ordered = snapshot.responsive & inventory.within(scope)
         drop_w = np.maximum(
             snapshot.top_w - snapshot.draws.level_w(self.cap_w, snapshot.top_run), 0
@@ -147,11 +148,12 @@ class Shed:
         paused_w = self._paused_w(descent)
         paused = ordered & ~self.run & ~snapshot.draws.blind & (paused_w < capped_w)
         reached_w = np.where(paused, paused_w, capped_w)
-        lost_w = (descent.cut_w(held_w, snapshot.leaseless_w) - reached_w) * ordered
+        lost_w = (descent.cut_w(held_w, envelope.leaseless_w) - reached_w) * ordered
         may_fall_silent = inventory.silent_budget - int(snapshot.silent.sum())
-        margin_w = float(np.hypot(margin_w, descent.margin_w(drop_w * ~paused, drop_w[:0])))
+        risks = risks.among(~(paused & ~snapshot.draws.sliced))
+        risks = risks.beside(descent.ordered_risks(drop_w * ~paused))
         cover_w = largest_sum(lost_w, may_fall_silent)
-        total_w = inventory.total(reached_w, scope) + cover_w + margin_w + snapshot.offset_w(scope)
+        total_w = envelope.total_w(Outlook(reached_w, risks), scope) + cover_w
         if (unconfirmed := paused & snapshot.top_run & snapshot.draws.sliced).any():
             # Those that fall silent might all have been between slices together.
             lost_w += (reached_w - snapshot.draws.trough_w(self.cap_w)) * unconfirmed

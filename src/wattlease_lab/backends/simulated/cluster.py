@@ -5,6 +5,7 @@ import numpy as np
 from wattlease import raft
 from wattlease.ledger.state import encode
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
+from wattlease_lab.backends.simulated.envelope_oracle import EnvelopeOracle
 from wattlease_lab.backends.simulated.network import Network
 from wattlease_lab.backends.simulated.oracles import LogOracle
 from wattlease_lab.backends.simulated.parts import Parts
@@ -41,6 +42,8 @@ class SimCluster:
             hardware.shape(), world.now, calendar_s=world.calendar().timestamp()
         )
         self.plant = Plant(self.board, hardware, genesis.running, holders, world.now)
+
+        self.envelope_oracle = EnvelopeOracle(genesis.scenario, site, self.plant)
 
         members = [raft.Member(each.name, each.address) for each in site.controllers]
         disk = raft.genesis(members, encode(genesis.seed(storage.seed, world.calendar())))
@@ -99,6 +102,7 @@ class SimCluster:
         self.world.after(STEP_S, self._step)
         self.board.calendar_ahead_s[0] = FIRST_DAY.timestamp() + self.world.skipped_s
         self.samples.append(self.plant.step(self.world.now))
+        self.envelope_oracle.step()
         self.follow_plant()
         if len(self.samples) % ORACLE_STEPS == 0:
             for server in self.servers:

@@ -81,8 +81,17 @@ class ControllerProcess(SimProcess):
         return self.alive and self.health.role != "recovering" and not self._unsynced
 
     def tick(self) -> None:
-        self.core.tick(self.clock.read())
-        self.core.ticked(self.clock.read() + self.busy_s)
+        now = self.clock.read()
+        self.core.tick(now)
+        self.core.ticked(now + self.busy_s)
+        self._show_envelope(now)
+
+    def _show_envelope(self, now: float) -> None:
+        """Only the newest leader's is owed: a deposed one can raise nothing."""
+        leader, cluster = self.core.leader, self._cluster
+        newest = leader and leader.term == max(cluster.log_oracle.elected_at, default=0)
+        if leader and newest and leader.latest and leader.latest.now == now:
+            cluster.envelope_oracle.looked(leader.term, leader.latest, self.world.t_s)
 
     def receive(self, sender: str, data: bytes) -> None:
         message = _decode(data)

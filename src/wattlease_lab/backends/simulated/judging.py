@@ -30,6 +30,7 @@ def judge_run(
         *windows.check(record.meter, grid.commitments, site.ratings),
         *offers.check(grid.refused_offers, grid.acceptances_s, elected_s, record.meter, site),
         *_check_errors(plan, grid),
+        *cluster.envelope_oracle.findings,
         *_check_elections(plan, record, elected_s),
     ]
     return judgement

@@ -1,12 +1,14 @@
 """What a record alone cannot judge: amendments, fallen load, given baselines and verdicts."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from math import isclose
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wattlease.model.timing import Ratings
+from wattlease.model.views import EventView
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.checks import booked
 from wattlease_lab.checks.findings import CheckTerms, Finding
@@ -76,14 +78,15 @@ def _check_last_view(meter: MeterTrace, commitment: Commitment, error: float) ->
         if (over_s := _longest_s(t_s, share > ALLOWED_FACTOR * (1 + error))) >= VISIBLE_S:
             truth = f"up to {share.max() - 1:.1%} over for {over_s:.1f} s"
             yield Finding("reads", f'{view.id}: the verdict is "kept", and power was {truth}')
-    elif view.verdict == "missed" and _clearly_kept(meter, commitment, view.fallen_mw, error):
+    elif view.verdict == "missed" and _clearly_kept(meter, commitment, view, error):
         yield Finding("reads", f'{view.id}: the verdict is "missed", and the window was kept')
 
 
-def _clearly_kept(
-    meter: MeterTrace, commitment: Commitment, fallen_mw: float, error: float
-) -> bool:
-    _, share = _loads(meter, commitment, max(fallen_mw, commitment.fallen_mw))
+def _clearly_kept(meter: MeterTrace, commitment: Commitment, view: EventView, error: float) -> bool:
+    """A cancel that reaches no leader ends no window, so the window is the one that was logged."""
+    logged_s = commitment.due_s + (view.end - view.due).total_seconds()
+    logged = replace(commitment, cancelled_s=max(commitment.cancelled_s, logged_s))
+    _, share = _loads(meter, logged, max(view.fallen_mw, commitment.fallen_mw))
     return bool(share.max(initial=0) * (1 + error) <= ALLOWED_FACTOR)
 
 

@@ -48,9 +48,10 @@ class Zombies:
         if rank is None or not self._endless(server):
             return
         job = self._cluster.genesis.running[rank.job - 1].id
-        self.disowned.append(
-            InstanceStop(self._world.t_s, job, rank.token, rank.progress_s, "fenced")
-        )
+        if all(each.instance != rank.token for each in self.disowned):
+            self.disowned.append(
+                InstanceStop(self._world.t_s, job, rank.token, rank.progress_s, "fenced")
+            )
         self._world.note("operator", "declares dead", server=server.name)
         back = api.DrainNode(server.name, drain=False)
         self._clients.ask(

@@ -1,0 +1,301 @@
+"""The bounds on each server's draw. Promising, shedding, confirming and judging all ask here.
+
+They bound its mean over a swing or a slice. What is unknown is wide, so a server that is silent,
+booting, restoring or declared dead has no rule of its own.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.fleet.allocations import Gangs
+from wattlease.control.fleet.allowances import METER_SIGMAS, Risks, meter_deviation, swing_margins_w
+from wattlease.control.fleet.changes import Changes
+from wattlease.control.fleet.descent import Draws, cap_course, pause_course
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.fleet.standing import Standing
+from wattlease.control.fleet.state import Fleet
+from wattlease.model.leases import Phase
+from wattlease.model.slices import PERIOD_S
+from wattlease.model.timing import LeaseTime
+
+FRESH_RENEWALS = 1.5
+"""A renewal, and its retry through the other relay."""
+LEAST_READ = 0.5
+"""With fresh readings from less than this share of its servers, a scope is not measured."""
+
+
+class Outlook(NamedTuple):
+    """The most that each server draws at some time."""
+
+    level_w: Floats
+    """With its rated share of any cap that may fail."""
+    risks: Risks
+
+
+class Bounds(NamedTuple):
+    low_w: Floats
+    high_w: Floats
+
+
+@dataclass
+class Envelope:
+    inventory: Inventory
+    fleet: Fleet
+    gangs: Gangs
+    draws: Draws
+    standing: Standing
+    changes: Changes
+    verified: Mask
+    """Its meter has been read since its last change settled."""
+    metered: Mask
+    """Its last reading tells what it draws."""
+    mean_w: Floats
+    """That reading, less its place in any pattern of slices."""
+    lapse_at: Floats
+    """By when any lease that it may hold has ended, and its guard has seen to that."""
+    error_w: Floats
+    """By hall: what the meters show beyond the levels."""
+    idle_errors_w: Floats
+    """The part of that on servers that run nothing, which no order will change."""
+    overhead_w: float
+    """What the site meter shows beyond the servers."""
+
+    def __post_init__(self) -> None:
+        standing, peak_w = self.standing, self.inventory.peak_w
+        self._outlooks: dict[LeaseTime, Outlook] = {}
+        self.top_run = standing.running | standing.doubted | standing.rising
+        granted_w = np.maximum(standing.cap_w, self.fleet.rise_cap_w)
+        self.top_cap_w = np.where(standing.doubted, peak_w, granted_w)
+        self.copying = np.flatnonzero(self._may_copy())
+        self.top_w = self._most_w(self.top_cap_w)
+        """The highest level that it has reported or may have been granted."""
+
+    def high(self, at: LeaseTime) -> Outlook:
+        """Under acknowledged orders alone, from now on."""
+        if at not in self._outlooks:
+            self._outlooks[at] = self._high(at)
+        return self._outlooks[at]
+
+    def total_w(self, outlook: Outlook, scope: int) -> float:
+        """The most that a scope's mean over its swings and slices can be."""
+        inventory = self.inventory
+        margin_w = outlook.risks.margin_w(inventory.within(scope))
+        return inventory.total(outlook.level_w, scope) + margin_w + self.offset_w(scope)
+
+    def late_w(self, at: LeaseTime) -> Floats:
+        """What `high` leaves out for a moment, since it is gone once the cap has settled.
+
+        A cap starts to fall from the most that the job can want, so it bites a little late.
+        """
+        draws, unsure, inventory = self.draws, self._unsure, self.inventory
+        late_w = np.zeros(inventory.count, np.float32)
+        if not len(unsure):
+            return late_w
+        ratings, cap_w = inventory.site.ratings, self.changes.proved_cap_w[unsure]
+        low_w, high_w = draws.low_w[unsure], draws.high_w[unsure]
+        above_w = np.minimum(cap_w, high_w + inventory.checkpoint_w[unsure])
+        above_w -= np.minimum(cap_w, (low_w + high_w) / 2)
+        sliced_s = draws.duty[unsure] * PERIOD_S + draws.stop.overrun_s[unsure] + draws.settle_s
+        above_w *= np.where(self.top_run[unsure], 1, np.minimum(sliced_s / PERIOD_S, 1))
+        lapsed = self.standing.silent[unsure] & (self.lapse_at[unsure] < at)
+        since = np.where(lapsed, self.lapse_at[unsure], self.changes.at[unsure])
+        left, _ = cap_course(ratings, at - since)
+        lapsing_w = self.top_w[unsure] - self.leaseless_w[unsure] if lapsed.any() else 0
+        fall_w = np.where(lapsed, lapsing_w, self._falls_w[1])
+        late_w[unsure] = np.minimum(above_w * left, fall_w * (1 - left))
+        return late_w
+
+    def offset_w(self, scope: int) -> float:
+        if scope == WHOLE_SITE:
+            return float(self.error_w.sum()) + self.overhead_w
+        return float(self.error_w[scope])
+
+    def idle_error_w(self, scope: int) -> float:
+        errors_w = self.idle_errors_w
+        return max(float(errors_w.sum() if scope == WHOLE_SITE else errors_w[scope]), 0.0)
+
+    @cached_property
+    def seen(self) -> Bounds:
+        """Each server's bounds now, as its readings narrow them."""
+        inventory, standing, at = self.inventory, self.standing, self._unread
+        low_w, high_w = self.mean_w.copy(), self.mean_w.copy()
+        if len(at):
+            most_w = self._now.level_w + self.late_w(standing.now)
+            heard, draw_w = (
+                self._fresh[at] & ~self.draws.blind[at],
+                self.fleet.readings["draw_w"][at],
+            )
+            high_w[at] = np.where(self._dark[at], inventory.off_w[at], most_w[at])
+            # A job that is let up may want more than it is thought to.
+            unshed = heard & standing.running[at] & (self.changes.was_w[at] <= self.top_w[at])
+            high_w[at] = np.maximum(high_w[at], draw_w * unshed)
+            lit = heard | self.fleet.switches.lately_on(at, standing.now)
+            rest_w = np.where(lit, inventory.idle_w[at], inventory.off_w[at])
+            runs = heard & standing.running[at]
+            busy_w = np.minimum(draw_w, standing.cap_w[at])
+            low_w[at] = np.minimum(np.where(runs, busy_w, rest_w), high_w[at])
+        return Bounds(low_w, high_w)
+
+    def seen_totals(self) -> Bounds:
+        """By hall, and then for the site's servers: bounds on the sum, but for slices' ripple."""
+        inventory, (low_w, high_w) = self.inventory, self.seen
+        read, ratings = self._read, inventory.site.ratings
+        squares = inventory.by_scope((self.mean_w * read) ** 2)
+        misplaced = np.zeros_like(squares)
+        if (slicing := read & ~self.top_run & self.draws.sliced).any():
+            # A wrong idea of where a reading lies in its pattern is noise that shows its own size.
+            misplaced = inventory.by_scope(((self.mean_w - self.top_w) * slicing) ** 2)
+        # One reading can prove a miss, while `kept` takes many.
+        under_w, over_w = (
+            METER_SIGMAS * np.sqrt(squares * deviation**2 + misplaced)
+            for deviation in (meter_deviation(ratings, 1), meter_deviation(ratings))
+        )
+        return Bounds(
+            inventory.by_scope(low_w) - under_w,
+            inventory.by_scope(high_w) + over_w + self._unread_margins_w(),
+        )
+
+    def unmeasured(self) -> Mask:
+        """By hall, and then for the site: too few of its servers have just been read."""
+        by_scope = self.inventory.by_scope
+        return by_scope(self._fresh | self._dark) < LEAST_READ * self.inventory.sizes
+
+    @cached_property
+    def leaseless_w(self) -> Floats:
+        """Its level once its lease has ended and its cap has settled."""
+        return self._most_w(np.minimum(self.inventory.safe_cap_w, self.top_cap_w))
+
+    @cached_property
+    def loosest_cap_w(self) -> Floats:
+        """The highest cap that may be in force. One that is new may not have taken hold."""
+        return np.where(self.verified, self.top_cap_w, self.inventory.peak_w)
+
+    def _may_copy(self) -> Mask:
+        """It reads or writes a checkpoint, or may have been told to read one."""
+        standing, phase = self.standing, self.standing.phase
+        unstarted = (phase == Phase.EMPTY) & (self.gangs.row < self.gangs.count) & ~standing.running
+        return (unstarted | (phase == Phase.FETCHING) | (phase == Phase.SAVING)) & ~standing.off
+
+    def _most_w(self, cap_w: Floats) -> Floats:
+        inventory, at = self.inventory, self.copying
+        # A server that is off, unless we keep it so, can boot at any time.
+        booted_w = inventory.idle_w * ~self.standing.kept_off
+        most_w: Floats = np.maximum(self.draws.level_w(cap_w, self.top_run), booted_w)
+        room_w = np.where(self.draws.capless[at], inventory.peak_w[at], cap_w[at]) - most_w[at]
+        most_w[at] += np.clip(room_w, 0, inventory.checkpoint_w[at])
+        return most_w
+
+    def _high(self, at: LeaseTime) -> Outlook:
+        level_w, unsure = self.top_w.copy(), self._unsure
+        if not len(unsure):
+            return Outlook(level_w, Risks.none())
+        ratings, changes = self.inventory.site.ratings, self.changes
+        elapsed_s = at - changes.at[unsure]
+        left, chance = cap_course(ratings, elapsed_s)
+        stop_left = pause_course(ratings, elapsed_s - self.draws.stop.lag_s[unsure])
+        by_stop_w, by_cap_w, failed_w = self._falls_w
+        # What the job wants falls in a straight line, and a cap hides the first part of that.
+        wanted_w = (self.draws.high_w[unsure] - level_w[unsure]) * stop_left
+        took_w = level_w[unsure] + np.clip(wanted_w, 0, by_stop_w)
+        worst_w = np.maximum(took_w + by_cap_w, failed_w)
+        took_w += by_cap_w * left
+        if (silent := self.standing.silent[unsure]).any():
+            quiet = unsure[silent]
+            left, lapse_chance = cap_course(ratings, at - self.lapse_at[quiet])
+            lapsing_w = np.maximum(took_w[silent] - self.leaseless_w[quiet], 0) * (1 - left)
+            took_w[silent] -= lapsing_w
+            chance[silent] = np.maximum(chance[silent], lapse_chance * (lapsing_w > 0))
+        if (stopping := self._paused_by[unsure] < at).any():
+            paused_w = self._paused_w(unsure[stopping], at)
+            took_w[stopping] = np.minimum(took_w[stopping], paused_w)
+            worst_w[stopping] = np.minimum(worst_w[stopping], paused_w)
+        risks = Risks(unsure, worst_w - took_w, chance)
+        level_w[unsure] = took_w + risks.expected_w
+        return Outlook(level_w, risks)
+
+    @cached_property
+    def _failed_w(self) -> Floats:
+        """Its level if no cap has taken since its meter last proved one."""
+        return self._most_w(np.maximum(self.changes.proved_cap_w, self.top_cap_w))
+
+    @cached_property
+    def _unsure(self) -> Ints:
+        """The servers that may be above `top_w`, or will fall below it with no further order."""
+        standing = self.standing
+        falling = ~self.verified & (self.changes.was_w > self.top_w)
+        unproved = self._failed_w > self.top_w
+        return np.flatnonzero(falling | unproved | standing.silent | standing.pausing)
+
+    @cached_property
+    def _falls_w(self) -> tuple[Floats, Floats, Floats]:
+        """For the unsure: the fall that a stop gives, then what a cap adds, and `_failed_w`."""
+        at = self._unsure
+        was_w = self.changes.was_w[at]
+        fall_w = np.maximum(was_w - self.top_w[at], 0) * ~self.verified[at]
+        by_stop_w = np.zeros_like(fall_w)
+        if (stopped := ~self.standing.running[at] & (fall_w > 0)).any():
+            by_stop_w = np.clip(was_w - self._just_stopped_w[at], 0, fall_w) * stopped
+        return by_stop_w, fall_w - by_stop_w, self._failed_w[at]
+
+    @cached_property
+    def _just_stopped_w(self) -> Floats:
+        """Where a stop leaves it before the cap that came with the stop has had any effect."""
+        return self.draws.stopped_w(self.loosest_cap_w)
+
+    @cached_property
+    def _paused_by(self) -> Floats:
+        standing = self.standing
+        return np.where(
+            standing.overdue | standing.rising | standing.doubted, np.inf, standing.paused_by
+        )
+
+    def _paused_w(self, servers: Ints, at: LeaseTime) -> Floats:
+        """Of servers that were running on to a safe point."""
+        stopped_w, draws = self._just_stopped_w[servers], self.draws
+        elapsed_s = at - self._paused_by[servers] - draws.stop.lag_s[servers]
+        left = pause_course(self.inventory.site.ratings, elapsed_s)
+        paused_w: Floats = stopped_w + (draws.high_w[servers] - stopped_w) * left
+        return paused_w
+
+    @property
+    def _now(self) -> Outlook:
+        return self.high(self.standing.now)
+
+    @cached_property
+    def _fresh(self) -> Mask:
+        standing, timing = self.standing, self.inventory.site.timing
+        age_s = FRESH_RENEWALS * timing.renew_s + timing.relay_s
+        return standing.responsive & (standing.heard > standing.now - age_s)
+
+    @cached_property
+    def _dark(self) -> Mask:
+        """Its switch has lately read off."""
+        standing, dark = self.standing, self.standing.off.copy()
+        at = np.flatnonzero(dark)
+        # A new leader has the last one's word, for as long as it takes to ask.
+        vouched_at = np.where(standing.kept_off[at], self.fleet.since, -np.inf)
+        dark[at] = self.fleet.switches.lately_off(at, vouched_at, standing.now)
+        return dark
+
+    @cached_property
+    def _read(self) -> Mask:
+        return self.metered & self._fresh & ~self.standing.rising
+
+    @cached_property
+    def _unread(self) -> Ints:
+        return np.flatnonzero(~self._read)
+
+    def _unread_margins_w(self) -> Floats:
+        """By scope: cover for the swings and the failed caps that no reading would show."""
+        inventory, gangs, at = self.inventory, self.gangs, self._unread
+        if not len(at):
+            return np.zeros(inventory.halls + 1)
+        lapsed = self.lapse_at + inventory.site.ratings.cap_settle_s < self.standing.now
+        cap_w = np.where(lapsed & self.standing.silent, inventory.safe_cap_w, self.top_cap_w)
+        swings_w = gangs.sum(self.draws.swing_w(cap_w, self.top_run & ~self._read))
+        hall, risks = inventory.hall[gangs.heads], self._now.risks.among(~self._read)
+        return swing_margins_w(swings_w, hall, inventory.halls) + risks.margins_w(inventory)

@@ -1,0 +1,110 @@
+"""What each server last said, and how far that can still be believed."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.occupancy import Occupancy
+from wattlease.control.fleet.state import Fleet
+from wattlease.model import leases
+from wattlease.model.timing import LeaseTime, Timing
+
+LATE_ANSWER = 1.2
+"""A server is silent once its answer to an order has taken this many times `timing.reach_s`."""
+
+
+@dataclass(frozen=True)
+class Standing:
+    now: LeaseTime
+    heard: Floats
+    flags: Ints
+    phase: Ints
+    cap_w: Floats
+    """As reported, or its peak if it never has."""
+    off: Mask
+    """It has been found off since it last reported, and so runs nothing. It may be booting."""
+    kept_off: Mask
+    """It was shut down for an event, and nothing says that it is on again."""
+    responsive: Mask
+    silent: Mask
+    current: Mask
+    """It reports the instance that the ledger puts there."""
+    running: Mask
+    pausing: Mask
+    paused_by: Floats
+    """While it runs on to a safe point: when it will have got there."""
+    overdue: Mask
+    """Its pause has taken longer than its job declared, and has to be made up for elsewhere."""
+    doubted: Mask
+    """Anything may run there, under any cap that an earlier leader could have granted."""
+    rising: Mask
+    """It has been sent a raise, and may have taken it."""
+
+    def flagged(self, flags: int) -> Mask:
+        return np.not_equal(self.flags & flags, 0)
+
+    def likely_lapse_at(self, servers: Ints, timing: Timing) -> Floats:
+        """For estimates: when the lease of a silent server most likely ends."""
+        return self.heard[servers] + timing.lease_s - timing.spread_s / 2 - timing.relay_s / 2
+
+
+class RollCall:
+    def __init__(self, allocations: Allocations, fleet: Fleet, occupancy: Occupancy) -> None:
+        self._allocations, self._fleet, self._occupancy = allocations, fleet, occupancy
+        self._inventory = allocations.inventory
+        self._timing = self._inventory.site.timing
+        self._paused_by = np.full(self._inventory.count, NEVER)
+
+    def take(self, now: LeaseTime) -> Standing:
+        fleet, allocations, timing = self._fleet, self._allocations, self._timing
+        readings = fleet.readings
+        heard, flags, phase = (readings[name].copy() for name in ("heard", "flags", "phase"))
+        in_term, known = readings["term"] == fleet.term, heard > LONG_AGO
+        off = (fleet.switches.off_at > heard) | allocations.confirmed_off
+        responsive = in_term & ~off & (heard > now - timing.silent_s)
+        responsive &= fleet.owed_since > now - LATE_ANSWER * timing.reach_s
+        allocations.set_unregistered(self._occupancy.unregistered(off, now))
+        has_job = allocations.head >= 0
+        current = has_job & (readings["token"] == allocations.token)
+        pausing = (flags & leases.PAUSING != 0) & current & ~off
+        self._note_pauses(pausing, heard)
+        running = np.where(known, flags & leases.RUN != 0, has_job)
+        running = (running | pausing | allocations.unregistered) & ~off
+        # An old report of an instance that has since been proved stopped.
+        running &= responsive | has_job | allocations.dead
+        silent = ~responsive & ~off & ~allocations.asleep
+        return Standing(
+            now=now,
+            heard=heard,
+            flags=flags,
+            phase=phase,
+            cap_w=np.where(known, readings["cap_w"], self._inventory.peak_w),
+            off=off,
+            kept_off=self._kept_off(heard),
+            responsive=responsive,
+            silent=silent,
+            current=current,
+            running=running,
+            pausing=pausing,
+            paused_by=self._paused_by,
+            overdue=self._paused_by + timing.renew_s < np.where(responsive, now, heard),
+            doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known)),
+            rising=(fleet.rise_cap_w > 0) & ~off,
+        )
+
+    def _unaccounted(self, known: Mask) -> Mask:
+        """The ledger has no job there, which does not show that nothing runs."""
+        return ~known | self._allocations.dead
+
+    def _kept_off(self, heard: Floats) -> Mask:
+        kept_off, switches = self._allocations.confirmed_off.copy(), self._fleet.switches
+        at = np.flatnonzero(kept_off)
+        lit_at = np.maximum(switches.on_at[at], heard[at])
+        kept_off[at] = lit_at <= np.maximum(switches.off_at[at], self._fleet.since)
+        return kept_off
+
+    def _note_pauses(self, pausing: Mask, heard: Floats) -> None:
+        due = np.minimum(self._paused_by, heard + self._allocations.pause_s)
+        self._paused_by = np.where(pausing, due, NEVER)

@@ -1,0 +1,169 @@
+"""A window's verdict: kept if `high` met the limit, missed if `low` broke it, and else unknown."""
+
+from collections.abc import Iterable
+from datetime import timedelta
+from math import inf
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from wattlease.ledger.records import EventRecord, Evidence, Judgement, Point
+from wattlease.ledger.verdicts import LEAST_SHOWN, READING_AGE_S, SAMPLE_S, UNWATCHED_S
+from wattlease.model.findings import Finding, Reason
+from wattlease.model.site import TARGET_SLACK
+
+HALF_S = SAMPLE_S / 2
+NEXT_S = 2 * SAMPLE_S
+"""Samples that are closer than this leave no gap between them."""
+EDGE_S = SAMPLE_S + HALF_S
+"""A part of a window always has a whole sample within this of each end, if there is no gap."""
+MOST_FINDINGS = 20
+"""Each is logged again with every entry. Later ones are joined to the last of their kind."""
+MISSES: tuple[Reason, ...] = ("over_limit", "mean_over")
+
+
+class _Part(NamedTuple):
+    """Of the window, with one target. Times count from the event's origin."""
+
+    since_s: float
+    until_s: float
+    owed_w: float
+
+    @property
+    def limit_w(self) -> float:
+        return self.owed_w * (1 + TARGET_SLACK)
+
+
+class Judge:
+    """Goes on from what the log holds of an event, which it does not change."""
+
+    def __init__(self, event: EventRecord) -> None:
+        self._event = event
+        self._parts = [
+            _Part(event.offset_s(since), event.offset_s(until), owed_w)
+            for since, until, owed_w in event.spans()
+        ]
+        self._evidence = replace(event.evidence or Evidence(-inf, last_high_w=inf))
+        self._findings = list(event.findings)
+        self._final = event.judged
+
+    def doubt(self, reason: Reason) -> None:
+        """Something that the samples do not show puts the whole window in doubt."""
+        if self._parts and not self._final and not self._has(reason):
+            self._find(reason, self._window)
+
+    def weigh(self, points: Iterable[Point], last: bool) -> Judgement:
+        for point in points if self._parts else ():
+            if not self._final:
+                self._take(point)
+        if last and not self._final:
+            self._conclude()
+        event = self._event
+        return Judgement(
+            missed=event.missed or self._has("over_limit"),
+            fell_short=event.fell_short or self._has("mean_over"),
+            unwatched=event.unwatched or self._in_doubt,
+            findings=self._findings,
+            evidence=None if self._final else self._evidence,
+        )
+
+    @property
+    def _window(self) -> _Part:
+        return self._parts[-1]._replace(since_s=self._parts[0].since_s)
+
+    @property
+    def _in_doubt(self) -> bool:
+        return any(each.reason not in ("under_limit", *MISSES) for each in self._findings)
+
+    def _has(self, reason: Reason) -> bool:
+        return any(each.reason == reason for each in self._findings)
+
+    def _take(self, point: Point) -> None:
+        at_s, evidence = point.offset_s, self._evidence
+        low_w, high_w = point.least_w or 0.0, inf if point.most_w is None else point.most_w
+        self._cross_gap(at_s, None if high_w == inf else high_w)
+        if high_w < inf:
+            evidence.shown_until_s, evidence.last_high_w = at_s, high_w
+            since_s, until_s, _ = self._window
+            evidence.shown_s += SAMPLE_S * (since_s + HALF_S <= at_s <= until_s + READING_AGE_S)
+        for part in self._parts:
+            if part.since_s + HALF_S <= at_s <= part.until_s - HALF_S:
+                self._weigh(part, at_s, low_w, point.power_w, high_w)
+        if at_s > self._window.until_s + READING_AGE_S:
+            self._conclude()
+
+    def _weigh(self, part: _Part, at_s: float, low_w: float, power_w: float, high_w: float) -> None:
+        evidence, second = self._evidence, _Part(at_s - HALF_S, at_s + HALF_S, part.owed_w)
+        # Near an edge a sample holds readings from outside, which can only cast doubt.
+        inside = part.since_s + HALF_S + READING_AGE_S <= at_s <= part.until_s - SAMPLE_S
+        if not inside or self._has("calendar_stepped"):
+            low_w = min(low_w, part.owed_w)
+        evidence.least_excess_j += (low_w - part.owed_w) * SAMPLE_S
+        if high_w < inf:
+            evidence.excess_j += (power_w - part.owed_w) * SAMPLE_S
+        if low_w > part.limit_w:
+            self._find("over_limit", second, low_w, high_w)
+        elif part.limit_w < high_w < inf:
+            self._find("limit_in_doubt", second, low_w, high_w)
+        elif high_w < inf:
+            self._find("under_limit", second, low_w, high_w)
+
+    def _cross_gap(self, at_s: float, high_w: float | None) -> None:
+        """Nothing is raised while nobody watches, so a short gap is as good as its two ends.
+
+        `high_w` is None while the gap goes on.
+        """
+        from_s, from_w = self._evidence.shown_until_s, self._evidence.last_high_w
+        if at_s - from_s < NEXT_S:
+            return
+        for part in self._parts:
+            gap = _Part(max(from_s, part.since_s), min(at_s, part.until_s), part.owed_w)
+            length_s = gap.until_s - gap.since_s
+            opening = from_s < part.since_s + HALF_S
+            confirmed = self._event.confirmed and not self._event.revision
+            enters = from_w <= part.limit_w or (opening and confirmed)
+            enters |= opening and at_s - part.since_s <= EDGE_S
+            leaves = high_w is None or high_w <= part.limit_w or part.until_s - from_s <= EDGE_S
+            if length_s > 0 and not (length_s <= UNWATCHED_S and enters and leaves):
+                self._find("unread", gap)
+
+    def _conclude(self) -> None:
+        self._final = True
+        if not self._parts:
+            return
+        evidence, window = self._evidence, self._window
+        self._cross_gap(inf, inf)
+        length_s = window.until_s - window.since_s
+        owed_w = sum(x.owed_w * (x.until_s - x.since_s) for x in self._parts) / length_s
+        low_w, mean_w = (
+            owed_w + each_j / length_s for each_j in (evidence.least_excess_j, evidence.excess_j)
+        )
+        if low_w > owed_w:
+            self._find("mean_over", window._replace(owed_w=owed_w), low_w)
+        elif mean_w > owed_w:
+            self._find("mean_in_doubt", window._replace(owed_w=owed_w), low_w)
+        if evidence.shown_s <= LEAST_SHOWN * max(length_s - READING_AGE_S, 0.0):
+            self._find("unread", window)
+
+    def _find(self, reason: Reason, part: _Part, low_w: float = 0.0, high_w: float = inf) -> None:
+        since, until = (self._event.origin + timedelta(seconds=each_s) for each_s in part[:2])
+        high_mw = None if high_w == inf else high_w / 1e6
+        new = Finding(reason, since, until, part.owed_w / 1e6, low_w / 1e6, high_mw)
+        findings = self._findings
+        alike = [index for index, each in enumerate(findings) if each.reason == reason]
+        if alike and (len(findings) >= MOST_FINDINGS or _goes_on(findings[alike[-1]], new)):
+            findings[alike[-1]] = _joined(findings[alike[-1]], new)
+        else:
+            findings.append(new)
+
+
+def _goes_on(old: Finding, new: Finding) -> bool:
+    return old.owed_mw == new.owed_mw and (new.since - old.until).total_seconds() < SAMPLE_S
+
+
+def _joined(old: Finding, new: Finding) -> Finding:
+    def excess_mw(each: Finding) -> float:
+        return (each.low_mw if each.reason in MISSES else each.high_mw or 0.0) - each.owed_mw
+
+    worst = max(old, new, key=excess_mw)
+    return replace(worst, since=min(old.since, new.since), until=max(old.until, new.until))

@@ -1,0 +1,40 @@
+"""The evidence for a verdict: stretches of a window, and what the bounds on power showed."""
+
+from datetime import datetime
+from typing import Literal
+
+from msgspec import Struct
+
+Reason = Literal[
+    "under_limit",
+    "over_limit",
+    "mean_over",
+    "unread",
+    "limit_in_doubt",
+    "mean_in_doubt",
+    "load_in_doubt",
+    "calendar_stepped",
+]
+
+MEANING: dict[Reason, str] = {
+    "under_limit": "power was shown to be under the limit",
+    "over_limit": "power was over the limit",
+    "mean_over": "mean power was over the target",
+    "unread": "too few meters were read, or the site's was not believed",
+    "limit_in_doubt": "power may have been over the limit",
+    "mean_in_doubt": "mean power may have been over the target",
+    "load_in_doubt": "the load at the start, from which the drop is owed, is not known",
+    "calendar_stepped": "the controllers' calendar was stepped",
+}
+
+
+class Finding(Struct, frozen=True):
+    """The powers are those of the stretch's worst second, or for a mean the window's."""
+
+    reason: Reason
+    since: datetime
+    until: datetime
+    owed_mw: float
+    low_mw: float = 0.0
+    high_mw: float | None = None
+    """None where nothing bounds it."""

@@ -1,0 +1,157 @@
+"""Holds the leader's envelope to the plant's true power, for each server and scope.
+
+Every step of the plant is checked against `high`, as the leader had it just before and just after.
+The bounds from readings are checked against the last few seconds, which is what they speak of.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats
+from wattlease.control.fleet.allowances import meter_margin_w, swing_margin_w
+from wattlease.control.fleet.envelope import Bounds
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.model.site import Site
+from wattlease_lab.checks.findings import Finding
+from wattlease_lab.plant.plant import Plant
+from wattlease_lab.scenario.schema import Scenario
+
+SIGMAS = 6.5
+"""Of a meter's noise. A sweep takes some 10^8 readings."""
+KEPT_STEPS = 90
+"""Over 4 s: a reading of a meter or a switch stands for less than that."""
+NEWS_STEPS = 13
+"""A report can take 0.6 s to reach the leader, through a second relay."""
+
+
+class _Look(NamedTuple):
+    term: int
+    step: int
+    high_w: Floats
+    """By server: the most at any instant, if every cap that may fail does."""
+    totals_w: Floats
+    """By hall, and then for the site."""
+    seen: Bounds
+    seen_totals: Bounds
+
+
+class EnvelopeOracle:
+    def __init__(self, scenario: Scenario, site: Site, plant: Plant) -> None:
+        physics = scenario.physics
+        self._plant, self._names = plant, [server.name for server in site.servers]
+        self._error = physics.meter_bias + SIGMAS * physics.meter_noise + 1e-3
+        self._bias = physics.meter_bias + 1e-3
+        self._rated = _is_rated(scenario)
+        self._misdeclared = any(each.true_busy_w for each in scenario.workloads)
+        self._draws_w = np.zeros((KEPT_STEPS, scenario.servers))
+        self._unreported = np.zeros((KEPT_STEPS, scenario.servers), bool)
+        self._copied = np.zeros(scenario.servers, int)
+        self._steps = 0
+        self._look: _Look | None = None
+        self.findings: list[Finding] = []
+        """The first breach of each kind."""
+        self._kinds: set[str] = set()
+
+    def step(self) -> None:
+        """A checkpoint is charged to the limit as it is ordered, and to `high` once reported."""
+        self._copied = (self._copied + 1) * self._plant.physics.moving
+        self._draws_w[self._steps % KEPT_STEPS] = self._plant.draws()
+        self._unreported[self._steps % KEPT_STEPS] = (self._copied > 0) & (
+            self._copied < NEWS_STEPS
+        )
+        self._steps += 1
+
+    def looked(self, term: int, snapshot: FleetSnapshot, t_s: float) -> None:
+        if not self._rated or self._steps < KEPT_STEPS or snapshot.inventory.names != self._names:
+            return
+        unknown_w = self._unknown_w(snapshot)
+        bounds = *self._ahead(snapshot, unknown_w), *self._seen(snapshot, unknown_w)
+        before, self._look = self._look, _Look(term, self._steps, *bounds)
+        self._snapshot, self._t_s = snapshot, t_s
+        if before and before.term == term and 0 < self._steps - before.step <= KEPT_STEPS:
+            self._check_ahead(before, self._look)
+            self._check_seen(before)
+
+    def _unknown_w(self, snapshot: FleetSnapshot) -> Floats:
+        """A job counts as declared until it has been watched, so a wrong profile is excused."""
+        if not self._misdeclared:
+            return np.zeros(snapshot.inventory.count)
+        unknown_w: Floats = np.maximum(self._plant.span_w()[1] - snapshot.draws.low_w, 0)
+        return unknown_w
+
+    def _ahead(self, snapshot: FleetSnapshot, unknown_w: Floats) -> tuple[Floats, Floats]:
+        inventory, draws, envelope = snapshot.inventory, snapshot.draws, snapshot.envelope
+        outlook = envelope.high(snapshot.now)
+        # Only a controller turns on a server that it keeps off. A verdict does not assume that.
+        excused_w = unknown_w + inventory.idle_w * envelope.standing.kept_off
+        excused_w += envelope.late_w(snapshot.now)
+        working = outlook.level_w > draws.rest_w + 1
+        swing_w = (draws.high_w - draws.low_w) / 2 * (working & snapshot.has_job)
+        high_w = outlook.level_w + swing_w + excused_w
+        high_w[outlook.risks.servers] += outlook.risks.extra_w - outlook.risks.expected_w
+        high_w = np.where(draws.sliced, np.maximum(high_w, draws.high_w + excused_w), high_w)
+        job_swing_w = snapshot.gangs.sum(swing_w)
+        totals_w = inventory.by_scope(excused_w + outlook.level_w * self._bias)
+        for scope in (*range(inventory.halls), WHOLE_SITE):
+            totals_w[scope] += (
+                envelope.total_w(outlook, scope)
+                - envelope.overhead_w * (scope == WHOLE_SITE)
+                + swing_margin_w(job_swing_w[snapshot.jobs_within(scope)])
+                + meter_margin_w(snapshot.ratings, outlook.level_w * inventory.within(scope))
+                + (snapshot.ripple_w(scope) if draws.sliced.any() else 0.0)
+            )
+        return high_w, totals_w
+
+    def _check_ahead(self, before: _Look, after: _Look) -> None:
+        steps = np.arange(before.step, after.step) % KEPT_STEPS
+        copying_w = self._unreported[steps] * self._snapshot.inventory.checkpoint_w
+        draws_w = self._draws_w[steps] - copying_w
+        high_w = np.maximum(before.high_w, after.high_w) * (1 + self._error)
+        self._hold("a server's high", draws_w.max(axis=0), high_w)
+        totals_w = np.max([self._snapshot.inventory.by_scope(each_w) for each_w in draws_w], axis=0)
+        self._hold("a scope's high", totals_w, np.maximum(before.totals_w, after.totals_w))
+
+    def _seen(self, snapshot: FleetSnapshot, unknown_w: Floats) -> tuple[Bounds, Bounds]:
+        """The bounds from readings, widened by the most that the meters can be off."""
+        draws, envelope, by_scope = snapshot.draws, snapshot.envelope, snapshot.inventory.by_scope
+        (low_w, high_w), risks = envelope.seen, envelope.high(snapshot.now).risks
+        # What is left of a slice's height, once its place is allowed for, is noise on the whole.
+        noise_w = self._error * np.where(draws.sliced, draws.high_w, np.maximum(high_w, 0))
+        high_w = high_w + noise_w + (draws.high_w - draws.low_w) / 2 + unknown_w
+        high_w[risks.servers] += risks.extra_w
+        totals, sum_w = envelope.seen_totals(), np.sqrt(by_scope(noise_w**2))
+        return (
+            Bounds(low_w - noise_w, high_w),
+            Bounds(totals.low_w - sum_w, totals.high_w + sum_w + by_scope(unknown_w)),
+        )
+
+    def _check_seen(self, look: _Look) -> None:
+        by_scope = self._snapshot.inventory.by_scope
+        least_w, most_w = self._draws_w.min(axis=0), self._draws_w.max(axis=0)
+        self._hold("a server's high from readings", least_w, look.seen.high_w)
+        self._hold("a server's low from readings", look.seen.low_w, most_w)
+        self._hold("a scope's high from readings", by_scope(least_w), look.seen_totals.high_w)
+        self._hold("a scope's low from readings", look.seen_totals.low_w, by_scope(most_w))
+
+    def _hold(self, kind: str, lesser_w: Floats, greater_w: Floats) -> None:
+        at = int(np.argmax(lesser_w - greater_w))
+        if lesser_w[at] > greater_w[at] and kind not in self._kinds:
+            self._kinds.add(kind)
+            site = self._snapshot.inventory.site
+            names = [*site.halls, "the site"] if "scope" in kind else self._snapshot.inventory.names
+            powers = f"{lesser_w[at]:.0f} W is over {greater_w[at]:.0f} W"
+            message = f"{kind} was wrong for {names[at]} at {self._t_s:.2f} s: {powers}"
+            self.findings.append(Finding("envelope", message))
+
+
+def _is_rated(scenario: Scenario) -> bool:
+    """The bounds are hard only within the hardware's ratings."""
+    physics = scenario.physics
+    worse = (name for name in physics.__struct_fields__ if name.startswith("true_"))
+    return not (
+        any(getattr(physics, name) for name in worse if name != "true_tail_s")
+        or any(each.true_paused_w for each in scenario.server_types)
+        or any(each.true_queue_s for each in scenario.workloads)
+    )
