@@ -1,6 +1,7 @@
 """The site at a glance."""
 
 from heapq import nsmallest
+from itertools import islice
 
 from msgspec.structs import astuple
 
@@ -23,6 +24,8 @@ from wattlease.model.timing import LeaseTime
 
 RECENT_IDS = 1000
 RECENT_EVENTS = 10
+LISTED_SERVERS = 100
+"""Of the faulty ones. `node list` shows each one's service."""
 LISTED_EVENTS = 200
 FRESH_S = 1.0
 """Risks are worked out at most this often, however many clients ask."""
@@ -92,6 +95,10 @@ class Reports:
             stranded_jobs=sum(
                 bool(leader.jobs.stranded_on(x)) for x in leader.allocations.departing.values()
             ),
+            faulty_servers=[
+                views.FaultyServer(name, blame.why, blame.until)
+                for name, blame in islice(ledger.state.blames.items(), LISTED_SERVERS)
+            ],
             single_copies=single,
             lost_copies=lost,
             controllers=controllers,
