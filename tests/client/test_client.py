@@ -39,6 +39,7 @@ CALLS = [
     (lambda c: c.jobs(state="done", affected=True), api.ListJobs(state="done", affected=True)),
     (lambda c: c.job_log("j", rank=3), api.GetLog("j", 3)),
     (lambda c: c.cancel_job("j"), api.CancelJob("j")),
+    (lambda c: c.restart_job("j"), api.RestartJob("j")),
     (lambda c: c.finish_job("j"), api.FinishJob("j")),
     (lambda c: c.checkpoint_job("j"), api.CheckpointJob("j")),
     (lambda c: c.move_job("j", hall="b"), api.MoveJob("j", "b")),

@@ -123,6 +123,12 @@ ROUTES = (
     Route("GET /v1/jobs/{id}/log", api.GetLog, views.JobLog, "The end of one rank's output"),
     Route("POST /v1/jobs/{id}/cancel", api.CancelJob, views.JobView, "End a job"),
     Route(
+        "POST /v1/jobs/{id}/restart",
+        api.RestartJob,
+        views.JobView,
+        "Start a failed job again from its checkpoint",
+    ),
+    Route(
         "POST /v1/jobs/{id}/finish",
         api.FinishJob,
         views.JobView,

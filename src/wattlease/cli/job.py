@@ -61,9 +61,16 @@ def logs(
 
 @app.command()
 def cancel(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
-    """End a job for good."""
+    """End a job for good, and delete its checkpoint. It gets SIGTERM, then SIGKILL in 10 s."""
     with connect(config, undecided="It is safe to run this again.") as client:
         show(client.cancel_job(id), output, render_job)
+
+
+@app.command()
+def restart(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
+    """Start a failed job again, from the checkpoint that it has kept."""
+    with connect(config, undecided="It is safe to run this again.") as client:
+        show(client.restart_job(id), output, render_job)
 
 
 @app.command()

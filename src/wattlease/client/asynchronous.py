@@ -147,6 +147,9 @@ class AsyncClient:
     async def cancel_job(self, id: str) -> views.JobView:
         return await self._view(api.CancelJob(id), views.JobView)
 
+    async def restart_job(self, id: str) -> views.JobView:
+        return await self._view(api.RestartJob(id), views.JobView)
+
     async def finish_job(self, id: str) -> views.JobView:
         return await self._view(api.FinishJob(id), views.JobView)
 

@@ -73,6 +73,7 @@ class Client:
     jobs = _blocking(AsyncClient.jobs)
     job_log = _blocking(AsyncClient.job_log)
     cancel_job = _blocking(AsyncClient.cancel_job)
+    restart_job = _blocking(AsyncClient.restart_job)
     finish_job = _blocking(AsyncClient.finish_job)
     checkpoint_job = _blocking(AsyncClient.checkpoint_job)
     move_job = _blocking(AsyncClient.move_job)

@@ -180,6 +180,12 @@ class CancelJob(_Request, frozen=True):
     id: str
 
 
+class RestartJob(_Request, frozen=True):
+    """Queue a failed job again, from the checkpoint that it has kept. Answered by `JobView`."""
+
+    id: str
+
+
 class FinishJob(_Request, frozen=True):
     """Another scheduler says that its job is over. Answered by `JobView`."""
 
@@ -233,7 +239,7 @@ class ListNodes(_Request, frozen=True):
 
 
 class DrainNode(_Request, frozen=True):
-    """Answered by `NodeView`. `drain=False` puts a drained or dead server back in service."""
+    """Answered by `NodeView`. `drain=False` puts any server back in service."""
 
     name: str
     drain: bool = True
@@ -366,6 +372,7 @@ Request = (
     | ListJobs
     | GetLog
     | CancelJob
+    | RestartJob
     | FinishJob
     | CheckpointJob
     | MoveJob

@@ -28,6 +28,7 @@ HANDLING: dict[type[api.Request], Handling] = {
     api.GetEvent: Handling("status", light=True),
     api.SubmitJob: Handling("change", light=True),
     api.CancelJob: Handling("change", light=True),
+    api.RestartJob: Handling("change", "after_failure", light=True),
     api.FinishJob: Handling("change", light=True),
     api.CheckpointJob: Handling("change", "after_failure"),
     api.MoveJob: Handling("change", "after_failure"),
