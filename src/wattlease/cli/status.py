@@ -131,6 +131,10 @@ def _alarms(status: "Status") -> Iterator[str]:
         yield "The Slurm adapter is not reporting: new jobs are not registered or lent time."
     if status.site_meter_fault:
         yield f"The site meter is not believed: {status.site_meter_fault}"
+    for server in status.faulty_servers[:RISKS_SHOWN]:
+        yield f"Server {server.name} is faulty, and out of use for now: {server.why}."
+    if more := len(status.faulty_servers[RISKS_SHOWN:]):
+        yield f"More faulty servers: {more}."
     if status.stranded_jobs:
         yield f"Stranded jobs: {status.stranded_jobs}. See `wattlease job list --state stranded`."
     if status.lost_copies:
