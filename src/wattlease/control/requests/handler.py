@@ -56,6 +56,9 @@ class RequestHandler(LedgerHandler):
         match request:
             case api.SubmitJob():
                 return jobs.submission(request), lambda: jobs.submitted(request)
+            case api.RestartJob():
+                job = jobs.find(request.id)
+                return jobs.restart(job), lambda: jobs.view(job)
             case api.CheckpointJob():
                 jobs.checkpoint(job := jobs.find(request.id))
                 return entries.Noted("checkpoint asked", job.id), lambda: jobs.view(job)
