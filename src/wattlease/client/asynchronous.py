@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Sequence
-from typing import Literal, Self, TypeVar
+from typing import Self, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -164,7 +164,7 @@ class AsyncClient:
         workload: str,
         servers: int,
         *,
-        pause: Literal["freeze", "never"] = "never",
+        pause: api.ExternalPause = "never",
         time_limit_s: float | None = None,
         shares: bool = False,
     ) -> views.Reservation:
@@ -172,8 +172,10 @@ class AsyncClient:
         request = api.ReserveStart(workload, servers, pause, time_limit_s, shares)
         return await self._view(request, views.Reservation)
 
-    async def report_occupancy(self, occupied: Sequence[api.Occupied]) -> views.Holds:
-        return await self._view(api.ReportOccupancy(tuple(occupied)), views.Holds)
+    async def report_occupancy(
+        self, occupied: Sequence[api.Occupied], fault: str | None = None
+    ) -> views.Holds:
+        return await self._view(api.ReportOccupancy(tuple(occupied), fault), views.Holds)
 
     async def nodes(
         self,

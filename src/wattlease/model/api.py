@@ -10,6 +10,7 @@ from wattlease.model.access import Sha256, TokenName
 from wattlease.model.jobs import JobSpec, Name
 
 MAX_PAGE = 1000
+MAX_FAULT_CHARS = 500
 MAX_NOTICE_S = 366 * 86_400
 MAX_LIVE_EVENTS = 2000
 MAX_LIVE_JOBS = 200_000
@@ -20,6 +21,7 @@ Megawatts = Annotated[float, Meta(gt=0, le=1e5)]
 DeadlineSeconds = Annotated[float, Meta(gt=0, le=86_400)]
 HoldSeconds = Annotated[float, Meta(gt=0, le=7 * 86_400)]
 Instant = Annotated[datetime, Meta(tz=True)]
+ExternalPause = Literal["slice", "freeze", "never"]
 Limit = Annotated[int, Meta(ge=1, le=MAX_PAGE)]
 
 Role = access.Role
@@ -210,8 +212,8 @@ class ReserveStart(_Request, frozen=True):
 
     workload: Name
     servers: Annotated[int, Meta(ge=1, le=100_000)]
-    pause: Literal["freeze", "never"] = "never"
-    """`freeze` only if it is sure to be registered so. One that may share a server is not."""
+    pause: ExternalPause = "never"
+    """What it is sure to be registered with. For one that may share a server, that is `never`."""
     time_limit_s: Annotated[float, Meta(gt=0)] | None = None
     shares: bool = False
     """It may land on a server that runs another job, which could then no longer be frozen."""
@@ -227,6 +229,8 @@ class ReportOccupancy(_Request, frozen=True):
     """Another scheduler's heartbeat, with every server that it has busy. Answered by `Holds`."""
 
     occupied: tuple[Occupied, ...]
+    fault: Annotated[str, Meta(max_length=MAX_FAULT_CHARS)] | None = None
+    """Why it cannot read or hold its scheduler. Such a report counts as silence."""
 
 
 class ListNodes(_Request, frozen=True):

@@ -389,6 +389,8 @@ class Status(Struct):
     stops: list[StopView] = []
     faulty_servers: list[FaultyServer] = []
     """Those that the leader has taken out of use, because jobs failed there."""
+    scheduler_fault: str | None = None
+    """What the adapter last said that it cannot do, which soon counts as silence."""
 
 
 class CheckpointView(Struct):

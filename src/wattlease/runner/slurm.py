@@ -17,7 +17,7 @@ EXTERN_STEP = 0xFFFFFFFC
 LEFT_AWAKE = (STEP_DAEMON, "sshd", "sshd-session")
 """Their peers give up on them if they do not answer."""
 SITE_SCRIPTS = (b"prolog_slurmd", b"epilog_slurmd", b"prolog_slurmctld", b"epilog_slurmctld")
-"""By `SLURM_SCRIPT_CONTEXT`. They have the job's variables, and one that is late drains the node."""
+"""By `SLURM_SCRIPT_CONTEXT`. They have the job's variables, and a late one drains the node."""
 
 _STEP_SOCKET = re.compile(r"/([^/]+)_(\d+)\.(\d+)(?:\.\d+)?$")
 

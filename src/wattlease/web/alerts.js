@@ -22,7 +22,7 @@ function alerts(status) {
   ];
   return [
     status.site_meter_fault && ["bad", `Site meter not believed: ${status.site_meter_fault}`],
-    status.scheduler_silent && ["bad", "The scheduler's adapter is silent"],
+    status.scheduler_silent && ["bad", `The scheduler's adapter is ${status.scheduler_fault ? `failing: ${status.scheduler_fault}` : "silent"}`],
     ...counts.map(([tone, n, noun, state]) => n > 0 && [tone, `${counted(n, noun)} ${state}`]),
   ].filter(Boolean);
 }

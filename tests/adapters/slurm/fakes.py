@@ -176,6 +176,8 @@ class FakeCluster:
         self.occupied: list[dict[str, float | None]] = []
         self.down = False
         self.lose_answers = False
+        self.fault = None
+        self.format = 3
         self.shown_as = "running"
 
     def begin_event(self, for_s: float) -> None:
@@ -195,7 +197,7 @@ class FakeCluster:
         holding = any(since <= self._slurm.now < until for since, until in self.windows)
         for view in self.views.values():
             view.action = "capped" if self.capped.intersection(view.servers) else "none"
-            if holding and view.spec.pause == "freeze":
+            if holding and view.spec.pause != "never":
                 view.action = "paused"
 
     def _spans(self):
@@ -209,11 +211,14 @@ class FakeCluster:
             SimpleNamespace(state="holding" if start <= at else "booked", start=start, end=end)
             for start, end in spans
         ]
-        return SimpleNamespace(at=at, events=events)
+        return SimpleNamespace(at=at, events=events, versions=SimpleNamespace(format=self.format))
 
-    def report_occupancy(self, occupied):
+    def report_occupancy(self, occupied, fault=None):
         at, spans = self._spans()
-        self.occupied.append({name: each.left_s for each in occupied for name in each.servers})
+        self.fault = fault
+        self.occupied += (
+            [] if fault else [{name: each.left_s for each in occupied for name in each.servers}]
+        )
         return Holds(at, [Hold(*span) for span in spans])
 
     def jobs(self, *, state=None, affected=False, offset=0, limit=100):

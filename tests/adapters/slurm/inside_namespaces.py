@@ -15,6 +15,7 @@ from tests.runner.harness import eventually, pause, scan, stop
 from tests.runner.sites import BASELINE_S, command_line, real_cluster, shed, wattlease
 from wattlease.adapters.slurm.commands import SlurmCommands
 from wattlease.adapters.slurm.holds import is_hold
+from wattlease.adapters.slurm.parsing import NEXT_TASKS
 from wattlease.adapters.slurm.ports import JobChange, SlurmReservation
 from wattlease.config import sitefile
 from wattlease.config.sitefile.hosts import expand
@@ -127,6 +128,32 @@ def test_every_kind_of_limit_is_moved_and_outlasts_a_dead_adapter(yard):
     limits = {job.id: (job.limit_min, job.admin_comment) for job in commands.placed()}
     assert [limits[job] for job in jobs[:4]] == [(3, ""), (None, ""), (11, ""), (3, "")]
     assert "limit_not_set" not in world.logged and "step_failed" not in world.logged
+
+
+def test_under_a_hold_the_queue_keeps_its_order_its_preemption_and_its_users(yard):
+    preempting = "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL"
+    urgent = "PartitionName=urgent Nodes=ALL PriorityTier=9 PreemptMode=OFF"
+    sizes = "MaxArraySize=100001", "MaxJobCount=200000", "PriorityType=priority/multifactor"
+    slurm = RealSlurm(yard.results, ["g1", "g2"], *preempting, urgent, *sizes)
+    guests = [slurm.submit("sleep 900", "--time=60") for _ in range(2)]
+    slurm.wait_for("RUNNING", *guests)
+    world, commands = OnRealSlurm(), SlurmCommands()
+    world.cluster.book(DAY_S, 60)
+    world.cluster.grants = 100
+    world.run()
+    oldest = slurm.run(
+        "sbatch", "--parsable", "--uid=daemon", "-D/", "-o/dev/null", "--wrap=sleep 900"
+    )
+    slurm.submit("sleep 900", "--array=1-100000")
+    assert [job.exclusive for job in sorted(commands.pending(), key=lambda job: job.seniority)] == [
+        False,
+        *[True] * NEXT_TASKS,
+    ]
+    slurm.run("scancel", guests[0])
+    assert eventually(lambda: world.run() or slurm.show(oldest.strip(), "JobState") == "RUNNING")
+    owner = slurm.submit("sleep 900", "--partition=urgent")
+    assert eventually(lambda: world.run() or slurm.show(owner, "JobState") == "RUNNING", 60)
+    assert "step_failed" not in world.logged
 
 
 def test_granted_jobs_keep_to_their_own_reservations_and_out_of_others(yard):

@@ -54,12 +54,12 @@ def test_a_job_is_split_by_hall_and_type_and_foreign_nodes_are_left_out(world):
     assert {view.spec.workload for view in world.cluster.live} == {"train", "solve"}
 
 
-def test_jobs_that_share_a_node_are_only_capped_until_one_is_alone(world):
+def test_jobs_that_share_a_node_are_sliced_and_not_frozen_until_one_is_alone(world):
     world.slurm.add(1, "g1")
     world.run()
     world.slurm.add(2, "g1", "g2")
     world.run()
-    assert world.registered() == [("slurm:1", "g1", "never"), ("slurm:2", "g2", "never")]
+    assert world.registered() == [("slurm:1,2", "g1", "g2", "slice")]
     del world.slurm.jobs["1"]
     world.run()
     assert world.registered() == [("slurm:2", "g1", "g2", "freeze")]

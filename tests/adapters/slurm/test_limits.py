@@ -77,19 +77,36 @@ def test_a_booked_event_kills_no_job_although_the_adapter_is_dead_throughout(wor
     world.run(1910, adapter=False)
     world.restart()
     world.run(2)
-    assert world.slurm.jobs["1"].limit_min == world.slurm.steps()[0].limit_min == 33
+    assert (world.slurm.jobs["1"].limit_min, world.slurm.steps()[0].limit_min) == (35, 33)
 
 
 def test_time_lent_early_is_taken_back_from_a_job_that_is_not_slowed(world):
     world.slurm.add(1, "g1", limit_min=3, comment=NEVER)
-    world.slurm.add(2, "g2", limit_min=30, comment=NEVER)
-    world.slurm.add(3, "g3", limit_min=30, comment=NEVER)
+    world.slurm.add(2, "g2", limit_min=70, comment=NEVER)
+    world.slurm.add(3, "g3", limit_min=70, comment=NEVER)
     world.slurm.step_list = [JobStep("3", "0", 4, world.slurm.now)]
     world.cluster.book(120, 300)
     world.run(245)
-    assert world.slurm.timed_out == ["1", "3"] and world.slurm.jobs["2"].limit_min > 35
+    assert world.slurm.timed_out == ["3"] and world.slurm.jobs["2"].limit_min > 75
+    assert world.slurm.jobs["1"].limit_min == 3 + 3  # Time for any warning that it asked for.
     world.run(180)
-    assert (world.slurm.jobs["2"].limit_min, world.slurm.jobs["2"].admin_comment) == (30, "")
+    assert world.slurm.timed_out == ["3", "1"]
+    assert (world.slurm.jobs["2"].limit_min, world.slurm.jobs["2"].admin_comment) == (70, "")
+
+
+@pytest.mark.parametrize("slowed", [False, True])
+@pytest.mark.parametrize(("limit_min", "warning_s"), [(2, 60), (3, 170), (8, 300), (70, 3600)])
+def test_an_early_loan_takes_nothing_from_a_jobs_warning(world, limit_min, warning_s, slowed):
+    """Slurm warns a job once, when its end is near, and tells nobody how near."""
+    world.slurm.add(1, "g1", limit_min=limit_min, comment="" if slowed else NEVER)
+    world.cluster.book(75 if limit_min < 70 else 900, 300)
+    warned_s = 0
+    while world.run() or world.running():
+        [job] = world.slurm.placed()
+        frozen = slowed and any(a <= world.slurm.now < b for a, b in world.cluster.windows)
+        warned_s += (warned_s > 0 or job.ends_at - world.slurm.now <= warning_s) and not frozen
+    assert warned_s >= warning_s
+    assert world.slurm.now - job.started_at <= 2 * 60 * limit_min + 300 + 120
 
 
 def test_nothing_is_taken_off_a_limit_that_somebody_set_during_the_loan(world):

@@ -53,6 +53,62 @@ def test_a_comment_cannot_forge_a_row_of_the_queue():
             read_jobs(garbled)
 
 
+ROW = dict.fromkeys(parsing.JOB_COLUMNS, "") | {"JobID": "7", "NumNodes": "1", "PriorityLong": "1"}
+
+
+@pytest.mark.parametrize(
+    ("version", "cells", "exclusive"),
+    [
+        ("slurm-wlm 22.05.8", {"OverSubscribe": "NO"}, True),
+        ("slurm 25.11.7", {"OverSubscribe": "OK"}, False),
+        ("slurm 26.05.3", {"OverSubscribe": "NO", "Exclusive": "NO"}, False),
+        ("slurm 26.05.3", {"OverSubscribe": "NO", "Exclusive": "USER"}, False),
+        ("slurm 27.05.0", {"OverSubscribe": "NO", "Exclusive": "NODE"}, True),
+    ],
+)
+def test_a_job_is_exclusive_by_the_column_that_means_so_in_its_release(version, cells, exclusive):
+    row = {column: (ROW | cells)[column] for column in parsing.job_columns(version)}
+    assert parsing.job(row).exclusive == exclusive
+
+
+@pytest.mark.parametrize("cell", [{"TimeLimit": "2h"}, {"EndTime": "2027-01-06T07:00:00"}])
+def test_a_time_that_is_not_understood_is_an_error_and_not_no_limit(cell):
+    with pytest.raises(ValueError):
+        parsing.job(ROW | {"TimeLimit": "1:00"} | cell)
+
+
+def test_a_reservation_that_is_not_understood_is_an_error_and_not_overlooked():
+    assert parsing.reservations("No reservations in the system\n") == []
+    for output in ("ReservationName=a StartTime=soon\n", "Name=a\n"):
+        with pytest.raises(ValueError):
+            parsing.reservations(output)
+
+
+@pytest.mark.parametrize(
+    ("handle", "tasks"),
+    [
+        ("7_3", [3]),
+        ("7_[1-9:4,20%5]", [1, 5, 9, 20]),
+        ("7_[10,13,17,2...%5]", [10, 13, 17]),
+        ("7_[0-3999999]", range(parsing.NEXT_TASKS)),
+    ],
+)
+def test_only_an_arrays_next_tasks_are_listed(handle, tasks):
+    listed = parsing.next_tasks(parsing.job(ROW | {"JobArrayID": handle}))
+    assert [task.handle for task in listed] == [f"7_{task}" for task in tasks]
+
+
+def test_who_may_preempt_whom_is_read():
+    partitions = "PartitionName=a PriorityTier=1 PreemptMode=GANG,SUSPEND\n"
+    partitions += "PartitionName=b PriorityTier=9 PreemptMode=OFF\n"
+    policy = parsing.policy(CONFIG + "PreemptType = preempt/partition_prio", partitions, "")
+    assert (policy.tiers, policy.preemptible_partitions) == ({"a": 1, "b": 9}, {"a"})
+    assert not parsing.policy(
+        CONFIG + "PreemptType = (null)", partitions, ""
+    ).preemptible_partitions
+    assert parsing.qos_preemption("normal|\nowner|guest,normal\n") == {"owner": {"guest", "normal"}}
+
+
 def test_a_nodes_features_and_gres_are_read_by_name():
     node = parsing.node("n1|a|mix-|3/5/0/8|fast,ib|gpu:a100:4(S:0,1),nic:2")
     assert (node.up, node.cpus, node.idle_cpus) == (True, 8, 5)

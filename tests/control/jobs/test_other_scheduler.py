@@ -30,6 +30,17 @@ def test_with_the_adapter_silent_only_what_caps_give_on_every_server_is_offered(
     assert live.event("told", 10, notice_s=15, drop_mw=0.02).result == "accepted"
 
 
+def test_an_adapter_that_cannot_hold_starts_counts_as_silent_and_status_says_why(live):
+    report(live)
+    for _ in range(6):
+        live.wait(1)
+        live.ask(api.ReportOccupancy((), "no hold"))
+    assert (live.status().scheduler_silent, live.status().scheduler_fault) == (True, "no hold")
+    report(live)
+    live.wait(1)
+    assert (live.status().scheduler_silent, live.status().scheduler_fault) == (False, None)
+
+
 def test_a_far_booking_holds_only_the_jobs_that_could_be_running_then(live):
     report(live)
     event = live.take_offer("far", 10, notice_s=20 * DAY_S)

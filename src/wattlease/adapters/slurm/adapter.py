@@ -22,6 +22,7 @@ from wattlease.adapters.slurm.slowing import Slowing, upcoming_of
 from wattlease.adapters.slurm.starts import Starts
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError
+from wattlease.model.api import MAX_FAULT_CHARS, Occupied
 from wattlease.model.site import Site
 from wattlease.model.views import Status
 
@@ -29,13 +30,14 @@ OUTAGE_S = 30.0
 """With the cluster silent for this long, every job counts as held back: leases have lapsed."""
 POLICY_S = 60.0
 REPEAT_S = 30.0
+SLICES_FROM_FORMAT = 3
 
 
 class SlurmAdapter:
     def __init__(
         self, site: Site, settings: SlurmSettings, slurm: Slurm, cluster: ClusterApi, log: LogPort
     ) -> None:
-        rules = JobRules(site, settings)
+        rules = self._rules = JobRules(site, settings)
         self._site = site
         self._gap_s = settings.poll_s + OUTAGE_S
         self._slurm = slurm
@@ -50,14 +52,25 @@ class SlurmAdapter:
         self._watched: HoldSpan | None = None
         """The latest stretch in which we have kept hearing from both sides."""
         self._complained_at: dict[str, float] = {}
+        self._faults: dict[str, str] = {}
+        """By step: what Slurm refused, or said that we did not understand, when it last ran."""
 
     def step(self, now: float) -> None:
         """`now` is in Unix seconds, as Slurm's times are.
 
-        With Slurm silent nothing is reported, so that the cluster stops counting on us.
+        While a step fails on Slurm's side, reports say so, and the cluster stops counting on us.
         """
         with self._trying("read_slurm", now):
-            self._follow(self._look(now))
+            view = self._look(now)
+        if "read_slurm" not in self._faults:
+            self._follow(view)
+            return
+        with self._trying("report_fault", now):
+            anything = Occupied(tuple(self._site.index_of), None)
+            self._cluster.report_occupancy([anything], self._fault())
+
+    def _fault(self) -> str | None:
+        return "; ".join(dict.fromkeys(self._faults.values()))[:MAX_FAULT_CHARS] or None
 
     def _look(self, now: float) -> SlurmView:
         slurm = self._slurm
@@ -68,7 +81,8 @@ class SlurmAdapter:
     def _follow(self, view: SlurmView) -> None:
         now = view.now
         status = holds = None
-        self._gate.send_home(view)
+        with self._trying("send_home", now):
+            self._gate.send_home(view)
         with self._trying("hold_starts", now):
             holds = self._starts.hold(self._report(view), view)
         with self._trying("read_status", now):
@@ -80,6 +94,7 @@ class SlurmAdapter:
                 self._report(view)  # A hundred loans take long enough to be taken for silence.
         if status is None:
             return
+        self._rules.may_slice = not status.versions or status.versions.format >= SLICES_FROM_FORMAT
         with self._trying("register_jobs", now):
             self._registry.update(view.jobs, self._limits.spared(view), self._starts.in_event, now)
         if holds is not None:
@@ -87,7 +102,7 @@ class SlurmAdapter:
                 self._starts.admit(holds, self._registry.freezable, view)
 
     def _report(self, view: SlurmView) -> list[HoldSpan]:
-        answer = self._cluster.report_occupancy(view.occupancy(self._site.index_of))
+        answer = self._cluster.report_occupancy(view.occupancy(self._site.index_of), self._fault())
         return [
             HoldSpan(
                 *(view.now + (at - answer.at).total_seconds() for at in (hold.since, hold.until))
@@ -124,6 +139,10 @@ class SlurmAdapter:
         try:
             yield
         except (ApiError, SlurmError) as error:
+            if isinstance(error, SlurmError):
+                self._faults[step] = str(error).encode(errors="replace").decode()
             if abs(now - self._complained_at.get(step, 0.0)) >= REPEAT_S:
                 self._complained_at[step] = now
                 self._log("step_failed", step=step, why=str(error))
+        else:
+            self._faults.pop(step, None)

@@ -4,6 +4,7 @@ Slurm takes a job that a hold blocks for one that starts after the hold, and kee
 So we reserve the nodes that will be free first, and its backfill then works around that place.
 """
 
+import re
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
@@ -21,9 +22,9 @@ SHAPES_PER_PASS = 200
 MAX_PLACES = 16
 
 # Any other reason, such as a dependency or a user's hold, is not ours to lift.
-_WAITS_FOR_NODES = (
-    *("None", "Resources", "Priority", "Reservation"),
-    *("ReqNodeNotAvail", "Nodes required for job"),
+_WAITS_FOR_NODES = re.compile(
+    "None|Resources|Priority|Reservation|ReqNodeNotAvail|Nodes required for job"
+    "|Required nodes|.*topology"  # From 26.05, in place of `Resources`.
 )
 
 
@@ -48,13 +49,17 @@ class QueueAdmission:
             self.availability.take(turn.job, turn.nodes)
         most_turns = len(self.turns.open) + TURNS_PER_PASS
         stuck: set[Hashable] = set()
-        for job in filter(self._waits, sorted(pending, key=lambda job: -job.priority)):
+        for job in filter(self._waits, sorted(pending, key=self._rank)):
             if len(self.turns.open) >= most_turns or len(stuck) >= SHAPES_PER_PASS:
                 break
             if job.shape in stuck or self.turns.sits_out(job):
                 continue
             if not self._start(job):
                 stuck.add(job.shape)
+
+    def _rank(self, job: QueueEntry) -> tuple[float, ...]:
+        """As Slurm's own scheduler sorts its queue."""
+        return -self.view.policy.tier(job), -job.priority, *job.seniority
 
     def _waits(self, job: QueueEntry) -> bool:
         if is_let_in(job) or job.handle in self.turns.open:
@@ -65,7 +70,7 @@ class QueueAdmission:
                 return False
             if not ("FLEX" in own.flags or own.in_force(self.view.now)):
                 return False
-        return job.priority > 0 and job.reason.startswith(_WAITS_FOR_NODES)
+        return job.priority > 0 and bool(_WAITS_FOR_NODES.match(job.reason))
 
     def _start(self, job: QueueEntry) -> bool:
         """False if the next job of its shape would come away with nothing."""
@@ -78,21 +83,22 @@ class QueueAdmission:
             others = self.availability.open_to(job, barred | self.freezable)
             if others or self.holding:
                 barred, nodes = barred | self.freezable, others
-        if not nodes:
+        preempts = not nodes
+        if preempts and not (nodes := self.availability.preemptible(job, barred)):
             return self._keep_place(job)
-        if held and not self._is_granted(job, nodes):
+        if held and not self._is_granted(job, nodes, preempts):
             return (self.holding or self._has_place(nodes)) and self._keep_place(job)
         if held:
             self.gate.let_in(job, self.holds[-1].name, barred & self.availability.within_reach(job))
-        self.turns.give(Turn(job, nodes[: job.node_count], now, held))
+        self.turns.give(Turn(job, nodes[: job.node_count], now, held, preempts))
         self.availability.take(job, nodes[: job.node_count])
         return True
 
     def _is_held(self, job: QueueEntry, starts_by: float) -> bool:
         return any(hold.overlaps(self.view.now, starts_by + job.limit_s) for hold in self.holds)
 
-    def _is_granted(self, job: QueueEntry, nodes: list[str]) -> bool:
-        shares = not self.freezable.isdisjoint(nodes)
+    def _is_granted(self, job: QueueEntry, nodes: list[str], preempts: bool) -> bool:
+        shares = preempts or not self.freezable.isdisjoint(nodes)
         question = self.grants.question(job, nodes, shares, self.view.policy)
         if question is not None and self.grants.granted(question, self.view.now):
             return True

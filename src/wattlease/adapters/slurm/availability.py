@@ -29,6 +29,7 @@ class NodeAvailability:
                 self._ever_free[node.partition].append(node)
         self._idle_cpus = {node.name: node.idle_cpus for node in nodes}
         self._free_at = dict(view.free_at)
+        self._taken: set[str] = set()
         self._places: list[NodeHold] = []
 
     def within_reach(self, job: QueueEntry) -> set[str]:
@@ -54,8 +55,23 @@ class NodeAvailability:
                 return names
         return []
 
+    def preemptible(self, job: QueueEntry, barred: Collection[str]) -> list[str]:
+        """The same, once Slurm has removed the jobs that must give way to it."""
+        policy = self._view.policy
+        if not (policy.preemptible_partitions or policy.preempts_qos):
+            return []
+        victims = (each for each in self._view.jobs if policy.may_preempt(job, each))
+        freed = {node for victim in victims for node in victim.nodes} - self._taken
+        for partition in job.partitions if freed else ():
+            nodes = self._in_partition[partition]
+            nodes = [node for node in nodes if node.name in freed or self._has_cpus(node, job)]
+            if names := _suitable(job, nodes, barred):
+                return names
+        return []
+
     def take(self, job: QueueEntry, nodes: Collection[str]) -> None:
         ends_at = self._view.now + job.limit_s
+        self._taken.update(nodes)
         for name in nodes:
             left = 0 if job.exclusive else self._idle_cpus.get(name, 0) - _cpus_per_node(job)
             self._idle_cpus[name] = left

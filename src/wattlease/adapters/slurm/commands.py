@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -28,25 +28,37 @@ TIMEOUT_S = 20.0
 OUR_FLAGS = "IGNORE_JOBS,OVERLAP,FLEX,NO_HOLD_JOBS_AFTER_END"
 # squeue does not count a job as RUNNING while it has one of the last three flags.
 PLACED = "RUNNING,SUSPENDED,STOPPED,CONFIGURING,SIGNALING,RESIZING"
+EVERYBODY = ("-nobody", "-root")
+"""A job can be admitted only if its owner may use the reservation, and the only way to say
+"everybody" is to leave one user out. Slurm refuses `nobody` from 25.11, and wherever users need an
+association. From 23.11 root may use any reservation, so leaving root out then costs nothing."""
+TASK_LIST_CHARS = 1024
 
 _UNANSWERED = re.compile("Unable to contact|timed out|Zero Bytes|Communication|standby|unavailable")
-_SQUEUE = ("squeue", "--all", "--array", "--noheader")
+_SQUEUE = ("squeue", "--all", "--noheader")
 
 
 class SlurmCommands:
+    def __init__(self) -> None:
+        self._columns: Sequence[str] = ()
+        self._preempts_qos: dict[str, frozenset[str]] = {}
+
     def placed(self) -> list[QueueEntry]:
         return self._queue(PLACED)
 
     def pending(self) -> list[QueueEntry]:
         jobs = self._queue("PENDING")
         # Only the short format has the excluded nodes, and only the long one the AdminComment.
-        lines = _run(*_SQUEUE, "--states=PENDING", "--format=%i|%x").splitlines() if jobs else []
+        lines = _run(*_SQUEUE, "--states=PENDING", "--format=%A|%x").splitlines() if jobs else []
         with _reading("squeue"):
             excluded = dict(line.split("|", 1) for line in lines)
             return [
-                replace(job, excluded=parsing.node_set(excluded[job.handle]))
+                task
                 for job in jobs
-                if job.handle in excluded
+                if job.id in excluded
+                for task in parsing.next_tasks(
+                    replace(job, excluded=parsing.node_set(excluded[job.id]))
+                )
             ]
 
     def steps(self) -> list[JobStep]:
@@ -63,19 +75,32 @@ class SlurmCommands:
             return parsing.reservations(_show("reservation"))
 
     def policy(self) -> Policy:
+        self._columns = ()  # Slurm may have been upgraded.
         config = _show("config")
         with _reading("scontrol"):
             enforced = parsing.enforces_budgets(config)
             associations = _show("assoc_mgr", "flags=assoc,qos") if enforced else ""
-            return parsing.policy(config, _show("partition"), associations)
+            policy = parsing.policy(config, _show("partition"), associations)
+        if parsing.preempts_by(config) != "qos":
+            return policy
+        # slurmctld goes on from its cache while the database is down, and so do we.
+        with suppress(SlurmError), _reading("sacctmgr"):
+            listing = _run("sacctmgr", "-nP", "show", "qos", "format=Name,Preempt")
+            self._preempts_qos = parsing.qos_preemption(listing)
+        return replace(policy, preempts_qos=self._preempts_qos)
 
     def reserve(self, name: str, nodes: Collection[str], starts_at: float, ends_at: float) -> None:
-        _run(
+        create = (
             *("scontrol", "create", "reservation", f"ReservationName={name}"),
             *(f"StartTime=uts{starts_at:.0f}", f"EndTime=uts{ends_at:.0f}"),
-            # Everybody else: a job can be admitted only if its owner may use the reservation.
-            *(f"Nodes={_ranges(nodes)}", "Users=-nobody", f"Flags={OUR_FLAGS}"),
+            *(f"Nodes={_ranges(nodes)}", f"Flags={OUR_FLAGS}"),
         )
+        try:
+            _run(*create, f"Users={EVERYBODY[0]}")
+        except SlurmSilentError:
+            raise
+        except SlurmError:
+            _run(*create, f"Users={EVERYBODY[1]}")
 
     def move_end(self, reservation: SlurmReservation, ends_at: float) -> None:
         _update(ReservationName=reservation.name, EndTime=f"uts{ends_at:.0f}")
@@ -101,7 +126,8 @@ class SlurmCommands:
 
     def _queue(self, states: str) -> list[QueueEntry]:
         with _reading("squeue"):
-            return list(map(parsing.job, _table(f"--states={states}", parsing.JOB_COLUMNS)))
+            columns = self._columns = self._columns or parsing.job_columns(_run("squeue", "-V"))
+            return list(map(parsing.job, _table(f"--states={states}", columns)))
 
 
 def _table(selection: str, columns: Sequence[str]) -> Iterator[dict[str, str]]:
@@ -143,7 +169,7 @@ def _run(*command: str) -> str:
     try:
         done = subprocess.run(
             command,
-            env=environment | {"SLURM_TIME_FORMAT": "%s"},
+            env=environment | {"SLURM_TIME_FORMAT": "%s", "SLURM_BITSTR_LEN": str(TASK_LIST_CHARS)},
             stdin=subprocess.DEVNULL,
             capture_output=True,
             timeout=TIMEOUT_S,

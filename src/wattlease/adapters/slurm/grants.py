@@ -2,11 +2,12 @@
 
 import math
 from collections.abc import Collection
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from wattlease.adapters.slurm.limits import is_budgeted
 from wattlease.adapters.slurm.ports import ClusterApi, Policy, QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
+from wattlease.model.api import ExternalPause
 from wattlease.model.site import Site
 
 REFUSALS_PER_PASS = 5
@@ -17,7 +18,7 @@ ASK_AGAIN_S = 5.0
 class Question(NamedTuple):
     workload: str
     servers: int
-    pause: Literal["freeze", "never"]
+    pause: ExternalPause
     for_s: float
     shares: bool
 
@@ -48,15 +49,13 @@ class StartGrants:
         if not specs:
             return None
         spec = max(specs, key=lambda spec: site.workload_named[spec.workload].busy_w)
-        sure = job.exclusive and self._rules.always_freezes(job)
+        pause = self._rules.surest_pause(job) if job.exclusive else "never"
         servers = min(max(job.node_count, job.most_nodes), len(nodes))
         if is_budgeted(job, policy):  # It will not be capped, so it counts as more that are.
-            sure, servers = (
-                False,
-                min(math.ceil(servers * self._uncapped_ratio(kinds)), len(site.servers)),
-            )
+            pause = "never"
+            servers = min(math.ceil(servers * self._uncapped_ratio(kinds)), len(site.servers))
         for_s = job.limit_s + policy.overrun_s
-        return Question(spec.workload, servers, "freeze" if sure else "never", for_s, shares)
+        return Question(spec.workload, servers, pause, for_s, shares)
 
     def granted(self, question: Question, now: float) -> bool:
         refusals = sum(at == now for at in self._refused_at.values())

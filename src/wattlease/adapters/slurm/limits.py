@@ -191,6 +191,9 @@ def _job_change(
         reservation = next((hold.name for hold in holds), "")
     earned_min = min(lent_min, loan.earned_min(job.started_at, view.now)) if loan else 0
     total_min = max(1, job.least_limit_min, own_min + (wanted.minutes if wanted else earned_min))
+    if loan and not wanted and math.isfinite(total_min) and (notice := loan.notice_min(own_min)):
+        warned_min = math.ceil((view.now - job.started_at) / 60 + notice)
+        total_min = max(total_min, min(warned_min, own_min + lent_min))
     limit_min = int(total_min) if math.isfinite(total_min) else None
     comment = loans.noted(job, wanted, limit_min)
     if comment == job.admin_comment and reservation is None:

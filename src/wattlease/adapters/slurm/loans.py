@@ -14,8 +14,10 @@ from wattlease.adapters.slurm.ports import QueueEntry
 
 AHEAD_MIN = 5
 """A loan reaches at least this far past the expected end, and is renewed by as much again."""
+LONGEST_WARNING_MIN = 60
+"""Slurm does not show how long before its limit a job has asked to be warned with `--signal`."""
 
-_NOTE = re.compile(r" ?wattlease-lent=(\d+)min@(\d+)(,early)?(?:,to=(\d+))?")
+_NOTE = re.compile(r" ?wattlease-lent=(\d+)min@(\d+)(,early)?(?:,to=(\d+))?(,unwarned)?")
 
 
 class Loan(NamedTuple):
@@ -23,10 +25,16 @@ class Loan(NamedTuple):
     began: int
     early: bool = False
     """Made for a booked event in case the adapter is down by then. It has earned nothing yet."""
+    unwarned: bool = False
+    """The job has run freely under it, so it may have passed the time of its warning."""
 
     def earned_min(self, since: float, now: float) -> int:
         elapsed_min = math.ceil((now - max(self.began, since)) / 60)
         return 0 if self.early else min(self.minutes, max(0, elapsed_min))
+
+    def notice_min(self, own_min: float) -> float:
+        """The time that the job must have left once this is taken back, to be warned in full."""
+        return min(own_min, LONGEST_WARNING_MIN) if self.unwarned else 0.0
 
     def reaching(self, until: float) -> "Loan":
         needed_min = math.ceil((until - self.began) / 60) + AHEAD_MIN
@@ -45,7 +53,9 @@ class UpcomingEvents(NamedTuple):
 
 def loan_of(job: QueueEntry) -> Loan | None:
     note = _NOTE.search(job.admin_comment)
-    return Loan(int(note[1]), int(note[2]), bool(note[3])) if note else None
+    if note is None:
+        return None
+    return Loan(int(note[1]), int(note[2]), bool(note[3]), bool(note[3] or note[5]))
 
 
 def lent_min(job: QueueEntry) -> int:
@@ -59,6 +69,7 @@ def noted(job: QueueEntry, loan: Loan | None, limit_min: int | None) -> str:
     if loan is None:
         return comment
     details = ",early" * loan.early + (f",to={limit_min}" if limit_min else "")
+    details += ",unwarned" * (loan.unwarned and not loan.early)
     return f"{comment} wattlease-lent={loan.minutes}min@{loan.began}{details}".lstrip()
 
 
@@ -78,11 +89,12 @@ def wanted_loan(
         return loan.reaching(until) if in_force or slowed_since is not None else None
     if slowed_since is not None:
         began = max(in_force.since if in_force else slowed_since, own.since)
-        return Loan(loan.minutes if loan else 0, int(began)).reaching(until)
+        return Loan(loan.minutes if loan else 0, int(began), False, bool(loan)).reaching(until)
     ahead = [span for span in upcoming.booked if span.since < own.until]
     if own.until <= now or not (ahead or (loan and in_force)):
         return None
-    first = (
-        loan if loan and (in_force or loan.began > now) else Loan(0, int(min(ahead).since), True)
-    )
+    if loan and (in_force or loan.began > now):
+        first = loan
+    else:
+        first = Loan(0, int(min(ahead).since), early=True, unwarned=True)
     return first.reaching(max([until, *(span.until for span in ahead)]))

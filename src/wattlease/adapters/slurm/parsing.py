@@ -4,6 +4,9 @@ import math
 import re
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
+from itertools import islice
+
+from msgspec.structs import replace
 
 from wattlease.adapters.slurm.ports import JobStep, Policy, QueueEntry, SlurmNode, SlurmReservation
 from wattlease.config.sitefile.hosts import expand
@@ -13,7 +16,12 @@ JOB_COLUMNS = (
     *("NumCPUs", "OverSubscribe", "ReqNodes", "Feature", "tres-per-node", "tres-per-job"),
     *("MinMemory", "TimeLimit", "MinTime", "StartTime", "EndTime", "PreemptTime", "PriorityLong"),
     *("Reservation", "Partition", "UserID", "Account", "QOS", "Comment", "admin_comment"),
+    "SubmitTime",
 )
+EXCLUSIVE_FROM = (26, 5)
+"""This release has the column `Exclusive`, and `OverSubscribe` reads NO for ordinary jobs too."""
+NEXT_TASKS = 100
+"""How many of an array's waiting tasks are looked at. More than a pass can give turns to."""
 STEP_COLUMNS = ("JobID", "StepID", "TimeLimit", "StartTime")
 NODE_FORMAT = "%N|%R|%t|%C|%f|%G"
 LIMIT_CHECK_S = 30.0
@@ -25,7 +33,20 @@ _GRES_NAME = re.compile(r"(?:^|,)(?:gres[:/])?([A-Za-z]\w*)")
 _RESERVATION = re.compile(
     r"ReservationName=(.+?) StartTime=(\d+) EndTime=(\d+) .*? Nodes=(\S*) .*? Flags=(\S*)"
 )
+_TASKS = re.compile(r"(\d+)(?:-(\d+)(?::(\d+))?)?")
+_NO_TIME = ("", "NONE", "None", "Unknown", "UNLIMITED", "NOT_SET")
+_NO_LIMIT = (*_NO_TIME, "INVALID", "Partition_Limit")
+"""squeue calls a limit of over a year invalid."""
 _BUDGET = re.compile(r"\bGrpWall=\d|\b(?:GrpTRESMins|MaxTRESMinsPJ)=\S*=\d")
+
+
+def job_columns(version: str) -> tuple[str, ...]:
+    """For the squeue that gives this answer to `--version`."""
+    found = re.search(r"(\d+)\.(\d+)", version)
+    if found is None:
+        raise ValueError(f"{version.strip()!r} is no version")
+    newer = (int(found[1]), int(found[2])) >= EXCLUSIVE_FROM
+    return (*JOB_COLUMNS, "Exclusive") if newer else JOB_COLUMNS
 
 
 def rows(output: str, columns: Sequence[str], separator: str) -> Iterator[dict[str, str]]:
@@ -50,16 +71,16 @@ def job(row: dict[str, str]) -> QueueEntry:
         node_count=int(row["NumNodes"].partition("-")[0]),
         most_nodes=_number(row["MaxNodes"]),
         cpus=_number(row["NumCPUs"]),
-        exclusive=row["OverSubscribe"] == "NO",
+        exclusive=_is_exclusive(row),
         required=node_set(row["ReqNodes"]),
         features=row["Feature"],
         gres=_gres(f"{row['tres-per-node']},{row['tres-per-job']}"),
         memory=row["MinMemory"],
         limit_min=limit_min,
         least_limit_min=_minutes(row["MinTime"]) or 0,
-        started_at=_number(row["StartTime"]),
-        ends_at=(ticking and _number(row["EndTime"])) or math.inf,
-        preempted=_number(row["PreemptTime"]) > 0,
+        started_at=_time(row["StartTime"]),
+        ends_at=(ticking and _time(row["EndTime"])) or math.inf,
+        preempted=_time(row["PreemptTime"]) > 0,
         priority=int(row["PriorityLong"]),
         reservation=row["Reservation"],
         partitions=tuple(row["Partition"].split(",")),
@@ -68,7 +89,17 @@ def job(row: dict[str, str]) -> QueueEntry:
         qos=row["QOS"],
         comment=row["Comment"],
         admin_comment=row["admin_comment"],
+        submitted_at=_time(row["SubmitTime"]),
     )
+
+
+def next_tasks(job: QueueEntry) -> list[QueueEntry]:
+    """One row such as `7_[1-9:2,20%5]` stands for all of an array's waiting tasks."""
+    array, bracket, ranges = job.handle.partition("_[")
+    if not bracket:
+        return [job]
+    tasks = islice(_task_numbers(ranges.rstrip("]").partition("%")[0]), NEXT_TASKS)
+    return [replace(job, handle=f"{array}_{task}") for task in tasks]
 
 
 def step(row: dict[str, str]) -> JobStep | None:
@@ -76,7 +107,7 @@ def step(row: dict[str, str]) -> JobStep | None:
     name, limit_min = row["StepID"].rpartition(".")[2], _minutes(row["TimeLimit"])
     if limit_min is None or not name[:1].isdigit():
         return None
-    return JobStep(str(int(row["JobID"])), name, limit_min, _number(row["StartTime"]))
+    return JobStep(str(int(row["JobID"])), name, limit_min, _time(row["StartTime"]))
 
 
 def node(line: str) -> SlurmNode:
@@ -89,18 +120,23 @@ def node(line: str) -> SlurmNode:
 
 
 def reservations(output: str) -> list[SlurmReservation]:
-    return [
-        SlurmReservation(
-            name=found[1],
-            nodes=node_set(found[4]),
-            starts_at=float(found[2]),
-            ends_at=float(found[3]),
-            flags=frozenset(flag.partition("=")[0] for flag in found[5].split(",")),
-            whole_nodes="CoreIDs=" not in found.string,
-        )
-        for found in map(_RESERVATION.match, output.splitlines())
-        if found
-    ]
+    """One that is overlooked could end a frozen job, or be a hold that we then make again."""
+    lines = [line for line in output.splitlines() if line.startswith("ReservationName=")]
+    if not lines and output.strip() and "No reservations" not in output:
+        raise ValueError(f"{output[:80]!r} is no list of reservations")
+    return list(map(_reservation, lines))
+
+
+def preempts_by(config: str) -> str:
+    """`qos`, `partition_prio`, or something else where Slurm preempts no job."""
+    found = re.search(r"^PreemptType\s*= (?:preempt/)?(\S+)", config, re.MULTILINE)
+    return found[1] if found else "none"
+
+
+def qos_preemption(output: str) -> dict[str, frozenset[str]]:
+    """From sacctmgr's lines of a name, a bar and the names that it preempts."""
+    pairs = (line.split("|") for line in output.splitlines())
+    return {name: frozenset(victims.split(",")) for name, victims in pairs if victims}
 
 
 def enforces_budgets(config: str) -> bool:
@@ -116,7 +152,11 @@ def policy(config: str, partitions: str, associations: str) -> Policy:
     budgets = "\n".join(filter(_BUDGET.search, associations.splitlines()))
     qos = frozenset(re.findall(r"^QOS=(\S+)\(\d+\)", budgets, re.MULTILINE))
     partition_qos = re.findall(r"PartitionName=(\S+) .*\bQoS=(\S+)", partitions)
+    tiers = re.findall(r"PartitionName=(\S+) .*\bPriorityTier=(\d+)", partitions)
+    giving_way = re.findall(r"PartitionName=(\S+) .*\bPreemptMode=\S*(?:CAN|REQ|SUS)", partitions)
     return Policy(
+        tiers={name: int(tier) for name, tier in tiers},
+        preemptible_partitions=frozenset(giving_way * (preempts_by(config) == "partition_prio")),
         overrun_s=max(map(_overrun_s, over)) + dying_s,
         reservation_overrun_s=_overrun_s(_setting(config, "ResvOverRun")),
         budgeted_qos=qos,
@@ -128,6 +168,41 @@ def policy(config: str, partitions: str, associations: str) -> Policy:
 @lru_cache(maxsize=256)
 def node_set(ranges: str) -> frozenset[str]:
     return frozenset(() if ranges in ("", "(null)") else expand(ranges))
+
+
+def _is_exclusive(row: dict[str, str]) -> bool:
+    """An answer that we do not know means that it may share, which promises less."""
+    if "Exclusive" in row:
+        return row["Exclusive"] in ("NODE", "TOPO")
+    return row["OverSubscribe"] in ("NO", "TOPO")
+
+
+def _task_numbers(ranges: str) -> Iterator[int]:
+    """Slurm cuts a long list short with dots, maybe in the middle of a number."""
+    whole = ranges.rpartition(",")[0] if "..." in ranges else ranges
+    for part in whole.split(","):
+        found = _TASKS.fullmatch(part)
+        if found is None:
+            raise ValueError(f"{ranges[:80]!r} is no list of tasks")
+        yield from range(int(found[1]), int(found[2] or found[1]) + 1, int(found[3] or 1))
+
+
+def _reservation(line: str) -> SlurmReservation:
+    found = _RESERVATION.match(line)
+    if found is None:
+        raise ValueError(f"{line[:80]!r} is no reservation")
+    return SlurmReservation(
+        name=found[1],
+        nodes=node_set(found[4]),
+        starts_at=float(found[2]),
+        ends_at=float(found[3]),
+        flags=frozenset(flag.partition("=")[0] for flag in found[5].split(",")),
+        whole_nodes="CoreIDs=" not in line,
+    )
+
+
+def _time(text: str) -> int:
+    return 0 if text in _NO_TIME else int(text)
 
 
 def _with_children(accounts: set[str], associations: str) -> frozenset[str]:
@@ -157,9 +232,10 @@ def _number(text: str) -> int:
 
 
 def _minutes(limit: str) -> int | None:
-    """None for UNLIMITED, NOT_SET and the like."""
+    if limit in _NO_LIMIT:
+        return None
     found = _LIMIT.fullmatch(limit)
     if found is None:
-        return None
+        raise ValueError(f"{limit!r} is no time limit")
     days, hours, minutes = (int(part or 0) for part in found.groups())
     return (days * 24 + hours) * 60 + minutes

@@ -1,12 +1,13 @@
 """What the adapter needs of Slurm and of the cluster."""
 
 import math
+import re
 from collections.abc import Collection, Hashable, Sequence
-from typing import Literal, Protocol
+from typing import Protocol
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-from wattlease.model.api import Occupied
+from wattlease.model.api import ExternalPause, Occupied
 from wattlease.model.jobs import JobSpec
 from wattlease.model.views import Holds, JobView, Page, Reservation, Status
 
@@ -55,11 +56,17 @@ class QueueEntry(Struct, frozen=True):
     qos: str = ""
     comment: str = ""
     admin_comment: str = ""
+    submitted_at: float = 0.0
 
     @property
     def whole(self) -> str:
         """Names the job that Slurm starts and ends as one, with all its components."""
         return self.het_id or self.id
+
+    @property
+    def seniority(self) -> tuple[float, ...]:
+        """How Slurm orders jobs of equal priority: by submission, then by id, then by task."""
+        return self.submitted_at, *map(int, re.findall(r"\d+", self.handle))
 
     @property
     def limit_s(self) -> float:
@@ -119,7 +126,7 @@ class SlurmReservation(Struct, frozen=True):
 
 
 class Policy(Struct, frozen=True):
-    """The settings that decide when Slurm ends a job."""
+    """The settings that decide when Slurm ends a job, and which it starts first."""
 
     overrun_s: float = 0.0
     """How long a job's processes can outlast its limit."""
@@ -128,6 +135,20 @@ class Policy(Struct, frozen=True):
     budgeted_partitions: frozenset[str] = frozenset()
     budgeted_accounts: frozenset[str] = frozenset()
     """The jobs of these three are killed when a budget of minutes runs out."""
+    tiers: dict[str, int] = field(default_factory=dict)
+    """Each partition's `PriorityTier`."""
+    preemptible_partitions: frozenset[str] = frozenset()
+    """Their jobs give way to those of a higher tier."""
+    preempts_qos: dict[str, frozenset[str]] = field(default_factory=dict)
+
+    def tier(self, job: QueueEntry) -> int:
+        return max((self.tiers.get(name, 0) for name in job.partitions), default=0)
+
+    def may_preempt(self, job: QueueEntry, victim: QueueEntry) -> bool:
+        if victim.qos in self.preempts_qos.get(job.qos, ()):
+            return True
+        gives_way = not self.preemptible_partitions.isdisjoint(victim.partitions)
+        return gives_way and self.tier(job) > self.tier(victim)
 
 
 class JobChange(Struct, frozen=True):
@@ -144,7 +165,8 @@ class Slurm(Protocol):
 
     def placed(self) -> list[QueueEntry]: ...
 
-    def pending(self) -> list[QueueEntry]: ...
+    def pending(self) -> list[QueueEntry]:
+        """Of an array, only the tasks that are next."""
 
     def steps(self) -> list[JobStep]: ...
 
@@ -179,14 +201,14 @@ class ClusterApi(Protocol):
 
     def finish_job(self, id: str) -> JobView: ...
 
-    def report_occupancy(self, occupied: Sequence[Occupied]) -> Holds: ...
+    def report_occupancy(self, occupied: Sequence[Occupied], fault: str | None = None) -> Holds: ...
 
     def reserve_start(
         self,
         workload: str,
         servers: int,
         *,
-        pause: Literal["freeze", "never"] = "never",
+        pause: ExternalPause = "never",
         time_limit_s: float | None = None,
         shares: bool = False,
     ) -> Reservation: ...

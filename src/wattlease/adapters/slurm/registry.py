@@ -1,35 +1,20 @@
 """Keeps the cluster's list of external jobs equal to what Slurm runs."""
 
 import secrets
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Collection, Iterable
 
-from msgspec.structs import replace
-
+from wattlease.adapters.slurm.parts import JobPart, parts_of
 from wattlease.adapters.slurm.ports import ClusterApi, LogPort, QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
 from wattlease.api.errors import ApiError
 from wattlease.model.api import MAX_PAGE
-from wattlease.model.jobs import MAX_GANG, JobSpec
 from wattlease.model.site import Site
 from wattlease.model.views import JobView
-from wattlease.runner.slurm import PREFIX
+from wattlease.runner.slurm import PREFIX, job_ids
 
 REREAD_S = 15.0
 CHANGES_PER_PASS = 200
 """So that a long backlog does not delay the next look at whether starts must be held."""
-
-
-class JobPart(NamedTuple):
-    """A Slurm job's servers of one type in one hall: one job to the cluster."""
-
-    servers: tuple[str, ...]
-    spec: JobSpec
-
-
-def slurm_id(spec: JobSpec) -> str:
-    return (spec.external or "").removeprefix(PREFIX)
 
 
 def slurm_jobs(
@@ -43,34 +28,10 @@ def slurm_jobs(
             return [view for view in views if (view.spec.external or "").startswith(PREFIX)]
 
 
-def parts_of(
-    jobs: list[QueueEntry], spared: Collection[str], site: Site, rules: JobRules
-) -> Iterator[JobPart]:
-    """A server has one job, so a shared one goes to the job that came first.
-
-    Freezing that job would not idle the server, as the plan expects. So it is only capped.
-    """
-    tenants = Counter(node for job in jobs for node in job.nodes)
-    taken: set[str] = set()
-    for job in sorted(jobs, key=lambda job: (job.started_at, int(job.id))):
-        groups = defaultdict(list)
-        for node in job.nodes:
-            if node in site.index_of and node not in taken:
-                server = site.servers[site.index_of[node]]
-                groups[server.hall, server.type].append(node)
-        taken.update(job.nodes)
-        freezable = not job.suspended and all(tenants[node] == 1 for node in job.nodes)
-        for (_, server_type), nodes in groups.items():
-            for first in range(0, len(nodes), MAX_GANG):
-                servers = tuple(sorted(nodes[first : first + MAX_GANG]))
-                if spec := rules.spec(job, server_type, len(servers)):
-                    pause = spec.pause if freezable and job.id not in spared else "never"
-                    yield JobPart(servers, replace(spec, pause=pause, full_speed=job.id in spared))
-
-
 def _still_there(part: JobPart, nodes_of: dict[str, tuple[str, ...]]) -> bool:
-    nodes = nodes_of.get(slurm_id(part.spec))
-    return nodes is not None and set(part.servers) <= set(nodes)
+    nodes = (nodes_of.get(id, ()) for id in job_ids(part.spec.external or ""))
+    busy = set[str]().union(*nodes)
+    return bool(busy) and busy.issuperset(part.servers)
 
 
 class Registry:
@@ -85,8 +46,8 @@ class Registry:
 
     @property
     def freezable(self) -> set[str]:
-        """The servers of the jobs that the cluster counts on being able to freeze."""
-        parts = (part for part in self._registered.values() if part.spec.pause == "freeze")
+        """The servers of the jobs that the cluster counts on being able to freeze or slice."""
+        parts = (part for part in self._registered.values() if part.spec.pause != "never")
         return {server for part in parts for server in part.servers}
 
     def unregistered(self, busy: Iterable[str]) -> set[str]:
@@ -149,7 +110,7 @@ class Registry:
             if busy.isdisjoint(part.servers) and part.servers not in self._refused
         ]
         for part in missing[:CHANGES_PER_PASS]:
-            self._submit(part, jobs[slurm_id(part.spec)])
+            self._submit(part, jobs[job_ids(part.spec.external or "")[0]])
 
     def _submit(self, part: JobPart, job: QueueEntry) -> None:
         # An id is spent for ever, and one Slurm job may be registered many times.

@@ -1,18 +1,22 @@
-"""The site file's `[slurm]` table: a job's weight, workload and pause mode."""
+"""The site file's `[slurm]` table: a job's weight and workload, and how it may be paused."""
 
 import re
-from typing import Annotated, Literal
+from math import inf
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct, field
 
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.config.sitefile import section
+from wattlease.model.api import ExternalPause
 from wattlease.model.jobs import JobSpec, Name
 from wattlease.model.site import Site
+from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
 from wattlease.runner.slurm import PREFIX
 
 Weight = Annotated[float, Meta(gt=0, le=1e9)]
+DEFAULT_PAUSE: ExternalPause = "never"
 
 _COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
 
@@ -20,7 +24,9 @@ _COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
 class Rule(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     weight: Weight | None = None
     workload: Name | None = None
-    pause: Literal["freeze", "never"] | None = None
+    pause: ExternalPause | None = None
+    least_run: Annotated[float, Meta(ge=0.01, le=1)] | None = None
+    longest_stall_s: Annotated[float, Meta(ge=0.1, le=3600)] | None = None
 
     def under(self, other: "Rule") -> "Rule":
         """With whatever the other rule sets."""
@@ -59,6 +65,8 @@ class JobRules:
     def __init__(self, site: Site, settings: SlurmSettings) -> None:
         self._site = site
         self._settings = settings
+        self.may_slice = True
+        """False during an upgrade from a release that has no slices."""
         by_draw = sorted(site.workloads, key=lambda workload: workload.busy_w)
         self._hungriest = {workload.server_type: workload.name for workload in by_draw}
 
@@ -70,18 +78,36 @@ class JobRules:
         workload = rule.workload if fits else self._hungriest.get(server_type)
         if workload is None:
             return None
+        pause = self.pause(job)
         return JobSpec(
             workload,
             servers=servers,
             weight=rule.weight or 1.0,
-            pause=rule.pause or "never",
+            pause=pause,
             external=PREFIX + job.id,
+            least_run=rule.least_run if pause == "slice" else None,
+            longest_stall_s=rule.longest_stall_s if pause == "slice" else None,
         )
 
-    def always_freezes(self, job: QueueEntry) -> bool:
-        """In whichever of its partitions it starts."""
-        options = (msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions)
-        return all(self._rule(option).pause == "freeze" for option in options)
+    def pause(self, job: QueueEntry) -> ExternalPause:
+        pause = self._rule(job).pause or DEFAULT_PAUSE
+        return "never" if pause == "slice" and not self.may_slice else pause
+
+    def surest_pause(self, job: QueueEntry) -> ExternalPause:
+        """What it will allow at least, in whichever of its partitions it starts."""
+        options = [msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions]
+        if all(self.pause(option) == "freeze" for option in options):
+            return "freeze"
+        # Another component of a heterogeneous job may forbid slices.
+        return "slice" if not job.het_id and all(map(self._takes_slices, options)) else "never"
+
+    def _takes_slices(self, job: QueueEntry) -> bool:
+        """Those of a job that says nothing, or deeper ones."""
+        rule = self._rule(job)
+        gentler = (rule.least_run or 0) > LEAST_RUN or (
+            rule.longest_stall_s or inf
+        ) < LONGEST_STALL_S
+        return self.pause(job) != "never" and not gentler
 
     def complaint(self, job: QueueEntry) -> str | None:
         """Why the job's comment is ignored."""

@@ -1,5 +1,7 @@
 """Holds the starts that could run into an event, and lets granted jobs through one by one."""
 
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+
 from wattlease.adapters.slurm.admission import QueueAdmission
 from wattlease.adapters.slurm.availability import NodeAvailability
 from wattlease.adapters.slurm.gate import ReservationGate, is_let_in
@@ -14,10 +16,13 @@ from wattlease.adapters.slurm.holds import (
     is_hold,
     is_place,
 )
-from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, Slurm, SlurmReservation
+from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, QueueEntry, Slurm, SlurmReservation
 from wattlease.adapters.slurm.turns import Turns
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.site import Site
+
+QUEUE_WAIT_S = 1.0
+"""A longer reading of the queue goes on beside later passes, and so delays no report or loan."""
 
 
 class BacklogRelease:
@@ -63,6 +68,8 @@ class Starts:
         self._grants = grants
         self._turns = Turns()
         self._backlog = BacklogRelease(len(site.servers))
+        self._reader = ThreadPoolExecutor(1, thread_name_prefix="queue")
+        self._reading: Future[list[QueueEntry]] | None = None
         self.in_event = False
         self._idle = False
         """No hold is on, and no waiting job is left altered."""
@@ -84,9 +91,11 @@ class Starts:
         return self._holds.keep([NodeHold(nodes, span) for span in bounded(padded)], made, now)
 
     def admit(self, holds: list[SlurmReservation], freezable: set[str], view: SlurmView) -> None:
-        if self._idle and not holds:
+        if self._idle and not holds and self._reading is None:
             return
-        now, pending = view.now, self._slurm.pending()
+        now, pending = view.now, self._pending(view)
+        if pending is None:
+            return
         self._backlog.count(self._turns.review(pending, now), now)
         let_in = list(filter(is_let_in, pending))
         for job in let_in:
@@ -103,6 +112,15 @@ class Starts:
         if not (self.in_event or let_in or self._turns.open or admission.refused):
             self._backlog.end()
         self._idle = not (holds or let_in)
+
+    def _pending(self, view: SlurmView) -> list[QueueEntry] | None:
+        """None until it has been read. Only `admit` changes waiting jobs, so it stays true."""
+        reading = self._reading = self._reading or self._reader.submit(self._slurm.pending)
+        if not wait([reading], QUEUE_WAIT_S).done:
+            return None
+        self._reading = None
+        started = {job.handle for job in view.jobs}
+        return [job for job in reading.result() if job.handle not in started]
 
     def _servers(self) -> frozenset[str]:
         names = (node.name for node in self._slurm.nodes())

@@ -7,8 +7,9 @@ from wattlease.adapters.slurm.ports import QueueEntry
 
 TURN_S = 10.0
 """A job that has not started this long after it was given nodes loses them."""
-HET_TRIES = 9
-"""Only backfill starts a heterogeneous job, by default every 30 s."""
+SLOW_TRIES = 9
+"""Only backfill starts a heterogeneous job, by default every 30 s. One that preempts gets as many
+tries, since its victims have `KillWait` to end in."""
 RETRY_S = 60.0
 PATIENCE_S = 30.0
 """How long free nodes wait for a job that the cluster refuses."""
@@ -22,12 +23,14 @@ class Turn(NamedTuple):
     nodes: list[str]
     at: float
     granted: bool
+    preempts: bool = False
 
 
 class Turns:
     def __init__(self) -> None:
         self.open: dict[str, Turn] = {}
         self._unused: dict[Hashable, tuple[int, float]] = {}
+        self._preempting: set[Hashable] = set()
         self._refused_since: dict[Hashable, float] = {}
 
     def review(self, pending: list[QueueEntry], now: float) -> int:
@@ -43,6 +46,7 @@ class Turns:
                 tries, _ = self._unused.get(turn.job.shape, (0, 0.0))
                 self._unused[turn.job.shape] = tries + 1, now
         self._unused = {key: it for key, it in self._unused.items() if now - it[1] < RETRY_S}
+        self._preempting &= self._unused.keys() | {it.job.shape for it in self.open.values()}
         self._refused_since = {
             shape: at for shape, at in self._refused_since.items() if now - at < PLACELESS_S
         }
@@ -50,12 +54,14 @@ class Turns:
 
     def give(self, turn: Turn) -> None:
         self.open[turn.job.handle] = turn
+        if turn.preempts:
+            self._preempting.add(turn.job.shape)
         self._refused_since.pop(turn.job.shape, None)
 
     def sits_out(self, job: QueueEntry) -> bool:
         """A job like it was just given nodes that it could not use."""
         tries, _ = self._unused.get(job.shape, (0, 0.0))
-        return tries >= (HET_TRIES if job.het_id else 1)
+        return tries >= (SLOW_TRIES if job.het_id or job.shape in self._preempting else 1)
 
     def refuse(self, job: QueueEntry, now: float) -> None:
         self._refused_since.setdefault(job.shape, now)

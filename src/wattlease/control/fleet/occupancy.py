@@ -37,6 +37,8 @@ class Occupancy:
         """By server: when the other scheduler's time limits will have emptied it."""
 
     def hear(self, report: ReportOccupancy, now: LeaseTime) -> None:
+        if report.fault:
+            return
         index_of = self._inventory.site.index_of
         self._reported[:], self._reported_at = False, now
         ends_at = np.full(self._inventory.count, -NEVER)

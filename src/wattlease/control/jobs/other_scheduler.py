@@ -34,6 +34,7 @@ class OtherScheduler:
 
     def __post_init__(self) -> None:
         self._held_at = LONG_AGO
+        self.fault: str | None = None
 
     def reserve(
         self, request: api.ReserveStart, snapshot: FleetSnapshot, may_raise: bool

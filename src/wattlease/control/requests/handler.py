@@ -94,6 +94,7 @@ class RequestHandler(LedgerHandler):
             case api.ReserveStart():
                 return leader.reserve(request, now)
             case api.ReportOccupancy():
+                leader.scheduler.fault = request.fault
                 return leader.report_occupancy(request, now)
             case api.ListNodes():
                 return self._nodes(request, now)

@@ -109,6 +109,7 @@ class Reports:
             risks=risks,
             unregistered_servers=int(leader.allocations.unregistered.sum()),
             scheduler_silent=snapshot.scheduler_silent,
+            scheduler_fault=leader.scheduler.fault,
             site_meter_fault=snapshot.meter_fault,
             versions=leader.upgrades.versions(now),
             failed_shutdowns=leader.sleep.failed(),

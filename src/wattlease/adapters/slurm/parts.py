@@ -1,0 +1,120 @@
+"""Slurm's running jobs, as the cluster is told of them: one job for each server."""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from wattlease.adapters.slurm.ports import QueueEntry
+from wattlease.adapters.slurm.rules import JobRules
+from wattlease.model.jobs import MAX_GANG, JobSpec
+from wattlease.model.site import Site
+from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
+from wattlease.runner.slurm import PREFIX
+
+MOST_TIED = 20
+"""Jobs that are sliced as one are all named in `external`, which holds 200 characters."""
+
+
+class JobPart(NamedTuple):
+    """Servers of one type in one hall, of a Slurm job or of several: one job to the cluster."""
+
+    servers: tuple[str, ...]
+    spec: JobSpec
+
+
+def parts_of(
+    jobs: list[QueueEntry], spared: Collection[str], site: Site, rules: JobRules
+) -> Iterator[JobPart]:
+    """`spared` has the ids of the jobs that must not be slowed."""
+    tenants = Counter(node for job in jobs for node in job.nodes)
+    for unit in _tied(jobs):
+        pauses = {
+            "never" if job.suspended or job.id in spared else rules.pause(job) for job in unit
+        }
+        shared = any(tenants[node] > 1 for job in unit for node in job.nodes)
+        allowed = rules.may_slice and "never" not in pauses and len(unit) <= MOST_TIED
+        if allowed and (shared or "slice" in pauses):
+            yield from _sliced_together(unit, site, rules)
+        else:
+            yield from _one_by_one(unit, tenants, spared, site, rules)
+
+
+def _tied(jobs: list[QueueEntry]) -> Iterator[list[QueueEntry]]:
+    """The sets that shared nodes and heterogeneous jobs tie together, oldest job first."""
+    holding = defaultdict(list)
+    for job in jobs:
+        for tie in _ties(job):
+            holding[tie].append(job)
+    seen: set[str] = set()
+    for first in filter(lambda job: job.id not in seen, jobs):
+        unit = [first]
+        seen.add(first.id)
+        for job in unit:
+            for tie in _ties(job):
+                joining = [each for each in holding.pop(tie, ()) if each.id not in seen]
+                seen.update(each.id for each in joining)
+                unit += joining
+        yield sorted(unit, key=lambda job: (job.started_at, int(job.id)))
+
+
+def _ties(job: QueueEntry) -> tuple[str, ...]:
+    return *job.nodes, f"job {job.whole}"
+
+
+def _groups(nodes: Iterable[str], site: Site) -> Iterator[tuple[str, tuple[str, ...]]]:
+    """The type and the servers of each part."""
+    groups = defaultdict(list)
+    for node in nodes:
+        if node in site.index_of:
+            server = site.servers[site.index_of[node]]
+            groups[server.hall, server.type].append(node)
+    for (_, server_type), names in groups.items():
+        for first in range(0, len(names), MAX_GANG):
+            yield server_type, tuple(sorted(names[first : first + MAX_GANG]))
+
+
+def _one_by_one(
+    unit: list[QueueEntry],
+    tenants: Counter[str],
+    spared: Collection[str],
+    site: Site,
+    rules: JobRules,
+) -> Iterator[JobPart]:
+    """A shared server goes to the job that came first, and is only capped: a freeze of that job
+    would not idle it. Nor is any job sliced, since those that it is tied to would wait for it."""
+    taken: set[str] = set()
+    for job in unit:
+        alone = all(tenants[node] == 1 for node in job.nodes)
+        freezes = rules.pause(job) == "freeze" and alone and not (job.suspended or job.id in spared)
+        for server_type, servers in _groups((x for x in job.nodes if x not in taken), site):
+            if spec := rules.spec(job, server_type, len(servers)):
+                spec = replace(spec, least_run=None, longest_stall_s=None)
+                spec = replace(spec, pause="freeze" if freezes else "never")
+                yield JobPart(servers, replace(spec, full_speed=job.id in spared))
+        taken.update(job.nodes)
+
+
+def _sliced_together(unit: list[QueueEntry], site: Site, rules: JobRules) -> Iterator[JobPart]:
+    """Every part has the same `external`, and so the same phase, and the gentlest job's pattern."""
+    external = PREFIX + ",".join(job.id for job in unit)
+    for server_type, servers in _groups(dict.fromkeys(x for job in unit for x in job.nodes), site):
+        specs = list(filter(None, (rules.spec(job, server_type, len(servers)) for job in unit)))
+        if not specs:
+            continue
+        counts = [len(set(servers).intersection(job.nodes)) for job in unit]
+        here = [(spec, count) for spec, count in zip(specs, counts, strict=True) if count]
+        sliced = [spec for spec in specs if spec.pause == "slice"]
+        least_run = max((spec.least_run or LEAST_RUN for spec in sliced), default=LEAST_RUN)
+        stalls_s = (spec.longest_stall_s or LONGEST_STALL_S for spec in sliced)
+        stall_s = min(stalls_s, default=LONGEST_STALL_S)
+        spec = replace(
+            max((spec for spec, _ in here), key=lambda it: site.workload_named[it.workload].busy_w),
+            weight=min(sum(spec.weight * count for spec, count in here) / len(servers), 1e9),
+            pause="slice",
+            external=external,
+            least_run=None if least_run == LEAST_RUN else least_run,
+            longest_stall_s=None if stall_s == LONGEST_STALL_S else stall_s,
+        )
+        yield JobPart(servers, spec)
