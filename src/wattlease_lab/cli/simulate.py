@@ -41,7 +41,7 @@ _EVENT_HEADINGS = (
     "to target",
     "recovery",
     "delivery",
-    "work lost",
+    "throughput lost",
 )
 
 

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from wattlease_lab.promised import SILENT_SHARE
+from wattlease_lab.scenario import troubles
 from wattlease_lab.scenario.placement import spread
 from wattlease_lab.scenario.schema import (
     FaultKind,
@@ -21,6 +22,8 @@ from wattlease_lab.scenario.schema import (
 )
 
 DEADLINE_WEIGHTS = {1: 5, 2: 4, 5: 3, 10: 5, 30: 3, 60: 2, 180: 1, 600: 1}
+_FIRST_REQUEST_S = 11
+"""A baseline takes ten seconds."""
 _RECOVERY_S = 25
 _REPAIR_S = 15
 """Between two faults of one target, so that the first is over before the next begins."""
@@ -39,6 +42,20 @@ def _without_none(value: Any) -> Any:
 
 
 def random_scenario(seed: int) -> Scenario:
+    rng = Random(f"troubles {seed}")
+    hidden = [
+        it for it in (troubles.with_queues, troubles.with_worse_hardware) if rng.random() < 0.25
+    ]
+    scenario = _rated_scenario(seed, troubles.FIRST_REQUEST_S if hidden else _FIRST_REQUEST_S)
+    for trouble in hidden:
+        scenario = trouble(rng, scenario)
+    if rng.random() < 0.7:
+        scenario = troubles.with_default_jobs(rng, scenario)
+        scenario = troubles.with_room_to_slice(scenario, rng.choice((0.0, 0.1, 0.3)))
+    return scenario
+
+
+def _rated_scenario(seed: int, from_s: float) -> Scenario:
     rng = Random(f"scenario {seed}")
     halls = rng.randint(2, 4)
     kinds = (
@@ -47,7 +64,7 @@ def random_scenario(seed: int) -> Scenario:
     )
     profiles = {kind: [_profile(rng, kind, n) for n in range(rng.randint(2, 3))] for kind in kinds}
     peak_mw = sum(kind.count * kind.peak_w for kind in kinds) / 1e6
-    events = tuple(_events(rng, halls, peak_mw))
+    events = tuple(_events(rng, halls, peak_mw, from_s))
     duration_s = _RECOVERY_S + max(e.at_s + e.notice_s + e.deadline_s + e.hold_s for e in events)
     # Jobs' own swings must fit under the ramp limit even if they all coincide.
     swings_w = sum(
@@ -125,8 +142,8 @@ def _jobs(
         yield group(rng.randint(1, 4), rng.choice((1, 1, 2, 4)), round(rng.uniform(0, duration_s)))
 
 
-def _events(rng: Random, halls: int, peak_mw: float) -> Iterator[ScenarioEvent]:
-    at_s = rng.randint(11, 15)
+def _events(rng: Random, halls: int, peak_mw: float, from_s: float) -> Iterator[ScenarioEvent]:
+    at_s = from_s + rng.randint(0, 4)
     for number in range(rng.choice((1, 1, 2, 2, 3))):
         (deadline_s,) = rng.choices(list(DEADLINE_WEIGHTS), list(DEADLINE_WEIGHTS.values()))
         hall = rng.randrange(halls) if rng.random() < 0.25 else None

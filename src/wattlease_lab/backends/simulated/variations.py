@@ -18,6 +18,7 @@ from wattlease_lab.backends.simulated.plan import (
     SiteMeterPlan,
 )
 from wattlease_lab.backends.simulated.sites import busy_mw, draw_ramp_mw_per_s
+from wattlease_lab.scenario import troubles
 from wattlease_lab.scenario.schema import (
     JobGroup,
     JobProfile,
@@ -82,6 +83,30 @@ def _some_running(
     return _with_jobs(
         plan, (change(x) if x.arrive_s is None and rng.random() < share else x for x in jobs)
     )
+
+
+def _measurable(plan: SimPlan, scenario: Scenario) -> SimPlan:
+    """With this scenario, and its events late enough. A far booking can come a second sooner."""
+    by_s = max(0.0, troubles.FIRST_REQUEST_S + 1 - min(event.at_s for event in scenario.events))
+    events = tuple(_delayed(event, by_s) for event in scenario.events)
+    return replace(plan, scenario=replace(scenario, events=events))
+
+
+def queues(rng: Random, plan: SimPlan) -> SimPlan:
+    """Some programs keep drawing after a stop, and nobody says which."""
+    return _measurable(plan, troubles.with_queues(rng, plan.scenario))
+
+
+def worse_hardware(rng: Random, plan: SimPlan) -> SimPlan:
+    """Pauses, caps and meters are slower than rated, fans lag, and a paused server draws more."""
+    return _measurable(plan, troubles.with_worse_hardware(rng, plan.scenario))
+
+
+def unmodified(rng: Random, plan: SimPlan) -> SimPlan:
+    """Jobs on default settings, which time out if frozen. Mostly the ramp limit allows slices."""
+    scenario = troubles.with_default_jobs(rng, plan.scenario)
+    room = 0.0 if "tight_ramp" in plan.kinds else rng.choice((0.0, 0.2, 0.5, 1.0))
+    return replace(plan, scenario=troubles.with_room_to_slice(scenario, room))
 
 
 def uniform(rng: Random, plan: SimPlan) -> SimPlan:
@@ -305,6 +330,8 @@ def far_booking(rng: Random, plan: SimPlan) -> SimPlan:
 
 
 VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
+    queues: 0.15,
+    worse_hardware: 0.2,
     uniform: 0.4,
     parking: 0.3,
     tight_ramp: 0.25,
@@ -314,6 +341,7 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     falling_load: 0.08,
     resubmission: 0.15,
     unregistered: 0.1,
+    unmodified: 0.6,
     quotes: 0.2,
     grid_baseline: 0.1,
     amendments: 0.2,
