@@ -47,6 +47,10 @@ def test_every_type_is_cut_down_to_its_released_layout():
         assert (layout["tag"], layout["listed"]) == (released["tag"], released["listed"]), name
         first = [field.name for field in now[name].fields][: len(released["fields"])]
         assert first == list(released["fields"]), name
+        if cut.cls.__name__ == "JobSpec":
+            layout["defaults"]["pause"] = msgpack.decode(
+                b"\x81\xa8workload\xa1w", type=JobSpec
+            ).pause
         assert released["defaults"].items() <= layout["defaults"].items() or name.endswith("State")
 
 

@@ -14,7 +14,7 @@ from wattlease.api.errors import ApiError
 from wattlease.api.limits import BODY_TIMEOUT_S
 from wattlease.api.routes import Route
 from wattlease.model import api
-from wattlease.model.jobs import MAX_GANG, Name
+from wattlease.model.jobs import MAX_GANG, Name, default_pause
 from wattlease.model.views import JobState, ServerState
 
 MAX_MESSAGE = 300
@@ -95,7 +95,16 @@ def _rest(route: Route, query: list[tuple[str, str]], body: bytes) -> Struct:
     rest = msgspec.json.decode(body or b"{}", type=rest_type(route))
     if route.lane in ("event", "preview"):
         _check_terms(rest, body or b"{}")
-    return rest
+    return _with_default_pause(rest, body) if route.request is api.SubmitJob else rest
+
+
+def _with_default_pause(job: Any, body: bytes) -> Any:
+    """The clients of release 0.2 leave out a `never`, and always send `servers`, even if empty."""
+    given = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    if "servers" in given or "pause" in msgspec.json.decode(given["spec"]):
+        return job
+    spec = structs.replace(job.spec, pause=default_pause(job.spec.full_speed))
+    return structs.replace(job, spec=spec)
 
 
 def _check_terms(terms: Struct, body: bytes) -> None:

@@ -11,10 +11,11 @@ from wattlease.cli.connection import ConfigOption, connect
 from wattlease.cli.job_text import render_job
 from wattlease.cli.options import IdOption, fresh_id, quantity
 from wattlease.cli.terminal import Format, FormatOption, fail, show
-from wattlease.config.quantities import gigabytes, seconds
+from wattlease.config.quantities import gigabytes, seconds, share
 
 
 class Pause(StrEnum):
+    SLICE = "slice"
     FREEZE = "freeze"
     STEP = "step"
     NEVER = "never"
@@ -36,7 +37,15 @@ def command(
     id: IdOption = None,
     servers: Annotated[int, typer.Option(help="The size of its gang.")] = 1,
     weight: Annotated[float, typer.Option(help="The value of its work, for each server.")] = 1.0,
-    pause: Annotated[Pause, typer.Option(help="How it may be paused.")] = Pause.NEVER,
+    pause: Annotated[Pause, typer.Option(help="How it may be paused.")] = Pause.SLICE,
+    least_run: Annotated[
+        str | None,
+        typer.Option(metavar="SHARE", help="Slices let it run at least this much; 25% if unsaid."),
+    ] = None,
+    longest_stall: Annotated[
+        str | None,
+        typer.Option(metavar="TIME", help="Slices stop it for no longer; 2s if unsaid."),
+    ] = None,
     pause_within: Annotated[
         str, typer.Option(metavar="TIME", help="The longest time between its safe points.")
     ] = "0s",
@@ -75,6 +84,8 @@ def command(
         "servers": servers,
         "weight": weight,
         "pause": pause.value,
+        "least_run": least_run and quantity(share, "--least-run", least_run),
+        "longest_stall_s": longest_stall and quantity(seconds, "--longest-stall", longest_stall),
         "pause_s": quantity(seconds, "--pause-within", pause_within),
         "time_limit_s": time_limit and quantity(seconds, "--time-limit", time_limit),
         "env": dict(map(_variable, env or ())),

@@ -9,6 +9,7 @@ from wattlease.cli.wording import duration, watts
 if TYPE_CHECKING:
     from rich.console import RenderableType
 
+    from wattlease.model.jobs import JobSpec
     from wattlease.model.views import CheckpointView, JobView
 
 HEADINGS = ("ID", "STATE", "WORKLOAD", "SERVERS", "HALL", "DRAW", "SPEED", "WHY")
@@ -49,11 +50,20 @@ def render_job(job: "JobView") -> "RenderableType":
         ("draw", draw),
         ("cap a server", watts(job.cap_w)),
         ("speed", speed),
-        ("pause", spec.pause),
+        ("pause", _pause(spec)),
         ("checkpoint", _checkpoint(job.checkpoint, spec.checkpoint)),
         ("restarts", job.restarts),
         ("submitted by", job.submitted_by),
     )
+
+
+def _pause(spec: "JobSpec") -> str:
+    from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
+
+    if spec.pause != "slice":
+        return spec.pause
+    share, stall = spec.least_run or LEAST_RUN, duration(spec.longest_stall_s or LONGEST_STALL_S)
+    return f"slice: it runs {share * 100:g}% of the time or more, and stops for {stall} at most"
 
 
 def _servers(job: "JobView") -> str:

@@ -1,8 +1,8 @@
 """Jobs and their checkpoints."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Struct, StructMeta, field
 
 MAX_GANG = 512
 MAX_SPEC_BYTES = 16_384
@@ -25,13 +25,38 @@ class ExitCheckpoint(Struct, frozen=True, gc=False, forbid_unknown_fields=True, 
     """Exit codes that mean "saved" once it has been told, besides 0 and 128 + the signal."""
 
 
-class JobSpec(Struct, frozen=True, gc=False, forbid_unknown_fields=True, omit_defaults=True):
+def default_pause(full_speed: bool) -> PauseMode:
+    """For a new job that does not say how it may be stopped."""
+    return "never" if full_speed else "slice"
+
+
+class _SlicedUnlessSaid(StructMeta):
+    """Gives the constructor a default of its own, which decoding does not use."""
+
+    def __call__(cls, *values: Any, **named: Any) -> Any:
+        if "pause" not in cls.__struct_fields__[: len(values)]:
+            named.setdefault("pause", default_pause(named.get("full_speed", False)))
+        return super().__call__(*values, **named)
+
+
+class JobSpec(
+    Struct,
+    metaclass=_SlicedUnlessSaid,
+    frozen=True,
+    gc=False,
+    forbid_unknown_fields=True,
+    omit_defaults=True,
+):
     workload: Name
     command: tuple[Argument, ...] = ()
     servers: Annotated[int, Meta(ge=1, le=MAX_GANG)] = 1
     weight: Annotated[float, Meta(ge=1e-6, le=1e9)] = 1.0
-    pause: PauseMode = "never"
-    """A job that is never paused is never parked or moved by the planner either."""
+    pause: PauseMode = field(default_factory=lambda: "never")
+    """A job that is never paused is never parked or moved by the planner either.
+
+    A new job that does not say is sliced. The default here is only for reading what releases before
+    0.3 wrote, which left `never` out. As it comes from a factory, the field is always written.
+    """
     pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     """The longest time until the gang's next safe point, at which it can pause or checkpoint."""
     checkpoint: Literal["none", "api", "exit"] = "none"

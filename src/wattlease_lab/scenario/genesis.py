@@ -82,11 +82,10 @@ def _spec(group: JobGroup, progress_s: float) -> JobSpec:
         env[WORK_VARIABLE] = repr(progress_s + group.work_s)
     mode = group.stops_by
     stated = group.least_run if mode == "default" else None
-    return JobSpec(
+    spec = JobSpec(
         workload=group.workload,
         servers=group.nodes,
         weight=group.weight,
-        pause="slice" if mode == "default" else mode,
         least_run=None if stated is None else max(stated, _LEAST_SHARE),
         pause_s=group.pause_s,
         checkpoint="api",
@@ -94,6 +93,7 @@ def _spec(group: JobGroup, progress_s: float) -> JobSpec:
         checkpoint_every_s=group.checkpoint_every_s,
         env=env,
     )
+    return spec if mode == "default" else replace(spec, pause=mode)
 
 
 def _true(true: float | None, told: float) -> float:

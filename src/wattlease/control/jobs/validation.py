@@ -32,6 +32,8 @@ def _in_spec(spec: JobSpec) -> Iterator[str]:
         yield 'pause = "step" needs pause_s, the longest time between safe points'
     if spec.pause == "step" and (spec.external or spec.on_exit):
         yield 'pause = "step" needs a program that calls wattlease.job'
+    if spec.pause in ("never", "freeze") and (spec.least_run or spec.longest_stall_s):
+        yield f'least_run and longest_stall_s limit slices, and this job has pause = "{spec.pause}"'
     if spec.external and spec.checkpoint != "none":
         yield "an external job cannot checkpoint"
     if (spec.checkpoint == "exit") != (spec.on_exit is not None):
