@@ -1,8 +1,9 @@
-"""Made the folder `0.1.0`. It runs only on that release, which is commit 53c26d2.
+"""Made the folder `0.2.0`. It runs only on that release, which is commit ea7616f.
 
-    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.1.0
+    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.2.0
 
-The two JSON files in `expected` are that release's own reading of the log and the site file.
+The JSON files in `expected` are that release's own reading of the log, the site file and its types.
+This file as that commit has it made `0.1.0`.
 """
 
 import json
@@ -12,30 +13,35 @@ import tempfile
 import time
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
-from hashlib import sha256
 from pathlib import Path
 
 from blake3 import blake3
+from msgspec.structs import replace
 
+from tests.formats import layouts
 from tests.formats.plain import plain
 from wattlease import raft
-from wattlease.api.profile import Profile
 from wattlease.cli.setup import load_site
+from wattlease.ledger import access
 from wattlease.ledger import entries as e
-from wattlease.ledger.records import FORMAT, Event, Point, State
+from wattlease.ledger.records import FORMAT, EventRecord, Point, StartLoad, State, Step
 from wattlease.ledger.state import Ledger, encode
+from wattlease.model import packing
+from wattlease.model.access import Identity
 from wattlease.model.api import EventRequest
 from wattlease.model.copies import Fence, Relocation
 from wattlease.model.jobs import ExitCheckpoint, JobSpec, Manifest, Shard, ShardKey
 from wattlease.model.tasks import Start
-from wattlease.runtime import backups, genesis, logdisk
-from wattlease.runtime.jobs.runner import ProcessRunner
-from wattlease.runtime.jobs.settings import JobSettings
-from wattlease.runtime.keys import ClusterKey, roles
-from wattlease.runtime.logs import Log
-from wattlease.runtime.stores.disk import Draft, ShardDisk
-from wattlease.runtime.stores.pack import pack_files
-from wattlease.runtime.tokens import Identity, Tokens
+from wattlease.model.views import Departures, Period
+from wattlease.persistence import backups, genesis, logdisk
+from wattlease.runner.runner import ProcessRunner
+from wattlease.runner.settings import JobSettings
+from wattlease.security.keys import ClusterKey, roles
+from wattlease.security.profile import Profile
+from wattlease.security.tokens import Tokens, hashed
+from wattlease.shards.disk import Draft, ShardDisk
+from wattlease.shards.pack import pack_files
+from wattlease.system.logs import Log
 
 CLUSTER = "test-only"
 NOON = datetime(2026, 6, 1, 12, tzinfo=UTC)
@@ -90,7 +96,8 @@ INVENTORY = "Name,Type,Hall,Rack,Host\nn[20-29],cpu,b,B-1,127.0.1.[1-10]\n"
 class History:
     """Each round adds one of everything, on ids and servers of its own."""
 
-    def __init__(self):
+    def __init__(self, site):
+        self._site = site
         self.ledger, self.records, self.at = Ledger(State()), [], NOON
         self._servers = (f"n{number:02}" for number in range(30))
 
@@ -99,13 +106,49 @@ class History:
         self.ledger.apply(self.records[-1])
 
     def add_round(self, name):
+        self._change_inventory()
+        self._add_access(name)
         self._add_jobs(name)
+        self._add_amended(name)
         self._add_events(name)
         for sleep in ("stopping", "off", "waking"):
             self.log(e.SleepChanged([next(self._servers)], sleep))
         for service in ("drained", "dead"):
             self.log(e.ServiceChanged(next(self._servers), service), "operator")
         self.log(e.Noted("member removed", "c1"), "operator")
+
+    def _change_inventory(self):
+        if self.ledger.state.inventory is None:
+            self.log(e.InventoryChanged(0, packing.pack(self._site)))
+        revision = self.ledger.revision + 1
+        packed = packing.pack(replace(self._site, storage_gb_per_s=2.0 + revision))
+        self.log(e.InventoryChanged(revision, packed, {"cpu": 950.0}, "storage"), "operator")
+
+    def _add_access(self, name):
+        for role in ("operator", "read"):
+            who = Identity(f"{name}-{role}", role)
+            self.log(access.TokenCreated(hashed(who.name), who), "operator")
+        self.log(access.TokensRevoked((hashed(f"{name}-read"),)), "operator")
+        until = self.at + timedelta(days=1)
+        self.log(access.EnrolmentOpened(hashed(name), ("n28", "n29"), until), "operator")
+        self.log(access.NodeEnrolled(hashed(name), "n28", hashed("claim")), "n28")
+
+    def _add_amended(self, name):
+        """A booked drop whose load falls, and that is then made deeper."""
+        name = self._answer(f"{name}-amended", start=self.at + timedelta(hours=1, seconds=5))
+        event = self.ledger.state.events[name]
+        self.log(e.EventRebased(name, 500.0))
+        self.log(e.AmendmentRefused(name, "first"), "grid")
+        deeper, steps = replace(event.request, drop_mw=0.011), [Step(event.due, 19_500.0)]
+        self.log(e.EventAmended(name, 1, deeper, event.start, 19_000.0, steps), "grid")
+        points = [Point(float(s), 18_000.0, 0.0, 0.8, 17_900.0, 18_100.0) for s in range(32)]
+        load = StartLoad(event.start, [Period(self.at, event.start, 0.0295)])
+        left = [Departures("parked", 1, 1, self.at, event.start)]
+        self.at += timedelta(seconds=40)
+        lost_s = {self.ledger.job_named[name.replace("amended", "limited")].number: 4.0}
+        self.log(
+            e.EventWatched(name, points, lost_s, 0.5, False, True, event.start, load, left, 3.0)
+        )
 
     def _add_events(self, name):
         for verdict, power_w in (("kept", 19_000.0), ("missed", 23_000.0)):
@@ -117,19 +160,20 @@ class History:
         self._trace(cancelled, range(22), 19_000.0)
         self._answer(f"{name}-booked", start=self.at.replace(year=2099))
         request = EventRequest(f"{name}-refused", 10, 20, limit_mw=0.001)
-        refusal = Event(request, self.at, 30_000.0, "grid", None, 12_000.0, "the lowest caps")
+        refusal = EventRecord(request, self.at, 30_000.0, "grid", None, 12_000.0, "the lowest caps")
         self.log(e.EventAnswered(refusal), "grid")
         self._trace(self._answer(f"{name}-open"), range(15), 19_000.0, closed=False)
 
     def _answer(self, name, **terms):
         self.at += timedelta(hours=1)
         request = EventRequest(name, 10, 20, drop_mw=0.01, **terms)
-        event = Event(request, request.start or self.at, 30_000.0, "grid", 20_000.0)
+        event = EventRecord(request, request.start or self.at, 30_000.0, "grid", 20_000.0)
         self.log(e.EventAnswered(event), "grid")
         return name
 
     def _trace(self, name, seconds, power_w, closed=True):
-        points = [Point(float(s), power_w if s > 4 else 30_000.0, 0.0, 0.8) for s in seconds]
+        draws_w = [power_w if s > 4 else 30_000.0 for s in seconds]
+        points = [Point(float(s), w, 0.0, 0.8, w - 99, w + 99) for s, w in enumerate(draws_w)]
         self.at += timedelta(seconds=len(points))
         self.log(e.EventWatched(name, points, {1: 6.5}, 0.5, False, closed))
 
@@ -152,6 +196,9 @@ class History:
             self.log(e.JobStopping(job.number, job.token, why, end))
             self.log(e.JobStopped(job.number, job.token))
         self._start(f"{name}-slurm", JobSpec("solver", external=f"slurm:{len(self.records)}"))
+        self._start(
+            f"{name}-limited", JobSpec("solver", ("solve",), pause="never", time_limit_s=1e8)
+        )
         self._submit(f"{name}-queued", API_JOB)
         self.log(e.JobCancelled(self._submit(f"{name}-cancelled", API_JOB).number), "operator")
 
@@ -178,12 +225,12 @@ def make_site(out):
 
 def make_log(out, site):
     """The first round is in the snapshot, and the second in the entries after it."""
-    history, folder = History(), out / "controller"
+    history, folder = History(site), out / "controller"
     history.add_round("early")
     genesis.create_logs(site, CLUSTER, {"c0": folder}, encode(history.ledger.state))
     history.records.clear()
     history.add_round("late")
-    standing = raft.Standing(term=2, voted_for="c0", boots={"c0": 1 << 32})
+    standing = raft.HardState(term=2, voted_for="c0", boots={"c0": 1 << 32})
     with closing(logdisk.LogDisk(folder)) as disk:
         for index, data in enumerate([b"", *history.records], start=2):
             entry = raft.Entry(index, 2, data)
@@ -223,8 +270,7 @@ def make_keys(out, site):
     cluster.save(folder / "cluster.key")
     for name in ("c0", "r0", "s1", "n00"):
         cluster.issue(site, roles(site)[name], name).save(folder / name / "node.key")
-    tokens = Tokens()
-    tokens._by_hash[sha256(b"wl_test-only").hexdigest()] = Identity("utility", "grid")
+    tokens = Tokens({hashed("wl_test-only"): Identity("utility", "grid")})
     tokens.save(folder / "tokens.json")
     Profile(("127.0.0.1:7443",), "ca.pem", token="wl_test-only").write(folder / "utility.toml")
 
@@ -236,6 +282,8 @@ def expect(out, name, value):
 def main(out):
     (out / "expected").mkdir(parents=True)
     site = make_site(out)
+    structs = layouts.structs_in(layouts.ROOTS)
+    expect(out, "layouts", {name: layouts.layout(each) for name, each in structs.items()})
     make_log(out, site)
     make_store(out)
     make_agent(out)

@@ -1,4 +1,4 @@
-"""What release 0.1.0 stored opens whole. `make.py` made the files."""
+"""What release 0.1.0 stored, and each one since, opens whole. `make.py` made the files."""
 
 import json
 import os
@@ -22,6 +22,7 @@ from wattlease.model import api
 from wattlease.model.copies import Fence
 from wattlease.model.formats import FIRST_ROLLING_FORMAT
 from wattlease.model.jobs import ShardKey
+from wattlease.model.release import THIS
 from wattlease.persistence import backups, genesis
 from wattlease.persistence.logdisk import LogDisk
 from wattlease.runner import procfs
@@ -35,22 +36,25 @@ from wattlease.shards.disk import ShardDisk
 from wattlease.system.logs import Log
 from wattlease_lab.driver.shard_survey import holds_intact
 
-RELEASED = Path(__file__).parent / "0.1.0"
-LEDGER = json.loads((RELEASED / "expected" / "ledger.json").read_bytes())
+RELEASES = ("0.1.0", "0.2.0")
 ROUNDS = ("early", "late")
 
 
-@pytest.fixture
-def old(tmp_path):
+@pytest.fixture(params=RELEASES)
+def old(request, tmp_path):
     """A copy, since opening may change it, and git keeps no file private."""
-    copy = shutil.copytree(RELEASED, tmp_path / "old")
+    copy = shutil.copytree(Path(__file__).parent / request.param, tmp_path / "old")
     for path in (copy / "test-only-keys").rglob("*.*"):
         path.chmod(0o600)
     return copy
 
 
-def lost_from(state, but=()):
-    kept = {key: value for key, value in LEDGER.items() if key not in ("format", *but)}
+def ledger_of(old):
+    return json.loads((old / "expected" / "ledger.json").read_bytes())
+
+
+def lost_from(old, state, but=()):
+    kept = {key: value for key, value in ledger_of(old).items() if key not in ("format", *but)}
     return list(differences(kept, plain(state)))
 
 
@@ -63,7 +67,7 @@ def test_the_log_and_the_next_snapshot_of_it(old):
     genesis.claim(old / "controller", "test-only")
     with closing(LogDisk(old / "controller")) as disk:
         state = backups.replay(disk.load())
-    assert lost_from(state) == []
+    assert lost_from(old, state) == lost_from(old, decode(THIS.encode(state))) == []
     assert (state.format, decode(encode(state))) == (FIRST_ROLLING_FORMAT, state)
 
 
@@ -71,7 +75,7 @@ def test_the_backup_restores(old):
     backup = backups.load(old / "backup")
     stored = backups.refound(backup, raft.Member("c0", "127.0.0.1:1"), datetime.now(UTC))
     assert backup.cluster_id == "test-only"
-    assert lost_from(decode(stored.snapshot.data), but=("last_job", "last_token")) == []
+    assert lost_from(old, decode(stored.snapshot.data), but=("last_job", "last_token")) == []
 
 
 @on_loop
@@ -88,15 +92,17 @@ async def test_a_controller_leads_from_the_log_and_gives_the_same_answers(old):
             return msgspec.json.decode(await controller.request(request, "grid"))
 
         await until(lambda: controller.health().ready)
-        for name, event in LEDGER["events"].items():
-            request = msgspec.convert(event["request"], api.EventRequest)
+        for name, event in ledger_of(old)["events"].items():
+            request = msgspec.convert(
+                event.get("first_request") or event["request"], api.EventRequest
+            )
             again = await ask(api.SubmitEvent(request))
             assert again["result"] == ("refused" if name.endswith("refused") else "accepted")
         for verdict in ("kept", "missed", "unknown"):
             views = [await ask(api.GetEvent(f"{name}-{verdict}")) for name in ROUNDS]
             assert [view["verdict"] for view in views] == [verdict] * 2
         jobs = (await ask(api.ListJobs()))["items"]
-        assert [job["id"] for job in jobs] == [job["id"] for job in LEDGER["jobs"].values()]
+        assert [job["id"] for job in jobs] == [job["id"] for job in ledger_of(old)["jobs"].values()]
 
 
 def test_the_stores_folder(old, tmp_path):

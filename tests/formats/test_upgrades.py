@@ -16,13 +16,14 @@ from tests.formats.installs import Install, in_history
 from tests.formats.later import successor
 from tests.formats.loopback import BUSY_W, CONTROLLERS, MIN_CAP_W, RELAYS, STORES, Site
 from tests.runner.harness import eventually, job_python
-from wattlease.model.formats import format_of
+from wattlease.model.formats import ProductRelease, format_of
 from wattlease.model.release import THIS
 from wattlease.persistence import logdisk
 
 pytestmark = pytest.mark.full
 
 RELEASE_0_1 = "53c26d28179f316f713412383d1f06147108543c"
+RELEASE_0_2 = "ea7616f987b9dfbbfbf25dbd4be0e4b9953e7b24"
 LATER = successor(THIS)
 BASELINE_S = 12
 
@@ -163,42 +164,72 @@ def replace(site, name, install, release):
 def test_a_rolling_upgrade_to_a_new_format_keeps_an_event(folder):
     old, new = Install(folder / "old").put_this(), Install(folder / "new").put_successor()
     with closing(Site(folder, servers=6)) as site:
-        set_up(site, old)
-        for name in site.bmcs:
-            site.do(old, "job", "submit", f"--id=on-{name}", "--workload=w", "sleep", "900")
-        site.until("status", lambda it: it["steady"] and it["power_mw"] * 1e6 > 5.99 * BUSY_W)
-        time.sleep(BASELINE_S)
-        site.do(old, "event", "submit", "--id=e", "--limit=5.4kW", "--within=10s", "--hold=10m")
-        event = site.until("events/e", lambda it: it["state"] == "holding")
-        held_from, tokens = len(site.samples_w), [it["token"] for it in site.get("jobs")["items"]]
+        roll(site, (old, THIS), (new, LATER), lambda: None)
 
-        # The last reader is a store, so that every other role has met both releases' peers.
-        order = ["n0", "r0", "c0", "s0", "c1", "n1", "n2", "c2", "r1", "n3", "s1", "n4", "n5", "s2"]
-        for done, name in enumerate(order[:-1], start=1):
-            status = replace(site, name, new, LATER)
-            assert (status["versions"]["format"], status["lapses"]) == (THIS.newest, 0)
-            assert set(named(status, holds_back=True)) == set(order[done:])
-        assert re.search(rf"store +{THIS.version} .* yes +s2", site.do(new, "status"))
-        assert all(logged_formats(site, name) == {THIS.newest} for name in CONTROLLERS)
 
-        replace(site, order[-1], new, LATER)
-        site.until("status", lambda it: it["versions"]["format"] == LATER.newest)
-        eventually(lambda: all(LATER.newest in logged_formats(site, it) for it in CONTROLLERS))
-        assert replace(site, site.get("status")["leader"], new, LATER)["lapses"] == 0
+@pytest.mark.skipif(
+    not in_history(RELEASE_0_2),
+    reason="the upgrade from 0.2.0 was not tested: it needs git, and a clone with its history",
+)
+def test_a_rolling_upgrade_from_the_last_release_keeps_an_event_and_every_jobs_meaning(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
+    with closing(Site(folder, servers=6)) as site:
 
-        too_old = f"has format {LATER.newest}, and wattlease {THIS.version} reads up to"
-        roles = {"relay": "r0", "store": "s0", "controller": "c0", "agent": "n0"}
-        for role, name in roles.items():
-            site.stop(name)
-            site.start(old, name)
-            assert site.processes[role, name].wait(60) != 0
-            assert too_old in site.log(role, name).splitlines()[-1]
-            if role == "agent":
-                eventually(lambda: site.bmcs["n0"].limit["LimitInWatts"] == MIN_CAP_W)
-            assert replace(site, name, new, LATER)["lapses"] == 0
+        def submit(install, name):
+            site.do(install, "job", "submit", f"--id={name}", "--workload=w", "sleep", "900")
+            site.do(install, "job", "cancel", name)
+            return site.get(f"jobs/{name}")["spec"].get("pause", "never")
 
-        held_w, target_w = site.samples_w[held_from:], event["target_mw"] * 1e6
-        assert max(held_w) <= 1.03 * target_w and mean(held_w) <= target_w
-        assert [job["token"] for job in site.get("jobs")["items"]] == tokens
-        site.do(new, "event", "cancel", "e")
-        assert site.until("events/e", lambda it: it["verdict"] != "pending")["verdict"] == "kept"
+        def meanwhile():
+            assert submit(new, f"meanwhile-{site.get('jobs')['total']}") == "never"
+            site.do(old, "job", "show", "on-n0")
+
+        roll(site, (old, ProductRelease((0, 2, 0), {2: THIS.codecs[2]})), (new, THIS), meanwhile)
+        assert {job["spec"]["pause"] for job in site.get("jobs")["items"]} == {"never"}
+        assert (submit(old, "old-client"), submit(new, "new-client")) == ("never", "slice")
+
+
+def roll(site, before, after, meanwhile):
+    """Each of `before` and `after` is an install with its release. Jobs are only capped."""
+    (old, earlier), (new, later) = before, after
+    set_up(site, old)
+    for name in site.bmcs:
+        job = f"--id=on-{name}", "--workload=w", "--pause=never", "sleep", "900"
+        site.do(old, "job", "submit", *job)
+    site.until("status", lambda it: it["steady"] and it["power_mw"] * 1e6 > 5.99 * BUSY_W)
+    time.sleep(BASELINE_S)
+    site.do(old, "event", "submit", "--id=e", "--limit=5.4kW", "--within=10s", "--hold=10m")
+    event = site.until("events/e", lambda it: it["state"] == "holding")
+    held_from, tokens = len(site.samples_w), [it["token"] for it in site.get("jobs")["items"]]
+
+    # The last reader is a store, so that every other role has met both releases' peers.
+    order = ["n0", "r0", "c0", "s0", "c1", "n1", "n2", "c2", "r1", "n3", "s1", "n4", "n5", "s2"]
+    for done, name in enumerate(order[:-1], start=1):
+        status = replace(site, name, new, later)
+        assert (status["versions"]["format"], status["lapses"]) == (earlier.newest, 0)
+        assert set(named(status, holds_back=True)) == set(order[done:])
+        meanwhile()
+    assert re.search(rf"store +{earlier.version} .* yes +s2", site.do(new, "status"))
+    assert all(logged_formats(site, name) == {earlier.newest} for name in CONTROLLERS)
+
+    replace(site, order[-1], new, later)
+    site.until("status", lambda it: it["versions"]["format"] == later.newest)
+    eventually(lambda: all(later.newest in logged_formats(site, it) for it in CONTROLLERS))
+    assert replace(site, site.get("status")["leader"], new, later)["lapses"] == 0
+
+    too_old = f"has format {later.newest}, and wattlease {earlier.version} reads up to"
+    roles = {"relay": "r0", "store": "s0", "controller": "c0", "agent": "n0"}
+    for role, name in roles.items():
+        site.stop(name)
+        site.start(old, name)
+        assert site.processes[role, name].wait(60) != 0
+        assert too_old in site.log(role, name).splitlines()[-1]
+        if role == "agent":
+            eventually(lambda: site.bmcs["n0"].limit["LimitInWatts"] == MIN_CAP_W)
+        assert replace(site, name, new, later)["lapses"] == 0
+
+    held_w, target_w = site.samples_w[held_from:], event["target_mw"] * 1e6
+    assert max(held_w) <= 1.03 * target_w and mean(held_w) <= target_w
+    assert [job["token"] for job in site.get("jobs")["items"]][: len(tokens)] == tokens
+    site.do(new, "event", "cancel", "e")
+    assert site.until("events/e", lambda it: it["verdict"] != "pending")["verdict"] == "kept"
