@@ -17,7 +17,8 @@ def add_event(table, label, event):
         return
     table.add(f"{label}: time to target", event.time_to_target_s, "s")
     table.add(f"{label}: delivery", event.delivery, "%")
-    table.add(f"{label}: work lost", event.work_lost, "%")
+    table.add(f"{label}: throughput lost", event.work_lost, "%")
+    table.add(f"{label}: ripple", event.ripple_mw, "MW")
     table.add(f"{label}: recovery", event.recovery_s, "s")
     if event.recovery_s is None:
         table.count(f"{label}: runs that ended before recovery")

@@ -149,7 +149,7 @@ TROUBLES = {
 def suffer(scenario, chosen):
     """Rows for the table. Each figure is for one occurrence of its trouble."""
     small = shared.scaled(scenario, SERVERS / scenario.servers)
-    # A routine checkpoint would count as work lost.
+    # A routine checkpoint would count as throughput lost.
     jobs = tuple(replace(group, checkpoint_every_s=1e8) for group in small.jobs)
     site = Site(replace(small, jobs=jobs), chosen, RAMP_FACTOR)
     rows = [(f"{label(chosen)}: reports", site.reports_per_s(), "a server a second")]
@@ -164,7 +164,11 @@ def suffer(scenario, chosen):
         figures = [
             ("lapses", (after.lapses - before.lapses) / repeats / SERVERS * 100, "a 100 servers"),
             ("elections", (after.term - before.term) / repeats, ""),
-            ("work lost", round(lost * (site.world.now - began) / repeats, 6) + 0, "site-seconds"),
+            (
+                "throughput lost",
+                round(lost * (site.world.now - began) / repeats, 6) + 0,
+                "site-seconds",
+            ),
             *(("failover", taken_s, "s") for taken_s in site.failovers_s),
         ]
         site.failovers_s.clear()

@@ -30,7 +30,7 @@ def firm_scenario(seed, deadline_s, pause_s):
 def measure(scenario, out):
     rivals = {
         **policies.POLICIES,
-        "checkpoint, then pause by priority": policies.save_then_pause(
+        "checkpoint, then freeze by priority": policies.save_then_pause(
             scenario.events[0].deadline_s
         ),
     }

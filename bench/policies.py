@@ -1,37 +1,53 @@
-"""Our own reimplementations of three simpler policies, on the drill's plant; and the static bound.
+"""Our own reimplementations of simpler policies, on the drill's plant; and the static bound.
 
 Each has its best case. Its orders arrive at once, it repeats them until none is ignored, its jobs
 take no routine checkpoints, and its one setting is chosen with hindsight from the true power.
+A job that times out is counted, but goes on as if it had not, so its lost progress is not charged.
 """
 
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from wattlease.model.site import TARGET_SLACK
+from wattlease.model.slices import LEAST_RUN, PERIOD_S, pattern_of
 from wattlease_lab.faults.victims import choose
 from wattlease_lab.plant.board import Board
+from wattlease_lab.plant.hardware import Program
 from wattlease_lab.plant.physics import speed_at
 from wattlease_lab.plant.plant import Plant
 from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.scenario.genesis import Genesis
 
 BASELINE_S = 10
-STEP_S = 0.25
+STEP_S = 0.096
+"""Out of step with slices."""
 REPEATS = 3
 BISECTIONS = 12
 CAP_LEVELS = 200
 
 
 class Site:
-    """A scenario's plant with no control plane."""
+    """A scenario's plant with no control plane. A pause freezes a job, unless the policy slices."""
 
-    def __init__(self, scenario):
+    def __init__(self, scenario, policy, timeouts=False):
         genesis = Genesis(scenario)
         self.scenario, self.hardware, self.now = scenario, genesis.hardware(), 0.0
+        if not timeouts:
+            programs = self.hardware.programs.items()
+            patient = {name: Program(queue_s=each.queue_s) for name, each in programs}
+            self.hardware = replace(self.hardware, programs=patient)
         site, rng = self.hardware.site, Random(scenario.seed)
+        running = [
+            replace(job, pattern=pattern_of(job.spec, rng.uniform(0, PERIOD_S), site.ratings))
+            if policy is slice_by_priority
+            else replace(job, pattern=None)
+            for job in genesis.running
+        ]
         board = Board.create(self.hardware.shape(), epoch=self.now)
-        self._plant = Plant(board, self.hardware, genesis.running, lambda *_: [], self.now)
+        self._plant = Plant(board, self.hardware, running, lambda *_: [], self.now)
+        self._plant.begin(self.now)
         self._servers = [
             PlantServer(board, index, lambda: self.now, rng, None)
             for index in range(len(site.servers))
@@ -43,11 +59,15 @@ class Site:
         self._cut = set()
 
     def cut_off(self):
-        """The scenario's cut servers take no orders, and having no lease they run on."""
+        """Servers lost before the event take no orders, and having no lease they run on."""
         site, draws_w = self.hardware.site, self._plant.draws().tolist()
-        for fault in (each for each in self.scenario.faults if each.target == "agent"):
-            names = choose(fault, site, Random(self.scenario.seed), draws_w=draws_w)
-            self._cut.update(site.index_of[name] for name in names)
+        for fault in self.scenario.faults:
+            if fault.target == "agent" and (fault.at_s or 0) <= self.scenario.events[0].at_s:
+                names = choose(fault, site, Random(self.scenario.seed), draws_w=draws_w)
+                self._cut.update(site.index_of[name] for name in names)
+
+    def timed_out(self):
+        return sum(line.get("why") == "timeout" for line in self._plant.take_lines())
 
     def order(self, caps_w, paused):
         for index, server in enumerate(self._servers):
@@ -57,7 +77,7 @@ class Site:
                 (server.pause if index in paused else server.resume)()
 
     def run(self, seconds):
-        """Samples of power, and the share of work lost. The first is taken now."""
+        """Samples of power, and the share of throughput lost. The first is taken now."""
         times = self.now + np.linspace(0, seconds, round(seconds / STEP_S) + 1)
         samples, self.now = [self._plant.step(now) for now in times.tolist()], float(times[-1])
         lost = 1 - sum(s.work_rate for s in samples) / sum(s.work_full for s in samples)
@@ -81,18 +101,26 @@ def cap_by_priority(site, depth):
     return {server: site.kinds[server].min_cap_w for server in _servers_of(site.jobs, depth)}, ()
 
 
-def pause_by_priority(site, depth):
+def freeze_by_priority(site, depth):
     return {}, _servers_of(_pausable(site), depth)
+
+
+def slice_by_priority(site, depth):
+    """Our own patterns at the lowest cap, but at random phases. Other jobs are capped last."""
+    jobs = sorted(site.jobs, key=lambda job: job.spec.pause == "never")
+    servers = _servers_of(jobs, depth)
+    caps_w = {server: site.kinds[server].min_cap_w for server in servers}
+    return caps_w, servers & _servers_of(_pausable(site), 1.0)
 
 
 POLICIES = {
     policy.__name__.replace("_", " "): policy
-    for policy in (uniform_cap, cap_by_priority, pause_by_priority)
+    for policy in (uniform_cap, cap_by_priority, freeze_by_priority)
 }
 
 
 def save_then_pause(deadline_s):
-    """Pausing by priority, for a system that must checkpoint a job before it stops it."""
+    """Freezing by priority, for a system that must checkpoint a job before it stops it."""
 
     def policy(site, depth):
         jobs, scenario = _pausable(site), site.scenario
@@ -103,16 +131,16 @@ def save_then_pause(deadline_s):
     return policy
 
 
-def work_lost(scenario, policy):
-    """At the shallowest setting that delivers the first event's drop; None if none does."""
-    site, event = Site(scenario), scenario.events[0]
+def shallowest(scenario, policy):
+    """The least depth that keeps the first event, and the throughput lost; None if none does."""
+    site, event = Site(scenario, policy), scenario.events[0]
     target_w = site.baseline_w - event.drop_mw * 1e6
 
     def attempt(depth):
         site.order(*policy(site, depth))
         site.run(event.deadline_s)
         power_w, lost = site.run(event.hold_s)
-        return lost if power_w.mean() <= target_w else None
+        return lost if _held_w(power_w) <= target_w else None
 
     short, enough, least = 0.0, 1.0, attempt(1.0)
     for _ in range(0 if least is None else BISECTIONS):
@@ -121,17 +149,31 @@ def work_lost(scenario, policy):
             short = middle
         else:
             enough, least = middle, lost
-    return least
+    return None if least is None else (enough, least)
+
+
+def _held_w(power_w):
+    """The lowest target that these samples keep."""
+    return max(power_w.mean(), power_w.max() / (1 + TARGET_SLACK))
+
+
+def timeouts(scenario, policy, depth):
+    """How many jobs fail if the policy is held at this depth through the first event."""
+    site, event = Site(scenario, policy, timeouts=True), scenario.events[0]
+    site.cut_off()
+    site.order(*policy(site, depth))
+    site.run(event.deadline_s + event.hold_s)
+    return site.timed_out()
 
 
 def reach_mw(scenario, policy):
     """The largest drop that going all out would have kept, by the first event's terms."""
-    site, event = Site(scenario), scenario.events[0]
+    site, event = Site(scenario, policy), scenario.events[0]
     site.cut_off()
     site.order(*policy(site, 1.0))
     site.run(event.deadline_s)
     power_w, _ = site.run(event.hold_s)
-    return (site.baseline_w - max(power_w.mean(), power_w.max() / (1 + TARGET_SLACK))) / 1e6
+    return (site.baseline_w - _held_w(power_w)) / 1e6
 
 
 def _empty_w(scenario):
@@ -143,13 +185,15 @@ def _empty_w(scenario):
 
 
 def bound(scenario, switching_off=True):
-    """The least share of work that the first event's drop can cost, from the true profiles.
+    """The least share of throughput that the first event's drop can cost, from the true profiles.
 
     It is static: no swings, stuck servers or checkpoints, and a job may be split between settings.
-    Empty servers are switched off, which costs nothing. That is a linear program, and this is its
+    No job is parked. Empty servers are switched off, which costs nothing.
+    That is a linear program, and this is its
     dual: at any price of a watt, the sum is a bound.
     """
-    site = Genesis(scenario).hardware().site
+    hardware = Genesis(scenario).hardware()
+    site = hardware.site
     sheds_w, losses = [], []
     for group in scenario.jobs:
         workload = site.workload_named[group.workload]
@@ -157,9 +201,10 @@ def bound(scenario, switching_off=True):
         busy_w = min(workload.busy_w, kind.peak_w)
         levels_w = np.linspace(busy_w, min(kind.min_cap_w, busy_w), CAP_LEVELS)
         speeds = speed_at(levels_w, busy_w, kind.idle_w, workload.slowdown)
-        pause_w, pause_speed = (kind.idle_w, 0.0) if group.pausable else (busy_w, 1.0)
-        sheds_w.append(servers * (busy_w - np.append(levels_w, pause_w)))
-        losses.append(servers * group.weight * (1 - np.append(speeds, pause_speed)))
+        least = {"never": 1.0, "default": group.least_run or LEAST_RUN}.get(group.stops_by, 0.0)
+        paused_w = least * levels_w + (1 - least) * hardware.paused_w[kind.name]
+        sheds_w.append(servers * (busy_w - np.append(levels_w, paused_w)))
+        losses.append(servers * group.weight * (1 - np.append(speeds, least * speeds)))
     sheds_w, losses = np.array(sheds_w), np.array(losses)
     drop_w = scenario.events[0].drop_mw * 1e6 - switching_off * _empty_w(scenario)
     least = max(

@@ -1,4 +1,4 @@
-"""Work lost: ours, the static bound, and our own reimplementations of three simpler policies.
+"""Throughput lost: ours, the static bound, and our own reimplementations of three simpler policies.
 
 python bench/work_lost.py [calm mixed precious misdeclared] [--runs 5] [--at-once 4]
 
@@ -27,12 +27,12 @@ def measure(scenario, out):
         outcome = Run(SimPlan(scenario)).play()
         figures, findings = outcome.figures, outcome.violations
     ours = figures.events[0] if figures and figures.events else None
-    lost = {name: policies.work_lost(scenario, each) for name, each in policies.POLICIES.items()}
+    found = {name: policies.shallowest(scenario, each) for name, each in policies.POLICIES.items()}
     lost = {
         "bound": policies.bound(scenario),
         LEFT_ON: policies.bound(scenario, switching_off=False),
         "ours": ours and ours.work_lost,
-        **lost,
+        **{name: each and each[1] for name, each in found.items()},
     }
     shares = ", ".join(f"{name} {share:.3%}" for name, share in lost.items() if share is not None)
     shared.note(f"{scenario.name}, seed {scenario.seed}: {shares}")
