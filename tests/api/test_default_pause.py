@@ -5,6 +5,7 @@ import json
 import msgspec
 import pytest
 
+from tests.control.simulated import Simulated
 from wattlease.api.parsing import parse
 from wattlease.api.routes import ROUTE_OF
 from wattlease.client.link import encode
@@ -46,3 +47,9 @@ def test_a_stored_job_that_says_nothing_is_never_paused():
 def test_an_answer_spells_never_out_so_that_it_can_be_submitted_again():
     shown = msgspec.to_builtins(JobSpec("w", (), 1, 1.0, "never"))
     assert pause_in(json.dumps({"id": "j", "spec": shown}).encode()) == "never"
+
+
+@pytest.mark.parametrize("pause", ["never", "freeze"])
+def test_limits_on_slices_are_refused_for_a_job_that_has_none(pause):
+    problem = Simulated().ask(api.SubmitJob("j", JobSpec("work", pause=pause, least_run=0.5)))
+    assert (problem.code, "least_run" in problem.message) == ("invalid", True)

@@ -97,6 +97,8 @@ def test_a_refusal_says_what_is_feasible_and_why(cluster, run):
         (f"{SUBMIT} --drop 6MW --at +99999999999d", "not a time"),
         (f"{SUBMIT} --drop 6MW --id \udcff", "not valid Unicode"),
         ("job submit --workload w --weight nan x", "weight"),
+        ("job submit --workload w --least-run 0.25 x", "3%"),
+        ("job submit --workload w --least-run 120% x", "least_run"),
         ("job submit --workload w --checkpoint exit x", "--resume"),
         ("job submit --workload w --env NOT_SET_ANYWHERE x", "not set"),
         ("node declare-dead n", "--yes"),
@@ -171,6 +173,19 @@ def test_a_jobs_own_options_are_left_to_it(cluster, run):
         on_exit=ExitCheckpoint(("r.*",), ("lmp", "-in", "a b"), signal="USR1"),
     )
     assert cluster.asked[0] == api.SubmitJob("j", spec)
+
+
+@pytest.mark.parametrize(
+    ("options", "said"),
+    [
+        ("", {"pause": "slice"}),
+        ("--pause never", {"pause": "never"}),
+        ("--least-run 10% --longest-stall 500ms", {"least_run": 0.1, "longest_stall_s": 0.5}),
+    ],
+)
+def test_a_job_is_sliced_unless_it_says_otherwise(cluster, run, options, said):
+    run(f"job submit --workload w --id j {options} x")
+    assert cluster.asked[0] == api.SubmitJob("j", JobSpec("w", ("x",), **said))
 
 
 @pytest.mark.parametrize(("count", "listed"), [(0, 2500), (1200, 1200), (3000, 2500)])

@@ -76,3 +76,8 @@ def test_large_descriptions_are_counted_while_live_and_bounded_once_finished():
     assert ledger.spec_bytes == restored(ledger).spec_bytes == 2 * len(encode(spec))
     assert 0.99 < len(encode(ledger.state)) / KEPT_FINISHED_SPEC_BYTES < 1.2
     assert "1997" in ledger.job_named
+
+
+def test_a_job_that_is_never_paused_counts_as_many_bytes_as_format_2_gave_it():
+    ledger = apply(Ledger(State()), e.JobSubmitted("j", JobSpec("w", pause="never")))
+    assert ledger.spec_bytes == len(encode({"workload": "w"}))

@@ -78,7 +78,7 @@ def test_a_stop_straight_after_the_launch_leaves_nothing(yard, cgroups):
 
 
 def test_a_job_that_may_not_be_paused_is_not(yard):
-    [runner] = yard.launch_gang(shell(TICKER))
+    [runner] = yard.launch_gang(shell(TICKER, pause="never"))
     runner.pause()
     assert advances(runner) and not scan(runner).paused and not scan(runner).pausable
 

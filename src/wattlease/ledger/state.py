@@ -38,6 +38,7 @@ ADOPTER = "wattlease"
 """Who adopts a job after a restore, in the audit record."""
 
 encode = msgspec.msgpack.Encoder().encode
+_NEVER_BYTES = len(encode("pause") + encode("never"))
 
 
 def decode(snapshot: bytes, release: ProductRelease = THIS) -> State:
@@ -51,7 +52,8 @@ def _by_end(event: EventRecord) -> tuple[datetime, str]:
 
 
 def _spec_bytes(job: JobRecord) -> int:
-    return len(encode(job.spec))
+    """As format 2 wrote it, without a `never`, so that every release forgets the same jobs."""
+    return len(encode(job.spec)) - _NEVER_BYTES * (job.spec.pause == "never")
 
 
 def _first_closed(events: Iterator[EventRecord], count: int) -> list[EventRecord]:

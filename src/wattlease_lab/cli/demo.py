@@ -1,4 +1,4 @@
-"""`wattlease demo`: the `small` drill, with a live view."""
+"""`wattlease demo`: a small drill, with a live view."""
 
 from pathlib import Path
 from typing import Annotated
@@ -12,13 +12,13 @@ from wattlease_lab.cli.drill import conclude, run_locally
 def command(
     out: Annotated[Path, typer.Option(help="The folder for the record.")] = Path("out/demo"),
 ) -> None:
-    """Watch 96 simulated servers keep an event while the leader is killed and some are cut off."""
+    """Watch 96 simulated servers of unmodified jobs keep an event through a leader's death."""
     from wattlease_lab.backends.local.cluster import Options
     from wattlease_lab.backends.local.run import run_drill
     from wattlease_lab.backends.local.sandbox import small_scenario
     from wattlease_lab.cli.demo_view import DemoView
 
-    scenario = small_scenario()
+    scenario = small_scenario("demo")
     with DemoView(scenario, console()) as view:
         result = run_locally(run_drill(scenario, out, Options(), view.look))
     print(f"\nThe record is in {out}\n")

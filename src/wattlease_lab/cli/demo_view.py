@@ -77,7 +77,7 @@ class DemoView:
         target = "none" if target_w is None else f"{target_w / 1e3:.0f} kW"
         summary = (
             f"{now.t_s:5.1f} s  power {now.site_w / 1e3:.0f} kW, target {target}, "
-            f"work {now.work_share:.0%}, leader {leader}"
+            f"throughput {now.work_share:.0%}, leader {leader}"
         )
         if self._console.is_terminal:
             self._live.update(stack("", *self._chart(windows), summary), refresh=True)

@@ -14,13 +14,14 @@ from wattlease.client.blocking import Client
 from wattlease_lab.backends.local.cluster import LocalCluster, Options, open_cluster
 from wattlease_lab.driver.readers import Readers
 from wattlease_lab.scenario.genesis import Genesis
-from wattlease_lab.scenario.schema import FaultKind, Scenario, parse
+from wattlease_lab.scenario.schema import FaultKind, Scenario, load
 
 Value = TypeVar("Value")
 
 
-def small_scenario() -> Scenario:
-    return parse(files("wattlease_lab.scenario").joinpath("small.toml").read_text(encoding="utf-8"))
+def small_scenario(name: str = "small") -> Scenario:
+    """One that is installed with the package: `small` or `demo`."""
+    return load(Path(str(files("wattlease_lab.scenario"))) / f"{name}.toml")
 
 
 @asynccontextmanager

@@ -89,9 +89,10 @@ class _Merge:
         first = self._first_checkpoints()
         logs = [line.numbers for line in self.entries(Logged)]
         committed = logged.on_majority(logs, len(self._site.controllers))
+        true_site = Genesis(self._plan.scenario).hardware().site
         history = record.merge(
             map(holdings.resolve, seen),
-            *(plant.lease_audits(self._site, faults) for plant in self._plants),
+            *(plant.lease_audits(true_site, faults) for plant in self._plants),
             (holdings.audit(first, seen, committed, t_s) for t_s in self._audit_times_s()),
         )
         kept = [line for line in history if line.t_s <= self._end_s]

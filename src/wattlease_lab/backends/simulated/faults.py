@@ -29,7 +29,7 @@ class ScenarioFaults:
         self._crashed: Counter[str] = Counter()
         self.site, self._time = cluster.site, SimTime(cluster)
         self.injector = Injector(self._time, self._time, self, self)
-        self._watch = LeaseMonitor(cluster.site)
+        self._watch = LeaseMonitor(cluster.genesis.hardware().site)
         self._audit()
 
     @property
@@ -117,5 +117,5 @@ class ScenarioFaults:
         self._world.after(AUDIT_S, self._audit)
         plant = self._cluster.plant
         ignored = plant.ignored_caps().astype(int)
-        if line := self._watch.audit(self._world.t_s, plant.draws(), plant.stuck(), ignored):
+        if line := self._watch.audit(self._world.t_s, plant.capped_draws(), plant.stuck(), ignored):
             self._cluster.history.append(line)
