@@ -1,5 +1,7 @@
 """What the ledger forgets, and what it must not."""
 
+from msgspec import to_builtins
+
 from tests.ledger.test_ledger import NOON, accepted, apply
 from wattlease.ledger import entries as e
 from wattlease.ledger.records import FORMAT, EventRecord, State
@@ -73,7 +75,7 @@ def test_large_descriptions_are_counted_while_live_and_bounded_once_finished():
     ledger, spec = Ledger(State()), JobSpec("training", ("x" * 16_000,))
     apply(ledger, *(e.JobSubmitted(str(number), spec) for number in range(2000)))
     apply(ledger, *map(e.JobCancelled, range(1, 1999)))
-    assert ledger.spec_bytes == restored(ledger).spec_bytes == 2 * len(encode(spec))
+    assert ledger.spec_bytes == restored(ledger).spec_bytes == 2 * len(encode(to_builtins(spec)))
     assert 0.99 < len(encode(ledger.state)) / KEPT_FINISHED_SPEC_BYTES < 1.2
     assert "1997" in ledger.job_named
 

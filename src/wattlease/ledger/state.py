@@ -38,7 +38,6 @@ ADOPTER = "wattlease"
 """Who adopts a job after a restore, in the audit record."""
 
 encode = msgspec.msgpack.Encoder().encode
-_NEVER_BYTES = len(encode("pause") + encode("never"))
 
 
 def decode(snapshot: bytes, release: ProductRelease = THIS) -> State:
@@ -52,8 +51,13 @@ def _by_end(event: EventRecord) -> tuple[datetime, str]:
 
 
 def _spec_bytes(job: JobRecord) -> int:
-    """As format 2 wrote it, without a `never`, so that every release forgets the same jobs."""
-    return len(encode(job.spec)) - _NEVER_BYTES * (job.spec.pause == "never")
+    """As 0.2.0 wrote it, so that every release forgets the same jobs."""
+    fields = msgspec.to_builtins(job.spec)
+    if job.spec.pause == "never":
+        del fields["pause"]
+    if job.spec.on_exit:
+        fields["on_exit"] = {"signal": None, "stop_file": None} | fields["on_exit"]
+    return len(encode(fields))
 
 
 def _first_closed(events: Iterator[EventRecord], count: int) -> list[EventRecord]:
