@@ -14,6 +14,7 @@ from wattlease.daemons.assignments import AssignmentFile
 from wattlease.daemons.guard import Guards
 from wattlease.daemons.relay import RelayDaemon
 from wattlease.model.leases import ORDER_FIELDS, READING_FIELDS, Digest, Grant
+from wattlease.model.release import THIS
 from wattlease.model.roster import Assignment, Roster
 from wattlease.model.timing import Timing
 from wattlease.system import addresses
@@ -50,6 +51,7 @@ class Leader:
         table = np.array(rows, ORDER_FIELDS).tobytes()
         grant = Grant(1, digest.boot, digest.stamp, QUICK.lease_s, self.sequence, table)
         grant.committed, grant.release_s = self.committed, 90.0
+        grant.format = THIS.newest
         self.links.send(relay, grant)
 
 
