@@ -38,3 +38,22 @@ the cap.
 - A rank held at a checkpoint draws full power, as a rank that spins does.
 - A running job's one checkpoint is at progress 0, and its `work_s` counts from time 0, so that no
   job ends during the warm-up.
+
+## Slices
+
+**Problem.** A slice lasts 0.2 to 0.6 s, and the simulator steps every 48 ms. A job that runs for a tenth of the time survives only if its ranks overlap
+for a whole 0.2 s, with 10 ms to spare. A plant that looked at patterns once a step would time such jobs out, or spare ones that should fail.
+
+| option | why not |
+| --- | --- |
+| Step at each edge | With clock errors no two servers share one: 11,000 edges a second at 12,000 servers |
+| Shorter steps | 1 ms is 48 times the cost, and still a tenth of that margin |
+| Chosen: each server has the time of its next edge, and a step takes those that are due, in rounds, each at its own time | |
+
+A gang's stops and resumes come from a running count of its stopped servers. At each, the plant works out the moment at which the job will fail if nothing changes,
+so no window is slid. For the least share that is 20 s after the start of the running that it still needs. A test compares random orders and uneven steps with a
+count by the millisecond, written from the rules' wording.
+
+A drill stepped every 25 ms, which is exactly the spacing of the phases, so each job would have been sampled at the same points of every slice. It is now 24 ms.
+
+The first sweep with fans showed 35 broken leases in 372 runs. The check was wrong: it read the draw with the fans' lag, which no cap holds, and allowed only the rated settle time.
