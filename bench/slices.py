@@ -1,0 +1,142 @@
+"""Slices on a real gang of three PyTorch ranks: `python bench/slices.py`, as root.
+
+Shares are of the same gang's free run, just before.
+"""
+
+import os
+import shutil
+import sys
+import tempfile
+import time
+from contextlib import contextmanager
+from importlib.util import find_spec
+from itertools import pairwise
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from wattlease.model.jobs import JobSpec
+from wattlease.model.slices import PERIOD_S, pattern_of
+from wattlease.model.tasks import Start
+from wattlease.runner import procfs
+from wattlease.runner.bandwidth import Bandwidth
+from wattlease.runner.runner import ProcessRunner
+from wattlease.runner.settings import JobSettings
+
+RANKS = 3
+FREE_S, HELD_S = 4, 8 * PERIOD_S
+PYTHON = "/usr/bin/python3" if os.geteuid() == 0 else sys.executable
+"""The job's user must be able to run it."""
+
+
+def having(words):
+    def has(pid):
+        with open(f"/proc/{pid}/cmdline", "rb") as file:
+            return os.fsencode(words) in file.read().replace(b"\0", b" ")
+
+    return [each for each in procfs.everything() if each.name.startswith("py") and has(each.pid)]
+
+
+def cpu_s(processes):
+    threads = [
+        each for process in processes for each in Path(f"/proc/{process.pid}/task").iterdir()
+    ]
+    return sum(int((thread / "schedstat").read_bytes().split()[0]) for thread in threads) / 1e9
+
+
+class Gang:
+    def __init__(self, folder, cgroups, least_run, wait_s):
+        folder.chmod(0o777)
+        self.folder, self.ends = folder, folder / "ends-0"
+        program = shutil.copy(Path(__file__).with_name("programs") / "gang_steps.py", folder)
+        libraries = str(Path(find_spec("torch").origin).parents[1])
+        command = PYTHON, program, str(folder / "ends"), str(wait_s)
+        env = {"PYTHONPATH": libraries, "GLOO_SOCKET_IFNAME": "lo"}
+        spec = JobSpec("any", command, RANKS, pause="slice", least_run=least_run, env=env)
+        settings = JobSettings(cgroups=cgroups, trust_clock=True)
+        self.pattern = pattern_of(spec)
+        self.runners = [ProcessRunner(folder / str(n), str(n), settings) for n in range(RANKS)]
+        for rank, runner in enumerate(self.runners):
+            runner.launch(Start(0, 1, 1, folder.name, spec, rank, ("127.0.0.1",) * RANKS))
+            runner.scan()
+        while not (self.ends.exists() and self.ends.stat().st_size):
+            if self.runners[0].scan().exit_code is not None:
+                raise RuntimeError(self.runners[0].log(1))
+            time.sleep(0.2)
+        self.ranks, self.slicers = having(program), having(f"runner.slicer {folder}")
+
+    def watch(self, seconds):
+        """Steps a second, cores, the longest step, and the slicers' cores on one server."""
+        since, used, kept = time.time(), cpu_s(self.ranks), cpu_s(self.slicers)
+        time.sleep(seconds)
+        ends = [end for end in map(float, self.ends.read_text("ascii").split()) if end > since]
+        longest_s = max(b - a for a, b in pairwise([since, *ends, time.time()]))
+        cores, slicers = cpu_s(self.ranks) - used, (cpu_s(self.slicers) - kept) / RANKS
+        return len(ends) / seconds, cores / seconds, longest_s, slicers / seconds
+
+    def stop(self):
+        for runner in self.runners:
+            runner.stop("done")
+            while runner.scan() is not None:
+                time.sleep(0.02)
+
+
+@contextmanager
+def sliced(gang):
+    for runner in gang.runners:
+        runner.pause()
+    yield
+
+
+def limited(period_s, cores):
+    @contextmanager
+    def way(gang):
+        groups = [Bandwidth.create(f"wattlease-bench-{os.getpid()}-{n}") for n in range(RANKS)]
+        run_s = gang.pattern.duty * period_s
+        try:
+            for group, rank in zip(groups, gang.ranks, strict=True):
+                group.take([rank])
+                group.limit(replace(gang.pattern, period_s=period_s, run_s=run_s), cores)
+            yield
+        finally:
+            gang.stop()
+            for group in groups:
+                group.remove()
+
+    return way
+
+
+WAYS = {
+    "freezer": (True, sliced),
+    "signals": (False, sliced),
+    "bandwidth, 1 s": (True, limited(1.0, 1)),
+    "bandwidth, 0.1 s": (True, limited(0.1, 1)),
+    "bandwidth, 1 s, 4 cores": (True, limited(1.0, 4)),
+}
+
+
+def measure(name, least_run, wait_s):
+    cgroups, way = WAYS[name]
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        gang = Gang(Path(folder), cgroups, least_run, wait_s)
+        try:
+            free = gang.watch(FREE_S)
+            rss_mb = int(procfs.status(gang.slicers[0].pid)["VmRSS"][0]) / 1000
+            with way(gang):
+                time.sleep(1)
+                speed, cores, longest_s, slicers = gang.watch(HELD_S)
+        finally:
+            gang.stop()
+    print(
+        f"{name:24} duty {gang.pattern.duty:5.1%}, {'waiting' if wait_s else 'busy':7}: "
+        f"speed {speed / free[0]:6.1%}, CPU {cores / free[1]:6.1%}, "
+        f"longest step {longest_s:.2f} s; "
+        f"slicers {free[3]:.2%} of a core, {slicers:.2%} when paused, {rss_mb:.0f} MB each",
+        flush=True,
+    )
+
+
+if __name__ == "__main__":
+    for least_run, wait_s in ((0.25, 0), (0.01, 0), (0.25, 0.03)):
+        for name in WAYS:
+            measure(name, least_run, wait_s)
