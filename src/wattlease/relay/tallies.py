@@ -5,7 +5,7 @@ from collections import deque
 import numpy as np
 from numpy.typing import NDArray
 
-from wattlease.model.leases import Tally
+from wattlease.model.leases import BLIND, Tally
 from wattlease.model.roster import Roster
 from wattlease.model.timing import LeaseTime, Timing
 
@@ -21,7 +21,8 @@ class Tallies:
         keys = ((row.group, row.hall) for row in roster.rows)
         self._part = np.array([parts.setdefault(key, len(parts)) for key in keys], int)
         self._parts = list(parts)
-        kinds = (roster.assignments[row.assignment].kind for row in roster.rows)
+        kinds = [roster.assignments[row.assignment].kind for row in roster.rows]
+        self._peak_w, self._lease_s = np.array([kind.peak_w for kind in kinds]), timing.lease_s
         self._safe_w = np.array([kind.leaseless_cap_w for kind in kinds])
         self._lapsed_s = timing.lease_s + roster.ratings.cap_settle_s / 2
         self._lag_s = roster.ratings.meter_lag_s
@@ -36,9 +37,13 @@ class Tallies:
         age_s, draw_w = now - readings["heard"], readings["draw_w"]
         fresh = age_s < self._fresh_s
         if fresh.any():
+            read = (age_s < self._lease_s) & (readings["flags"] & BLIND == 0)
+            high_w = np.where(read, draw_w, self._peak_w)
             draw_w = np.where(age_s > self._lapsed_s, np.minimum(draw_w, self._safe_w), draw_w)
             true_at = now - float(age_s[fresh].mean()) - self._lag_s
-            sums_w = [np.bincount(self._part, each_w) for each_w in (draw_w, draw_w * fresh)]
+            sums_w = [
+                np.bincount(self._part, each_w) for each_w in (draw_w, draw_w * fresh, high_w)
+            ]
             self._kept.append((true_at, np.array(sums_w, np.float64).T))
         while self._kept and self._kept[0][0] < max(led_at - LEAD_IN_S, now - KEPT_S):
             self._kept.popleft()

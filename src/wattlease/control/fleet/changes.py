@@ -108,9 +108,13 @@ class Changes:
             likely_w[moving] += (self.was_w[moving] - level_w[moving]) * left
         self._last_w = np.maximum(likely_w, level_w)
         if len(quiet := np.flatnonzero(standing.silent)):
-            safe_w = draws.level_w(self._inventory.safe_cap_w, standing.running)[quiet]
             left, failed = cap_course(ratings, now - standing.likely_lapse_at(quiet, self._timing))
-            likely_w[quiet] -= np.maximum(likely_w[quiet] - safe_w, 0) * (1 - left) * (1 - failed)
+            inventory, cap_w = self._inventory, standing.cap_w.copy()
+            # The cap starts to fall from the most that the job can want.
+            from_w = np.minimum(cap_w[quiet], draws.high_w[quiet] + inventory.checkpoint_w[quiet])
+            cap_w[quiet] = from_w - np.maximum(from_w - inventory.safe_cap_w[quiet], 0) * (1 - left)
+            lapsed_w = draws.level_w(cap_w, standing.running)[quiet]
+            likely_w[quiet] -= np.maximum(likely_w[quiet] - lapsed_w, 0) * (1 - failed)
             self._last_w[quiet] = likely_w[quiet]
         return likely_w
 

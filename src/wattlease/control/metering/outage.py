@@ -1,12 +1,14 @@
 """Filling in the seconds that no leader saw, from the relays' tallies or the leases' terms."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.allowances import SIGMAS
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.metering.history import History, Second, with_site
@@ -22,8 +24,21 @@ TALLIES_APART_S = 1.0
 FRESH_ERROR = 0.03
 """A tally's readings are of mixed ages, so they prove this share less than their sum."""
 
-Told = tuple[LeaseTime, float, float]
-"""A tally's time, its power and the fresh part of that."""
+SLICE_SIGMAS = 2.0
+"""A tally adds up sliced servers' instants. Every sample of an outage must pass, so few will do."""
+AGREEING = 1.25
+"""Two relays' sums of sliced servers differ by less than this factor."""
+BLUR_S = 1.5
+"""A tally holds readings from this long before its time."""
+
+
+class Told(NamedTuple):
+    """One relay's tallies of one part of the site, as columns."""
+
+    at: Floats
+    power_w: Floats
+    fresh_w: Floats
+    high_w: Floats
 
 
 @dataclass(eq=False)
@@ -36,16 +51,15 @@ class OutageBackfill:
     clock: CalendarClock
 
     def __post_init__(self) -> None:
-        self._series: dict[tuple[int, int], list[Told]] = {}
+        self._series: dict[tuple[int, int], dict[str, Told]] = {}
 
-    def hear(self, tallies: list[Tally], offset_s: float) -> None:
-        told: dict[tuple[int, int], list[Told]] = {}
+    def hear(self, tallies: list[Tally], offset_s: float, relay: str = "") -> None:
+        told: dict[tuple[int, int], list[tuple[float, ...]]] = {}
         for tally in tallies:
-            told.setdefault((tally.group, tally.hall), []).append(
-                (tally.stamp + offset_s, tally.power_w, tally.fresh_w)
-            )
-        for part, series in told.items():
-            self._series[part] = max(self._series.get(part, []), series, key=len)
+            row = tally.stamp + offset_s, tally.power_w, tally.fresh_w, tally.high_w or NEVER
+            told.setdefault((tally.group, tally.hall), []).append(row)
+        for part, rows in told.items():
+            self._series.setdefault(part, {})[relay] = Told(*np.array(sorted(rows)).T)
 
     def fill(self, overhead_w: float, now: LeaseTime) -> None:
         """Call once, before this leader's first reading."""
@@ -54,22 +68,37 @@ class OutageBackfill:
         if now - last_at < GAP_S:
             return
         parts = np.unique(np.stack([inventory.first_relay, inventory.hall]), axis=1).T.tolist()
-        series = [self._series.get((group, hall)) for group, hall in parts]
-        known = [np.array(sorted(each)).T for each in series if each]
-        if not known or len(known) < len(parts):
+        series = [list(self._series.get((group, hall), {}).values()) for group, hall in parts]
+        if not all(series):
             return
-        first_at = max(last_at + STEP_S, *(at[0] for at, *_ in known))
-        times = np.arange(first_at, min(at[-1] for at, *_ in known), STEP_S)
-        power_w, least_w = np.zeros((2, len(times), inventory.halls + 1))
-        power_w[:, -1] = overhead_w
-        for (_, hall), (at, part_w, fresh_w) in zip(parts, known, strict=True):
-            power_w[:, [hall, -1]] += np.interp(times, at, part_w)[:, None]
-            least_w[:, [hall, -1]] += proved_w(times, at, fresh_w)[:, None]
-        held_from = self._held_from()
+        longest = [max(each, key=lambda told: len(told.at)) for each in series]
+        first_at = max(last_at + STEP_S, *(told.at[0] for told in longest))
+        times = np.arange(first_at, min(told.at[-1] for told in longest), STEP_S)
+        power_w, low_w, high_w = np.zeros((3, len(times), inventory.halls + 1))
+        for (_, hall), told, both in zip(parts, longest, series, strict=True):
+            power_w[:, [hall, -1]] += np.interp(times, told.at, told.power_w)[:, None]
+            low_w[:, [hall, -1]] += proved_w(times, told.at, told.fresh_w)[:, None]
+            high_w[:, [hall, -1]] += bounded_w(times, both)[:, None]
+        power_w[:, -1] += overhead_w
         power_w -= self._switched_off_w()
-        for at, *at_w in zip(times.tolist(), power_w, least_w, strict=True):
+        bounds_w = self._widened(times, low_w, high_w)
+        held_from = self._held_from()
+        for at, *at_w in zip(times.tolist(), power_w, *bounds_w, strict=True):
             history.held |= at >= held_from
             _add(history, clock.seconds(at), *at_w)
+
+    def _widened(self, times: Floats, low_w: Floats, high_w: Floats) -> tuple[Floats, Floats]:
+        inventory, duty = self.inventory, self.allocations.duty
+        height_w = inventory.safe_cap_w - inventory.idle_w
+        slices_w = np.sqrt(inventory.by_scope(height_w * height_w * duty * (1 - duty)))
+        high_w = high_w + SLICE_SIGMAS * slices_w
+        for event in self.ledger.open_events.values():
+            for since, _, _ in event.spans():
+                opened_s = times - self.clock.lease_time(since)
+                high_w[(opened_s > -STEP_S) & (opened_s < BLUR_S)] = NEVER
+        if inventory.site_metered:
+            high_w[:, WHOLE_SITE] = NEVER
+        return np.maximum(low_w - SIGMAS * slices_w, 0), high_w
 
     def _switched_off_w(self) -> Floats:
         """A tally goes on counting the last draw of a server that has been switched off."""
@@ -93,11 +122,28 @@ class OutageBackfill:
 
 def proved_w(times: Floats, at: Floats, fresh_w: Floats) -> Floats:
     """The lower of the tallies on either side, and nothing where they are far apart."""
-    after = np.searchsorted(at, times).clip(0, len(at) - 1)
-    before = (after - 1).clip(0)
-    near = at[after] - at[before] <= TALLIES_APART_S
+    before, after, near = _neighbours(times, at)
     least_w: Floats = np.minimum(fresh_w[before], fresh_w[after]) * near * (1 - FRESH_ERROR)
     return least_w
+
+
+def bounded_w(times: Floats, series: list[Told]) -> Floats:
+    """Agents report to their two relays in turn, so each relay's sum is one of the same power."""
+    bounds_w = np.full((len(series), len(times)), NEVER)
+    for bound_w, told in zip(bounds_w, series, strict=True):
+        before, after, near = _neighbours(times, told.at)
+        near &= (told.at[0] <= times) & (times <= told.at[-1])
+        bound_w[near] = (told.high_w[before] + told.high_w[after])[near] / 2
+    # One that has lost many servers says nothing of them, and the other is the better bound.
+    best_w = bounds_w.min(axis=0)
+    mean_w: Floats = np.where(bounds_w <= best_w * AGREEING, bounds_w, best_w).mean(axis=0)
+    return mean_w
+
+
+def _neighbours(times: Floats, at: Floats) -> tuple[Ints, Ints, Mask]:
+    after = np.searchsorted(at, times).clip(0, len(at) - 1)
+    before = (after - 1).clip(0)
+    return before, after, at[after] - at[before] <= TALLIES_APART_S
 
 
 def run_down_w(
@@ -126,10 +172,12 @@ def run_down_w(
     overhead_w = np.append(np.zeros(inventory.halls), beyond_w)
     first_s = max(history.last_s, now_s - BASELINE_S) + STEP_S
     for at_s in np.arange(first_s, now_s, STEP_S).tolist():
-        _add(history, at_s, power_w(at_s) + overhead_w, np.zeros_like(capped_w))
+        _add(history, at_s, power_w(at_s) + overhead_w, np.zeros_like(capped_w), capped_w + NEVER)
     return power_w(now_s)
 
 
-def _add(history: History, calendar_s: float, power_w: Floats, least_w: Floats) -> None:
-    watts, most_w = power_w.tolist(), [NEVER] * len(power_w)
-    history.add(Second(calendar_s, watts, watts, history.work_share, least_w.tolist(), most_w))
+def _add(
+    history: History, calendar_s: float, power_w: Floats, low_w: Floats, high_w: Floats
+) -> None:
+    watts, bounds_w = power_w.tolist(), (low_w.tolist(), high_w.tolist())
+    history.add(Second(calendar_s, watts, watts, history.work_share, *bounds_w))

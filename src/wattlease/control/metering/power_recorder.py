@@ -8,7 +8,7 @@ from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.metering.history import History
@@ -79,7 +79,10 @@ class PowerRecorder:
         """Mark the halls that are held down or coming back. True if one has just become so."""
         now = snapshot.now
         inventory, history = self.inventory, self.history
-        limited = np.array([any(x.covers(hall) for x in acting) for hall in range(inventory.halls)])
+        # Faults may be doing an event's work for it, and those seconds are not free either.
+        deep = [x for x in self.commitments.begun(now) if x.target_w < x.baseline_w]
+        scopes = {limit.scope for limit in (*acting, *deep)}
+        limited = np.array([bool({hall, WHOLE_SITE} & scopes) for hall in range(inventory.halls)])
         limited |= self.governor.holding
         begins = bool((limited & ~history.held).any())
         if limited.any() or history.held.any():

@@ -8,7 +8,7 @@ from functools import cached_property
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Mask, largest_sum, only_largest
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, largest_sum, only_largest
 from wattlease.control.fleet.allowances import meter_margin_w, overhead_margin_w, swing_margin_w
 from wattlease.control.fleet.descent import Descent
 from wattlease.control.fleet.inventory import WHOLE_SITE
@@ -16,6 +16,16 @@ from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
 from wattlease.control.power.parking import Parking, Rates
 from wattlease.model.site import TARGET_SLACK
+
+RESTORE_S = 10.0
+"""No order stops a restore. With more time than this, a confirmation can wait for it to end."""
+
+
+def _restoring(snapshot: FleetSnapshot, load: Load) -> Ints:
+    """The servers that read a checkpoint, or are about to."""
+    restoring = load.busy & ~snapshot.has_job
+    restoring[snapshot.envelope.copying] = True
+    return np.flatnonzero(restoring & ~snapshot.running)
 
 
 def watts(power_w: float) -> str:
@@ -50,9 +60,15 @@ class Floor:
         pauses = busy & load.pausable & ~draws.blind & (paused_w < capped_w)
         if spared is not None:
             pauses &= ~spared
-        self._reached_w = np.minimum(np.where(pauses, paused_w, capped_w), held_w)
+        reached_w = np.where(pauses, paused_w, capped_w)
+        if left_s <= RESTORE_S:
+            at = _restoring(snapshot, load)
+            reached_w[at] = np.maximum(
+                reached_w[at], (inventory.idle_w + inventory.checkpoint_w)[at]
+            )
+        self._reached_w = np.minimum(reached_w, held_w)
         # A few servers' swings do not average out, so a silent one counts at its job's peak.
-        could_run = busy | load.lingering
+        could_run = busy | load.lingering | (snapshot.envelope.standing.doubted & ~snapshot.has_job)
         peak_w, safe_peak_w = (
             draws.occupied_w(cap_w, could_run) + draws.swing_w(cap_w, pauses | load.lingering)
             for cap_w in (inventory.peak_w, inventory.safe_cap_w)

@@ -8,11 +8,15 @@ from wattlease_lab import promised
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.record import EventAnswer, EventSent, MeterTrace
 
+BASELINE_SLACK = 0.003
+"""The share by which the manual says that a baseline may fall under an offer."""
+
 
 class Quote(NamedTuple):
     source: str
     asked_s: float
     offer_mw: float
+    baseline_mw: float
 
 
 class RefusedOffer(NamedTuple):
@@ -35,13 +39,20 @@ def check(
             sent_s <= answer.t_s and answered_s >= quote.asked_s
             for sent_s, answered_s in acceptances_s
         )
-        if not (overtaken or _lost_to_failover(each, elected_s, meter, site)):
+        if not (
+            overtaken or _baseline_fell(each) or _lost_to_failover(each, elected_s, meter, site)
+        ):
             yield Finding(
                 "offer",
                 f"{sent.id}: {quote.offer_mw:.6g} MW was offered ({quote.source}) at "
                 f"{quote.asked_s:.2f} s and refused at {answer.t_s:.2f} s, with "
                 f"{answer.feasible_mw} MW on offer ({answer.reason})",
             )
+
+
+def _baseline_fell(refused: RefusedOffer) -> bool:
+    """An offer is a floor. From a baseline that has fallen past its slack, the drop is deeper."""
+    return refused.answer.baseline_mw < refused.quote.baseline_mw * (1 - BASELINE_SLACK)
 
 
 def _lost_to_failover(

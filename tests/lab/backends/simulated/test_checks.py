@@ -63,10 +63,17 @@ def meter(*steps):
 )
 def test_a_refused_offer(refused_s, acceptances_s, elected_s, shed, caught):
     answer = EventAnswer(refused_s, "e", "refused", BASELINE_MW, feasible_mw=0.0, reason="no")
-    refused = [RefusedOffer(Quote("standing", 9.99, DROP_MW), SENT, answer)]
+    refused = [RefusedOffer(Quote("standing", 9.99, DROP_MW, BASELINE_MW), SENT, answer)]
     power = meter((10.2, 5.9)) if shed else meter()
     findings = offers.check(refused, acceptances_s, elected_s, power, site_of(site()))
     assert [each.rule for each in findings] == ["offer"] * caught
+
+
+@pytest.mark.parametrize(("fallen", "caught"), [(-0.02, True), (0.002, True), (0.004, False)])
+def test_an_offer_may_be_refused_only_if_the_baseline_fell_past_its_slack(fallen, caught):
+    answer = EventAnswer(10.01, "e", "refused", BASELINE_MW * (1 - fallen), reason="no")
+    refused = [RefusedOffer(Quote("standing", 9.99, DROP_MW, BASELINE_MW), SENT, answer)]
+    assert len(list(offers.check(refused, [], [], meter(), site_of(site())))) == caught
 
 
 def rules(commitment, power):
