@@ -27,6 +27,7 @@ class Book:
         self.changes = []
         self.amendments = []
         self.down = False
+        self.caller = "grid"
         self.changes_left = float("inf")
 
     @property
@@ -54,7 +55,7 @@ class Book:
             case api.AmendEvent():
                 return self._amend(request)
             case api.CancelEvent(id):
-                return self.cancel(id, by="grid")
+                return self.cancel(id, by=self.caller)
             case api.ListEvents(prefix=prefix):
                 found = [self.view(id) for id in self.parts if id.startswith(prefix)]
                 return views.Page(found[::-1], len(found))

@@ -66,6 +66,7 @@ class Grid:
         self.registrations = 0
         self.registered = False
         self.ciphers = None
+        self.changes = {}
         self.report_fault = None
         """If set, it answers in place of the report service."""
 
@@ -88,7 +89,7 @@ class Grid:
             "vtn_fingerprint": self._fingerprint("vtn.pem"),
             "delta_sheds": "positive",
             "poll_s": 0.1,
-        }
+        } | self.changes
 
     async def __aenter__(self):
         cert, key = self.files["vtn.pem"], self.files["vtn.key"]

@@ -328,6 +328,50 @@ def test_an_event_left_off_the_list_is_cancelled(ven, restart):
     assert ven.book.live == ["own"]
 
 
+def test_a_poll_that_leaves_an_event_out_and_a_reply_with_no_list_cancel_nothing(ven):
+    ven.tracker.receive("r", [version(0, 1, id="other")], NOON, whole=False)
+    ven.tracker.receive_nothing()
+    assert ven.works() == {"other": True} and len(ven.owes) == 2
+
+
+def test_the_grid_is_told_of_a_cancellation_that_it_only_seemed_to_imply(ven):
+    ven.hears(version(0, 6))
+    ven.tracker.receive_nothing()
+    assert (ven.works(), ven.owes, ven.works()) == (OUT, {}, {})
+    ven.tracker.receive("r", [version(0, 1, id="polled")], NOON, whole=False)
+    ven.works()
+    assert (ven.hears(), ven.owes) == ({"polled": False}, {})
+
+
+def test_after_a_restart_an_operators_cancel_is_told_to_a_server_that_keeps_no_list(ven):
+    ven.restart()
+    ven.tracker.receive_nothing()
+    assert (ven.works(), ven.works(), ven.owes) == ({}, {}, FIRST)
+    ven.book.cancel("openadr/e/0/1of1", by="operator")
+    assert ven.works() == OUT
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_new_token_does_not_make_our_own_cancellation_an_operators(ven, restarts):
+    ven.hears(version(1, 6, 7))
+    ven.book.caller = "grid2"
+    ven.restart()
+    assert ven.hears(version(2, 6)) == IN
+    if restarts:
+        ven.book.caller = "grid3"
+        ven.restart()
+    assert (ven.hears(version(2, 6)), ven.works(), ven.owes) == (IN, {}, FIRST)
+
+
+@pytest.mark.parametrize(("feasible_mw", "said", "parts"), [(20, {}, 1), (1, OUT, 0)])
+def test_a_promise_that_a_restored_log_lacks_is_made_again_or_taken_back(
+    ven, monkeypatch, feasible_mw, said, parts
+):
+    monkeypatch.setattr("tests.adapters.openadr.book.FEASIBLE_MW", feasible_mw)
+    ven.book.parts.clear()
+    assert (ven.works(), len(ven.owes)) == (said, parts)
+
+
 def test_a_site_may_keep_what_is_left_off_the_list(ven):
     ven.restart(implied_cancel=False)
     ven.hears(version(0, 6))

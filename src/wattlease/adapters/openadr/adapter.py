@@ -7,10 +7,12 @@ import asyncio
 import math
 from datetime import UTC, datetime
 from functools import partial
+from xml.etree.ElementTree import Element
 
 from wattlease.adapters.openadr.dispatch import EventReader
 from wattlease.adapters.openadr.elements import text_at
 from wattlease.adapters.openadr.exchange import NoReplyError
+from wattlease.adapters.openadr.registration import Registration
 from wattlease.adapters.openadr.session import VtnSession
 from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import Telemetry
@@ -26,6 +28,8 @@ SYNC_S = 30.0
 """How often the whole list of events is asked for, in case a message was lost."""
 REGISTER_S = 2.0
 """The least time between two attempts to register."""
+FORGOTTEN_S = 30.0
+"""After this long with no valid reply we register again: a server may refuse a stranger in HTTP."""
 
 _calendar = partial(datetime.now, UTC)
 
@@ -40,14 +44,16 @@ class OpenAdrAdapter:
         self._log = log
         self._tracker = EventTracker(client, log, implied_cancel=settings.implied_cancel)
         self._session: VtnSession | None = None
-        self._register_at = self._sync_at = -math.inf
+        self._registration = Registration()
+        self._heard_at = self._register_at = self._sync_at = -math.inf
         self._polled_at: datetime | None = None
 
     async def run(self) -> None:
         """Runs until it is cancelled. What was promised stays promised."""
         await self._client.warm()
         try:
-            while True:
+            task = asyncio.current_task()
+            while not (task and task.cancelling()):  # A library's `wait_for` can swallow that.
                 next_at = clock.now() + self._settings.poll_s
                 await self._round()
                 await asyncio.sleep(next_at - clock.now())
@@ -66,7 +72,7 @@ class OpenAdrAdapter:
             self._log.rarely("grid_not_answering", why=repr(error))
             # The server sends a change once, whether or not it arrives.
             self._sync_at = -math.inf
-            if not isinstance(error, NoReplyError):
+            if not isinstance(error, NoReplyError) or clock.now() > self._heard_at + FORGOTTEN_S:
                 await self._hang_up()
             await self._tracker.work(None, _calendar)
 
@@ -74,24 +80,49 @@ class OpenAdrAdapter:
         self._register_at = clock.now() + REGISTER_S
         session = VtnSession(self._settings, Telemetry(self._client), self._log)
         try:
-            asked_s = await session.open()
+            await session.open(self._registration)
         except BaseException:
             await session.close()
             raise
-        self._session = session
-        self._log("registered", poll_s=self._settings.poll_s, server_asks_poll_s=asked_s)
+        self._session, self._heard_at = session, clock.now()
+        granted = session.registration
+        if granted.id:
+            self._log("registered", poll_s=self._settings.poll_s, server_asks=granted.poll_period)
+        else:
+            self._log.rarely("registration_refused", why=granted.refusal, trying=granted.ven_id)
 
     async def _listen(self, session: VtnSession) -> None:
-        sent_at, syncing = _calendar(), clock.now() >= self._sync_at
-        message = await (session.request_events() if syncing else session.poll())
-        if message is not None:
-            events = EventReader(self._site, self._settings, session.ven_id).read(message)
-            self._tracker.receive(text_at(message, "requestID"), events, self._polled_at or sent_at)
-        if syncing:
-            self._sync_at = clock.now() + SYNC_S
-        self._polled_at = sent_at
+        sent_at = _calendar()
+        since = self._polled_at or sent_at
+        if (news := await session.poll()) is not None:
+            # It may not be the whole list, so that is asked for: after shedding, before answering.
+            self._receive(session, news, since, whole=False)
+            await self._tracker.work(None, _calendar)
+            self._sync_at = -math.inf
+        if clock.now() >= self._sync_at:
+            await self._sync(session, since)
+        self._polled_at, self._heard_at = sent_at, clock.now()
+
+    async def _sync(self, session: VtnSession, since: datetime) -> None:
+        """A server that cannot list its events must still be polled and answered."""
+        try:
+            listing = await session.request_events()
+        except NoReplyError as error:
+            self._log.rarely("events_not_listed", why=str(error))
+            self._sync_at = clock.now() + self._settings.poll_s + REGISTER_S
+            return
+        if listing is None:
+            self._tracker.receive_nothing()
+        else:
+            self._receive(session, listing, since, whole=True)
+        self._sync_at = clock.now() + SYNC_S
+
+    def _receive(self, session: VtnSession, message: Element, since: datetime, whole: bool) -> None:
+        reader = EventReader(self._site, self._settings, session.registration.ven_id)
+        self._tracker.receive(text_at(message, "requestID"), reader.read(message), since, whole)
 
     async def _hang_up(self) -> None:
         session, self._session = self._session, None
         if session is not None:
+            self._registration = session.registration
             await session.close()

@@ -39,10 +39,14 @@ def refusal(answer: EventView | Amendment) -> str:
 class Editor:
     """Its methods raise `ApiError` if a matter is still open."""
 
-    def __init__(self, client: AsyncClient, logged: Iterable[EventView], now: datetime) -> None:
+    def __init__(
+        self, client: AsyncClient, logged: Iterable[EventView], now: datetime, cancelling: set[str]
+    ) -> None:
+        """Each part's id goes into `cancelling` first, since the answer may be lost."""
         self._client = client
         self._now = now
         self.parts = {part.id: part for part in logged}
+        self._cancelling = cancelling
 
     @property
     def live(self) -> list[EventView]:
@@ -80,16 +84,28 @@ class Editor:
 
     async def cancel(self, unwanted: Iterable[EventView]) -> None:
         for part in unwanted:
+            self._cancelling.add(part.id)
             self.parts[part.id] = await self._client.cancel_event(part.id)
 
     async def _end(self, part: EventView, end: datetime) -> None:
         if part.state == "ended":
             return
-        if end <= part.due:
-            await self.cancel([part])
+        # The cluster ends no window before a deeper target that is on its way has applied.
+        if end <= max([part.due, *(target.since for target in part.targets)]):
+            await self._end_early(part, end)
         elif end < part.end:
             hold_s = (end - part.due).total_seconds()
             await self._amend(AmendEvent(part.id, part.revision + 1, hold_s=hold_s))
+
+    async def _end_early(self, part: EventView, end: datetime) -> None:
+        """A window that is open stays so until `end`, at the target that is in force."""
+        in_force = [terms for terms in part.terms if terms.since and terms.since < end]
+        if end <= max(part.due, self._now) or not in_force:
+            await self.cancel([part])
+            return
+        request, hold_s = in_force[-1].request, (end - part.due).total_seconds()
+        amount = {"drop_mw": request.drop_mw, "limit_mw": request.limit_mw}
+        await self._amend(replace(AmendEvent(part.id, part.revision + 1, hold_s), **amount))
 
     def _is_scrap(self, window: Window) -> bool:
         return window.ramp.due <= self._now and window.step.end - self._now < SCRAP

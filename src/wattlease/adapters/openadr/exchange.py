@@ -1,26 +1,27 @@
-"""Single requests to the grid's server, through openleadr's client."""
+"""Single requests to the grid's server, in openleadr's messages."""
 
-import asyncio
 import ssl
 from collections.abc import Awaitable
 from contextvars import ContextVar
+from copy import deepcopy
+from http import HTTPStatus
 from typing import Any
-from xml.etree.ElementTree import Element, fromstring
+from xml.etree.ElementTree import Element, fromstring, tostring
 from xml.sax.saxutils import escape
 
 import aiohttp
-from openleadr import OpenADRClient, objects
+from openleadr import OpenADRClient, messaging, objects
 
-from wattlease.adapters.openadr.elements import Code, find_all, text_at
+from wattlease.adapters.openadr.elements import Code, find_all, kind, text_at
 from wattlease.adapters.openadr.settings import OpenAdrSettings
 
-REPLY_S = 4.0
-"""openleadr itself would wait 10 s, which is a whole deadline."""
 PROFILE_CIPHERS = ("ECDHE-ECDSA-AES128-SHA256", "AES128-SHA256")
 """The two suites that a server may insist on. Python offers no suite without forward secrecy."""
 
-_reply: ContextVar[str] = ContextVar("reply")
-"""The XML that this task last got back, once its schema and signature have been checked."""
+_AS_TEXT = "text:"
+"""Put before each id while openleadr parses it, which would take `007` or `1.2.3` for a number."""
+_reply: ContextVar[Element | None] = ContextVar("reply")
+"""The message that this task last got back, once its schema and signature have been checked."""
 
 
 class NoReplyError(Exception):
@@ -41,44 +42,90 @@ def tls_context(settings: OpenAdrSettings) -> ssl.SSLContext:
     return context
 
 
-def connect(settings: OpenAdrSettings) -> OpenADRClient:
-    # openleadr's templates escape nothing.
-    ven = OpenADRClient(
-        ven_name=escape(settings.ven_name),
-        ven_id=settings.ven_id and escape(settings.ven_id),
-        vtn_url=settings.vtn_url,
-        cert=settings.cert_file,
-        key=settings.key_file,
-        vtn_fingerprint=settings.vtn_fingerprint,
-        disable_signature=not settings.sign_messages,
-        show_fingerprint=False,
-    )
-    ven.add_hook("before_parse_xml", _reply.set)
-    ven.client_session = aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=tls_context(settings)),
-        headers={"content-type": "application/xml"},
-    )
-    return ven
+class Ven(OpenADRClient):  # type: ignore[misc]
+    """openleadr's client with a transport of ours. Its own hides failures, and reads only UTF-8."""
+
+    def __init__(self, settings: OpenAdrSettings) -> None:
+        # openleadr's templates escape nothing.
+        super().__init__(
+            ven_name=escape(settings.ven_name),
+            ven_id=settings.ven_id and escape(settings.ven_id),
+            vtn_url=settings.vtn_url,
+            cert=settings.cert_file,
+            key=settings.key_file,
+            vtn_fingerprint=settings.vtn_fingerprint,
+            disable_signature=not settings.sign_messages,
+            show_fingerprint=False,
+        )
+        self.client_session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=tls_context(settings)),
+            headers={"content-type": "application/xml"},
+            timeout=aiohttp.ClientTimeout(total=settings.reply_s),
+        )
+
+    async def ask(self, service: str, message_kind: str, **fields: object) -> Element:
+        reply = await self.tell(service, message_kind, **fields)
+        if reply is None:
+            raise NoReplyError(f"the server's reply to {message_kind} is empty")
+        return reply
+
+    async def tell(self, service: str, message_kind: str, **fields: object) -> Element | None:
+        """None if the server takes it without a word."""
+        message = self._create_message(message_kind, **{"ven_id": self.ven_id} | fields)
+        return await self._post(service, message)
+
+    async def _perform_request(self, service: str, message: str) -> tuple[str | None, Any]:
+        """What openleadr's own calls, for reports, go through."""
+        reply = await self._post(service, message)
+        _reply.set(reply)
+        return (None, {}) if reply is None else (kind(reply), as_fields(reply))
+
+    async def _post(self, service: str, message: str) -> Element | None:
+        try:
+            async with self.client_session.post(f"{self.vtn_url}/{service}", data=message) as reply:
+                content = await reply.read()
+            if reply.status not in (HTTPStatus.OK, HTTPStatus.NO_CONTENT):
+                raise ValueError(f"HTTP status {reply.status}")
+            return self._checked(content) if content else None
+        except Exception as error:  # From TLS, HTTP, the schema or the signature.
+            raise NoReplyError(f"no valid reply from {service}: {error!r}") from error
+
+    def _checked(self, content: bytes) -> Element:
+        tree = messaging.validate_xml_schema(content)
+        if self.vtn_fingerprint:
+            messaging.validate_xml_signature(tree, cert_fingerprint=self.vtn_fingerprint)
+        (message,) = find_all(fromstring(content), "oadrSignedObject/*")
+        return message
 
 
-async def exchange(call: Awaitable[Any]) -> tuple[Element, Any]:
-    """The reply, and what the call made of it. openleadr's calls do not say when they fail."""
-    _reply.set("")
-    try:
-        async with asyncio.timeout(REPLY_S):
-            parsed = await call
-    except TimeoutError:
-        raise NoReplyError(f"the server did not reply in {REPLY_S:g} s") from None
-    if not _reply.get():
-        raise NoReplyError("the server gave no valid reply")
-    (message,) = find_all(fromstring(_reply.get()), "oadrSignedObject/*")
-    return message, parsed
+def as_fields(message: Element) -> Any:
+    """The message as openleadr's calls take it, with its ids as they were written."""
+    marked = deepcopy(message)
+    for node in marked.iter():
+        if node.tag.endswith("ID") and node.text:
+            node.text = _AS_TEXT + escape(node.text.strip())
+    space = message.tag.removesuffix(kind(message))
+    payload, signed = Element(f"{space}oadrPayload"), Element(f"{space}oadrSignedObject")
+    payload.append(signed)
+    signed.append(marked)
+    return _unmarked(messaging.parse_message(tostring(payload))[1])
 
 
-async def send(ven: OpenADRClient, service: str, kind: str, **fields: object) -> Any:
-    async with asyncio.timeout(REPLY_S):
-        message = ven._create_message(kind, ven_id=ven.ven_id, **fields)
-        return await ven._perform_request(service, message)
+def _unmarked(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _unmarked(each) for key, each in value.items()}
+    if isinstance(value, list):
+        return list(map(_unmarked, value))
+    return value.removeprefix(_AS_TEXT) if isinstance(value, str) else value
+
+
+async def exchange(call: Awaitable[Any]) -> Element:
+    """The last reply that one of openleadr's calls got, which it does not hand over."""
+    _reply.set(None)
+    await call
+    if (reply := _reply.get()) is None:
+        raise NoReplyError("the server's reply is empty")
+    return reply
 
 
 def acknowledgement(request_id: str = "") -> Any:

@@ -10,7 +10,7 @@ from datetime import datetime
 from hashlib import sha256
 from itertools import chain, count
 from typing import NamedTuple
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from wattlease.client.asynchronous import AsyncClient
 from wattlease.model.api import MAX_PAGE
@@ -19,6 +19,7 @@ from wattlease.model.views import EventView
 PREFIX = "openadr/"
 
 _LONGEST_NAME = 150
+_DIGEST = re.compile("#[0-9a-f]{64}")
 _PART = re.compile(rf"({PREFIX}[^/]*/)([0-9]+)/([0-9]+)of([0-9]+)(?:\.[0-9]+)?")
 
 
@@ -29,10 +30,15 @@ class PartLabel(NamedTuple):
 
 
 def stem(event_id: str) -> str:
-    name = quote(event_id, safe=":")
+    name = event_id if _DIGEST.fullmatch(event_id) else quote(event_id, safe=":")
     if len(name) > _LONGEST_NAME:
         name = f"#{sha256(event_id.encode()).hexdigest()}"
     return f"{PREFIX}{name}/"
+
+
+def event_id(stem: str) -> str:
+    """The grid's own, or the digest that stands for a long one."""
+    return unquote(stem.removeprefix(PREFIX).removesuffix("/"))
 
 
 def label(part: EventView) -> PartLabel:

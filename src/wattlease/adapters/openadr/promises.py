@@ -19,15 +19,16 @@ OUTDATED = Decision(False, "a later modification has been seen", Code.OUT_OF_SEQ
 class Promise:
     """It remembers only to save work and to undo: a new one takes up what the log holds."""
 
-    def __init__(self, client: AsyncClient) -> None:
+    def __init__(self, client: AsyncClient, adopted: list[EventView] | None = None) -> None:
         self._client = client
         self.terms: DispatchTerms | None = None
         """Those that we last opted in to, for as long as they are in force."""
-        self.standing: list[EventView] | None = None
+        self.standing: list[EventView] | None = adopted
         """The live parts, as the last finished change left them."""
         self._windows: list[Window] | None = None
         self._opted_out: tuple[int, Decision] | None = None
-        self._editing = True
+        self._cancelled: set[str] = set()
+        self._editing = adopted is None
         """A change may be half made, so the log may differ from `standing` through our doing."""
 
     async def settle(
@@ -37,7 +38,9 @@ class Promise:
         logged = await parts.read(self._client, parts.stem(dispatch.id))
         if any(parts.label(part).modification > dispatch.modification for part in logged):
             return OUTDATED
-        editor = Editor(self._client, logged, now)
+        editor = Editor(self._client, logged, now, self._cancelled)
+        if any(part.id not in editor.parts for part in parts.live(self.standing or (), now)):
+            self.standing, self._windows = editor.live, None  # The log is an older one's backup.
         if self.standing is None:
             self.standing = _whole(editor.live, logged, dispatch.modification)
         decision = await self._decide(dispatch, others, editor, now)
@@ -51,7 +54,8 @@ class Promise:
         if dispatch.over:
             await self._wind_up(dispatch, editor, now)
             return Decision(True, dispatch.status)
-        if cancelled := self._cancelled_by_staff(editor):
+        wanted = None if isinstance(terms, Decision) else _wanted(terms, others, now)
+        if cancelled := self._cancelled_by_staff(editor, wanted):
             await self._withdraw(editor)
             return self._opt_out(dispatch, f"{cancelled.id} was cancelled by our operator")
         if self._opted_out and self._opted_out[0] == dispatch.modification:
@@ -82,8 +86,7 @@ class Promise:
         editor: Editor,
         now: datetime,
     ) -> None:
-        senior = [other for other in others if other.terms and other.terms.supersede(terms)]
-        wanted = windows(terms, [other.terms.span for other in senior if other.terms], now)
+        senior, wanted = _senior(terms, others), _wanted(terms, others, now)
         if self._windows is None or wanted != [w for w in self._windows if w.step.end > now]:
             self._windows, self._editing = None, True
             _keep_refusal(editor, dispatch.modification)
@@ -117,13 +120,18 @@ class Promise:
             self._opted_out, self._windows = (dispatch.modification, Decision(False, reason)), None
         return self._opted_out[1]
 
-    def _cancelled_by_staff(self, editor: Editor) -> EventView | None:
-        """A part that was cancelled under another name than ours, or while we did nothing."""
+    def _cancelled_by_staff(self, editor: Editor, wanted: list[Window] | None) -> EventView | None:
+        """A part that was cancelled while we did nothing, or that we had no reason to cancel.
+
+        A name proves little, since our own changes with our token.
+        """
         ours = {part.submitted_by for part in editor.parts.values()}
         untouched = set() if self._editing else {part.id for part in self.standing or ()}
         for part in editor.parts.values():
-            theirs = part.cancelled_by not in ours or part.id in untouched
-            if part.state == "cancelled" and theirs and not _was_replaced(part, editor):
+            if part.state != "cancelled" or part.id in self._cancelled:
+                continue
+            theirs = part.cancelled_by not in ours and _is_wanted(part, wanted)
+            if (theirs or part.id in untouched) and not _was_replaced(part, editor):
                 return part
         return None
 
@@ -136,6 +144,20 @@ class Promise:
             ):
                 return part
         return None
+
+
+def _senior(terms: DispatchTerms, others: Sequence[Promise]) -> list[Promise]:
+    return [other for other in others if other.terms and other.terms.supersede(terms)]
+
+
+def _wanted(terms: DispatchTerms, others: Sequence[Promise], now: datetime) -> list[Window]:
+    return windows(terms, [it.terms.span for it in _senior(terms, others) if it.terms], now)
+
+
+def _is_wanted(part: EventView, wanted: list[Window] | None) -> bool:
+    """Whether the grid still asks for some of the time that it was to cover."""
+    end = part.due + timedelta(seconds=part.request.hold_s)
+    return wanted is None or any(it.step.begin < end and part.due < it.step.end for it in wanted)
 
 
 def _was_replaced(part: EventView, editor: Editor) -> bool:

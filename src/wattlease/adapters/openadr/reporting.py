@@ -7,15 +7,16 @@ from functools import partial
 from typing import Any
 from xml.etree.ElementTree import Element
 
-from openleadr import OpenADRClient, objects, utils
+from openleadr import objects, utils
 
 from wattlease.adapters.openadr.elements import kind, text_at
 from wattlease.adapters.openadr.exchange import (
     NoReplyError,
+    Ven,
     acknowledgement,
+    as_fields,
     complaint,
     exchange,
-    send,
 )
 from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import POINTS, Telemetry
@@ -28,9 +29,7 @@ Chore = Callable[[], Awaitable[object]]
 
 
 class Reporter:
-    def __init__(
-        self, ven: OpenADRClient, settings: OpenAdrSettings, telemetry: Telemetry, log: Log
-    ) -> None:
+    def __init__(self, ven: Ven, settings: OpenAdrSettings, telemetry: Telemetry, log: Log) -> None:
         self._ven = ven
         self._log = log
         self._chores: asyncio.Queue[Chore] = asyncio.Queue(MAX_WAITING)
@@ -56,13 +55,13 @@ class Reporter:
         while True:
             await self._attempt(await self._chores.get())
 
-    def receive(self, message: Element, parsed: Any) -> None:
+    def receive(self, message: Element) -> None:
         """Take a polled message, if it is about reports."""
         match kind(message):
             case "oadrCreateReport":
-                self._queue(lambda: exchange(self._ven.create_report(parsed[1])))
+                self._queue(lambda: exchange(self._ven.create_report(as_fields(message))))
             case "oadrCancelReport":
-                self._queue(lambda: exchange(self._ven.cancel_report(parsed[1])))
+                self._queue(lambda: exchange(self._ven.cancel_report(as_fields(message))))
             case "oadrRegisterReport":
                 self._queue(partial(self._decline, text_at(message, "requestID")))
 
@@ -90,19 +89,19 @@ class Reporter:
     async def _offer(self) -> None:
         self._ven.scheduler.remove_all_jobs()
         self._ven.report_requests.clear()
-        reply, _ = await exchange(self._ven.register_reports(self._ven.reports))
+        reply = await exchange(self._ven.register_reports(self._ven.reports))
         if why := complaint(reply):
             raise NoReplyError(why)
 
     async def _send(self, report: Any) -> None:
         fields = {"request_id": utils.generate_id(), "reports": [report]}
-        _, (_, reply) = await exchange(send(self._ven, "EiReport", "oadrUpdateReport", **fields))
+        reply = as_fields(await self._ven.ask("EiReport", "oadrUpdateReport", **fields))
         if "cancel_report" in reply:
             await exchange(self._ven.cancel_report(reply["cancel_report"]))
 
     async def _decline(self, request_id: str) -> None:
         fields = {"response": acknowledgement(request_id), "report_requests": []}
-        await send(self._ven, "EiReport", "oadrRegisteredReport", **fields)
+        await self._ven.tell("EiReport", "oadrRegisteredReport", **fields)
 
 
 def _watts(settings: OpenAdrSettings) -> Any:

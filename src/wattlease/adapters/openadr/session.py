@@ -5,17 +5,13 @@ from contextlib import suppress
 from xml.etree.ElementTree import Element
 from xml.sax.saxutils import escape
 
+from openleadr import utils
+
+from wattlease.adapters.openadr import registration
 from wattlease.adapters.openadr.dispatch import Decision, Dispatch
 from wattlease.adapters.openadr.elements import kind, text_at
-from wattlease.adapters.openadr.exchange import (
-    REPLY_S,
-    NoReplyError,
-    acknowledgement,
-    complaint,
-    connect,
-    exchange,
-    send,
-)
+from wattlease.adapters.openadr.exchange import NoReplyError, Ven, acknowledgement, complaint
+from wattlease.adapters.openadr.registration import Registration
 from wattlease.adapters.openadr.reporting import Reporter
 from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import Telemetry
@@ -23,6 +19,7 @@ from wattlease.system.logs import Log
 
 HEAD_START_S = 1.0
 """A server expects our offer of reports before the first poll, but events cannot wait long."""
+NOT_REGISTERED = "463"
 
 
 class SessionOverError(Exception):
@@ -31,44 +28,46 @@ class SessionOverError(Exception):
 
 class VtnSession:
     def __init__(self, settings: OpenAdrSettings, telemetry: Telemetry, log: Log) -> None:
-        self._ven = connect(settings)
-        self._signs = settings.sign_messages
+        self._ven, self._settings = Ven(settings), settings
         self._reporter = Reporter(self._ven, settings, telemetry, log)
-        self.ven_id = settings.ven_id or ""
+        self.registration = Registration()
 
-    async def open(self) -> float:
-        """Register, and offer the reports. Returns the polling period that the server asks for."""
+    async def open(self, last: Registration = Registration()) -> None:  # noqa: B008
+        """Register, and offer the reports.
+
+        After a refusal we go on if we know our venID, as an earlier registration may still stand.
+        """
         ven = self._ven
-        reply, _ = await exchange(ven.create_party_registration(xml_signature=self._signs))
-        if not ven.registration_id:
-            raise SessionOverError("the server refused to register us")
-        self.ven_id = text_at(reply, "venID") or self.ven_id
-        ven.ven_id = escape(self.ven_id)
+        granted = self.registration = await registration.register(ven, self._settings, last)
+        if not granted.ven_id:
+            raise SessionOverError(granted.refusal or "the server refused to register us")
+        ven.ven_id = escape(granted.ven_id)
         ven.report_queue_task = asyncio.create_task(self._reporter.run())
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._reporter.has_tried.wait(), HEAD_START_S)
-        return float(ven.poll_frequency.total_seconds())
+            async with asyncio.timeout(HEAD_START_S):
+                await self._reporter.has_tried.wait()
 
     async def close(self) -> None:
         await self._ven.stop()
 
-    async def request_events(self) -> Element:
-        """A message that lists all our events, whether or not they have been sent before."""
-        message, _ = await exchange(self._ven.request_event())
+    async def request_events(self) -> Element | None:
+        """A message that lists all our events, or None if the server sends a bare response.
+
+        openleadr's does so for an empty list, and also if it delivers events only when polled.
+        """
+        message = await self._ven.ask("EiEvent", "oadrRequestEvent", request_id=utils.generate_id())
         await self._check_standing(message)
-        # openleadr's server sends a bare response in place of an empty list.
         if kind(message) not in ("oadrDistributeEvent", "oadrResponse"):
             raise NoReplyError(f"the server sent {kind(message)} in place of its events")
-        return message
+        return message if kind(message) == "oadrDistributeEvent" else None
 
     async def poll(self) -> Element | None:
-        """Fetch one message. Returns it if it lists events, and deals with any other."""
-        message, parsed = await exchange(self._ven.poll())
+        """Fetch one message. Returns it if it has events, and deals with any other."""
+        message = await self._ven.ask("OadrPoll", "oadrPoll")
         await self._check_standing(message)
         if kind(message) == "oadrCancelPartyRegistration":
-            await asyncio.wait_for(self._ven.on_cancel_party_registration(parsed[1]), REPLY_S)
-            raise SessionOverError("the server cancelled our registration")
-        self._reporter.receive(message, parsed)
+            await self._confirm_cancellation(message)
+        self._reporter.receive(message)
         return message if kind(message) == "oadrDistributeEvent" else None
 
     async def answer(self, request_id: str, dispatch: Dispatch, decision: Decision) -> None:
@@ -81,11 +80,30 @@ class VtnSession:
             "opt_type": "optIn" if decision.opt_in else "optOut",
         }
         fields = {"response": acknowledgement(), "event_responses": [response]}
-        await exchange(send(self._ven, "EiEvent", "oadrCreatedEvent", **fields))
+        reply = await self._ven.tell("EiEvent", "oadrCreatedEvent", **fields)
+        # Any other error is about this event, and saying the same again would not mend it.
+        code = "" if reply is None else text_at(reply, "eiResponse/responseCode")
+        if code.startswith("5"):
+            raise NoReplyError(f"the server answered {code}")
+        if reply is not None and (code == NOT_REGISTERED or kind(reply) != "oadrResponse"):
+            await self._check_standing(reply)
+
+    async def _confirm_cancellation(self, message: Element) -> None:
+        fields = {
+            "response": acknowledgement(text_at(message, "requestID")),
+            "registration_id": escape(text_at(message, "registrationID")),
+        }
+        with suppress(NoReplyError):
+            await self._ven.tell(registration.SERVICE, "oadrCanceledPartyRegistration", **fields)
+        self.registration = Registration()
+        raise SessionOverError("the server cancelled our registration")
 
     async def _check_standing(self, message: Element) -> None:
         if kind(message) == "oadrRequestReregistration":
-            await send(self._ven, "EiRegisterParty", "oadrResponse", response=acknowledgement())
+            with suppress(NoReplyError):
+                await self._ven.tell(
+                    registration.SERVICE, "oadrResponse", response=acknowledgement()
+                )
             raise SessionOverError("the server asked us to register again")
         if why := complaint(message):
             raise SessionOverError(why)

@@ -37,6 +37,8 @@ class OpenAdrSettings(Struct, frozen=True):
     ramp_up_s: Annotated[float, Meta(gt=0, le=86_400)] = 10.0
     """For an event that states none."""
     poll_s: Annotated[float, Meta(ge=0.05, le=3600)] = 1.0
+    reply_s: Annotated[float, Meta(ge=0.1, le=300)] = 10.0
+    """How long the server may take over one request. Nothing is polled meanwhile."""
     implied_cancel: bool = True
     """An event that the server no longer lists is cancelled, as the profile requires."""
     targets: dict[TargetKind, tuple[Name, ...]] = {}

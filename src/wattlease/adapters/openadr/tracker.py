@@ -1,6 +1,7 @@
 """The grid's events, and what has been decided and said about each."""
 
 import math
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, replace
 from datetime import datetime
@@ -8,12 +9,15 @@ from datetime import datetime
 from wattlease.adapters.openadr import parts
 from wattlease.adapters.openadr.dispatch import Decision, Dispatch, DispatchTerms
 from wattlease.adapters.openadr.elements import NEVER
-from wattlease.adapters.openadr.promises import OUTDATED, Promise
+from wattlease.adapters.openadr.promises import COMMITTED, OUTDATED, Promise
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.system.logs import Log
 
 Answer = Callable[[str, Dispatch, Decision], Awaitable[None]]
 """Tells the grid: the request's id, the event, and our decision."""
+DROPPED = Decision(False, "the server no longer lists it")
+DROP_NOTICES = 3
+"""How often that is tried. A server that has forgotten the event may answer with an error."""
 
 
 @dataclass
@@ -26,6 +30,13 @@ class _Case:
     listed: bool = True
     finished: bool = False
     """Only another modification could call for any change."""
+    on_list: bool = False
+    """It has been in the server's whole list, so leaving that list is a sure sign."""
+    repeated: bool = False
+    """The server gave it again when asked, so it keeps a list and does not only deliver."""
+    adopted: bool = False
+    """It is known only from the log."""
+    notices: int = 0
 
 
 class EventTracker:
@@ -35,50 +46,77 @@ class EventTracker:
         self._implied_cancel = implied_cancel
         self._cases: dict[str, _Case] = {}
         self._outdated: list[tuple[str, Dispatch]] = []
-        self._has_list = False
-        self._swept = not implied_cancel
+        self._asked = self._has_list = self._adopted = False
 
-    def receive(self, request_id: str, dispatches: Iterable[Dispatch], since: datetime) -> None:
-        """Take the server's whole list, which held nothing new as of `since`."""
+    def receive(
+        self, request_id: str, dispatches: Iterable[Dispatch], since: datetime, whole: bool = True
+    ) -> None:
+        """Take events that were not there as of `since`. A poll may bring less than all."""
         listed = {dispatch.id: dispatch for dispatch in dispatches}
-        self._has_list, self._outdated = True, []
+        self._outdated = []
         for dispatch in listed.values():
+            known = dispatch.id in self._cases
             self._take(request_id, dispatch, since)
-        for name, case in self._cases.items():
-            if name not in listed and case.listed:
-                self._cases[name] = self._unlisted(case)
+            self._cases[dispatch.id].on_list |= whole
+            self._cases[dispatch.id].repeated |= whole and known
+        if whole:
+            self._asked = self._has_list = True
+            for name in self._cases.keys() - listed.keys():
+                self._unlist(self._cases[name], sure=self._cases[name].on_list)
+
+    def receive_nothing(self) -> None:
+        """The server was asked for its list and sent none, which need not mean an empty one."""
+        self._asked = True
+        for case in list(self._cases.values()):
+            if case.repeated or case.finished:
+                self._unlist(case, sure=False)
 
     def _take(self, request_id: str, dispatch: Dispatch, since: datetime) -> None:
         case = self._cases.get(dispatch.id)
-        if case and dispatch.modification < case.dispatch.modification:
+        if case is None or case.adopted:
+            promise = Promise(self._client)
+            self._cases[dispatch.id] = _Case(_dated(dispatch, since), request_id, promise)
+        elif dispatch.modification < case.dispatch.modification:
             self._outdated.append((request_id, dispatch))
-        elif case and case.listed and _version(dispatch) <= _version(case.dispatch):
+        elif case.listed and _version(dispatch) <= _version(case.dispatch):
             case.request_id, case.told = request_id, None
         else:
-            promise = case.promise if case else Promise(self._client)
-            self._cases[dispatch.id] = _Case(_dated(dispatch, since), request_id, promise)
+            fresh = _Case(_dated(dispatch, since), request_id, case.promise)
+            self._cases[dispatch.id] = replace(fresh, on_list=case.on_list, repeated=case.repeated)
 
-    def _unlisted(self, case: _Case) -> _Case:
-        dispatch = replace(case.dispatch, wants_answer=False)
-        if self._implied_cancel and not dispatch.over and not case.finished:
-            self._log("implied_cancel", id=dispatch.id)
-            dispatch = replace(dispatch, status="cancelled")
-        return replace(case, dispatch=dispatch, listed=False)
+    def _unlist(self, case: _Case, *, sure: bool) -> None:
+        """Unless we are sure that the grid has dropped it too, it is told that we have."""
+        if not case.listed:
+            return
+        if case.finished or case.dispatch.over:
+            case.dispatch = replace(case.dispatch, wants_answer=False)
+        elif self._implied_cancel:
+            self._log("implied_cancel", id=case.dispatch.id)
+            case.notices = DROP_NOTICES * (case.dispatch.wants_answer and not sure)
+            case.dispatch = replace(case.dispatch, status="cancelled", wants_answer=False)
+        case.listed = False
 
     async def work(self, answer: Answer | None, calendar: Callable[[], datetime]) -> None:
         """Settle each event and tell the grid. What stays open is taken up in the next round."""
         try:
-            for case in sorted(self._cases.values(), key=_turn):
-                if await self._settle(case, calendar()) and answer is not None:
-                    await self._tell(case, answer)
-            if self._has_list and not self._swept:
-                await self._sweep(calendar())
+            await self._go_through(self._cases.values(), answer, calendar)
+            if self._asked and not self._adopted:
+                await self._go_through(await self._adopt(calendar()), answer, calendar)
         except ApiError as error:
             self._log.rarely("cluster_not_answering", code=error.code, why=error.message)
         while answer is not None and self._outdated:
             request_id, dispatch = self._outdated.pop()
             if dispatch.wants_answer:
                 await answer(request_id, dispatch, OUTDATED)
+
+    async def _go_through(
+        self, cases: Iterable[_Case], answer: Answer | None, calendar: Callable[[], datetime]
+    ) -> None:
+        for case in sorted(cases, key=_turn):
+            if await self._settle(case, calendar()) and answer is not None:
+                await self._tell(case, answer)
+            if case.finished and not case.listed and not case.notices:
+                del self._cases[case.dispatch.id]
 
     async def _settle(self, case: _Case, now: datetime) -> bool:
         """False if the log changed under our hands, which need not hold up the other events."""
@@ -91,8 +129,6 @@ class EventTracker:
                     raise
                 self._log.rarely("trying_again", id=case.dispatch.id, why=error.message)
                 return False
-        if case.finished and not case.listed:
-            del self._cases[case.dispatch.id]
         return True
 
     def _decided(self, case: _Case, decision: Decision, now: datetime) -> None:
@@ -111,15 +147,27 @@ class EventTracker:
         if wanted and decision is not None and decision != case.told:
             await answer(case.request_id, dispatch, decision)
             case.told = decision
+        elif case.notices:
+            case.notices -= 1
+            await answer(case.request_id, dispatch, DROPPED)
+            case.notices = 0
 
-    async def _sweep(self, now: datetime) -> None:
-        """Cancel what left the server's list while no adapter ran."""
-        stems = set(map(parts.stem, self._cases))
+    async def _adopt(self, now: datetime) -> list[_Case]:
+        """Take up what an earlier adapter promised, and the server has not sent again."""
+        live = defaultdict(list)
         for part in parts.live(await parts.read(self._client, parts.PREFIX), now):
-            if parts.label(part).stem not in stems:
-                self._log("implied_cancel", part=part.id)
-                await self._client.cancel_event(part.id)
-        self._swept = True
+            live[parts.label(part).stem].append(part)
+        cases = []
+        for stem in live.keys() - map(parts.stem, self._cases):
+            newest = max(parts.label(part).modification for part in live[stem])
+            dispatch = Dispatch(parts.event_id(stem), newest, "active", True, COMMITTED)
+            case = _Case(dispatch, "", Promise(self._client, live[stem]), told=COMMITTED)
+            self._cases[dispatch.id], case.adopted = case, True
+            cases.append(case)
+            if self._has_list:
+                self._unlist(case, sure=True)
+        self._adopted = True
+        return cases
 
 
 def _version(dispatch: Dispatch) -> tuple[int, bool]:
