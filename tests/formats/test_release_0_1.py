@@ -17,6 +17,7 @@ from tests.formats.plain import differences, plain
 from wattlease import raft
 from wattlease.cli.setup import load_site
 from wattlease.daemons.controller import ControllerDaemon as Controller
+from wattlease.ledger.restoring import doubt_servers
 from wattlease.ledger.state import decode, encode
 from wattlease.model import api
 from wattlease.model.copies import Fence
@@ -72,10 +73,17 @@ def test_the_log_and_the_next_snapshot_of_it(old):
 
 
 def test_the_backup_restores(old):
-    backup = backups.load(old / "backup")
-    stored = backups.refound(backup, raft.Member("c0", "127.0.0.1:1"), datetime.now(UTC))
+    backup, now = backups.load(old / "backup"), datetime.now(UTC)
+    stored = backups.refound(backup, raft.Member("c0", "127.0.0.1:1"), now)
     assert backup.cluster_id == "test-only"
-    assert lost_from(old, decode(stored.snapshot.data), but=("last_job", "last_token")) == []
+    whole, restored = backups.replay(backup.stored), decode(stored.snapshot.data)
+    assert lost_from(old, whole) == []
+    doubt_servers(whole, stored.hard_state.term, (), (now - backup.taken_at).total_seconds())
+    jumped = {
+        name: getattr(restored, name) for name in ("format", "history", "last_job", "last_token")
+    }
+    assert restored == replace(whole, **jumped, roll_call=restored.roll_call, audit=restored.audit)
+    assert restored.audit[:-1] == whole.audit
 
 
 @on_loop

@@ -3,9 +3,11 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner, Result
 
 from tests.raft.cluster import member
+from wattlease.cli import places
 from wattlease.cli.main import app
 from wattlease.ledger import entries, state
 from wattlease.persistence import backups
@@ -89,8 +91,20 @@ def test_a_live_backup_restores_on_a_new_machine(controller: Controller, tmp_pat
     restored = read(new / FILE_NAME)
     ledger = state.decode(restored.snapshot.data)
     assert ledger.service == {"gpu1": "drained"}
+    assert (ledger.audit[-1].action, ledger.audit[-1].actor) == (
+        "log restored",
+        "an operator on c1",
+    )
     assert min(ledger.last_token, ledger.last_job) >= 1_000_000
     assert 1005 <= restored.hard_state.term < 2**32
+
+
+def test_the_keys_are_found_by_the_state_folders_name(
+    controller: Controller, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(places, "KEYS", controller.folder.parents[1] / "keys")
+    done = run("override", *controller.options[:2], "--state", controller.folder, "--accept-loss")
+    assert (done.exit_code, "Start c1" in done.output) == (0, True)
 
 
 def test_bad_backups_are_refused(controller: Controller, tmp_path: Path) -> None:
@@ -107,16 +121,24 @@ def test_bad_backups_are_refused(controller: Controller, tmp_path: Path) -> None
     assert not new.exists()
 
 
-def test_restoring_one_backup_twice_reuses_no_term_or_token(controller: Controller) -> None:
+@pytest.mark.parametrize("overrides", [0, 1, 3])
+def test_restoring_one_backup_twice_reuses_no_number(
+    controller: Controller, overrides: int
+) -> None:
     taken_at = datetime(2027, 1, 1, tzinfo=UTC)
     backup = backups.take(controller.folder, taken_at)
-    first, second = (
-        backups.refound(backup, member("a"), taken_at + timedelta(hours=hours)) for hours in (1, 2)
+    for _ in range(overrides):
+        backup = replace(backup, stored=backups.refound(backup, member("a"), taken_at))
+    first, again, second = (
+        backups.refound(backup, member("a"), taken_at + timedelta(seconds=s)) for s in (10, 10, 30)
     )
-    assert second.hard_state.epoch > first.hard_state.epoch
-    assert second.hard_state.term - first.hard_state.term == 3600
-    tokens = [state.decode(stored.snapshot.data).last_token for stored in (first, second)]
-    assert tokens[1] - tokens[0] == 3600
+    assert again.hard_state.epoch != first.hard_state.epoch < second.hard_state.epoch
+    assert second.hard_state.term - first.hard_state.term == 20
+    before, after = (state.decode(stored.snapshot.data) for stored in (first, second))
+    assert (after.last_token - before.last_token, after.last_job - before.last_job) == (20, 20_000)
+    assert after.history == second.hard_state.epoch
+    slow_clock = backups.refound(backup, member("a"), taken_at, after=after.history)
+    assert slow_clock.hard_state.epoch > after.history
     for wrong in (datetime(1970, 1, 2, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)):
         with pytest.raises(ValueError, match="clock"):
             backups.refound(backup, member("a"), wrong)

@@ -208,8 +208,9 @@ def test_an_override_replaces_the_old_history_everywhere(founders: str) -> None:
     cluster.crash(*"abcde")
     state = (len(cluster.states) + 1).to_bytes(8) + b"a new history"
     cluster.states[len(cluster.states) + 1] = state
-    for name in founders:
-        cluster.start(name, refound(cluster.machines[name].disk, member(name), state, 50_000))
+    for epoch, name in enumerate(founders, 1):
+        disk = cluster.machines[name].disk
+        cluster.start(name, refound(disk, member(name), state, epoch, 50_000))
     leader = cluster.elect()
     for name in sorted(set("abcde") - set(founders)):
         cluster.start(name)

@@ -1,8 +1,10 @@
 """`wattlease override`, and the part of it that `wattlease restore` shares."""
 
+import os
 from collections.abc import Callable
 from contextlib import closing
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,7 +12,6 @@ import typer
 
 from wattlease.cli import places
 from wattlease.cli.backup import DEFAULT_FOLDER, LogOption, describe
-from wattlease.cli.run import KeysOption
 from wattlease.cli.setup import SiteOption, explaining_errors, load_site
 from wattlease.cli.terminal import Exit, fail, plain
 
@@ -21,36 +22,51 @@ AcceptOption = Annotated[
     bool, typer.Option("--accept-loss", help="Do it. Without this, only say what may be lost.")
 ]
 
+KeysOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--keys",
+        help="The controller's keys. By default those in /etc/wattlease/nodes that are named as "
+        "the --state folder is, or else /etc/wattlease/keys.",
+        show_default=False,
+    ),
+]
+
 _LOSS = """\
 {name} would become the only member, with this log:
 {contents}
 Whatever the cluster committed after that entry is lost, although it was acknowledged:
   - accepted events are no longer kept, and cancelled ones are in force again;
-  - jobs submitted or moved since are not where the log says, and newer checkpoints are unknown;
-  - the checkpoints that this log names may have been deleted;
+  - jobs that were submitted since and are not running are gone, with their checkpoints;
+  - jobs that ended since run again, or fail for want of a checkpoint;
   - API tokens revoked since work again, and so do enrolment tokens used since.
+Running jobs are adopted where they are. No other is started until every server has reported.
+The new history has format {format}, so daemons of an earlier release stop.
 Every other controller that hears from {name} gives up its own log. Stop them all first."""
 
 
 def command(
     site_file: SiteOption = places.SITE,
-    keys_folder: KeysOption = places.KEYS,
+    keys_folder: KeysOption = None,
     folder: LogOption = DEFAULT_FOLDER,
     accept_loss: AcceptOption = False,
 ) -> None:
     """Make this stopped controller the only member, when a quorum is lost for good."""
     from wattlease.persistence import backups
 
-    start_again(lambda now: backups.take(folder, now), site_file, keys_folder, folder, accept_loss)
+    source = partial(backups.take, folder)
+    start_again(source, "log overridden", site_file, keys_folder, folder, accept_loss)
 
 
 def start_again(
     source: "Callable[[datetime], Backup]",
+    action: str,
     site_file: Path,
-    keys_folder: Path,
+    keys_folder: Path | None,
     folder: Path,
     accept_loss: bool,
 ) -> None:
+    from wattlease.model.release import THIS
     from wattlease.persistence import backups, genesis
     from wattlease.persistence.logdisk import LogDisk
     from wattlease.raft import Member
@@ -58,19 +74,36 @@ def start_again(
 
     site, now = load_site(site_file), datetime.now(UTC)
     with explaining_errors():
-        keys, backup = load_node_keys(keys_folder, "controller"), source(now)
+        keys, backup = load_node_keys(keys_folder or _keys_for(folder), "controller"), source(now)
         addresses = {controller.name: controller.address for controller in site.controllers}
         if keys.name not in addresses:
             fail(f"{site_file} has no controller named {keys.name!r}")
         if backup.cluster_id != keys.cluster_id:
             fail(f"that log is of cluster {backup.cluster_id}, and the keys of {keys.cluster_id}")
-        stored = backups.refound(backup, Member(keys.name, addresses[keys.name]), now)
-        print(plain(_LOSS.format(name=keys.name, contents=describe(backup)), keep="\n"))
+        founder, actor = Member(keys.name, addresses[keys.name]), f"an operator on {keys.name}"
+        after = backups.history_in(folder)
+        stored = backups.refound(backup, founder, now, action, actor, site.index_of, after)
+        warning = _LOSS.format(name=keys.name, contents=describe(backup), format=THIS.newest)
+        print(plain(warning, keep="\n"))
         if not accept_loss:
             fail("nothing was changed: repeat with --accept-loss to go ahead", Exit.REFUSED)
         with closing(LogDisk(folder)) as disk:
             genesis.claim(folder, keys.cluster_id)
             disk.replace(stored)
+        _give_to_owner(folder)
     kept = f" The previous log is {disk.set_aside}." if disk.set_aside else ""
     print(plain(f"Done, at term {stored.hard_state.term}.{kept}"))
     print(plain(f"Start {keys.name}. Then start each of the others and `wattlease member add` it."))
+
+
+def _keys_for(folder: Path) -> Path:
+    named = places.KEYS.with_name("nodes") / folder.resolve().name
+    return named if named.is_dir() else places.KEYS
+
+
+def _give_to_owner(folder: Path) -> None:
+    """The controller's own user could not open a log that root had written."""
+    if os.geteuid() == 0:
+        owner = folder.stat()
+        for path in folder.iterdir():
+            os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)

@@ -22,6 +22,7 @@ from wattlease.control.jobs.handler import JobRequestHandler
 from wattlease.control.jobs.instances import InstanceReconciler
 from wattlease.control.jobs.other_scheduler import OtherScheduler
 from wattlease.control.jobs.placement import Placement
+from wattlease.control.jobs.roll_call import RollCaller
 from wattlease.control.jobs.sleep import SleepManager
 from wattlease.control.jobs.time_limits import TimeKeeper
 from wattlease.control.metering.history import History
@@ -39,7 +40,7 @@ from wattlease.model import api, views
 from wattlease.model.copies import Relocation
 from wattlease.model.leases import Digest
 from wattlease.model.site import SILENT_SHARE
-from wattlease.model.tasks import LogText, Saved, Stopped
+from wattlease.model.tasks import Described, LogText, Saved, Stopped
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import Node
 
@@ -83,6 +84,7 @@ class Leader:
         self.history, self.clock, self.host = history, clock, host
         self.decisions = Decisions(append)
         self.fleet = fleet = Fleet(inventory, node.term, now)
+        fleet.history = ledger.state.history
         self.grants = Grants(inventory, fleet, host.send, self._vouched_at, now)
         self._estimator = self.estimator_type(inventory, allocations, fleet, self.grants, clock)
         self.governor = Governor(inventory, fleet, self.make_ramp(allocations, now), now)
@@ -132,6 +134,9 @@ class Leader:
             clock,
             host,
             rng,
+        )
+        self.roll_call = RollCaller(
+            allocations, fleet, self.grants, self.copy_manager, self.decisions
         )
         self._time_limits = TimeKeeper(allocations, self.decisions, clock, now)
         self._checkpoints = Checkpoints(
@@ -339,6 +344,8 @@ class Leader:
                     self._checkpoints.saved(server, reply, now)
                 case Stopped():
                     self._instances.stopped(server, reply, now)
+                case Described():
+                    self.roll_call.described(server, reply)
                 case LogText():
                     self.jobs.log_read(reply)
 
@@ -350,6 +357,7 @@ class Leader:
                 self._instances.stop(job, now)
             else:
                 self._instances.forget(job)
+        self.roll_call.applied(change, jobs, now)
         match change:
             case entries.JobPlaced():
                 self.arrivals.applied(change.job)
@@ -384,6 +392,7 @@ class Leader:
         self.events.follow_load(snapshot)
         self.events.settle(snapshot)
         self.govern(snapshot)
+        self.roll_call.tick(snapshot)
         self._instances.tick(snapshot)
         self._time_limits.tick(snapshot)
         limited = bool(self.commitments.begun(now))

@@ -306,7 +306,7 @@ class Ledger:
                 self._enter(job, "running")
             case entries.JobCheckpointed() as saved, "running" | "leaving":
                 return self._checkpoint(job, saved, record.at)
-            case entries.CheckpointFound(manifest=manifest), _ if not job.finished:
+            case entries.CheckpointFound(manifest=manifest), _ if not job.over:
                 if job.checkpoint and job.checkpoint.number >= manifest.number:
                     return False
                 job.checkpoint = manifest

@@ -1,7 +1,9 @@
 """Backups of the log, and starting a cluster again from one log."""
 
+from collections.abc import Collection
 from datetime import UTC, datetime
 from pathlib import Path
+from random import Random
 
 import msgspec
 from msgspec import Struct, msgpack
@@ -9,14 +11,22 @@ from msgspec import Struct, msgpack
 from wattlease import raft
 from wattlease.ledger import state
 from wattlease.ledger.records import State
+from wattlease.ledger.restoring import doubt_servers
 from wattlease.model.release import THIS
+from wattlease.model.views import AuditLine
 from wattlease.persistence import genesis, logdisk
 from wattlease.system.files import write_private
 
 MAGIC = "wattlease backup"
 FORMAT = 1
-NUMBER_JUMP = 1_000_000
-MAX_NUMBER = 2**32 - 1
+TOKEN_JUMP = 1_000_000
+"""A busy site starts more than one instance a second, and so can outrun the calendar."""
+JOBS_PER_S = 1000
+"""Far more than the API takes, so no job number is used in two histories."""
+MAX_NUMBER = 2**31 - 1
+"""Of a term or a token. Half their range is left for the new history, and names fit 63 bits."""
+TICKS_PER_S, RANDOM_BITS = 1024, 22
+"""A history's name is the time at which it began, so that the later wins, and then chance."""
 CALENDAR_ZERO = datetime(2026, 1, 1, tzinfo=UTC)
 
 
@@ -32,6 +42,14 @@ def take(folder: Path, now: datetime, file_name: str = logdisk.FILE_NAME) -> Bac
     if stored.empty:
         raise ValueError(f"the log in {folder} is empty: use another controller's")
     return Backup(genesis.cluster_of(folder), now, stored)
+
+
+def history_in(folder: Path) -> int:
+    """The name of the history of the log in a folder; 0 if there is none to read."""
+    try:
+        return logdisk.read(folder / logdisk.FILE_NAME).hard_state.epoch
+    except logdisk.LogDiskError:
+        return 0
 
 
 def save(backup: Backup, path: Path) -> None:
@@ -61,18 +79,47 @@ def replay(stored: raft.Stored) -> State:
     return ledger.state
 
 
-def refound(backup: Backup, founder: raft.Member, now: datetime) -> raft.Stored:
-    """The log of a one-member cluster, whose terms, tokens and job numbers are all unused.
+def refound(
+    backup: Backup,
+    founder: raft.Member,
+    now: datetime,
+    action: str = "log restored",
+    actor: str = "",
+    listed: Collection[str] = (),
+    after: int = 0,
+    rng: Random | None = None,
+) -> raft.Stored:
+    """The log of a one-member cluster, which begins a new history.
+
+    `action` and `actor` are for the audit record, `listed` are the site file's servers, and `after`
+    is the name of any other history that is known to have come before.
 
     The lost history went on for an unknown time, and the same backup may be restored twice. Only
-    the calendar spans those, and it outruns all three counters.
+    the calendar spans those, so each counter jumps to it.
     """
     if now < max(backup.taken_at, CALENDAR_ZERO):
         raise ValueError(f"this machine's clock is wrong: it reads {now:%Y-%m-%d %H:%M:%S} UTC")
-    calendar_s = int((now - CALENDAR_ZERO).total_seconds())
-    ledger = replay(backup.stored)
-    ledger.last_token = max(ledger.last_token + NUMBER_JUMP, calendar_s)
-    ledger.last_job = max(ledger.last_job + NUMBER_JUMP, calendar_s)
-    if max(ledger.last_token, ledger.last_job) > MAX_NUMBER - NUMBER_JUMP:
-        raise ValueError("job tokens would no longer fit 32 bits: check this machine's clock")
-    return raft.refound(backup.stored, founder, THIS.encode(ledger), least_term=calendar_s)
+    ledger, promised = replay(backup.stored), backup.stored.hard_state
+
+    def ahead(known: int, per_s: int) -> int:
+        """A counter that had outrun the calendar still rises from one restore to the next."""
+        age_s, calendar_s = ((now - x).total_seconds() for x in (backup.taken_at, CALENDAR_ZERO))
+        return max(int(calendar_s * per_s), known + 1 + int(age_s * per_s))
+
+    term = ahead(promised.term, 1)
+    tick = max(ahead(promised.epoch >> RANDOM_BITS, TICKS_PER_S), (after >> RANDOM_BITS) + 1)
+    ledger.history = tick << RANDOM_BITS | (rng or Random()).getrandbits(RANDOM_BITS)
+    ledger.last_token = ahead(ledger.last_token + TOKEN_JUMP, 1)
+    ledger.last_job = ahead(ledger.last_job, JOBS_PER_S)
+    if max(term, ledger.last_token) > MAX_NUMBER:
+        raise ValueError("terms and job tokens would outgrow 32 bits: check this machine's clock")
+    ledger.format = THIS.newest
+    doubt_servers(ledger, term, listed, (now - backup.taken_at).total_seconds())
+    ledger.audit.append(AuditLine(now, actor, action, _origin(backup, ledger.history)))
+    return raft.refound(backup.stored, founder, THIS.encode(ledger), ledger.history, term)
+
+
+def _origin(backup: Backup, history: int) -> str:
+    term, index = backup.stored.position
+    taken = f"{backup.taken_at:%Y-%m-%d %H:%M:%S} UTC"
+    return f"history {history:x} begins after term {term}, index {index}, as read at {taken}"

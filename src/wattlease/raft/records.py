@@ -1,13 +1,10 @@
 """What a member keeps on its disk."""
 
-from zlib import crc32
-
 from msgspec import Struct, field
 from msgspec.structs import replace
 
 MAX_TERM = 2**32 - 1
 MAX_MEMBERS = 9
-TERM_JUMP = 1000
 
 Position = tuple[int, int]
 """The term and index of a log's last entry. The greater is the more up to date."""
@@ -113,15 +110,12 @@ def genesis(members: tuple[Member, ...] | list[Member], snapshot: bytes) -> Stor
     return Stored(HardState(term=1), 1, Snapshot(1, 1, tuple(members), snapshot))
 
 
-def refound(stored: Stored, founder: Member, snapshot: bytes, least_term: int) -> Stored:
+def refound(stored: Stored, founder: Member, snapshot: bytes, epoch: int, term: int) -> Stored:
     """Start a new history that replaces this one, with `founder` as its only member.
 
-    `least_term` must exceed every term of the old history, including those that `stored` missed.
+    `epoch` must be this history's alone, and above that of every history that it is to replace.
     """
-    term = max(least_term, stored.hard_state.term + TERM_JUMP)
-    if term > MAX_TERM - TERM_JUMP:
-        raise ValueError(f"term {term} leaves no room below the highest, {MAX_TERM}")
-    # The name breaks the tie if two members are refounded at once.
-    epoch = term << 32 | crc32(founder.name.encode())
+    if epoch <= stored.hard_state.epoch or not stored.hard_state.term < term <= MAX_TERM:
+        raise ValueError(f"epoch {epoch} and term {term} do not follow those of the log")
     index = stored.position[1] + 1
     return Stored(HardState(epoch, term), index, Snapshot(index, term, (founder,), snapshot))

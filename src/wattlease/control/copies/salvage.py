@@ -35,7 +35,7 @@ class Salvage:
         """Each job's newest whole checkpoint, if the log has only an older one."""
         for number in list(self._held):
             job = self._state.jobs.get(number)
-            if job is not None and (manifest := self._newest(job)):
+            if job is not None and not job.over and (manifest := self._newest(job)):
                 yield number, manifest
             else:
                 del self._held[number]

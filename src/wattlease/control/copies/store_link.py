@@ -17,11 +17,6 @@ UNHEARD_S = 5.0
 AUDIT_EVERY_S = 900.0
 
 
-def has_ended(job: JobRecord) -> bool:
-    """It will never run again. A failed job can, for as long as it keeps its checkpoint."""
-    return job.finished and job.checkpoint is None
-
-
 def cost(job: JobRecord | None) -> int:
     """The work of looking at a job, in the units that bound a tick."""
     return 1 if job is None or job.checkpoint is None else 1 + len(job.checkpoint.shards)
@@ -231,7 +226,7 @@ class StoreLink:
         state, fences, ended = self._state, [], []
         for number in numbers:
             job = state.jobs.get(number)
-            if job is not None and not has_ended(job):
+            if job is not None and not job.over:
                 fences.append(self._facts.fence(job, self.name))
             elif number <= state.last_job:
                 ended.append(number)

@@ -202,6 +202,8 @@ class JobRequestHandler:
         elif job.kept_until is not None:
             view.kept_until = job.kept_until
             view.why += ". `wattlease job restart` goes on from its checkpoint"
+        elif not job.finished and self.ledger.state.awaits_roll_call(job):
+            view.why = "the log was restored, and it may be on a server that has not reported"
         elif job.state == "queued" and job.failed_on:
             view.why = f"{describe(job.failed_on[-1])}; waiting for servers, others if possible"
         elif job.state == "parked":

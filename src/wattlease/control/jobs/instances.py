@@ -67,7 +67,8 @@ class InstanceReconciler:
     def tick(self, snapshot: FleetSnapshot) -> None:
         self._end_broken(snapshot)
         self.failures.tick(snapshot)
-        self._stop_strays(snapshot)
+        if self.allocations.ledger.state.roll_call is None:  # Else the ledger may be what is wrong.
+            self._stop_strays(snapshot)
         self._start(snapshot)
         for job in self.allocations.departing.values():
             if job.state == "stopping":

@@ -210,7 +210,8 @@ class Placement:
         )
 
     def _known(self, job: JobRecord) -> bool:
-        return job.spec.workload in self.inventory.workload_index
+        awaited = self.allocations.ledger.state.awaits_roll_call(job)
+        return job.spec.workload in self.inventory.workload_index and not awaited
 
     def _restore_s(self, job: JobRecord) -> float:
         storage_gb_per_s = self.inventory.site.storage_gb_per_s

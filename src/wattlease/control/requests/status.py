@@ -114,6 +114,7 @@ class Reports:
             versions=leader.upgrades.versions(now),
             failed_shutdowns=leader.sleep.failed(),
             storage=leader.copy_manager.view(_checkpoints_gb(leader.allocations), now),
+            roll_call=leader.roll_call.view(),
         )
 
     def _target_mw(self, scope: int, now: LeaseTime) -> float | None:

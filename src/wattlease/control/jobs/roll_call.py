@@ -1,0 +1,169 @@
+"""After a restore: finding what the replaced history left on the servers and the stores.
+
+The ledger is behind the world, so an instance that it lacks is adopted, not stopped. One is stale
+only if the ledger has a later token for its job or for its server.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import islice
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Mask
+from wattlease.control.copies.manager import CopyManager
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.grants import Grants
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.fleet.state import Fleet
+from wattlease.ledger import entries
+from wattlease.ledger.records import JobRecord
+from wattlease.model.jobs import JobSpec
+from wattlease.model.leases import Phase
+from wattlease.model.tasks import Describe, Described, Stop
+from wattlease.model.timing import LeaseTime
+from wattlease.model.views import JobState, RollCallView
+
+ASK_AGAIN_S = 0.5
+MOST_A_ROUND = 300
+"""Questions, and entries of each kind, so that a round stays short."""
+NAMED = 10
+REPLACED = "a later instance was found when the log was restored"
+
+Ranks = dict[int, int]
+"""One instance's servers, by rank."""
+
+
+@dataclass(eq=False)
+class RollCaller:
+    allocations: Allocations
+    fleet: Fleet
+    grants: Grants
+    copy_manager: CopyManager
+    decisions: Decisions
+
+    def __post_init__(self) -> None:
+        self._state, self._inventory = self.allocations.ledger.state, self.allocations.inventory
+        self._accounted = np.zeros(self._inventory.count, bool)
+        """It has been seen with no instance but the ledger's, or proved off, in this term."""
+        self._asked_at = np.full(self._inventory.count, LONG_AGO)
+        self._described: dict[int, Described] = {}
+        self._misfit = False
+        """An instance's workload is not in the restored inventory."""
+
+    def described(self, server: int, reply: Described) -> None:
+        self._described[server] = reply
+
+    def view(self) -> RollCallView | None:
+        if (roll_call := self._state.roll_call) is None:
+            return None
+        awaited = np.flatnonzero(~self._accounted).tolist()
+        names = [self._inventory.names[server] for server in awaited[:NAMED]]
+        stores = self.copy_manager.unsurveyed()
+        return RollCallView(len(awaited), names, stores, bool(roll_call.unlisted or self._misfit))
+
+    def tick(self, snapshot: FleetSnapshot) -> None:
+        if (roll_call := self._state.roll_call) is None:
+            return
+        allocations, token = self.allocations, self.fleet.readings["token"]
+        strange = snapshot.responsive & (token != 0) & (token != allocations.token)
+        self._accounted |= snapshot.responsive | snapshot.off | allocations.dead
+        self._accounted &= ~strange
+        self._described = {
+            server: reply
+            for server, reply in self._described.items()
+            if strange[server] and reply.token == token[server]
+        }
+        self._ask(strange, snapshot.now)
+        everyone = int(self._accounted.sum()) + len(self._described) == self._inventory.count
+        self._misfit = False
+        for ranks in islice(self._instances(snapshot), MOST_A_ROUND):
+            self._adopt(ranks, everyone and not roll_call.unlisted)
+        if self._salvage() and self._accounted.all() and not roll_call.unlisted:
+            self.decisions.decide("roll call", entries.RollCalled())
+
+    def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
+        if isinstance(change, entries.RollCalled):
+            self.copy_manager.audit(now)
+        elif isinstance(change, entries.InstanceFound):
+            for job in jobs:
+                self.copy_manager.survey(job)
+
+    def _due(self, server: int, now: LeaseTime) -> bool:
+        if due := bool(self._asked_at[server] < now - ASK_AGAIN_S):
+            self._asked_at[server] = now
+        return due
+
+    def _ask(self, strange: Mask, now: LeaseTime) -> None:
+        unknown = (x for x in np.flatnonzero(strange).tolist() if x not in self._described)
+        for server in islice((x for x in unknown if self._due(x, now)), MOST_A_ROUND):
+            self.grants.give(server, Describe(int(self.fleet.readings["token"][server])))
+
+    def _instances(self, snapshot: FleetSnapshot) -> Iterator[Ranks]:
+        """Stops the stale ones. Gives those that are whole first, since the others must wait."""
+        found: defaultdict[tuple[int, int], Ranks] = defaultdict(dict)
+        for server, reply in self._described.items():
+            over = snapshot.phase[server] >= Phase.DONE and self._spec(reply) is None
+            if not (over or self._is_stale(server, reply)):
+                found[reply.token, reply.job][reply.rank] = server
+            elif self._due(server, snapshot.now):
+                self.grants.give(server, Stop(reply.token, "fenced", 1, 0))
+        yield from sorted(found.values(), key=lambda ranks: not self._is_whole(ranks))
+
+    def _is_stale(self, server: int, reply: Described) -> bool:
+        job = self._state.jobs.get(reply.job)
+        if job is not None and (job.token >= reply.token or job.over):
+            return True
+        return bool(self.allocations.token[server] > reply.token)
+
+    def _spec(self, reply: Described) -> JobSpec | None:
+        job = self._state.jobs.get(reply.job)
+        return job.spec if job else reply.spec
+
+    def _fullest(self, ranks: Ranks) -> Described:
+        """An agent that has lost its disk knows less of the job than its fellows."""
+        return max((self._described[x] for x in ranks.values()), key=lambda x: x.spec is not None)
+
+    def _is_whole(self, ranks: Ranks) -> bool:
+        spec = self._spec(self._fullest(ranks))
+        return spec is not None and len(ranks) == spec.servers
+
+    def _adopt(self, ranks: Ranks, no_more_ranks: bool) -> None:
+        reply, whole = self._fullest(ranks), self._is_whole(ranks)
+        if (spec := self._spec(reply)) is None or not (whole or no_more_ranks):
+            return
+        if spec.workload not in self._inventory.workload_index:
+            self._misfit = True
+            return
+        servers = [ranks[rank] for rank in sorted(ranks)]
+        jobs = self._state.jobs.get(reply.job), *map(self.allocations.job_on, servers)
+        if replaced := {job.number: job for job in jobs if job and (job.placed or job.finished)}:
+            for job in replaced.values():
+                self._retire(job)
+        elif not self.allocations.asleep[servers].any():
+            names = tuple(self._inventory.names[server] for server in servers)
+            place = reply.token, names, reply.phase_s
+            self.decisions.decide(
+                reply.job, entries.InstanceFound(reply.job, reply.job_id, spec, *place)
+            )
+
+    def _retire(self, job: JobRecord) -> None:
+        """Queue it. The replaced history had proof of its end, or no later one would be there."""
+        change: entries.Change = entries.JobStopped(job.number, job.token)
+        if job.finished:
+            change = entries.JobRestarted(job.number, job.token)
+        elif job.state != "stopping":
+            then: JobState = "done" if job.spec.external else "queued"
+            change = entries.JobStopping(job.number, job.token, "fenced", then, REPLACED)
+        self.decisions.decide(job.number, change)
+
+    def _salvage(self) -> bool:
+        """Log the later checkpoints that the stores hold. True if none is left to find."""
+        if self.copy_manager.unsurveyed():
+            return False
+        found = list(islice(self.copy_manager.salvaged(), MOST_A_ROUND))
+        for job, manifest in found:
+            self.decisions.decide(("salvage", job), entries.CheckpointFound(job, manifest))
+        return not found
