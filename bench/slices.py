@@ -8,18 +8,14 @@ import shutil
 import sys
 import tempfile
 import time
-from contextlib import contextmanager
 from importlib.util import find_spec
 from itertools import pairwise
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S, pattern_of
 from wattlease.model.tasks import Start
 from wattlease.runner import procfs
-from wattlease.runner.bandwidth import Bandwidth
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
 
@@ -81,54 +77,21 @@ class Gang:
                 time.sleep(0.02)
 
 
-@contextmanager
-def sliced(gang):
-    for runner in gang.runners:
-        runner.pause()
-    yield
-
-
-def limited(period_s, cores):
-    @contextmanager
-    def way(gang):
-        groups = [Bandwidth.create(f"wattlease-bench-{os.getpid()}-{n}") for n in range(RANKS)]
-        run_s = gang.pattern.duty * period_s
-        try:
-            for group, rank in zip(groups, gang.ranks, strict=True):
-                group.take([rank])
-                group.limit(replace(gang.pattern, period_s=period_s, run_s=run_s), cores)
-            yield
-        finally:
-            gang.stop()
-            for group in groups:
-                group.remove()
-
-    return way
-
-
-WAYS = {
-    "freezer": (True, sliced),
-    "signals": (False, sliced),
-    "bandwidth, 1 s": (True, limited(1.0, 1)),
-    "bandwidth, 0.1 s": (True, limited(0.1, 1)),
-    "bandwidth, 1 s, 4 cores": (True, limited(1.0, 4)),
-}
-
-
-def measure(name, least_run, wait_s):
-    cgroups, way = WAYS[name]
+def measure(cgroups, least_run, wait_s):
+    name = "freezer" if cgroups else "signals"
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         gang = Gang(Path(folder), cgroups, least_run, wait_s)
         try:
             free = gang.watch(FREE_S)
             rss_mb = int(procfs.status(gang.slicers[0].pid)["VmRSS"][0]) / 1000
-            with way(gang):
-                time.sleep(1)
-                speed, cores, longest_s, slicers = gang.watch(HELD_S)
+            for runner in gang.runners:
+                runner.pause()
+            time.sleep(1)
+            speed, cores, longest_s, slicers = gang.watch(HELD_S)
         finally:
             gang.stop()
     print(
-        f"{name:24} duty {gang.pattern.duty:5.1%}, {'waiting' if wait_s else 'busy':7}: "
+        f"{name} duty {gang.pattern.duty:5.1%}, {'waiting' if wait_s else 'busy':7}: "
         f"speed {speed / free[0]:6.1%}, CPU {cores / free[1]:6.1%}, "
         f"longest step {longest_s:.2f} s; "
         f"slicers {free[3]:.2%} of a core, {slicers:.2%} when paused, {rss_mb:.0f} MB each",
@@ -138,5 +101,5 @@ def measure(name, least_run, wait_s):
 
 if __name__ == "__main__":
     for least_run, wait_s in ((0.25, 0), (0.01, 0), (0.25, 0.03)):
-        for name in WAYS:
-            measure(name, least_run, wait_s)
+        for cgroups in (True, False):
+            measure(cgroups, least_run, wait_s)
