@@ -18,6 +18,7 @@ from wattlease.model.tasks import Start
 from wattlease.runner import procfs
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
+from wattlease.runner.slicing import FOLDER_VARIABLE
 
 RANKS = 3
 FREE_S, HELD_S = 4, 8 * PERIOD_S
@@ -31,6 +32,11 @@ def having(words):
             return os.fsencode(words) in file.read().replace(b"\0", b" ")
 
     return [each for each in procfs.everything() if each.name.startswith("py") and has(each.pid)]
+
+
+def slicers_in(folder):
+    table = procfs.everything()
+    return [p for p in table if bytes(folder) in (procfs.variable(p.pid, FOLDER_VARIABLE) or b"")]
 
 
 def cpu_s(processes):
@@ -59,7 +65,7 @@ class Gang:
             if self.runners[0].scan().exit_code is not None:
                 raise RuntimeError(self.runners[0].log(1))
             time.sleep(0.2)
-        self.ranks, self.slicers = having(program), having(f"runner.slicer {folder}")
+        self.ranks, self.slicers = having(program), slicers_in(folder)
 
     def watch(self, seconds):
         """Steps a second, cores, the longest step, and the slicers' cores on one server."""

@@ -21,6 +21,7 @@ from wattlease.model.timing import Ratings
 from wattlease.runner import procfs
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
+from wattlease.runner.slicing import FOLDER_VARIABLE
 
 DEEPEST = {"pause": "slice", "least_run": 0.01}
 """The longest stall then sets the slice: 0.21 s in 2.2."""
@@ -36,7 +37,8 @@ def _command(pid: int) -> str:
 
 
 def slicers(folder: Path) -> list[procfs.Process]:
-    return [p for p in procfs.everything() if f"runner.slicer {folder}" in _command(p.pid)]
+    table = procfs.everything()
+    return [p for p in table if bytes(folder) in (procfs.variable(p.pid, FOLDER_VARIABLE) or b"")]
 
 
 def cpu_s(processes) -> float:

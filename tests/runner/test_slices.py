@@ -1,4 +1,5 @@
 import os
+import shutil
 import signal
 import threading
 import time
@@ -112,6 +113,23 @@ def test_a_look_by_either_daemon_mends_the_loss_of_both_slicers(yard, cgroups, r
     scan(yard.runner(cgroups=cgroups))
     eventually(lambda: job.stalls(since))
     assert job.runs_freely() if resumed else job.keeps_its_pattern(time.time())
+
+
+@either_way
+@pytest.mark.parametrize("position_s", [0.1, 0.6], ids=["in_a_slice", "in_a_gap"])
+def test_a_lost_disk_ends_no_pattern_and_the_next_daemon_can(yard, cgroups, position_s):
+    job = Ticker(yard, cgroups)
+    pause(job.runner)
+    shutil.rmtree(yard.folder / "a")
+    yard.runners.clear()
+    assert job.keeps_its_pattern(time.time(), periods=2)
+    wait_for(position_s)
+    again = yard.runner(cgroups=cgroups)
+    assert scan(again).paused
+    eventually(lambda: len(slicers(yard.folder)) == 2 and not scan(again).pausing)
+    assert job.keeps_its_pattern(time.time(), periods=2)
+    again.resume()
+    assert job.runs_freely()
 
 
 def test_a_pause_whose_agent_died_before_ringing_still_begins(yard):

@@ -53,11 +53,21 @@ def command(
         name, kind = own_server(site, server)
         unwind_on_signals()
         own = doctor.examine(settings.read(site.sections), site.type_named[kind], name)
-        findings = [*doctor.survey(), *own]
+        findings = [*doctor.survey(), *own, *_clock(site)]
     show(findings, output, _render)
     states = {finding.state for finding in findings}
     if "failed" in states or "ok" not in states:
         raise typer.Exit(Exit.FAILED)
+
+
+def _clock(site: "Site") -> "list[Diagnosis]":
+    from wattlease.devices.doctor import Diagnosis
+    from wattlease.runner.calendar import kernel_doubts
+
+    if site.sections.get("jobs", {}).get("trust_clock") or not kernel_doubts():
+        return []
+    detail = "the kernel does not say that it is within 5 ms, so no gang is sliced here: run chrony"
+    return [Diagnosis("clock", "warning", detail)]
 
 
 def load_site(path: Path) -> "Site":

@@ -1,4 +1,4 @@
-"""Keeps a rank's pattern while it is paused: `python -m wattlease.runner.slicer FOLDER`.
+"""Keeps a rank's pattern while it is paused: `python -m wattlease.runner.slicer`.
 
 It needs no agent, and lasts as long as the rank. It keeps no state that its twin lacks: what it
 does follows from the pause marker and the calendar alone.
@@ -7,7 +7,6 @@ does follows from the pause marker and the calendar alone.
 import os
 import resource
 import select
-import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,7 +16,7 @@ from wattlease.runner.brakes import brake_for
 from wattlease.runner.calendar import Calendar
 from wattlease.runner.folders import InstanceRecord, RankFolder, flip
 from wattlease.runner.instance import group_of
-from wattlease.runner.slicing import Slices, Slicing
+from wattlease.runner.slicing import FOLDER_VARIABLE, SLICING, WAITING, Slices, Slicing
 from wattlease.runner.timetable import Timetable
 from wattlease.system import clock
 
@@ -35,7 +34,11 @@ class Slicer:
         self._record_file = Path(slices.record)
         record = msgspec.json.decode(self._record_file.read_bytes(), type=InstanceRecord)
         self._steps = record.pause == "step"
-        self._brake = brake_for(group_of(record, self._folder, slices.server), BELL)
+        self._ours = record.external is None
+        self._group = group_of(record, self._folder, slices.server)
+        self._brake = brake_for(self._group, BELL)
+        self._begun = False
+        _name(WAITING)
         self._calendar = Calendar(Path(slices.calendar), slices.trust_clock)
         self._timetable = Timetable(slices.pattern, self._calendar.offset_s())
 
@@ -43,7 +46,7 @@ class Slicer:
         attend_at = 0.0
         while not self._over():
             wait_s = self._act()
-            if clock.now() >= attend_at and wait_s >= LOOK_S / 2:
+            if clock.now() >= attend_at and wait_s >= LOOK_S / 2 and self._slicing.owns(BELL):
                 attend_at = clock.now() + LOOK_S
                 self._slicing.attend()
             elif select.select([BELL], [], [], wait_s)[0]:
@@ -65,20 +68,38 @@ class Slicer:
             done = wanted
 
     def _sliced(self) -> bool:
-        if not self._folder.paused.exists() or (self._steps and self._folder.read_status().waiting):
+        """Only a lease may raise power, so neither doubt nor a lost disk ends a pattern."""
+        folder = self._folder
+        if folder.unpaused.exists() and self._slicing.owns(BELL):
             return False
-        # Doubt ends no pattern that has begun, since only a lease may raise power.
-        begun = self._slicing.gripped.exists()
+        if not folder.paused.exists():
+            return self._begun
+        if self._steps and folder.read_status().waiting:
+            return False
+        begun = self._begun or self._slicing.gripped.exists()
         return begun or not (self._slices.gang and self._calendar.in_doubt())
 
     def _mark(self, gripped: bool) -> None:
+        if gripped != self._begun:
+            self._begun = gripped
+            _name(SLICING if gripped else WAITING)
         markers = self._slicing.loose, self._slicing.gripped
         if not markers[gripped].exists():
             flip(markers[not gripped], markers[gripped])
 
     def _over(self) -> bool:
         folder = self._folder
-        return folder.stopping.exists() or folder.exit.exists() or not self._record_file.exists()
+        if folder.stopping.exists() or folder.exit.exists():
+            return True
+        if self._record_file.exists() and self._slicing.owns(BELL):
+            return False
+        # The disk is lost. The pattern goes on until a daemon has adopted the job again.
+        relieved = not self._slicing.owns(BELL) and self._slicing.attended()
+        return relieved or not (self._begun and self._ours and self._group.alive())
+
+
+def _name(name: str) -> None:
+    Path("/proc/self/comm").write_text(name, "ascii")
 
 
 def _take_favours() -> None:
@@ -92,7 +113,7 @@ def _take_favours() -> None:
 
 def main() -> None:
     _take_favours()
-    slicing = Slicing(RankFolder(Path(sys.argv[1])))
+    slicing = Slicing(RankFolder(Path(os.environ[FOLDER_VARIABLE])))
     if slices := slicing.read():
         Slicer(slicing, slices).run()
 

@@ -15,9 +15,14 @@ import msgspec
 from msgspec import Struct
 
 from wattlease.model.slices import Pattern
+from wattlease.runner import procfs
 from wattlease.runner.folders import RankFolder
 
 SLICERS = 2
+FOLDER_VARIABLE = "WATTLEASE_SLICES"
+"""Not the job's own variable, which would make a slicer one of the job's processes."""
+SLICING, WAITING = "wattlease-slice", "wattlease-wait"
+"""A slicer's process name, which says whether its pattern runs though every file is lost."""
 
 
 class Slices(Struct, frozen=True):
@@ -64,6 +69,24 @@ class Slicing:
         self._children = [child for child in self._children if child.poll() is None]
         return any([self._ring(bell, wake) or self._start(bell) for bell in self._bells])  # noqa: C419
 
+    def owns(self, bell: int) -> bool:
+        """Whether this open file is one of the folder's bells, as it is unless the disk is lost."""
+        with suppress(OSError):
+            return any(os.path.samestat(os.fstat(bell), each.stat()) for each in self._bells)
+        return False
+
+    def attended(self) -> bool:
+        return any(self._ring(bell, wake=False) for bell in self._bells)
+
+    def under_way(self) -> bool:
+        """By the processes alone. Only those of our own user are believed."""
+        return any(
+            process.name == SLICING
+            and procfs.variable(process.pid, FOLDER_VARIABLE) == bytes(self.folder.folder)
+            and set(procfs.status(process.pid).get("Uid", [])) == {str(os.geteuid())}
+            for process in procfs.everything()
+        )
+
     def _ring(self, bell: Path, wake: bool) -> bool:
         try:
             handle = os.open(bell, os.O_WRONLY | os.O_NONBLOCK)
@@ -77,7 +100,7 @@ class Slicing:
         return True
 
     def _start(self, bell: Path) -> bool:
-        command = [sys.executable, "-I", "-m", "wattlease.runner.slicer", str(self.folder.folder)]
+        command = [sys.executable, "-I", "-m", "wattlease.runner.slicer"]
         quiet = subprocess.DEVNULL
         try:
             with open(bell, "r+b", buffering=0) as held:
@@ -88,7 +111,7 @@ class Slicing:
                         stdout=quiet,
                         stderr=quiet,
                         cwd="/",
-                        env={},
+                        env={FOLDER_VARIABLE: str(self.folder.folder)},
                         start_new_session=True,
                     )
                 )

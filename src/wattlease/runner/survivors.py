@@ -45,7 +45,8 @@ def rebuild(folder: RankFolder, origin: Origin, account: Account) -> None:
 
 
 def keep_paused(folder: RankFolder, record: InstanceRecord, processes: list[Process]) -> None:
-    """A frozen job stays paused until a lease says otherwise, though the disk has forgotten it."""
+    """A paused job stays paused until a lease says otherwise, though the disk has forgotten it."""
     in_freezer = record.cgroup is not None and Cgroup(Path(record.cgroup)).frozen()
-    if record.pause == "freeze" and (in_freezer or any(x.state == "T" for x in processes)):
+    frozen = record.pause == "freeze" and (in_freezer or any(x.state == "T" for x in processes))
+    if frozen or (record.pause == "slice" and Slicing(folder).under_way()):
         flip(folder.unpaused, folder.paused)
