@@ -2,11 +2,13 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU
 from wattlease.control.power.ramp import Ramp
-from wattlease.model.site import Site
+from wattlease.model.site import ServerType, Site
+from wattlease.model.timing import Ratings
 from wattlease_lab.scenario.schema import JobGroup
 
 SITE = Site("site", (), (), (), (), (), (), ramp_mw_per_s=1.0)
@@ -65,3 +67,33 @@ def test_a_checkpoint_is_charged_in_full_under_a_cap_that_has_yet_to_settle():
     assert live.snapshot().checkpoint_rise_w(servers).min() == GPU.checkpoint_w
     live.wait(10)
     assert np.median(live.snapshot().checkpoint_rise_w(servers)) == 0
+
+
+def test_the_pace_has_no_jump_as_a_swing_nears_the_limit_and_passes_it():
+    ramp, budgets_w = Ramp(SITE, 0.0), []
+    for step_w in np.arange(0.5e6, 2e6, 1e4):
+        ramp.leave_room(np.array([step_w / 2]), np.array([600.0]))
+        budgets_w.append(ramp.budget_w)
+        assert step_w > 0.95e6 or ramp.budget_w + step_w <= 1e6
+    assert np.abs(np.diff(budgets_w)).max() < 0.02e6
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_resumes_that_land_at_their_slowest_leave_room_for_boots_that_land_at_once(seed):
+    kind = ServerType("gpu", GPU.idle_w, 1.5 * GPU.idle_w, GPU.peak_w)
+    ratings = Ratings(pause_settle_s=0.5, cap_fail_rate=0, cap_stuck_share=0)
+    rng, ramp = Random(seed), Ramp(replace(SITE, server_types=(kind,), ratings=ratings), 0.0)
+    ramp.leave_room(np.zeros(0), np.zeros(0))
+    times, each_w, now = np.arange(0, 40, STEP_S), np.full(2000, 2000.0), 0.0
+    power_w = np.zeros(len(times))
+    while now < 30:
+        if rng.random() < 0.5:
+            power_w += ramp.take_sudden(each_w, now) * 2000 * (times >= now)
+        else:
+            lands = now + SITE.timing.raise_s
+            power_w += (
+                ramp.take(each_w, 0 * each_w, now) * 2000 * np.clip(2 * (times - lands), 0, 1)
+            )
+        now += rng.uniform(0.05, 0.5)
+    second = round(1 / STEP_S)
+    assert (power_w[second:] - power_w[:-second]).max() <= 1e6

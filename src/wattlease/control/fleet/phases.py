@@ -37,7 +37,9 @@ class Phases:
         self._site = site
         self._ripples_w: defaultdict[Hashable, Floats] = defaultdict(lambda: np.zeros(SLOTS))
         self._shapes_w: dict[tuple[str, int], Floats] = {}
-        self._placed: dict[int, tuple[tuple[Hashable, ...], Floats, int]] = {}
+        self._placed: dict[int, tuple[tuple[Hashable, ...], Floats, JobSpec]] = {}
+        self._parts: dict[str | None, dict[int, float]] = {}
+        """By another scheduler's name for a job: the phase of each of its parts."""
 
     def choose(self, job: int, spec: JobSpec, first_server: int) -> float:
         """The job counts from now on, so that others in the same round keep clear of it."""
@@ -47,6 +49,8 @@ class Phases:
         groups = _groups(spec, self._site.servers[first_server].hall)
         ripple_w = np.sum([self._ripples_w[group] for group in groups], axis=0)
         phase_s = round(int(np.argmin(shapes_w @ ripple_w)) * SLOT_S, 6)
+        # Another scheduler's job has a part in each hall, and its ranks must run together.
+        phase_s = next(iter(self._parts.get(spec.external, {}).values()), phase_s)
         self.add(job, spec, first_server, phase_s)
         return phase_s
 
@@ -55,13 +59,19 @@ class Phases:
         if (shapes_w := self._shapes_of(spec)) is not None:
             groups = _groups(spec, self._site.servers[first_server].hall)
             shape_w = shapes_w[round(phase_s / SLOT_S) % SLOTS]
-            self._placed[job] = groups, shape_w, spec.servers
+            self._placed[job] = groups, shape_w, spec
+            if spec.external:
+                self._parts.setdefault(spec.external, {})[job] = phase_s
             self._count(groups, shape_w * spec.servers)
 
     def remove(self, job: int) -> None:
         if job in self._placed:
-            groups, shape_w, servers = self._placed.pop(job)
-            self._count(groups, shape_w * -servers)
+            groups, shape_w, spec = self._placed.pop(job)
+            self._count(groups, shape_w * -spec.servers)
+            if spec.external:
+                del self._parts[spec.external][job]
+                if not self._parts[spec.external]:
+                    del self._parts[spec.external]
 
     def _count(self, groups: tuple[Hashable, ...], ripple_w: Floats) -> None:
         for group in groups:

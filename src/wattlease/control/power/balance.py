@@ -45,18 +45,24 @@ def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_
 
 
 def release_order(pulses: Pulses, ripple_w: Floats, allowed_w: float) -> Ints:
-    """The first of these jobs to release, in their own order but for those that have to wait."""
+    """The first of these jobs to release, in their own order but for those that have to wait.
+
+    Once the ripple has reached `allowed_w`, only those go that lessen it.
+    """
     order, waiting = [], np.arange(len(pulses.height_w))
-    rows = waiting[:MOST_A_PASS]
+    most_w = max(size_w := float(np.ptp(ripple_w)), allowed_w)
     for _ in range(PASSES):
+        if len(waiting) < len(pulses.height_w) or size_w > allowed_w:
+            rows = waiting[_gain(pulses, -1.0, ripple_w)[waiting] >= 0][:MOST_A_PASS]
+        else:
+            rows = waiting[:MOST_A_PASS]
         after_w = ripple_w - np.cumsum(pulses[rows].each_w(), axis=0)
-        count = int(np.argmax(np.append(np.ptp(after_w, axis=1) > allowed_w, True)))
+        count = int(np.argmax(np.append(np.ptp(after_w, axis=1) > most_w, True)))
         order += rows[:count].tolist()
-        if count == len(waiting) or len(order) >= MOST_A_PASS:
+        if count == len(rows) or len(order) >= MOST_A_PASS:
             break
         ripple_w = after_w[count - 1] if count else ripple_w
         waiting = np.setdiff1d(waiting, rows[: count + 1], assume_unique=True)
-        rows = waiting[_gain(pulses, -1.0, ripple_w)[waiting] >= 0][:MOST_A_PASS]
     if not order and len(pulses.height_w):
         # Any of them makes it worse. One has to go, or none ever would.
         order = [int(np.argmax(_gain(pulses, -1.0, ripple_w)))]

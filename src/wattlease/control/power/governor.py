@@ -15,6 +15,7 @@ from wattlease.control.power.planner import SETTLED, Plan, Planner
 from wattlease.control.power.raising import Raises, in_balance, ripple_growth_w, wanted_raises
 from wattlease.control.power.ramp import Ramp
 from wattlease.control.power.shedding import Shed
+from wattlease.control.power.stray_swings import MEMORY_S, StraySwings
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
@@ -68,6 +69,7 @@ class Governor:
         self._inventory = inventory
         self._fleet = fleet
         self._ramp = ramp
+        self._strays = StraySwings(inventory)
         self._cycled_at = now
         self._unseen: list[tuple[LeaseTime, float]] = []
         self._spare_w: dict[int, float] = {}
@@ -131,7 +133,7 @@ class Governor:
         self._cycled_at = now
 
     def sure_ramp_w(self, snapshot: FleetSnapshot) -> float:
-        return self._ramp.sure_w_per_s(_full_swings_w(snapshot), snapshot.job_period_s)
+        return self._ramp.sure_w_per_s(*self._with_strays(_full_swings_w(snapshot), snapshot))
 
     def claim(self, servers: Ints, each_w: Floats, now: LeaseTime) -> int:
         """Room for a rise that takes no lease, such as a boot. Returns how many servers get it."""
@@ -139,7 +141,7 @@ class Governor:
         inside = {scope: self._inventory.within(scope)[servers] for scope in self._spare_w}
         for scope, spare_w in self._spare_w.items():
             count = min(count, fitting(each_w * inside[scope], spare_w))
-        count = self._ramp.take(each_w[:count], np.zeros(count), now) if count else 0
+        count = self._ramp.take_sudden(each_w[:count], now) if count else 0
         for scope in self._spare_w:
             self._spare_w[scope] -= float((each_w * inside[scope])[:count].sum())
         return count
@@ -150,7 +152,7 @@ class Governor:
         needed_w = rise_w + sum(claimed_w for _, claimed_w in self._unseen)
         if any(spare_w < needed_w for spare_w in self._spare_w.values()):
             return False
-        if not self._ramp.take(np.array([rise_w]), np.zeros(1), now):
+        if not self._ramp.take_sudden(np.array([rise_w]), now):
             return False
         self._unseen.append((now + within_s, rise_w))
         return True
@@ -240,13 +242,20 @@ class Governor:
         """In the ramp, for what jobs do by themselves. Returns the slices' ripple."""
         changed = (shed.run != snapshot.run).any()
         ripple_w = (snapshot.pulses_under(shed.run) if changed else snapshot.pulses).ripple_w()
-        swings_w, period_s = _full_swings_w(snapshot), snapshot.job_period_s
-        self._ramp.leave_room(swings_w, period_s)
+        self._strays.watch(snapshot, self._fleet.readings["draw_w"])
+        swings_w = _full_swings_w(snapshot)
+        self._ramp.leave_room(*self._with_strays(swings_w, snapshot))
         if ripple_w.any():
             free = snapshot.top_run & (snapshot.loosest_cap_w > snapshot.draws.low_w)
             swings_w *= snapshot.gangs.sum(free | snapshot.draws.capless) / snapshot.gangs.size
-        self._ramp.leave_room_for_slices(ripple_w, swings_w, period_s, snapshot.now)
+        swings = self._with_strays(swings_w, snapshot)
+        self._ramp.leave_room_for_slices(ripple_w, *swings, snapshot.now)
         return ripple_w
+
+    def _with_strays(self, swings_w: Floats, snapshot: FleetSnapshot) -> tuple[Floats, Floats]:
+        """Each job's swing and its period, and one slow swing for the load of no known job."""
+        stray_w = self._strays.step_w / 2
+        return np.append(swings_w, stray_w), np.append(snapshot.job_period_s, MEMORY_S)
 
     def _order_lowerings(self, snapshot: FleetSnapshot, shed: Shed, plan: Plan) -> Mask:
         fleet, now, gangs = self._fleet, snapshot.now, snapshot.gangs

@@ -103,8 +103,7 @@ def in_balance(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Rai
     if (released := _released(raises, snapshot)) is None:
         return raises
     pulses, job = released
-    allowed_w = max(tolerated_w(snapshot.inventory.site), float(np.ptp(ripple_w)))
-    order = release_order(pulses, ripple_w, allowed_w)
+    order = release_order(pulses, ripple_w, tolerated_w(snapshot.inventory.site))
     turn = np.full(len(pulses.height_w), -1)
     turn[order] = np.arange(len(order))
     chosen = np.flatnonzero(turn[job] >= 0)

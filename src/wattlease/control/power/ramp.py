@@ -5,6 +5,7 @@ one batch land on the head of the next. This keeps a forecast of when each rise 
 """
 
 from bisect import bisect_left
+from collections.abc import Callable
 from math import ceil, sqrt
 
 import numpy as np
@@ -23,6 +24,14 @@ LEAST = 0.2
 """Jobs come back at this share of the limit even if their own swings could fill it."""
 SLOWEST = 0.05
 """They come back slower, down to this share, where that leaves room for the largest swing."""
+HOPELESS = 1.1, 1.5
+"""A swing of this many times the limit breaks it alone, so the pace goes back up to `LEAST`."""
+
+
+def _least_share(swing: float) -> float:
+    """The pace beside one swing, both as shares of the limit. A small error changes it little."""
+    swings = USABLE - LEAST, USABLE - SLOWEST, *HOPELESS
+    return float(np.interp(swing, swings, (LEAST, SLOWEST, SLOWEST, LEAST)))
 
 
 def _unseen_w(site: Site, limit_w: float) -> float:
@@ -36,6 +45,18 @@ def _unseen_w(site: Site, limit_w: float) -> float:
     return min(worst_w, limit_w / 2)
 
 
+def _shares(soonest_s: float, latest_s: float, spans: tuple[int, int], length: int) -> Floats:
+    """The most of a rise that can land within each span, by the slot in which the span ends.
+
+    The rise is a straight line that takes `soonest_s`, `latest_s` or anything between.
+    """
+    ends_s = np.arange(length) * SLOT_S
+    starts_s = ends_s - np.array(spans)[:, None] * SLOT_S
+    by_end = np.clip(ends_s / soonest_s, 0, 1) if soonest_s else 1.0
+    shares: Floats = by_end - np.clip(starts_s / max(latest_s, SLOT_S), 0, 1)
+    return shares
+
+
 class Ramp:
     def __init__(self, site: Site, now: LeaseTime) -> None:
         self._limit_w = site.ramp_mw_per_s * 1e6
@@ -43,36 +64,28 @@ class Ramp:
         self._sure_w = self._limit_w - _unseen_w(site, self._limit_w)
         # A raise may be claimed late, and is booked up to a slot before it is given.
         self._past = SECOND + round(site.timing.raise_s / SLOT_S) + 1
-        # A resume moves what a job wants, and its draw stops early, at the lowest cap.
+        spans, quick_s, slow_s = (
+            (SECOND, self._past),
+            site.ratings.pause_settle_s,
+            site.ratings.cap_settle_s,
+        )
+        landing = ceil(max(quick_s, slow_s) / SLOT_S)
+        length = self._past + landing + 1
+        # A resume moves what a job wants, and its draw may stop early, at the lowest cap.
         shares = [(x.min_cap_w - x.idle_w) / (x.peak_w - x.idle_w + 1) for x in site.server_types]
-        quick = max(1, int(min(shares, default=1) * site.ratings.pause_settle_s / SLOT_S))
-        slow = max(1, int(site.ratings.cap_settle_s / SLOT_S))
-        self._length = self._past + max(quick, slow) + 1
-        self._quick, self._slow = self._shape(quick), self._shape(slow)
-        self._shares = [
-            np.concatenate([np.convolve(shape, np.ones(slots)) for slots in (SECOND, self._past)])
-            for shape in (self._quick, self._slow)
-        ]
+        self._quick = _shares(min(shares, default=1) * quick_s, quick_s, spans, length)
+        self._sudden = _shares(0.0, quick_s, spans, length)
+        self._slow = _shares(slow_s, slow_s, spans, length)
         self._slot = int(now / SLOT_S)
         self.budget_w = self._late_budget_w = LEAST * self._limit_w
-        self._forecast_w = self._inherited()
+        # The last leader may have been spending the whole budget until this one took over.
+        slots = np.array(spans)[:, None]
+        inherited = np.clip(landing + slots - np.arange(length), 0, slots)
+        self._booked_w = inherited * (USABLE * self._limit_w / SECOND)
+        """What may land in a second, and in the longer span, that ends in each slot from now."""
         self._troughs_w = np.zeros(self._past)
         """The lowest point of the slices' ripple, in each slot that a rise can count from."""
         self._trough_w = 0.0
-        self._ahead = np.concatenate(
-            [np.arange(self._length + slots - 1) >= self._past for slots in (SECOND, self._past)]
-        )
-
-    def _shape(self, slots: int) -> Floats:
-        shape = np.zeros(self._length)
-        shape[self._past : self._past + slots] = 1 / slots
-        return shape
-
-    def _inherited(self) -> Floats:
-        """The last leader may have been spending the whole budget until this one took over."""
-        lands = np.maximum(self._slow, self._quick) > 0
-        lands[: self._past] = True
-        return lands * (USABLE * self._limit_w / SECOND)
 
     def leave_room(self, swings_w: Floats, period_s: Floats) -> None:
         """Keep clear what the jobs' own swings can add in a second."""
@@ -105,9 +118,8 @@ class Ramp:
         sigma_w = float(np.sqrt((steps_w * steps_w * np.minimum(2 / period_s, 1)).sum()))
         # A slow swing adds little to the deviation, and yet comes all at once.
         most_w, wild_w = float(steps_w.sum()), float(steps_w.max(initial=2 * sigma_w))
-        usable_w, least_w = min(USABLE * self._limit_w, self._sure_w), LEAST * self._limit_w
-        if (beside_w := USABLE * self._limit_w - min(wild_w, most_w)) > SLOWEST * self._limit_w:
-            least_w = min(least_w, beside_w)
+        usable_w = min(USABLE * self._limit_w, self._sure_w)
+        least_w = self._limit_w * _least_share(min(wild_w, most_w) / self._limit_w)
         budget_w = max(usable_w - min(2 * sigma_w + wild_w, most_w), least_w)
         # Raises that all land as late as they may, during a wild swing, take two rare things.
         return budget_w, max(self._limit_w - min(wild_w, most_w), budget_w)
@@ -119,32 +131,37 @@ class Ramp:
 
         `rippled_w` is what the ripple has grown by after each, which every later second bears.
         """
-        self._advance(now)
-        room_w = np.concatenate(
-            [
-                budget_w - np.convolve(self._forecast_w, np.ones(slots))
-                for slots, budget_w in ((SECOND, self.budget_w), (self._past, self._late_budget_w))
-            ]
-        ).clip(0)
-        quick, slow = self._shares
         quick_sums_w, slow_sums_w = np.cumsum(quick_w), np.cumsum(slow_w)
+        return self._book(
+            lambda last: quick_sums_w[last] * self._quick + slow_sums_w[last] * self._slow,
+            np.zeros(len(quick_w)) if rippled_w is None else rippled_w,
+            now,
+        )
+
+    def take_sudden(self, each_w: Floats, now: LeaseTime) -> int:
+        """The same for rises that may come all at once, such as boots and checkpoints."""
+        sums_w = np.cumsum(each_w)
+        return self._book(lambda last: sums_w[last] * self._sudden, np.zeros(len(each_w)), now)
+
+    def _book(self, rise_w: Callable[[int], Floats], rippled_w: Floats, now: LeaseTime) -> int:
+        self._advance(now)
+        budgets_w = np.array([[self.budget_w], [self._late_budget_w]])
+        room_w = (budgets_w - self._booked_w).clip(0)
 
         def too_much(last: int) -> bool:
-            rise_w = quick_sums_w[last] * quick + slow_sums_w[last] * slow
-            if rippled_w is not None:
-                rise_w += rippled_w[last] * self._ahead
-            return bool((rise_w > room_w).any())
+            return bool((rise_w(last) + rippled_w[last] > room_w).any())
 
-        count = bisect_left(range(len(quick_w)), True, key=too_much)
-        if count == 0 and len(quick_w) and not self._forecast_w.any():
+        count = bisect_left(range(len(rippled_w)), True, key=too_much)
+        if count == 0 and len(rippled_w) and not self._booked_w.any():
             count = 1  # One server's rise is over the whole budget, and cannot be split.
-        self._forecast_w += quick_w[:count].sum() * self._quick + slow_w[:count].sum() * self._slow
+        if count:
+            self._booked_w += rise_w(count - 1)
         return count
 
     def _advance(self, now: LeaseTime) -> None:
-        passed = min(int(now / SLOT_S) - self._slot, self._length)
+        passed = min(int(now / SLOT_S) - self._slot, self._booked_w.shape[1])
         if passed > 0:
             self._slot = int(now / SLOT_S)
-            self._forecast_w = np.append(self._forecast_w[passed:], np.zeros(passed))
+            self._booked_w = np.hstack([self._booked_w[:, passed:], np.zeros((2, passed))])
             troughs_w = np.append(self._troughs_w, np.full(passed, self._trough_w))
             self._troughs_w = troughs_w[-self._past :]
