@@ -31,11 +31,14 @@ def _groups(spec: JobSpec, hall: str) -> tuple[Hashable, ...]:
 
 
 class Phases:
-    """The ripple of each group of placed jobs, as declared and under the lowest cap."""
+    """The ripple of each group of placed jobs, as declared.
+
+    Each is two periods, end to end: with no cap, as slices begin, and under the lowest cap.
+    """
 
     def __init__(self, site: Site) -> None:
         self._site = site
-        self._ripples_w: defaultdict[Hashable, Floats] = defaultdict(lambda: np.zeros(SLOTS))
+        self._ripples_w: defaultdict[Hashable, Floats] = defaultdict(lambda: np.zeros(2 * SLOTS))
         self._shapes_w: dict[tuple[str, int], Floats] = {}
         self._placed: dict[int, tuple[tuple[Hashable, ...], Floats, JobSpec]] = {}
         self._parts: dict[str | None, dict[int, float]] = {}
@@ -86,13 +89,13 @@ class Phases:
         if key not in self._shapes_w:
             workload = site.workload_named[spec.workload]
             kind, each = site.type_named[workload.server_type], np.ones(SLOTS)
-            shape = clipped_slice(
-                each * max(min(workload.busy_w, kind.peak_w) - kind.idle_w, 1.0),
-                each * (kind.min_cap_w - kind.idle_w),
-                each * pattern.run_s,
-                site.ratings.pause_settle_s,
+            span_w = each * max(min(workload.busy_w, kind.peak_w) - kind.idle_w, 1.0)
+            shapes = (
+                clipped_slice(span_w, room_w, each * pattern.run_s, site.ratings.pause_settle_s)
+                for room_w in (span_w, each * (kind.min_cap_w - kind.idle_w))
             )
-            self._shapes_w[key] = Pulses(np.arange(SLOTS) * SLOT_S, *shape).each_w()
+            starts_s = np.arange(SLOTS) * SLOT_S
+            self._shapes_w[key] = np.hstack([Pulses(starts_s, *x).each_w() for x in shapes])
         return self._shapes_w[key]
 
 

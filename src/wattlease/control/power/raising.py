@@ -65,7 +65,8 @@ def wanted_raises(
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
     above = settled[at] & (from_w >= most_w - 1)
     step_w = np.where(above, goal_w, np.clip(most_w, from_w, np.maximum(goal_w, from_w)))
-    cap_w = np.where(resumes, from_w, step_w)
+    # An agent lifts any raise to the lowest cap, which a new site file may have put above its own.
+    cap_w = np.maximum(np.where(resumes, from_w, step_w), inventory.min_cap_w[at])
     capless = draws.capless[at]
 
     def level_w(under_w: Floats) -> Floats:
@@ -75,7 +76,7 @@ def wanted_raises(
     # A resume is charged from the mean of its slices, since the ripple about that has its own room.
     stopped_w = draws.stopped_w(snapshot.cap_w)[at]
     rise_w = level_w(cap_w) - np.where(resumes, stopped_w, level_w(from_w))
-    quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, cap_w)) - stopped_w)
+    quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, from_w)) - stopped_w)
     # One reading over its cap does not prove that a raise will have no effect.
     slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0)
 
