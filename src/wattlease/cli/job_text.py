@@ -4,7 +4,7 @@ import shlex
 from typing import TYPE_CHECKING
 
 from wattlease.cli.terminal import facts, styled
-from wattlease.cli.wording import duration, watts
+from wattlease.cli.wording import duration, moment, watts
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
@@ -42,6 +42,8 @@ def render_job(job: "JobView") -> "RenderableType":
         ("id", job.id),
         ("state", _state(job)),
         ("why", job.why),
+        ("exit code", job.exit_code),
+        ("cause", job.cause),
         ("command", shlex.join(spec.command)),
         ("external", spec.external),
         ("workload", f"{spec.workload}, weight {spec.weight:g}"),
@@ -52,6 +54,7 @@ def render_job(job: "JobView") -> "RenderableType":
         ("speed", speed),
         ("pause", _pause(spec)),
         ("checkpoint", _checkpoint(job.checkpoint, spec.checkpoint)),
+        ("kept until", job.kept_until and moment(job.kept_until)),
         ("restarts", job.restarts),
         ("submitted by", job.submitted_by),
     )
