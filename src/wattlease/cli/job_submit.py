@@ -70,6 +70,10 @@ def command(
     resume: Annotated[str | None, _saving("COMMAND", "With exit: continues from them.")] = None,
     signal: Annotated[str | None, _saving("NAME", "With exit: tells it to save.")] = None,
     stop_file: Annotated[str | None, _saving("NAME", "Or a file that tells it to.")] = None,
+    saved_codes: Annotated[
+        list[int] | None,
+        _saving("CODE", "With exit: another code that means saved. Repeatable.", "--saved-code"),
+    ] = None,
     output: FormatOption = Format.TEXT,
     config: ConfigOption = None,
 ) -> None:
@@ -92,7 +96,7 @@ def command(
         "checkpoint": checkpoint.value,
         "checkpoint_gb": quantity(gigabytes, "--checkpoint-size", checkpoint_size),
         "checkpoint_every_s": quantity(seconds, "--checkpoint-every", checkpoint_every),
-        "on_exit": _on_exit(checkpoint, files, resume, signal, stop_file),
+        "on_exit": _on_exit(checkpoint, files, resume, signal, stop_file, saved_codes or []),
     }
     try:
         spec = msgspec.convert(fields, JobSpec)
@@ -117,10 +121,13 @@ def _on_exit(
     resume: str | None,
     signal: str | None,
     stop_file: str | None,
+    saved_codes: list[int],
 ) -> dict[str, object] | None:
     if checkpoint is not Checkpoint.EXIT:
-        if files or resume or signal or stop_file:
-            fail("--file, --resume, --signal and --stop-file go with --checkpoint exit")
+        if files or resume or signal or stop_file or saved_codes:
+            fail(
+                "--saved-code, --file, --resume, --signal and --stop-file go with --checkpoint exit"
+            )
         return None
     if not files or not resume or not (signal or stop_file):
         fail("--checkpoint exit needs --file, --resume, and --signal or --stop-file")
@@ -128,4 +135,5 @@ def _on_exit(
         words = shlex.split(resume)
     except ValueError as error:
         fail(f"--resume: {error}")
-    return {"files": files, "resume": words, "signal": signal, "stop_file": stop_file}
+    told = {"signal": signal, "stop_file": stop_file}
+    return {"files": files, "resume": words, "saved_codes": saved_codes} | told
