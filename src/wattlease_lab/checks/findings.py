@@ -22,6 +22,7 @@ Rule = Literal[
     "progress",
     "copies",
     "instances",
+    "orders",
     "reads",
     "ramp",
     "lease",

@@ -2,10 +2,12 @@
 
 import shutil
 import struct
+from collections import Counter
 from pathlib import Path
 from typing import Protocol
 
 from wattlease.model.jobs import JobSpec
+from wattlease_lab.plant.ailments import Ailment
 
 FILE_NAME = "state"
 _HEAD = struct.Struct("<4sQId")
@@ -45,6 +47,9 @@ class CheckpointFiles(Protocol):
     def read(self, name: str) -> bytes:
         """The folder's file; nothing if it has none."""
 
+    def ails(self, ailments: tuple[Ailment, ...]) -> bool:
+        """Whether the server has any of these. They are kept here, where the injector can reach."""
+
 
 class DiskFiles:
     def __init__(self, root: Path) -> None:
@@ -67,12 +72,27 @@ class DiskFiles:
         except FileNotFoundError:
             return b""
 
+    def ails(self, ailments: tuple[Ailment, ...]) -> bool:
+        return any((self._root / each).exists() for each in ailments)
+
+    def afflict(self, ailment: Ailment, begins: bool) -> None:
+        """Each fault adds a file, since several may overlap."""
+        folder = self._root / ailment
+        if begins:
+            folder.mkdir(parents=True, exist_ok=True)
+            (folder / str(len(list(folder.iterdir())))).touch()
+        elif faults := sorted(folder.glob("*"), key=lambda path: int(path.name)):
+            faults.pop().unlink()
+            if not faults:
+                folder.rmdir()
+
 
 class MemoryFiles:
     """For the simulator. A folder's path is its name."""
 
     def __init__(self) -> None:
         self._contents: dict[str, bytes] = {}
+        self._ailments = Counter[Ailment]()
 
     def empty(self, name: str) -> str:
         return self.write(name, b"")
@@ -83,3 +103,9 @@ class MemoryFiles:
 
     def read(self, name: str) -> bytes:
         return self._contents.get(name, b"")
+
+    def ails(self, ailments: tuple[Ailment, ...]) -> bool:
+        return any(self._ailments[each] for each in ailments)
+
+    def afflict(self, ailment: Ailment, begins: bool) -> None:
+        self._ailments[ailment] += 1 if begins else -1

@@ -5,10 +5,11 @@ from collections.abc import Callable
 from random import Random
 
 from wattlease.model.jobs import JobSpec, StopReason
-from wattlease.model.ports import DeviceError, LocalCheckpoint, Rank
+from wattlease.model.ports import DeviceError, LocalCheckpoint, Rank, SaveError
 from wattlease.model.slices import Pattern
 from wattlease.model.tasks import Start
 from wattlease_lab.plant import board as at
+from wattlease_lab.plant.ailments import STOP_LAUNCHES, STOP_SAVES
 from wattlease_lab.plant.board import Board, Ending, SimLaunch
 from wattlease_lab.plant.files import CheckpointFiles, progress_in, shard_bytes, shard_content
 from wattlease_lab.plant.hardware import STEP_VARIABLE, WORK_VARIABLE
@@ -182,6 +183,10 @@ class PlantServer:
             return Pattern(period_s, reals[at.RUN][column], reals[at.PHASE][column])
         return None
 
+    @property
+    def disk_is_full(self) -> bool:
+        return self._files.ails(("full_disk",))
+
     def restore_folder(self, start: Start) -> str:
         return self._files.empty(RESTORE_FOLDER)
 
@@ -192,6 +197,8 @@ class PlantServer:
         progress_s: float | None = 0.0
         if start.shard is not None:
             progress_s = progress_in(self._files.read(RESTORE_FOLDER), start.job, start.rank)
+        if self._files.ails(STOP_LAUNCHES):
+            progress_s = None  # It exits at once, as on a checkpoint that it cannot read.
         job = start.job, start.job_id
         launch = launch_of(
             spec, job, start.token, start.rank, progress_s, self._clock(), start.pattern
@@ -229,6 +236,8 @@ class PlantServer:
         if self._written is None or self._written[:2] != (occupant, number):
             if self.paused:
                 return None
+            if self._files.ails(STOP_SAVES):
+                raise SaveError("OSError: No space left on device")
             progress_s = self._board.reals[at.SAVED_PROGRESS][self._column]
             job, rank, size = self._get(at.JOB), self._get(at.RANK), self._get(at.SHARD_BYTES)
             folder = self._files.write(SAVE_FOLDER, shard_content(job, rank, progress_s, size))

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from wattlease.model.jobs import Shard, ShardKey
 from wattlease.model.ports import Shipper, Transfer
+from wattlease_lab.plant.ailments import RefusedDownload
 from wattlease_lab.plant.server import PlantServer
 
 
@@ -25,6 +26,8 @@ class PlantShipper:
         return self._watch(self._shipper.upload(key, token, folder, stores, exact), writes=True)
 
     def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> Transfer:
+        if self.server.disk_is_full:
+            return RefusedDownload()
         return self._watch(self._shipper.download(key, token, shard, folder), writes=False)
 
     def _watch(self, transfer: Transfer, writes: bool) -> Transfer:

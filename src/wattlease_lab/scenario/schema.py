@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from wattlease.model.api import MAX_LIVE_JOBS, MAX_NOTICE_S, Megawatts
 from wattlease.model.jobs import MAX_GANG
 from wattlease.model.site import SERVERS_PER_RELAY
+from wattlease_lab.plant.ailments import AILMENTS
 from wattlease_lab.scenario.files import ScenarioError as ScenarioError
 from wattlease_lab.scenario.files import Tables, read_tables
 from wattlease_lab.scenario.placement import place, spread
@@ -31,7 +32,18 @@ Exponent = Annotated[float, Meta(ge=0, le=10)]
 Settle = Annotated[float, Meta(ge=0, le=60)]
 Count = Annotated[int, Meta(ge=1, le=MAX_SERVERS)]
 
-FaultKind = Literal["kill", "pause", "cut", "wipe", "rollback", "crash", "loss"]
+FaultKind = Literal[
+    "kill",
+    "pause",
+    "cut",
+    "wipe",
+    "rollback",
+    "crash",
+    "loss",
+    "failed_save",
+    "full_disk",
+    "bad_server",
+]
 Target = Literal["leader", "follower", "controller", "relay", "store", "agent", "network"]
 
 
@@ -176,8 +188,8 @@ class ScenarioFault(_Table, frozen=True):
             raise ValueError("kind loss and target network go only with each other")
         if self.kind == "loss" and self.share is None:
             raise ValueError("kind loss needs a share")
-        if self.kind == "crash" and self.target != "agent":
-            raise ValueError("kind crash is for agents only")
+        if self.kind in ("crash", *AILMENTS) and self.target != "agent":
+            raise ValueError(f"kind {self.kind} is for agents only")
         if self.pick != "random" and self.target != "agent":
             raise ValueError(f"pick {self.pick} is for agents only")
 

@@ -14,7 +14,8 @@ from wattlease_lab.backends.local.blueprint import Folders
 from wattlease_lab.driver import logged
 from wattlease_lab.driver.shard_seeder import Seeder
 from wattlease_lab.driver.shard_survey import Survey
-from wattlease_lab.plant.files import FILE_NAME
+from wattlease_lab.plant.ailments import Ailment
+from wattlease_lab.plant.files import FILE_NAME, DiskFiles
 from wattlease_lab.scenario.genesis import Genesis
 
 
@@ -39,6 +40,10 @@ class LocalDisks:
     def keep(self, node: str) -> None:
         """Copy a disk for `roll_back`, while its daemon is frozen."""
         _clone(self._folders.disk(node), self._kept(node))
+
+    def afflict(self, servers: list[str], ailment: Ailment, begins: bool) -> None:
+        for server in servers:
+            DiskFiles(self._folders.disk(server)).afflict(ailment, begins)
 
     def erase(self, node: str) -> None:
         if self._folders.disk(node).exists():

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from wattlease_lab.backends.local.disks import LocalDisks
 from wattlease_lab.backends.local.nodes import Nodes
 from wattlease_lab.backends.local.panel import Panel
+from wattlease_lab.plant.ailments import AILMENTS
 from wattlease_lab.scenario.schema import FaultKind
 
 
@@ -22,9 +23,15 @@ class ProcessFaults:
             await self._nodes.release("pause", [name])
 
     async def begin_fault(self, kind: FaultKind, names: list[str]) -> None:
-        await self._nodes.hold(kind, names)
+        if kind in AILMENTS:
+            self._disks.afflict(names, kind, begins=True)
+        else:
+            await self._nodes.hold(kind, names)
 
     async def end_fault(self, kind: FaultKind, names: list[str]) -> None:
+        if kind in AILMENTS:
+            self._disks.afflict(names, kind, begins=False)
+            return
         spoil = {"wipe": self._disks.erase, "rollback": self._disks.roll_back}.get(kind)
         if spoil is not None:
             await asyncio.to_thread(lambda: [spoil(name) for name in names])

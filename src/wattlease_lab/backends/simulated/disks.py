@@ -5,6 +5,7 @@ from wattlease.raft import Stored
 from wattlease.store.memory import MemoryDisk
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
+from wattlease_lab.backends.simulated.servers import AgentProcess
 from wattlease_lab.backends.simulated.storage import CORRUPT, StoreProcess
 from wattlease_lab.backends.simulated.world import SimProcess
 
@@ -30,11 +31,10 @@ class DiskFaults:
         self.replace(process, MemoryDisk() if isinstance(process, StoreProcess) else Stored())
 
     def roll_back(self, process: SimProcess) -> None:
-        if process.name in self._at_zero:
-            self.replace(process, self._at_zero[process.name])
+        self.replace(process, self._at_zero.get(process.name, Stored()))
 
     def replace(self, process: SimProcess, image: Image) -> None:
-        """The process is dead. Relays and agents keep nothing on a disk."""
+        """The process is dead. A relay keeps nothing on a disk."""
         if isinstance(process, ControllerProcess) and isinstance(image, Stored):
             other = self._unrepaired
             if self._careful and other and other is not process and not other.caught_up:
@@ -46,6 +46,8 @@ class DiskFaults:
                 return
             full, process.disk = process.disk.full, image.clone()
             process.disk.full = full
+        elif isinstance(process, AgentProcess):
+            process.lose_disk()
         else:
             return
         self._cluster.world.note(process.name, "its disk was replaced")

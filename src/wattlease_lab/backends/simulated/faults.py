@@ -10,6 +10,7 @@ from wattlease_lab.backends.simulated.network import NetworkConditions
 from wattlease_lab.backends.simulated.tasks import SimTime
 from wattlease_lab.driver.injector import Injector
 from wattlease_lab.faults.leaseless import LeaseMonitor
+from wattlease_lab.plant.ailments import AILMENTS, Ailment
 from wattlease_lab.scenario.schema import FaultKind, ScenarioFault, Target
 
 LOSS_DELAY_S = 0.05
@@ -59,12 +60,18 @@ class ScenarioFaults:
         return list(self._cluster.plant.draws())
 
     async def begin_fault(self, kind: FaultKind, names: list[str]) -> None:
+        if kind in AILMENTS:
+            self._afflict(kind, names, begins=True)
+            return
         for name in names:
             self._begin(kind, name)
         self._down.update(names)
         self._watch.set_down(self._down, self._world.t_s)
 
     async def end_fault(self, kind: FaultKind, names: list[str]) -> None:
+        if kind in AILMENTS:
+            self._afflict(kind, names, begins=False)
+            return
         self._down -= Counter(names)
         self._watch.set_down(self._down, self._world.t_s)
         for name in names:
@@ -75,6 +82,10 @@ class ScenarioFaults:
 
     def end_loss(self, share: float) -> None:
         self._cluster.network.conditions.remove(NetworkConditions(share, LOSS_DELAY_S))
+
+    def _afflict(self, ailment: Ailment, names: list[str], begins: bool) -> None:
+        for name in names:
+            self._cluster.servers[self.site.index_of[name]].files.afflict(ailment, begins)
 
     def _begin(self, kind: FaultKind, name: str) -> None:
         cluster = self._cluster

@@ -30,6 +30,10 @@ SimFaultKind = Literal[
     "zombie",
     "reseat",
     "rolling",
+    "failed_save",
+    "full_server",
+    "bad_server",
+    "agent_disk",
 ]
 
 

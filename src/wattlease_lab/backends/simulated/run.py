@@ -18,6 +18,7 @@ from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
 from wattlease_lab.backends.simulated.judging import judge_run
 from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
 from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.backends.simulated.retention import RetentionOracle
 from wattlease_lab.backends.simulated.sim_faults import SimFaults
 from wattlease_lab.backends.simulated.site_meter import SimSiteMeter
 from wattlease_lab.backends.simulated.world import Trace, ViolationError, World
@@ -107,6 +108,7 @@ class Run:
         disks = DiskFaults(cluster, careful=plan.standard != "drill")
         self._faults = ScenarioFaults(cluster, disks)
         sim_faults = SimFaults(cluster, self._faults, disks, clients)
+        RetentionOracle(cluster, clients)
         self._disowned = sim_faults.zombies.disowned
         caller = ClientContext(clients.time, clients.time, clients)
         negotiate = partial(VariedNegotiation, self._grid)

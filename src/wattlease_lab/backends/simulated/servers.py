@@ -10,6 +10,7 @@ from wattlease.model.jobs import StopReason
 from wattlease.model.leases import Lease, Report
 from wattlease.model.tasks import Start
 from wattlease_lab.backends.simulated.oracles import LeaseOracle
+from wattlease_lab.backends.simulated.order_oracle import OrderOracle
 from wattlease_lab.backends.simulated.shipper import SimTransfer
 from wattlease_lab.backends.simulated.world import DriftingClock, SimProcess, ViolationError
 from wattlease_lab.plant.files import MemoryFiles
@@ -76,6 +77,10 @@ class WatchedServer(PlantServer):
             raise ViolationError("unpausable", problem)
         super().shut_down()
 
+    def restore_folder(self, start: Start) -> str:
+        self._server.agent.orders.restoring(start.token)
+        return super().restore_folder(start)
+
     def launch(self, start: Start) -> None:
         self._effect("launch", job=start.job_id, token=start.token, rank=start.rank)
         self._oracle.rose(f"launched {start.job_id}")
@@ -114,6 +119,7 @@ class AgentProcess(SimProcess):
     def start(self) -> None:
         server, cluster, hardware = self._server, self._server.cluster, self.hardware
         site = cluster.site
+        self.orders = OrderOracle(self.world, self.name)
         self.shipper = cluster.parts.shipper(self, server.files, cluster.storage)
         shipper = PlantShipper(self.shipper, hardware, lambda it: cast(SimTransfer, it).fenced)
         self._core = cluster.parts.agent(
@@ -126,6 +132,14 @@ class AgentProcess(SimProcess):
             Random(self.rng.random()),
             self.clock.read(),
         )
+
+    def lose_disk(self) -> None:
+        """A running rank is found again. A failed one's record is gone, and so are any orders."""
+        rank = self.hardware.scan()
+        if rank and rank.exit_code:
+            PlantServer.stop(self.hardware, "crashed")
+        elif rank and not rank.held:  # A lifted hold can cost the steps until the stop arrives.
+            PlantServer.release(self.hardware)
 
     def stop(self) -> None:
         self._server.cluster.plant.agent_died(self._server.index)
@@ -144,10 +158,12 @@ class AgentProcess(SimProcess):
             self._core.receive(sender, lease, self.clock.read())
         finally:
             oracle.delivered()
+        self.orders.delivered(lease, uploading=self.shipper.uploads > 0)
 
     def _send(self, relay: str, report: Report) -> None:
         self._server.cluster.network.send(self, relay, report)
         self._server.oracle.reported(report)
+        self.orders.reported(report)
 
 
 class GuardProcess(SimProcess):

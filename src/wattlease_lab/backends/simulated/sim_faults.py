@@ -15,6 +15,7 @@ from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.maintenance import Maintenance
 from wattlease_lab.backends.simulated.network import NetworkConditions
 from wattlease_lab.backends.simulated.plan import SimFault, SimFaultKind
+from wattlease_lab.backends.simulated.server_faults import ServerFaults
 from wattlease_lab.backends.simulated.storage import StoreProcess
 from wattlease_lab.backends.simulated.world import SimProcess
 from wattlease_lab.backends.simulated.zombies import Zombies
@@ -34,6 +35,7 @@ class SimFaults:
         self._faults, self._disks = faults, disks
         self._rng = cluster.world.rng("mishaps")
         self._operator = Maintenance(cluster, faults, disks, clients)
+        self._servers = ServerFaults(cluster, faults, clients)
         self.zombies = Zombies(cluster, faults, clients)
 
     def begin(self, sim_fault: SimFault) -> None:
@@ -58,6 +60,10 @@ class SimFaults:
             "zombie": self.zombies.make,
             "reseat": self._operator.reseat,
             "rolling": self._operator.restart_everything,
+            "failed_save": self._servers.failed_save,
+            "full_server": self._servers.full_server,
+            "bad_server": self._servers.bad_server,
+            "agent_disk": self._servers.agent_disk,
         }
         self._world.note("mishap", sim_fault.kind, for_s=round(sim_fault.for_s, 3))
         kinds[sim_fault.kind](sim_fault.for_s)
