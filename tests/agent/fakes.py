@@ -43,6 +43,9 @@ class Machine:
     def scan(self):
         return self.rank
 
+    def has_launched(self, start):
+        return self.launched[-1:] == [start.token]
+
     def restore_folder(self, start):
         return "restore"
 

@@ -149,3 +149,14 @@ def test_no_process_is_killed_while_its_grace_lasts():
     bench.machine.tidying = False
     bench.wait(0.1)
     assert bench.replies == [Stopped(7, 5)]
+
+
+def test_a_token_that_has_run_is_not_started_again_by_an_agent_that_has_lost_its_record():
+    bench = Bench(Machine(running=False))
+    bench.grant(tasks=[bench.start(8)])
+    bench.grant(400, rise=True)
+    bench.machine.rank = None
+    successor = Bench(bench.machine, seed=2)
+    successor.grant(tasks=[successor.start(8)])
+    successor.grant(400, rise=True)
+    assert (successor.replies, bench.machine.launched) == ([Stopped(8, 0)], [8])

@@ -22,6 +22,7 @@ from tests.runner.harness import (
 from tests.runner.test_exit_mode import counter
 from wattlease.model.ports import SaveError
 from wattlease.runner import procfs
+from wattlease.runner.runner import ProcessRunner
 
 either_way = pytest.mark.parametrize("cgroups", [True, False], ids=["cgroup", "signals"])
 
@@ -172,3 +173,16 @@ class TestFullDisk:
         runner.save(1, hold=True)
         assert "bytes free" in refusal(runner, 1)
         assert advances(runner) and "resumed" not in runner.log(1)
+
+
+def test_a_launch_is_remembered_though_the_rank_and_the_folder_are_both_gone(yard):
+    def runner():
+        return ProcessRunner(yard.folder / "a", "a", launched=yard.folder / "run")
+
+    first, start = runner(), yard.start(shell("true"))
+    first.launch(start)
+    assert exit_code(first) == 0
+    stop(first)
+    replace_folder(yard)
+    assert runner().has_launched(start)
+    assert not runner().has_launched(yard.start(shell("true"), token=2))

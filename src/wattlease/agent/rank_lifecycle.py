@@ -118,7 +118,8 @@ class RankLifecycle:
     def start(self, start: Start) -> None:
         if self.token:
             return
-        if start.token <= self._spent_token:
+        ran = not start.spec.external and self._runner.has_launched(start)
+        if ran or start.token <= self._spent_token:
             self.replies.append(Stopped(start.token, 0))
             return
         self._start = start

@@ -45,7 +45,8 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         keys.reload()
         agents.rekey()
 
-    with _server(site, state, log) as (power, runner), closing(StoreShipper(site, keys)) as shipper:
+    server = _server(site, state, log, launched=watchdog.with_name(f"{watchdog.name}.launched"))
+    with server as (power, runner), closing(StoreShipper(site, keys)) as shipper:
         ports = Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int)
         agents.add(keys, ports, file=AssignmentFile(state))
         log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
@@ -136,13 +137,15 @@ def _require_relay_keys(site: Site, keys: Keyring) -> None:
 
 
 @contextmanager
-def _server(site: Site, state: Path, log: Log) -> Iterator[tuple[Power, ProcessRunner]]:
+def _server(
+    site: Site, state: Path, log: Log, launched: Path | None = None
+) -> Iterator[tuple[Power, ProcessRunner]]:
     with holding(state, alone=False):
         found = FoundLimits(state)
         if not (state / "jobs").exists():  # No daemon of any release has run here.
             with suppress(OSError):
                 found.mark_untouched()
-        runner = open_runner(site, state)
+        runner = open_runner(site, state, launched)
         with _power(site, found, log) as power:
             yield power, runner
 
@@ -160,5 +163,6 @@ def _power(site: Site, found: FoundLimits, log: Log) -> Iterator[Power]:
             log("last_cap_failed", why=str(error))
 
 
-def open_runner(site: Site, state: Path) -> ProcessRunner:
-    return ProcessRunner(state / "jobs", site.servers[0].name, job_settings(site.sections))
+def open_runner(site: Site, state: Path, launched: Path | None = None) -> ProcessRunner:
+    settings = job_settings(site.sections)
+    return ProcessRunner(state / "jobs", site.servers[0].name, settings, launched)

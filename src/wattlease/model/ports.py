@@ -82,6 +82,9 @@ class Runner(Calendar, Protocol):
     def scan(self) -> Rank | None:
         """Look at the real processes. None proves that none is left."""
 
+    def has_launched(self, start: Start) -> bool:
+        """Whether it was the last to be launched in this boot. The state folder has no say."""
+
     def restore_folder(self, start: Start) -> str:
         """An empty folder for the checkpoint that `launch` will resume from."""
 

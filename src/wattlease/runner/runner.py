@@ -60,7 +60,9 @@ class ProcessRunner:
         folder: str | Path,
         server: str,
         settings: JobSettings = JobSettings(),  # noqa: B008  (it is frozen)
+        launched: Path | None = None,
     ) -> None:
+        """`launched` is a file for the last launch, in memory and apart from `folder`."""
         self._folder = Path(folder).resolve()
         self._server = server
         self._settings = settings
@@ -70,6 +72,7 @@ class ProcessRunner:
         self._ranks = self._folder / "ranks"
         self._trash = self._folder / "trash"
         self._calendar = Calendar(self._folder / "calendar", settings.trust_clock)
+        self._launched = launched or self._folder / "launched"
         self._known: Instance | None = None
         self._unstarted: Rank | None = None
         self._children: list[subprocess.Popen[bytes]] = []
@@ -89,6 +92,11 @@ class ProcessRunner:
         if instance.folder.stopping.exists() and self._end(instance):
             return self.scan()
         return instance.look(self._boot)
+
+    def has_launched(self, start: Start) -> bool:
+        with suppress(OSError):
+            return self._launched.read_bytes() == self._launch_name(start)
+        return False
 
     def restore_folder(self, start: Start) -> str:
         for other in self._ranks.glob("*/private/download"):
@@ -110,6 +118,7 @@ class ProcessRunner:
         record = InstanceRecord(FORMAT, self._boot, start.token, start.job, start.rank, spec.pause)
         try:
             self._prepare(folder)
+            replace_file(self._launched, self._launch_name(start))
             folder.write_orders(Orders(acknowledged=start.number))
             self._prepare_slices(start, folder)
             if spec.external is None:
@@ -286,6 +295,9 @@ class ProcessRunner:
         if self._doomed:
             self._doomed = {token: x for token, x in self._doomed.items() if not x.end()}
         return max(self._doomed, default=0)
+
+    def _launch_name(self, start: Start) -> bytes:
+        return f"{self._boot} {start.token} {start.job}".encode()
 
     def _folder_of(self, instance: Start | InstanceRecord) -> RankFolder:
         return RankFolder(self._ranks / f"{instance.token}-{instance.job}")

@@ -187,6 +187,9 @@ class PlantServer:
     def disk_is_full(self) -> bool:
         return self._files.ails(("full_disk",))
 
+    def has_launched(self, start: Start) -> bool:
+        return (self._get(at.TOKEN), self._get(at.JOB)) == (start.token, start.job)
+
     def restore_folder(self, start: Start) -> str:
         return self._files.empty(RESTORE_FOLDER)
 

@@ -23,7 +23,7 @@ from wattlease.control.jobs.failures import Failures
 from wattlease.control.power.governor import Governor
 from wattlease.ledger.entries import JobStopped, JobStopping
 from wattlease.ledger.records import JobRecord
-from wattlease.model.leases import Phase
+from wattlease.model.leases import Phase, same_boot
 from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
@@ -195,9 +195,9 @@ class InstanceReconciler:
     def _order(self, job: JobRecord, server: int, now: LeaseTime) -> Start | None:
         site, servers = self.inventory.site, self.allocations.servers_of[job.number]
         rank, session = servers.index(server), int(self.fleet.readings["session"][server])
-        # An agent remembers what it has launched. Its successor has only a disk, which may be old.
-        if not (job.spec.external or (job.sessions and job.sessions[rank] == session)):
-            # It may have run already, so this token cannot start again.
+        # Within one boot a server remembers what it has launched, whatever becomes of its disk.
+        if not (job.spec.external or (job.sessions and same_boot(job.sessions[rank], session))):
+            # It may have run before the server lost power, so this token cannot start again.
             # Waiting for a second report rules out one that was overtaken on its way.
             self._absent_since[server] = min(self._absent_since[server], now)
             if self.fleet.readings["heard"][server] > self._absent_since[server]:

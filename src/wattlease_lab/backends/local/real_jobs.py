@@ -37,6 +37,9 @@ class MirroredRunner(ProcessRunner):
             self._twin.pause()
         return rank
 
+    def has_launched(self, start: Start) -> bool:
+        return self._twin.has_launched(start)
+
     def launch(self, start: Start) -> None:
         super().launch(start)
         if self._twin.scan() is None:
