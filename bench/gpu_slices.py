@@ -17,12 +17,19 @@ from statistics import fmean, median
 import pynvml
 from programs.gpu_training import KINDS
 
+from wattlease.agent.stop_meter import StopMeter
+from wattlease.agent.stop_watch import StopWatch
+from wattlease.devices.chips import SAMPLE_S, Bank, ChipControl
 from wattlease.devices.nvml import open_gpus
+from wattlease.devices.power import ServerPower
 from wattlease.model.jobs import JobSpec
+from wattlease.model.site import ServerType
 from wattlease.model.stop_curves import Reading, measure_stop
-from wattlease.model.tasks import Start
+from wattlease.model.tasks import MeasureStop, Start
+from wattlease.model.timing import Ratings
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
+from wattlease.system import clock
 
 READ_S = 0.05
 METER_LAG_S = 0.1
@@ -34,10 +41,32 @@ PERIODS = 6
 STARTUP_S = 120
 
 
-def watch(gpu, runner, seconds):
+class AgentView:
+    """What an agent would measure, through its own slower meter, of stop after stop."""
+
+    def __init__(self, gpu, runner, idle_w, busy_w):
+        self._runner, self._watch = runner, StopWatch(runner)
+        self._kind = ServerType("gpu", idle_w, *gpu.range_w())
+        self._power = ServerPower(ChipControl([Bank(lambda: ([gpu], []))], 0.0), self._kind, ())
+        self._task = MeasureStop(1, 1, busy_w, TOP * busy_w)
+        self._meter = None
+        self.measures = []
+
+    def read(self):
+        now, ratings = clock.now(), Ratings(meter_lag_s=METER_LAG_S + SAMPLE_S)
+        self._meter = self._meter or StopMeter(self._task, self._kind, ratings, now)
+        self._watch.follow(self._runner.scan(), now)
+        self._meter.read(self._power.read_w(), self._watch.stopped_s(now), self._watch, now)
+        if self._meter.answer:
+            self.measures += filter(None, [self._meter.answer.measure])
+            self._meter = None
+
+
+def watch(gpu, runner, seconds, also=lambda: None):
     readings, until = [], runner.calendar() + seconds
     while (now := runner.calendar()) < until:
         readings.append((now, gpu.draw_w()))
+        also()
         time.sleep(READ_S)
     return readings
 
@@ -50,7 +79,7 @@ def wait_for_steps(runner):
         time.sleep(0.2)
 
 
-def run(gpu, python, kind, least_run, cgroups):
+def run(gpu, python, kind, least_run, cgroups, idle_w):
     folder = Path(tempfile.mkdtemp())
     folder.chmod(0o755)
     program = shutil.copy(Path(__file__).with_name("programs") / "gpu_training.py", folder)
@@ -61,14 +90,15 @@ def run(gpu, python, kind, least_run, cgroups):
     try:
         wait_for_steps(runner)
         busy = watch(gpu, runner, 4)[-50:]
+        agent = AgentView(gpu, runner, idle_w, fmean(watts for _, watts in busy))
         runner.pause()
         pattern = runner.scan().pattern
-        sliced = watch(gpu, runner, (PERIODS + 3) * pattern.period_s)
+        sliced = watch(gpu, runner, (PERIODS + 3) * pattern.period_s, agent.read)
         runner.resume()
         after = watch(gpu, runner, 2)[-15:]
         if runner.scan().exit_code is not None:
             raise RuntimeError(runner.log(1))
-        return pattern, busy, sliced, after
+        return pattern, agent.measures, busy, sliced, after
     finally:
         runner.stop("done")
         while runner.scan() is not None:
@@ -110,10 +140,13 @@ def main():
     gpu = open_gpus(pynvml)[0]
     print(f"{gpu.model}, empty: {gpu.draw_w():.0f} W", flush=True)
     for kind in given.kinds:
-        pattern, *watched = run(gpu, given.python, kind, given.least_run, not given.signals)
+        options = given.least_run, not given.signals, given.idle_w
+        pattern, measures, *watched = run(gpu, given.python, kind, *options)
         with given.readings.open("a", encoding="utf-8") as file:
             print(json.dumps([kind, pattern.run_s, *watched]), file=file)
         print(f"{kind:19}{describe(pattern, *watched, given.idle_w)}", flush=True)
+        found = ", ".join("/".join(f"{value:.2f}" for value in each.values) for each in measures)
+        print(f"{'':19}the agent's lag/left/overrun: {found}", flush=True)
 
 
 if __name__ == "__main__":
