@@ -40,7 +40,7 @@ from wattlease.model import api, views
 from wattlease.model.copies import Relocation
 from wattlease.model.leases import Digest
 from wattlease.model.site import SILENT_SHARE
-from wattlease.model.tasks import Described, LogText, Saved, Stopped
+from wattlease.model.tasks import Described, Failed, LogText, Saved, Stopped
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import Node
 
@@ -342,6 +342,8 @@ class Leader:
             match reply:
                 case Saved():
                     self._checkpoints.saved(server, reply, now)
+                case Failed():
+                    self._instances.failures.hear(server, reply, now)
                 case Stopped():
                     self._instances.stopped(server, reply, now)
                 case Described():
