@@ -77,4 +77,9 @@ class Occupancy:
         sure = np.flatnonzero(hot & (heard > self._first_hot_at + lag_s))
         self._busy_until[sure] = heard[sure] + LULL_S
         reported = self._reported & ((heard == LONG_AGO) | (not self.scheduler_silent(now)))
-        return vacant & ((heard < self._busy_until) | hot | reported)
+        busy = vacant & ((heard < self._busy_until) | hot | reported)
+        if self._allocations.ledger.state.roll_call:
+            # A restored ledger may lack the job on any server that has not been seen empty.
+            unknown = (readings["token"] != 0) | (heard == LONG_AGO)
+            busy |= unknown & (self._allocations.number == 0) & ~off
+        return busy

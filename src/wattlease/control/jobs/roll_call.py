@@ -132,17 +132,15 @@ class RollCaller:
 
     def _adopt(self, ranks: Ranks, no_more_ranks: bool) -> None:
         reply, whole = self._fullest(ranks), self._is_whole(ranks)
-        if (spec := self._spec(reply)) is None or not (whole or no_more_ranks):
-            return
-        if spec.workload not in self._inventory.workload_index:
-            self._misfit = True
-            return
+        spec = self._spec(reply)
         servers = [ranks[rank] for rank in sorted(ranks)]
         jobs = self._state.jobs.get(reply.job), *map(self.allocations.job_on, servers)
         if replaced := {job.number: job for job in jobs if job and (job.placed or job.finished)}:
             for job in replaced.values():
                 self._retire(job)
-        elif not self.allocations.asleep[servers].any():
+        elif spec is not None and spec.workload not in self._inventory.workload_index:
+            self._misfit = True
+        elif spec and (whole or no_more_ranks) and not self.allocations.asleep[servers].any():
             names = tuple(self._inventory.names[server] for server in servers)
             place = reply.token, names, reply.phase_s
             self.decisions.decide(

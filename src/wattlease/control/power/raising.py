@@ -46,7 +46,7 @@ def wanted_raises(
     below &= snapshot.responsive & snapshot.current & (snapshot.flags & leases.LEASED != 0)
     below &= ~gangs.servers(plan.paused) & ~snapshot.allocations.stopping & (fleet.rise_cap_w == 0)
     launched = (snapshot.phase >= Phase.READY) & (snapshot.phase <= Phase.HELD)
-    below &= launched | snapshot.allocations.unregistered
+    below &= launched | (snapshot.allocations.unregistered & (snapshot.phase == Phase.EMPTY))
     # Raising a cap that does not work would only hide that it does not.
     below &= ~(draws.capless & snapshot.run & (plan.hall_price[inventory.hall] > 0))
     # A job resumed while its cap is still falling would overshoot the level that it is charged.

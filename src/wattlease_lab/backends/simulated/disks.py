@@ -1,5 +1,7 @@
 """Old, empty and corrupt disks."""
 
+from msgspec import structs
+
 from wattlease.model.jobs import ShardKey
 from wattlease.raft import Stored
 from wattlease.store.memory import MemoryDisk
@@ -44,8 +46,9 @@ class DiskFaults:
             lost = [copy for copy in process.disk.blobs if not image.blobs.get(copy)]
             if not self._ruin(process, [key for key, _ in lost]):
                 return
-            full, process.disk = process.disk.full, image.clone()
-            process.disk.full = full
+            old = process.disk
+            size = {name: getattr(old, name) for name in ("full", "capacity_bytes", "bytes_per_gb")}
+            process.disk = structs.replace(image.clone(), **size)
         elif isinstance(process, AgentProcess):
             process.lose_disk()
         else:

@@ -19,10 +19,17 @@ class LogOracle:
     def __init__(self, site: Site) -> None:
         self._followers_needed = len(site.controllers) // 2
         self._committed: dict[int, int] = {}
+        self.growing = False
+        """A new history is being given its members, so a quorum may be the leader alone."""
         self._leaders: dict[int, str] = {}
         self.elected_at: dict[int, float] = {}
         """By term."""
         self._answered: defaultdict[int, dict[str, float]] = defaultdict(dict)
+
+    def begin_history(self) -> None:
+        """An operator has started the log again, from one member."""
+        self._committed.clear()
+        self.growing = True
 
     def leads(self, name: str, term: int, now: float) -> None:
         self.elected_at.setdefault(term, now)
@@ -47,7 +54,8 @@ class LogOracle:
     def confirmed_at(self, term: int) -> float:
         """When this term's leader last sent a heartbeat that a quorum answered."""
         times = [inf, *sorted(self._answered[term].values(), reverse=True)]
-        return times[self._followers_needed] if self._followers_needed < len(times) else -inf
+        needed = 0 if self.growing else self._followers_needed
+        return times[needed] if needed < len(times) else -inf
 
 
 class LeaseOracle:

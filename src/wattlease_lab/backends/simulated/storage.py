@@ -10,7 +10,7 @@ import msgspec
 from wattlease.model.copies import FetchShard, Sync, ToStore
 from wattlease.model.jobs import Shard, ShardKey
 from wattlease.model.site import Site
-from wattlease.store.core import Copy, Refusal, StoreCore
+from wattlease.store.core import Copy, StoreCore
 from wattlease.store.memory import MemoryDisk
 from wattlease_lab.backends.simulated.network import Network
 from wattlease_lab.backends.simulated.world import DriftingClock, SimProcess, ViolationError, World
@@ -33,7 +33,7 @@ class Storage:
     def __init__(
         self, world: World, network: Network, site: Site, core: type[StoreCore], byte_scale: float
     ) -> None:
-        self.network, self.core = network, core
+        self.network, self.core, self.bytes_per_gb = network, core, 1e9 * byte_scale
         self.bytes_per_s = site.storage_gb_per_s * 1e9 * byte_scale / len(site.stores)
         self.stores = {
             store.name: StoreProcess(world, store.name, self, site) for store in site.stores
@@ -76,7 +76,7 @@ class StoreProcess(SimProcess):
         self._storage = storage
         self._queue: deque[tuple[float, Callable[[], bool], Callable[[], None]]] = deque()
         self._told: dict[int, int] = {}
-        self.disk = MemoryDisk()
+        self.disk = MemoryDisk(bytes_per_gb=storage.bytes_per_gb)
 
     wake_at = inf
 
@@ -96,7 +96,9 @@ class StoreProcess(SimProcess):
 
     def receive(self, sender: str, data: bytes) -> None:
         message = _decode(data)
-        if isinstance(message, Sync):
+        if isinstance(message, Sync) and message.history >= self.core.history:
+            if message.history > self.core.history:
+                self._told.clear()
             for fence in message.fences:
                 self._told[fence.job] = max(fence.token, self._told.get(fence.job, 0))
         self.core.receive(sender, message)
@@ -117,12 +119,17 @@ class StoreProcess(SimProcess):
         self._serve()
         then()
 
-    def write(self, key: ShardKey, token: int, content: bytes) -> Refusal | None:
+    def write(self, key: ShardKey, token: int, content: bytes) -> str | None:
+        if not self.disk.fits(len(content)):
+            return "full"
         digest = digest_of(content)
         self.effect()
         self.disk.blobs[key, digest] = content
         self.effect()
         refusal = self.core.commit(key, token, digest)
+        if refusal is None and key.job not in self._told:
+            problem = f"{self.name} took {key} before any leader had told it of that job"
+            raise ViolationError("instances", problem)
         if refusal is None and token < self._told.get(key.job, 0):
             raise ViolationError(
                 "instances", f"{self.name} took {key} under token {token}, which it knew was stale"
@@ -144,7 +151,7 @@ class StoreProcess(SimProcess):
         self.spend(order.size / 2, lambda: True, lambda: self._copy(order, list(order.sources)))
 
     def _copy(self, order: FetchShard, sources: list[str]) -> None:
-        if not sources or self.disk.full:
+        if not sources or not self.disk.fits(order.size):
             self.core.fetched(order, durable=False)
             return
         source = self._storage.stores[sources[0]]

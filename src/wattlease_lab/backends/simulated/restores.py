@@ -1,0 +1,77 @@
+"""An operator who starts the log again, by the manual's steps for a lost quorum."""
+
+from wattlease import raft
+from wattlease.ledger.records import State
+from wattlease.model import api
+from wattlease.persistence import backups
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.cluster import SimCluster
+from wattlease_lab.backends.simulated.controllers import ControllerProcess
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
+
+OUTAGE_S = 1.5
+"""Terms follow the calendar's whole seconds, and no operator is quicker than this."""
+SURELY_IDLE = 2
+"""More old members than this could make a quorum while cut off from the new history."""
+_ENDS = ("done", "failed", "cancelled")
+
+
+class Restorer:
+    def __init__(self, cluster: SimCluster, faults: ScenarioFaults, clients: Clients) -> None:
+        self._cluster, self._world = cluster, cluster.world
+        self._faults, self._clients = faults, clients
+        self._rng = cluster.world.rng("restores")
+
+    def back_up(self) -> backups.Backup:
+        """The best log that any controller has."""
+        disk = max((each.disk for each in self._cluster.controllers), key=lambda x: x.position)
+        return backups.Backup("simulated", self._world.calendar(), disk.copy())
+
+    def restore_or_override(self, backup: backups.Backup) -> None:
+        """The checkers know of no lost promise or job, so only jobs' moves and saves are lost."""
+        self._stop_all()
+        latest = self.back_up()
+        same = _promised(backups.replay(backup.stored)) == _promised(backups.replay(latest.stored))
+        self._world.note("operator", "restores" if same else "overrides")
+        self._found(backup if same else latest)
+
+    def restore(self, backup: backups.Backup) -> None:
+        self._stop_all()
+        self._found(backup)
+
+    def _stop_all(self) -> None:
+        names = [each.name for each in self._cluster.controllers]
+        self._faults.strike("kill", "controller", names, OUTAGE_S)
+
+    def _found(self, backup: backups.Backup) -> None:
+        founder, *others = self._rng.sample(
+            self._cluster.controllers, len(self._cluster.controllers)
+        )
+        founder.disk = backups.refound(
+            backup, _member(founder), self._world.calendar(OUTAGE_S), rng=self._rng
+        )
+        if len(others) > SURELY_IDLE:
+            for other in others:
+                other.disk = raft.Stored()
+        self._cluster.log_oracle.begin_history()
+        self._world.after(OUTAGE_S, self._add, others)
+
+    def _add(self, others: list[ControllerProcess]) -> None:
+        if others:
+            member = _member(others[0])
+            request = api.AddMember(member.name, member.address)
+            self._clients.ask(request, lambda _: self._add(others[1:]))
+        else:
+            self._cluster.log_oracle.growing = False
+
+
+def _member(controller: ControllerProcess) -> raft.Member:
+    return raft.Member(controller.name, f"{controller.name}:7000")
+
+
+def _promised(state: State) -> object:
+    ending = {
+        number: job.state in _ENDS or (job.state == "stopping" and job.then in _ENDS)
+        for number, job in state.jobs.items()
+    }
+    return state.events, ending, state.service, state.asleep

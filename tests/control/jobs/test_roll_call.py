@@ -1,0 +1,194 @@
+"""A restored log, and the jobs and checkpoints that the history it replaced left behind."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.simulated import SCENARIO, Simulated
+from wattlease.model import api
+from wattlease.model.jobs import JobSpec
+from wattlease_lab import checks
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
+from wattlease_lab.backends.simulated.ownership import OwnershipCheck
+from wattlease_lab.backends.simulated.restores import Restorer
+from wattlease_lab.scenario.schema import JobGroup
+
+LAYOUT = replace(SCENARIO.site, byte_scale=1e-8)
+SPEC = JobSpec("work", pause="freeze", checkpoint="api", checkpoint_gb=5)
+
+
+class Site(Simulated):
+    """Eight servers in two halls, two of them busy, with a backup taken."""
+
+    def __init__(self):
+        super().__init__(site=LAYOUT, jobs=(JobGroup("work", 2, checkpoint_gb=5),))
+        cluster = self.cluster
+        faults = ScenarioFaults(cluster, DiskFaults(cluster, careful=True))
+        self._restorer = Restorer(cluster, faults, Clients(cluster))
+        OwnershipCheck(cluster)
+        self.old, self.bystander = (job.id for job in cluster.genesis.running)
+        self.back_up()
+
+    def back_up(self):
+        self.backup = self._restorer.back_up()
+
+    def restore(self, wait_s=15):
+        self._restorer.restore(self.backup)
+        self.world.run_for(wait_s)
+
+    def do(self, request, wait_s=6):
+        assert isinstance(answer := self.ask(request), dict), answer
+        self.world.run_for(wait_s)
+
+    def job(self, name):
+        return self.ask(api.GetJob(name))
+
+    def place(self, name):
+        job = self.job(name)
+        return job["state"], job["token"], job["servers"], (job["checkpoint"] or {}).get("number")
+
+    def ranks(self):
+        found = ((server.name, server.agent.hardware.scan()) for server in self.cluster.servers)
+        return {name: (rank.job, rank.token) for name, rank in found if rank}
+
+    def status(self):
+        return self.ask(api.GetStatus())
+
+    def saves(self, name):
+        before = self.place(name)[3] or 0
+        self.do(api.CheckpointJob(name), 3)
+        return self.place(name)[3] > before
+
+    def crash(self, server):
+        self.cluster.plant.crash(self.cluster.site.index_of[server], self.world.now)
+        self.cluster.follow_plant()
+
+
+@pytest.fixture
+def site():
+    site = Site()
+    yield site
+    record = checks.DrillRecord(None, site.cluster.history)
+    assert [*checks.instances.check(record, None), *checks.progress.check(record, None)] == []
+
+
+def test_running_jobs_are_adopted_where_they_are_with_their_checkpoints(site):
+    was_on = site.job(site.old)["servers"]
+    site.do(api.MoveJob(site.old))
+    site.do(api.SubmitJob("gang", replace(SPEC, servers=3)))
+    site.do(api.SubmitJob("single", SPEC))
+    for name in ("second", "third"):
+        site.do(api.SubmitJob(name, SPEC))
+    names = site.old, site.bystander, "gang", "single", "second", "third"
+    assert all(site.saves(name) for name in names) and was_on[0] in site.ranks()
+    places, ranks = [site.place(name) for name in names], site.ranks()
+    for _ in range(2):
+        site.restore()
+        assert ([site.place(name) for name in names], site.ranks()) == (places, ranks)
+        status = site.status()
+        assert (status["roll_call"], status["single_copies"], status["lost_copies"]) == (None, 0, 0)
+        assert (site.audit().count("log restored"), site.audit().count("job adopted")) == (1, 5)
+    assert all(site.saves(name) for name in names)
+
+
+def test_no_restored_job_starts_until_every_server_has_reported(site):
+    site.do(api.MoveJob(site.old))
+    place, ranks = site.place(site.old), site.ranks()
+    site.cluster.network.cut[place[2][0]] += 1
+    site.restore(30)
+    job = site.job(site.old)
+    assert (job["state"], "restored" in job["why"], site.ranks()) == ("queued", True, ranks)
+    assert site.status()["roll_call"]["names"] == place[2]
+    site.cluster.network.cut.clear()
+    site.world.run_for(10)
+    assert (site.place(site.old), site.ranks(), site.status()["roll_call"]) == (place, ranks, None)
+
+
+def test_a_new_job_does_not_wait_for_the_roll_call(site):
+    site.cluster.network.cut[site.job(site.old)["servers"][0]] += 1
+    site.restore()
+    site.do(api.SubmitJob("new", SPEC))
+    assert site.status()["roll_call"] and site.saves("new")
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+def test_a_job_whose_server_died_goes_on_from_a_checkpoint_that_the_backup_lacks(site, servers):
+    site.do(api.SubmitJob("job", replace(SPEC, servers=servers)))
+    if servers == 1:  # Nothing else would know of it.
+        site.back_up()
+    assert site.saves("job")
+    _, token, names, number = site.place("job")
+    site.restore(0.1)
+    site.crash(names[-1])
+    site.world.run_for(25)
+    state, new_token, _, new_number = site.place("job")
+    assert (state, new_token > token, new_number) == ("running", True, number)
+
+
+def test_half_of_a_later_checkpoint_is_not_taken_for_one(site):
+    site.do(api.SubmitJob("gang", replace(SPEC, servers=2)))
+    assert site.saves("gang")
+    place, network = site.place("gang"), site.cluster.network
+    network.blocked.update((place[2][1], store.name) for store in site.cluster.stores)
+    site.do(api.CheckpointJob("gang"), 1)
+    numbers = {key.number for store in site.cluster.stores for key, _ in store.disk.blobs}
+    assert max(numbers) > place[3]
+    site.restore(0.1)
+    site.world.run_for(15)
+    assert site.place("gang") == place
+
+
+def test_a_job_that_was_cancelled_after_the_backup_can_checkpoint_again():
+    site = Site()
+    site.do(api.SubmitJob("job", SPEC))
+    site.back_up()
+    site.do(api.CancelJob("job"), 15)
+    site.restore(20)
+    assert site.saves("job")
+
+
+def test_an_instance_that_the_replaced_history_had_superseded_is_stopped(site):
+    (server,) = site.job(site.old)["servers"]
+    site.cluster.network.cut[server] += 1
+    site.world.run_for(8)
+    site.do(api.DeclareDead(server), 8)
+    site.cluster.history.clear()  # The operator was wrong, so two instances do run.
+    place = site.place(site.old)
+    site.restore(0.1)
+    site.cluster.network.cut.clear()
+    site.world.run_for(20)
+    assert (site.place(site.old), server in site.ranks()) == (place, False)
+
+
+def test_a_server_that_was_dead_in_the_backup_must_report_like_any_other(site):
+    server = next(each.name for each in site.cluster.servers if each.name not in site.ranks())
+    site.cluster.network.cut[server] += 1
+    site.world.run_for(8)
+    site.do(api.DeclareDead(server), 1)
+    site.back_up()
+    site.restore()
+    assert site.status()["roll_call"]["names"] == [server]
+    site.do(api.DeclareDead(server), 2)
+    assert site.status()["roll_call"] is None
+
+
+def test_with_two_stores_away_nothing_is_given_up(site):
+    assert site.saves(site.old)
+    place, stores = site.place(site.old), site.cluster.stores[:2]
+    site.cluster.network.cut.update(store.name for store in stores)
+    site.restore(30)
+    assert site.status()["roll_call"]["stores"] == [store.name for store in stores]
+    del site.cluster.network.cut[stores[0].name]
+    site.world.run_for(5)
+    assert (site.status()["roll_call"], site.place(site.old)) == (None, place)
+
+
+def test_load_that_is_not_yet_adopted_is_capped_for_an_event(site):
+    site.do(api.SubmitJob("gang", replace(SPEC, servers=3)))
+    site.cluster.network.cut[site.job("gang")["servers"][0]] += 1
+    site.restore(25)
+    offer = site.ask(api.SubmitEvent(api.EventRequest("probe", 10, 10, 1000)))["feasible_mw"]
+    event = site.ask(api.SubmitEvent(api.EventRequest("e", 10, 10, offer)))
+    site.world.run_for(12)
+    assert sum(site.cluster.plant.draws()) <= 1.03 * event["target_mw"] * 1e6
