@@ -2,13 +2,15 @@
 
 import shutil
 import subprocess
-import sysconfig
 import tarfile
 import venv
 from io import BytesIO
 from pathlib import Path
 
+import msgspec
+
 REPOSITORY = Path(__file__).parents[2]
+LIBRARIES = Path(msgspec.__file__).parents[1]
 
 
 def in_history(commit):
@@ -25,7 +27,7 @@ class Install:
         venv.create(folder, symlinks=True)
         self.source, self.python = folder / "src", str(folder / "bin" / "python")
         (packages,) = folder.glob("lib/*/site-packages")
-        (packages / "release.pth").write_text(f"{self.source}\n{sysconfig.get_path('purelib')}\n")
+        (packages / "release.pth").write_text(f"{self.source}\n{LIBRARIES}\n")
 
     def put_commit(self, commit):
         archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=REPOSITORY)
