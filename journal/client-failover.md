@@ -14,7 +14,7 @@ overloaded machine (`bench/api.py failover`; 4 runs without hedging, 10 with):
 | frozen | 5,042 / 5,046 ms | 430 / 635 ms |
 | cut off | 1,587 / 1,589 ms | 507 / 583 ms |
 
-With hedging, what is left is the election.
+With hedging, what is left is the election. For an event the wait is now 100 ms, which is what a drill's client is specified to do.
 
 ## Where hedging would do harm
 

@@ -13,6 +13,8 @@ RETRY_S = 0.02
 """How soon a controller that failed is asked again."""
 HEDGE_S = 0.15
 """How long a silent controller is waited for before another is asked as well."""
+URGENT_HEDGE_S = 0.1
+"""The same for an event, whose deadline may be a second."""
 BACK_OFF_S = 0.25
 """The pause after `rate_limited`."""
 SHUN_S = 2.0
@@ -108,6 +110,7 @@ class _Race:
         self._message = message
         self._until = until
         self._urgent = urgent
+        self._hedge_s = URGENT_HEDGE_S if urgent else HEDGE_S
         self._tries: dict[asyncio.Task[bytes | ApiError], tuple[str, float]] = {}
         self._rest_until: dict[str, float] = defaultdict(float)
         self._errors: dict[str, ApiError] = {}
@@ -134,7 +137,7 @@ class _Race:
         address = min(rested, key=under_way.__getitem__)
         task = asyncio.create_task(self._failover.attempt(address, self._message, math.inf))
         self._tries[task] = (address, now)
-        return now + HEDGE_S
+        return now + self._hedge_s
 
     def _hedge_at(self) -> float:
         # A controller that is answering our other calls is busy, not frozen, and asking the rest
@@ -143,7 +146,7 @@ class _Race:
             sent_at if self._urgent else max(sent_at, self._failover.served_at(address))
             for address, sent_at in self._tries.values()
         ]
-        return max(signs, default=-math.inf) + HEDGE_S
+        return max(signs, default=-math.inf) + self._hedge_s
 
     async def _wait(self, wait_s: float) -> tuple[str, bytes] | None:
         if not self._tries:

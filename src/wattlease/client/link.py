@@ -12,7 +12,7 @@ from yarl import URL
 
 from wattlease.api.errors import ApiError, Error
 from wattlease.api.routes import LEADER_HEADER, Route
-from wattlease.model.api import Request
+from wattlease.model.api import Request, SubmitJob
 
 KEEP_ALIVE_S = 600.0
 
@@ -42,11 +42,21 @@ def encode(route: Route, request: Request) -> Message:
         path = route.path.format_map({name: _segment(fields[name]) for name in route.path_fields})
         if route.has_body:
             body = rest[route.body_field] if route.body_field else rest
+            body = _without_default_pause(body) if isinstance(request, SubmitJob) else body
             return Message(route.method, path, msgspec.json.encode(body))
         query = urlencode({name: _text(value) for name, value in rest.items() if value is not None})
     except UnicodeError as error:
         raise ApiError("invalid", "the request holds text that is not valid Unicode") from error
     return Message(route.method, f"{path}?{query}" if query else path)
+
+
+def _without_default_pause(job: dict[str, Any]) -> dict[str, Any]:
+    """During an upgrade it may reach a controller that knows no slices, and has its own default."""
+    if job["servers"] or job["spec"].pause != "slice" or job["spec"].full_speed:
+        return job
+    spec = msgspec.to_builtins(job["spec"])
+    del spec["pause"]
+    return {"id": job["id"], "spec": spec}
 
 
 def _segment(text: str) -> str:

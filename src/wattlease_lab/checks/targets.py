@@ -42,6 +42,7 @@ def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     for event in booked.under(record, terms):
         if event.accepted:
             yield from _check_stated_target(event)
+            yield from _check_answer_time(event)
             if len(window(record.meter, event)):
                 yield from _check_window(record.meter, event)
 
@@ -54,6 +55,11 @@ def _check_stated_target(event: Exchange) -> Iterator[Finding]:
             f"{event.sent.id}: the answer states a target of {stated_mw} MW, "
             f"but the request comes to {event.target_mw:.6g} MW",
         )
+
+
+def _check_answer_time(event: Exchange) -> Iterator[Finding]:
+    if (late_s := event.answer.t_s - event.due_s) > 0:
+        yield Finding("deadline", f"{event.sent.id}: accepted {late_s:.2f} s after its deadline")
 
 
 def _check_window(meter: MeterTrace, event: Exchange) -> Iterator[Finding]:

@@ -546,3 +546,23 @@ def test_a_broken_file_is_named(tmp_path: Path, name, text, cause):
     (tmp_path / name).write_text(text)
     with pytest.raises(RecordError, match=cause):
         read_record(tmp_path)
+
+
+def test_an_acceptance_must_come_before_the_deadline():
+    run = Run()
+    run.change(EventAnswer, t_s=25.1)
+    assert run.rules() == {"deadline"}
+
+
+def test_a_job_that_times_out_fails_the_run():
+    run = Run()
+    run.lines.append(InstanceStop(30, "a", 3, 75, "timeout"))
+    assert run.rules() == {"timeout"}
+
+
+def test_the_ripple_is_the_peak_above_the_mean_and_leaves_out_a_single_step():
+    run = Run()
+    run.add_mw(-1, 30, 45)
+    assert run.figures().ripple_mw == pytest.approx(0)
+    run.halls_mw[0] += 0.1 * np.sin(2 * np.pi * run.t_s / 2.2)
+    assert run.figures().ripple_mw == pytest.approx(0.1, rel=0.05)

@@ -26,3 +26,11 @@ def test_they_cover_deadlines_from_a_second_to_ten_minutes():
     events = [event for seed in SEEDS for event in random_scenario(seed).events]
     assert {1, 600} <= {event.deadline_s for event in events}
     assert sum(event.take_offer for event in events) > len(events) / 2
+
+
+def test_hidden_troubles_are_drawn_and_leave_time_to_measure():
+    scenarios = list(map(random_scenario, SEEDS))
+    queued = [x for x in scenarios if any(each.true_queue_s for each in x.workloads)]
+    worse = [x for x in scenarios if x.physics.true_tail_share]
+    assert queued and worse and min(x.events[0].at_s for x in queued + worse) >= 20
+    assert any(job.pause == "default" and job.least_run for x in scenarios for job in x.jobs)

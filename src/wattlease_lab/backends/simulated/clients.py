@@ -21,6 +21,8 @@ from wattlease_lab.driver.status_reads import StatusReads
 
 PATIENCE_S = 0.5
 """How long a client waits for one controller before it also asks the next."""
+EVENT_PATIENCE_S = 0.1
+"""The same for an event, until it has asked them all."""
 RETRY_S = 0.05
 DRAIN_S = 15.0
 
@@ -46,6 +48,7 @@ class Clients:
         """Try one controller after another, until there is an answer or a definite error."""
         controllers = self._cluster.controllers
         tries, settled = [self._rng.randrange(len(controllers))], False
+        hurried_until = tries[0] + len(controllers) * isinstance(request, api.SubmitEvent)
 
         def attempt(after: int) -> None:
             if not settled and after == tries[-1]:
@@ -53,7 +56,8 @@ class Clients:
                 self.ask_once(
                     controllers[number % len(controllers)], request, partial(reply, number)
                 )
-                self._world.after(PATIENCE_S, attempt, number)
+                patience_s = EVENT_PATIENCE_S if number < hurried_until else PATIENCE_S
+                self._world.after(patience_s, attempt, number)
 
         def reply(number: int, outcome: Outcome) -> None:
             nonlocal settled
