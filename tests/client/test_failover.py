@@ -6,7 +6,7 @@ import selectors
 import pytest
 
 from wattlease.api.errors import ApiError
-from wattlease.client.failover import BACK_OFF_S, HEDGE_S, RETRY_S, SHUN_S, Failover
+from wattlease.client.failover import BACK_OFF_S, HEDGE_S, RETRY_S, SHUN_S, URGENT_HEDGE_S, Failover
 from wattlease.client.link import HttpAnswer, Message
 
 MESSAGE = Message("POST", "/v1/events")
@@ -59,7 +59,7 @@ def frozen_a(address, _):
 
 
 def test_a_healthy_controller_is_the_only_one_asked():
-    assert play(lambda *_: (0.1, b"ok"), race) == [(0, "a")]
+    assert play(lambda *_: (0.09, b"ok"), race) == [(0, "a")]
 
 
 def test_a_frozen_leader_costs_one_hedge_and_is_then_shunned_for_a_while():
@@ -70,7 +70,7 @@ def test_a_frozen_leader_costs_one_hedge_and_is_then_shunned_for_a_while():
         await race(failover)
 
     sent = play(frozen_a, calls)
-    assert sent[:4] == [(0, "a"), (HEDGE_S, "b"), (HEDGE_S, "b"), (HEDGE_S + SHUN_S, "a")]
+    assert sent[:4] == [(0, "a"), (0.1, "b"), (0.1, "b"), (0.1 + SHUN_S, "a")]
 
 
 def test_an_election_is_noticed_within_one_retry():
@@ -87,8 +87,8 @@ def test_an_election_is_noticed_as_fast_while_the_old_leader_is_frozen():
 
 
 def test_a_try_that_was_forwarded_to_a_dead_leader_is_not_waited_for():
-    sent = play(lambda *_: (0 if now() >= 0.4 else FOREVER, b"ok"), race)
-    assert sent[-1] == (round(3 * HEDGE_S, 3), "a")
+    sent = play(lambda *_: (0 if now() >= 0.27 else FOREVER, b"ok"), race)
+    assert sent[-1] == (round(3 * URGENT_HEDGE_S, 3), "a")
 
 
 def test_a_busy_controller_is_not_hedged_but_for_an_event():

@@ -176,7 +176,7 @@ class _Race:
         now = loop_time()
         for task, (address, sent_at) in self._tries.items():
             task.cancel()
-            if now - max(sent_at, self._failover.served_at(address)) >= HEDGE_S:
+            if now - max(sent_at, self._failover.served_at(address)) >= self._hedge_s:
                 self._failover.note_failure(address)
 
     def _gave_up(self) -> ApiError:
