@@ -13,6 +13,8 @@ from wattlease.model.site import SERVERS_PER_RELAY, Site
 
 MAX_CONTROLLERS = 7
 MAX_PEAK_W = 1e6
+MAX_SLOWDOWN = 4.0
+"""At this, half its power leaves a job a sixteenth of its speed. Real ones are under 1."""
 
 _DAEMONS = ("controllers", "relays", "stores")
 
@@ -129,6 +131,9 @@ def _workloads(site: Site) -> Breaches:
         elif not kind.idle_w < workload.busy_w <= kind.peak_w:
             span = f"{kind.name}'s idle_w ({kind.idle_w:g} W) and peak_w ({kind.peak_w:g} W)"
             yield (*place, "busy_w"), f"busy_w ({workload.busy_w:g} W) must lie between {span}"
+        if workload.slowdown > MAX_SLOWDOWN:
+            cause = f"slowdown is an exponent of {MAX_SLOWDOWN:g} at most, like 0.55"
+            yield (*place, "slowdown"), cause
         if workload.swing >= 1:
             yield (*place, "swing"), 'swing is a share below 1, like 0.03 or "3%"'
         if workload.swing_period_s == 0:

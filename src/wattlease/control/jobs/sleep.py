@@ -3,10 +3,11 @@ switches and turns them on, since a switch checks no token."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from itertools import islice
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Ints, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.grants import Grants
@@ -16,6 +17,7 @@ from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.power import gate
 from wattlease.control.power.arrivals import OFFER_LIFE_S
+from wattlease.control.power.floor_cache import drained
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
@@ -34,15 +36,19 @@ BOOT_SHARE = 0.005
 """The share of the site that may be turned on in one round."""
 MOST_A_ROUND = 2000
 MOST_NAMED = 100
+MOST_CAUSE = 200
+OVERDUE_S = 5 * ASK_AGAIN_S
+"""An order can be lost, or be for a version that has passed, a few times over."""
 
 
 def check_drain(server: int, schedule: Schedule) -> None:
     """A drained server is never switched off, so no commitment may be counting on that."""
     snapshot = schedule.floor_cache.snapshot
-    switchable = snapshot.switchable.copy()
-    switchable[server] = False
-    drained = replace(schedule.floor_cache, snapshot=replace(snapshot, switchable=switchable))
-    if limit := gate.objection(schedule, schedule.under(drained)):
+    kept_on = np.arange(snapshot.inventory.count) == server
+    if (already := schedule.floor_cache.kept_on) is not None:
+        kept_on |= already
+    proposed = schedule.under(replace(schedule.floor_cache, kept_on=kept_on))
+    if limit := gate.objection(schedule, proposed):
         name = snapshot.inventory.names[server]
         raise ProblemError(
             "conflict",
@@ -68,26 +74,35 @@ class SleepManager:
         self._read_at = np.full(count, LONG_AGO)
         self._reached_at = np.full(count, LONG_AGO)
         self._told_at = np.full(count, LONG_AGO)
-        self._overdue = np.zeros(count, bool)
+        self._ordered_at = np.full(count, NEVER)
+        """When it was first told to shut down, until it is seen off or is back in use."""
+        self._booted = np.zeros(count, bool)
+        """It has been seen off since then, so no shutdown can still be under way."""
+        self._failed_in: dict[int, int] = {}
+        """By server: the session of the agent that could not shut it down."""
 
     def tick(self, snapshot: FleetSnapshot, sleepy: Mask, may_raise: bool) -> None:
         now = snapshot.now
         allocations, fleet = self.allocations, self.fleet
         self._read_switches(snapshot)
+        self._forgive(snapshot)
         if not (sleepy.any() or allocations.asleep.any()):
             return
         empty = snapshot.responsive & ~snapshot.has_job & (fleet.readings["token"] == 0)
         stopping = allocations.asleep & ~allocations.confirmed_off & ~allocations.waking
+        in_repair = drained(allocations)
+        sleepy = sleepy & ~in_repair
         needed = sleepy.copy()
         for scope in self.schedules.current(snapshot).kept_down:
             needed |= self.inventory.within(scope)
+        needed &= ~in_repair | allocations.confirmed_off
         self.fleet.switches.note_waking(allocations.waking, now)
-        # An order to shut down can still arrive for as long as a lease lasts.
+        self._watch_shutdowns(snapshot, stopping)
+        # An order can still arrive for as long as a lease lasts, and a job would die with it.
+        site = self.inventory.site
+        doubt_s = site.timing.lease_s + site.power_off_s * ~self._booted
         awake = allocations.waking & snapshot.responsive
-        awake &= (
-            fleet.readings["heard"]
-            > self.fleet.switches.waking_since + self.inventory.site.timing.lease_s
-        )
+        awake &= fleet.readings["heard"] > self.fleet.switches.waking_since + doubt_s
         # Someone else may have turned one on.
         lit = (
             fleet.readings["heard"]
@@ -107,6 +122,7 @@ class SleepManager:
         idle = stopping & empty & ~snapshot.hot
         for server in self._untold(idle & needed & reachable, now).tolist():
             self._told_at[server] = now
+            self._ordered_at[server] = min(self._ordered_at[server], now)
             self.grants.give(server, ShutDown(int(fleet.readings["version"][server])))
         if may_raise:
             # An offer made before they were to wake counted on their being off.
@@ -114,9 +130,34 @@ class SleepManager:
             self._turn_on(self._untold(due & self.fleet.switches.dark & ~needed, now), now)
 
     def failed(self) -> list[str]:
-        """Some of the servers that are still on, past the time in which they should be off."""
-        overdue = np.flatnonzero(self._overdue)[:MOST_NAMED]
-        return [self.inventory.names[server] for server in overdue.tolist()]
+        """Some of the servers that did not power off, each with the cause."""
+        failed = islice(self.schedules.failed_off.items(), MOST_NAMED)
+        return [f"{self.inventory.names[server]}: {cause}" for server, cause in failed]
+
+    def shutdown_failed(self, server: int, cause: str) -> None:
+        """It is told again, but the schedule looks elsewhere for its watts."""
+        if server not in self._failed_in:
+            self.host.log("shutdown failed", server=self.inventory.names[server], why=cause)
+        self._failed_in[server] = int(self.fleet.readings["session"][server])
+        self.schedules.failed_off[server] = cause[:MOST_CAUSE]
+
+    def _watch_shutdowns(self, snapshot: FleetSnapshot, stopping: Mask) -> None:
+        """A shutdown can hang with its agent gone, so the switch has the last word."""
+        off, power_off_s = snapshot.off & self.fleet.switches.dark, self.inventory.site.power_off_s
+        self._booted = off | (self._booted & ~stopping)
+        self._ordered_at[~stopping | off] = NEVER
+        overdue = self._reached_at > self._ordered_at + power_off_s + OVERDUE_S
+        for server in np.flatnonzero(overdue).tolist():
+            if server not in self._failed_in:
+                self.shutdown_failed(server, f"still on after power_off_s, {power_off_s:g} s")
+
+    def _forgive(self, snapshot: FleetSnapshot) -> None:
+        """One that has gone off after all, or whose agent has restarted, is counted on again."""
+        sessions = self.fleet.readings["session"]
+        for server, session in list(self._failed_in.items()):
+            if snapshot.off[server] or sessions[server] != session:
+                del self._failed_in[server], self.schedules.failed_off[server]
+                self._ordered_at[server] = NEVER
 
     def switch_read(self, server: int, on: bool | None, now: LeaseTime) -> None:
         asked = self._reading.pop(server, None)

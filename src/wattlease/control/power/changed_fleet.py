@@ -1,9 +1,12 @@
 """The schedule that a leader would make if the site had another inventory."""
 
+from collections.abc import Sequence
 from dataclasses import replace
+from functools import cache, partial
 
 import numpy as np
 
+from wattlease.control.arrays import Ints
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.estimator import Estimator
@@ -12,8 +15,9 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.power.arrivals import Arrivals
-from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.power.floor_cache import FloorCache, drained
 from wattlease.control.power.limits import Limit
+from wattlease.control.power.load import Arrival
 from wattlease.control.power.schedule import Schedule
 from wattlease.model.site import Site
 
@@ -31,8 +35,14 @@ def schedule_for(site: Site, present: Schedule, fleet: Fleet, clock: CalendarClo
         ramp_w_per_s=rates.ramp_w_per_s * site.ramp_mw_per_s / old.ramp_mw_per_s,
     )
     arrivals = Arrivals(snapshot.allocations, seen.now)
-    floor_cache = FloorCache(snapshot, rates, lambda _: (), arrivals.returning)
-    limits = [_rescoped(limit, old, snapshot.inventory) for limit in present.limits]
+    was = present.floor_cache
+    let_in = _renumbered(was.arrivals(WHOLE_SITE), old, site)
+    kept_on = drained(snapshot.allocations)
+    if was.kept_on is not None:
+        kept_on |= np.append(was.kept_on, False)[_rows_in(old, site)]
+    floor_cache = FloorCache(snapshot, rates, lambda _: let_in, arrivals.returning, kept_on=kept_on)
+    gone_w = cache(partial(_gone_w, seen.inventory, snapshot.inventory))
+    limits = [_rescoped(x, old, snapshot.inventory, gone_w(x.scope)) for x in present.limits]
     return present.under(floor_cache).of(limits)
 
 
@@ -40,7 +50,7 @@ def _snapshot(site: Site, seen: FleetSnapshot, fleet: Fleet, clock: CalendarCloc
     now, inventory = seen.now, Inventory(site, seen.inventory.may_sleep)
     allocations = Allocations(inventory, seen.allocations.ledger)
     changed = Fleet(inventory, fleet.term, fleet.since)
-    was_at = np.array([seen.inventory.site.index_of.get(name, -1) for name in inventory.names])
+    was_at = _rows_in(seen.inventory.site, site)
     kept = was_at >= 0
     for old, new, names in (
         (fleet, changed, _CARRIED),
@@ -54,7 +64,31 @@ def _snapshot(site: Site, seen: FleetSnapshot, fleet: Fleet, clock: CalendarCloc
     return replace(snapshot, ends_at=np.where(kept, seen.ends_at[was_at], snapshot.ends_at))
 
 
-def _rescoped(limit: Limit, old: Site, inventory: Inventory) -> Limit:
-    if limit.scope == WHOLE_SITE:
-        return limit
-    return replace(limit, scope=inventory.scope(old.halls[limit.scope]))
+def _rows_in(old: Site, site: Site) -> Ints:
+    """For each server: its row in the old site, or -1."""
+    return np.array([old.index_of.get(server.name, -1) for server in site.servers])
+
+
+def _renumbered(arrivals: Sequence[Arrival], old: Site, site: Site) -> list[Arrival]:
+    """The ledger will ignore the placement of one that no longer fits."""
+    rows = ([site.index_of.get(old.servers[n].name, -1) for n in x.servers] for x in arrivals)
+    return [
+        arrival._replace(servers=servers)
+        for arrival, servers in zip(arrivals, rows, strict=True)
+        if min(servers) >= 0 and arrival.spec.workload in site.workload_named
+    ]
+
+
+def _gone_w(old: Inventory, new: Inventory, scope: int) -> float:
+    """The idle power of the servers that leave a scope."""
+    now_at = _rows_in(new.site, old.site)
+    stays = now_at >= 0
+    if scope != WHOLE_SITE:
+        stays &= new.hall[now_at] == new.scope(old.site.halls[scope])
+    return old.total(old.idle_w * ~stays, scope)
+
+
+def _rescoped(limit: Limit, old: Site, inventory: Inventory, gone_w: float) -> Limit:
+    """A booked drop will be owed from a load that lacks the servers that have gone."""
+    scope = WHOLE_SITE if limit.scope == WHOLE_SITE else inventory.scope(old.halls[limit.scope])
+    return replace(limit, scope=scope, target_w=limit.target_w - gone_w * limit.floating)

@@ -7,6 +7,7 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask
+from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.floors import Floor
@@ -17,6 +18,11 @@ from wattlease.model.timing import LeaseTime
 
 MOST_END_TIMES = 6
 """For each scope. Further commitments count on no more jobs ending than the last of these."""
+
+
+def drained(allocations: Allocations) -> Mask:
+    """Someone may be working on these, so they are never switched off."""
+    return allocations.withdrawn & ~allocations.dead
 
 
 def most_w(snapshot: FleetSnapshot, scope: int) -> float:
@@ -35,6 +41,8 @@ class FloorCache:
     """Jobs that were parked or crashed. A commitment that is far off leaves room for them."""
     gone: Mask | None = None
     """Servers whose jobs are to be thought away."""
+    kept_on: Mask | None = None
+    """Servers that cannot be counted on to power off, or may not be told to."""
     _loads: dict[tuple[int, bool], Load] = field(default_factory=dict, init=False)
     _floors: dict[Hashable, Floor] = field(default_factory=dict, init=False)
     _ends: dict[tuple[int, bool], tuple[Floats, list[int]]] = field(
@@ -111,6 +119,8 @@ class FloorCache:
             if not near:
                 back = [x for x in self._returning if not load.busy[x.servers].any()]
                 load = load.beside(back, self.snapshot).later(self.snapshot)
+            if self.kept_on is not None:
+                load = replace(load, sleepable=load.sleepable & ~self.kept_on)
             self._loads[scope, near] = self._outstaying(load)
         return self._loads[scope, near]
 

@@ -1,12 +1,12 @@
 """Making the schedule from all that has been promised or let in, whether logged yet or not."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.power.floor_cache import FloorCache, drained
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import Rates
 from wattlease.control.power.schedule import Schedule
@@ -21,6 +21,8 @@ class ScheduleSource:
     arrivals: Arrivals
     copy_manager: CopyManager
     governor: Governor
+    failed_off: dict[int, str] = field(default_factory=dict)
+    """By server: why it did not power off when it was told to."""
     _floor_cache: tuple[int, FloorCache] | None = None
     _schedule: tuple[int, Schedule] | None = None
 
@@ -56,7 +58,10 @@ class ScheduleSource:
         version, floors = self._floor_cache or (-1, None)
         if not floors or floors.snapshot is not snapshot or version != arrivals.version:
             rates = self._rates(snapshot)
-            floors = FloorCache(snapshot, rates, arrivals.let_in(snapshot), arrivals.returning)
+            kept_on = drained(snapshot.allocations)
+            kept_on[list(self.failed_off)] = True
+            let_in = arrivals.let_in(snapshot)
+            floors = FloorCache(snapshot, rates, let_in, arrivals.returning, kept_on=kept_on)
             self._floor_cache = arrivals.version, floors
         return floors
 
