@@ -2,7 +2,6 @@
 
 from array import array
 from collections.abc import Callable
-from contextlib import suppress
 from random import Random
 
 from msgspec import Struct
@@ -26,6 +25,7 @@ from wattlease.model.tasks import (
     Release,
     Save,
     ShutDown,
+    ShutDownFailed,
     Start,
     Stop,
     Task,
@@ -259,8 +259,10 @@ class Agent:
                     LogText(task.challenge, self._ports.runner.log(task.job))
                 )
             case ShutDown() if task.version == self._version and not self._lifecycle.token:
-                with suppress(DeviceError):  # The leader sees that it is still on.
+                try:
                     self._ports.power.shut_down()
+                except DeviceError as error:
+                    self._lifecycle.replies.append(ShutDownFailed(str(error)))
 
     def _lapse_if_due(self, now: LeaseTime) -> None:
         if self._lease_end is None or now < self._lease_end:

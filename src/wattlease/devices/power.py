@@ -77,13 +77,13 @@ class ServerPower:
         return reading
 
     def shut_down(self) -> None:
-        """Starts the command. If it fails, the next call says so."""
-        earlier, self._shutting_down = self._shutting_down, None
-        if earlier is not None:
-            if earlier.poll():
+        """Starts the command, unless it is running. If it fails, the next call says so."""
+        if (earlier := self._shutting_down) is not None:
+            if earlier.poll() is None:
+                return
+            self._shutting_down = None
+            if earlier.returncode:
                 raise DeviceError(f"{self._shutdown[0]} exited with {earlier.returncode}")
-            self._shutting_down = earlier
-            return
         try:
             self._shutting_down = subprocess.Popen(self._shutdown, stdin=subprocess.DEVNULL)
         except OSError as error:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterator
 from itertools import pairwise
 from math import inf
 
-from msgspec import structs
+from msgspec import Struct, structs
 
 from wattlease.model import addresses
 from wattlease.model.names import HOST, MAX_SERVERS, check_label, check_name, hint
@@ -13,8 +13,9 @@ from wattlease.model.site import SERVERS_PER_RELAY, Site
 
 MAX_CONTROLLERS = 7
 MAX_PEAK_W = 1e6
-MAX_SLOWDOWN = 4.0
-"""At this, half its power leaves a job a sixteenth of its speed. Real ones are under 1."""
+SMALLEST, LARGEST = 1e-6, 1e9
+MAX_SLOWDOWN = 3.0
+"""At this, half its power leaves a job an eighth of its speed. Real ones are under 1."""
 
 _DAEMONS = ("controllers", "relays", "stores")
 
@@ -24,7 +25,7 @@ Breaches = Iterator[tuple[Place, str]]
 
 
 def breaches(site: Site) -> Breaches:
-    for rule in (_names, _addresses, _server_types, _workloads, _counts, _rates, _timing):
+    for rule in (_names, _addresses, _server_types, _workloads, _counts, _rates, _sizes, _timing):
         yield from rule(site)
 
 
@@ -162,6 +163,17 @@ def _rates(site: Site) -> Breaches:
     for key in ("cap_fail_rate", "cap_stuck_share", "meter_noise", "meter_bias"):
         if getattr(site.ratings, key) >= 1:
             yield ("ratings", key), f'{key} is a share below 1, like 0.03 or "3%"'
+
+
+def _sizes(site: Site) -> Breaches:
+    """The leader divides by these numbers, and squares them in single precision."""
+    tables: list[tuple[Place, Struct]] = [((), site), (("ratings",), site.ratings)]
+    for key in ("server_types", "workloads"):
+        tables += [((key, at), table) for at, table in enumerate(getattr(site, key))]
+    for place, table in tables:
+        for key, value in structs.asdict(table).items():
+            if isinstance(value, float) and value and not SMALLEST <= value <= LARGEST:
+                yield (*place, key), f"{key} is {value:g}: give {SMALLEST:g} to {LARGEST:g}"
 
 
 def _timing(site: Site) -> Breaches:

@@ -142,5 +142,9 @@ class Described(_Tagged, frozen=True):
     phase_s: float = 0.0
 
 
+class ShutDownFailed(_Tagged, frozen=True):
+    cause: str
+
+
 Task = Start | Save | Release | Stop | ShutDown | ReadLog | MeasureStop | Describe
-Reply = Saved | Stopped | LogText | Failed | StopMeasured | Described
+Reply = Saved | Stopped | LogText | Failed | StopMeasured | Described | ShutDownFailed

@@ -144,3 +144,27 @@ def test_the_grids_baseline_fixes_the_target_of_an_event_that_is_put_off():
 def test_a_baseline_that_the_site_could_never_draw_is_a_mistake(live):
     assert live.event("typo", 5, drop_mw=0.02, baseline_mw=122).code == "invalid"
     assert live.event("idle day", 5, drop_mw=0.02, baseline_mw=0.148).result == "accepted"
+
+
+def test_longer_and_deeper_at_once_is_refused_where_longer_alone_is():
+    live = LiveSite()
+    pause = live.take_offer("pause", 10, hold_s=30)
+    live.take_offer("park", 10, notice_s=600)
+    live.wait(15)
+    deeper = {"drop_mw": pause.request.drop_mw + 1e-6, "within_s": 800}
+    for extra in ({}, deeper):
+        answer = live.ask(AmendEvent("pause", 1, hold_s=900, **extra))
+        assert (answer.accepted, answer.feasible_mw, "'park'" in answer.reason) == (False, 0, True)
+
+
+def test_an_event_that_is_at_risk_can_be_eased_and_shortened_but_not_made_longer():
+    live = LiveSite()
+    event = live.take_offer("e", 10, hold_s=100)
+    for server in live.cluster.servers[:8]:
+        live.cluster.network.cut[server.name] += 1
+    live.cluster.network.cut.update(server.name for server in live.cluster.stores)
+    live.wait(15)
+    easier = AmendEvent("e", 1, drop_mw=event.request.drop_mw - 1e-4)
+    assert live.ask(easier).accepted
+    assert live.ask(AmendEvent("e", 2, hold_s=50)).accepted
+    assert "at risk" in live.ask(AmendEvent("e", 3, hold_s=200)).reason

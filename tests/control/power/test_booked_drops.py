@@ -75,3 +75,24 @@ def test_an_operator_may_not_move_away_the_load_that_a_booked_drop_needs():
     job = next(job for job in live.ask(api.ListJobs()).items if job.hall == "0")
     assert live.ask(api.MoveJob(job.id, "1")).code == "conflict"
     assert live.ask(api.MoveJob(job.id, "0")).state == "leaving"
+
+
+@pytest.mark.parametrize("failover", [False, True])
+@pytest.mark.parametrize("cut_first", [False, True])
+def test_what_servers_lose_by_capping_themselves_is_no_fall_in_load(cut_first, failover):
+    live = LiveSite(40)
+
+    def cut():
+        live.cluster.network.cut.update(server.name for server in live.cluster.servers[-2:])
+        live.wait(20)
+
+    if cut_first:
+        cut()
+    live.event("e", 10, hold_s=20, notice_s=60, drop_mw=0.05)
+    live.end_jobs(1)
+    live.wait(20) if cut_first else cut()
+    live.wait(37)
+    if failover:
+        live.cluster.leader().kill()
+    live.wait(10)
+    assert fallen_mw(live, "e") == pytest.approx(JOB_MW, abs=0.0007)

@@ -17,7 +17,7 @@ from wattlease.control.metering.baselines import baseline_now_w
 from wattlease.control.metering.history import History
 from wattlease.control.power import gate
 from wattlease.control.power.admission import Admission, FirmOffer, harm
-from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.commitments import LINGER_S, Commitments
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import Limit, levels
@@ -299,7 +299,8 @@ class Events:
 
 def _replaced(schedule: Schedule, name: str, parts: list[Limit]) -> Schedule:
     others = (limit for limit in schedule.limits if limit.id != name)
-    return schedule.of([*others, *(limit for limit in parts if limit.end > schedule.now)])
+    to_come = (limit for limit in parts if limit.end > schedule.now + LINGER_S + gate.SAME_S)
+    return schedule.of([*others, *to_come])
 
 
 def _check_baseline(baseline_w: float, scope: int, snapshot: FleetSnapshot) -> None:
