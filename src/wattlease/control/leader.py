@@ -40,7 +40,7 @@ from wattlease.model import api, views
 from wattlease.model.copies import Relocation
 from wattlease.model.leases import Digest
 from wattlease.model.site import SILENT_SHARE
-from wattlease.model.tasks import Described, Failed, LogText, Saved, Stopped
+from wattlease.model.tasks import Described, Failed, LogText, Saved, ShutDownFailed, Stopped
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import Node
 
@@ -348,6 +348,8 @@ class Leader:
                     self._instances.stopped(server, reply, now)
                 case Described():
                     self.roll_call.described(server, reply)
+                case ShutDownFailed():
+                    self.sleep.shutdown_failed(server, reply.cause)
                 case LogText():
                     self.jobs.log_read(reply)
 

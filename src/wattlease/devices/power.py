@@ -18,6 +18,8 @@ CAP_WAIT_S = 0.02
 """How long `set_cap` waits. Past this it goes by how the cap before fared."""
 OPEN_WAIT_S = 2.0
 CLOSE_WAIT_S = 15.0
+SHUT_DOWN_AGAIN_S = 60.0
+"""A command that succeeded, and yet left the agent running for this long, has done nothing."""
 STALE_SAMPLES = 5
 REST_SAMPLES = 40
 """Sampling stops after this many with no call, as in a guard whose agent is well."""
@@ -35,6 +37,7 @@ class ServerPower:
         self._kind = kind
         self._shutdown = shutdown
         self._shutting_down: subprocess.Popen[bytes] | None = None
+        self._shut_down_at = 0.0
         self._changed = threading.Condition()
         self._asked: tuple[float, float] | None = None
         """The cap that is not yet set, and when it was asked for."""
@@ -77,14 +80,16 @@ class ServerPower:
         return reading
 
     def shut_down(self) -> None:
-        """Starts the command, unless it is running. If it fails, the next call says so."""
+        """Starts the command, unless it has been lately. If it fails, the next call says so."""
         if (earlier := self._shutting_down) is not None:
-            if earlier.poll() is None:
+            lately = time.monotonic() < self._shut_down_at + SHUT_DOWN_AGAIN_S
+            if earlier.poll() is None or (lately and not earlier.returncode):
                 return
             self._shutting_down = None
             if earlier.returncode:
                 raise DeviceError(f"{self._shutdown[0]} exited with {earlier.returncode}")
         try:
+            self._shut_down_at = time.monotonic()
             self._shutting_down = subprocess.Popen(self._shutdown, stdin=subprocess.DEVNULL)
         except OSError as error:
             raise DeviceError(f"{self._shutdown[0]}: {error.strerror}") from error

@@ -30,7 +30,7 @@ class Profiles:
         self.swing_period_s = np.array([each.swing_period_s for each in workloads])
         self._slow = self.swing_period_s > MEAN_SAMPLES * inventory.site.timing.renew_s
         self._slow &= self.swing > 0
-        self._declared = np.array([each.slowdown for each in workloads])
+        self._declared = np.minimum([each.slowdown for each in workloads], SLOWDOWN_RANGE[1])
         self._products = np.zeros(len(self._declared))
         self._squares = np.zeros(len(self._declared))
         self.slowdown = self._declared.copy()
