@@ -83,6 +83,7 @@ class Oddities:
             "occupied": lambda: [self._draw(api.Occupied) for _ in range(rng.randrange(3))],
             "left_s": (None, 0, TINY, 60, 1e308),
             "attempt": ("", "once"),
+            "may_end": (True, False),
             "sha256": ("0" * 64, "1" * 64),
             "claim": ("a" * 64, "b" * 64),
             "news": self._news,

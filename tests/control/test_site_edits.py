@@ -85,7 +85,7 @@ def test_added_servers_may_be_switched_on_the_moment_that_the_change_is_applied(
 
 
 def extreme_edits(site):
-    for value in (0.0, 1e-300, 1e-6, 5500.0, 1e9, 1e300):
+    for value in (0.0, 1e-300, 1e-6, 300.0, 5500.0, 1e9, 1e300):
         tables = {"": site, "ratings": site.ratings}
         tables |= {key: getattr(site, key)[0] for key in ("server_types", "workloads")}
         for name, table in tables.items():

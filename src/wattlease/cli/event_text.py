@@ -11,9 +11,10 @@ if TYPE_CHECKING:
     from rich.console import RenderableType
 
     from wattlease.model.api import AmendEvent, EventRequest
-    from wattlease.model.views import Amendment, EventView, Preview
+    from wattlease.model.views import Amendment, EventView, Preview, TermsView
 
 HEADINGS = ("ID", "STATE", "ASKED", "TARGET", "DUE", "END", "HOLD", "VERDICT")
+FINDINGS_SHOWN = 5
 OVER = ("ended", "cancelled")
 
 _VERDICT_STYLE = {"kept": "green", "missed": "bold red", "unknown": "yellow"}
@@ -115,9 +116,34 @@ def _promise(event: "EventView") -> "RenderableType":
         ("window", f"{moment(event.due)} to {moment(event.end)}{unopened}"),
         ("state", event.state),
         ("revision", event.revision or None),
+        *_history(event),
         ("verdict", _verdict(event)),
+        *_evidence(event),
         ("submitted by", event.submitted_by),
         ("cancelled by", event.cancelled_by),
+    )
+
+
+def _history(event: "EventView") -> Facts:
+    return tuple((f"terms {x.revision}", _set_of_terms(x)) for x in event.terms if event.revision)
+
+
+def _set_of_terms(terms: "TermsView") -> str:
+    asked = f"{_amount(terms.request)} for {duration(terms.request.hold_s)}"
+    by = f" by {terms.changed_by}" if terms.changed_by else ""
+    at = f" at {wall_clock(terms.changed_at)}" if terms.changed_at else ""
+    if terms.since is None or terms.until is None:
+        return f"{asked},{by}{at}; never in force"
+    return f"{asked},{by}{at}; in force {wall_clock(terms.since)} to {wall_clock(terms.until)}"
+
+
+def _evidence(event: "EventView") -> Facts:
+    from wattlease.model.findings import MEANING
+
+    doubts = [x for x in event.evidence if x.reason != "under_limit"][:FINDINGS_SHOWN]
+    return tuple(
+        ("because", f"{MEANING[x.reason]}, {wall_clock(x.since)} to {wall_clock(x.until)}")
+        for x in (doubts if event.verdict in ("missed", "unknown") else ())
     )
 
 

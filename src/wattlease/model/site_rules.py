@@ -14,6 +14,8 @@ from wattlease.model.site import SERVERS_PER_RELAY, Site
 MAX_CONTROLLERS = 7
 MAX_PEAK_W = 1e6
 SMALLEST, LARGEST = 1e-6, 1e9
+MAX_SETTLE_S = 300.0
+"""The ramp budget plans each rise for this long ahead."""
 MAX_SLOWDOWN = 3.0
 """At this, half its power leaves a job an eighth of its speed. Real ones are under 1."""
 
@@ -160,6 +162,9 @@ def _rates(site: Site) -> Breaches:
     for key in ("ramp_mw_per_s", "storage_gb_per_s"):
         if getattr(site, key) == 0:
             yield (key,), f"{key} must be above 0"
+    for key in ("cap_settle_s", "pause_settle_s", "meter_lag_s"):
+        if getattr(site.ratings, key) > MAX_SETTLE_S:
+            yield ("ratings", key), f"{key} is in seconds, and {MAX_SETTLE_S:g} at most"
     for key in ("cap_fail_rate", "cap_stuck_share", "meter_noise", "meter_bias"):
         if getattr(site.ratings, key) >= 1:
             yield ("ratings", key), f'{key} is a share below 1, like 0.03 or "3%"'

@@ -2,9 +2,12 @@
 
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
+from functools import cache
+from typing import NamedTuple
 
 import msgspec
 
+from wattlease.control.arrays import NEVER
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions, Reply
 from wattlease.control.events.amending import amended, asks_more, is_repeat
@@ -38,6 +41,18 @@ MAX_UNCONFIRMED = 20
 MOST_BASELINE = 2.0
 """Times the most that a scope's servers can draw. Cooling and losses do not double a site."""
 encode = msgspec.json.Encoder().encode
+
+
+class ScopeLoad(NamedTuple):
+    power_w: float | None
+    withheld_w: float
+
+    def fall_w(self, event: EventRecord) -> float:
+        """Since a booking. What servers have lost meanwhile by capping themselves is no fall."""
+        if not self.power_w:
+            return 0.0
+        capped_w = max(self.withheld_w - event.withheld_w, 0.0)
+        return max(event.baseline_w - self.power_w - capped_w, 0.0)
 
 
 @dataclass
@@ -82,15 +97,15 @@ class Events:
     def follow_load(self, snapshot: FleetSnapshot) -> None:
         """A booked drop is owed from the load at its start, which the log is then told."""
         now = snapshot.now
-        loads_w: dict[tuple[int, float], float | None] = {}
+        load_at = cache(self._load)
         for event, limit in self.commitments.unstarted(now):
-            key = limit.scope, self.clock.seconds(min(limit.start, now))
-            if key not in loads_w:
-                loads_w[key] = self.history.load_w(*key)
-            fall_w = max(event.baseline_w - (loads_w[key] or event.baseline_w), 0.0)
+            fall_w = load_at(limit.scope, self.clock.seconds(min(limit.start, now))).fall_w(event)
             self.commitments.follow_fall(event, limit, fall_w)
             if limit.start <= now and limit.id not in self._pending:
                 self.decisions.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
+
+    def _load(self, scope: int, at_s: float = NEVER) -> ScopeLoad:
+        return ScopeLoad(self.history.load_w(scope, at_s), self.history.withheld_w(scope, at_s))
 
     def answer_again(self, request: EventRequest, reply: Reply, now: LeaseTime) -> bool:
         """Deal with an id that is already known. False if it is new."""
@@ -133,6 +148,7 @@ class Events:
             _check_baseline(baseline_w, scope, snapshot)
         else:
             event.baseline_periods = self.history.baseline_periods(scope, start.timestamp())
+            event.withheld_w = self.history.withheld_w(scope, start.timestamp())
         self._check_times(event, now)
         event.target_w = request.target_w(baseline_w)
         if request.baseline_mw or start <= calendar + timedelta(seconds=RECHECK_S):
@@ -188,6 +204,8 @@ class Events:
                 ):
                     continue
                 self._refuse_with_offer(event, limit, snapshot)
+            else:
+                event.confirmed = True
             self._log(pending, now)
 
     def _wait(self, pending: Pending, reply: Reply) -> None:
@@ -215,8 +233,8 @@ class Events:
         beside = None
         if event.revision or limit.id in self._pending:
             beside = _replaced(schedule, limit.id, self.commitments.parts(event)[:-1])
-        load_w = self.history.load_w(limit.scope) if limit.floating else None
-        return Admission(schedule, limit, load_w, beside)
+        fall_w = self._load(limit.scope).fall_w(event) if limit.floating else 0.0
+        return Admission(schedule, limit, fall_w, beside)
 
     def _fits(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> bool:
         admission = self.admission(event, limit, self.schedules.current(snapshot))

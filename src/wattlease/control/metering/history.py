@@ -16,6 +16,8 @@ from wattlease.model.views import Period
 KEPT_SECONDS = 900
 REPEATED_SECONDS = 5
 KEPT_SPANS = 1000
+KEPT_CHANGES = 15
+"""At one a second, these cover a baseline and `SPARE_S`."""
 SPARE_S = 2.0
 """A request may have been sent this long before a successor takes it."""
 JOINED_S = 0.01
@@ -68,6 +70,7 @@ class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     meter: MeterTrust = MeterTrust()
     contact: Contact | None = None
     moved_w: list[float] = []
+    withheld: list[list[tuple[float, float]]] = []
 
 
 class History:
@@ -83,6 +86,8 @@ class History:
         self._understated = 1.0
         self._moved_w = np.zeros(halls + 1)
         """By scope: the demand that events have moved out, which is no fall in its load."""
+        self._withheld = [deque[tuple[float, float]](maxlen=KEPT_CHANGES) for _ in self._free]
+        """By scope: from each calendar time, what servers that had capped themselves lacked."""
         self._last: tuple[float, Floats] | None = None
         self._part: list[Second] = []
         self._term = 0
@@ -106,6 +111,22 @@ class History:
             return None
         ended_w = np.average(demand_w, weights=spans_s) - self._demand_w[scope]
         return float(np.average(power_w, weights=spans_s) - max(ended_w, 0.0) * self._understated)
+
+    def withheld_w(self, scope: int, before_s: float = NEVER) -> float:
+        """How much lower that baseline is for servers that had capped themselves."""
+        if not (self._free[scope] and self._withheld[scope]):
+            return 0.0
+        ends_s, spans_s, _, _ = self._counted(scope, before_s)
+        since_s, withheld_w = np.array(self._withheld[scope]).T
+        then_w = np.append(0.0, withheld_w)[np.searchsorted(since_s, ends_s)]
+        return float(np.average(then_w, weights=spans_s)) if spans_s.any() else 0.0
+
+    def note_withheld(self, by_hall_w: Floats) -> None:
+        withheld_w = with_site(by_hall_w)
+        for scope in np.flatnonzero(self._is_free()).tolist():
+            changes = self._withheld[scope]
+            if withheld_w[scope] != (changes[-1][1] if changes else 0.0):
+                changes.append((self.last_s, float(withheld_w[scope])))
 
     def note_demand(self, by_hall_w: Floats, understated: float) -> None:
         """What the jobs are declared to draw beyond idle, and by what factor that may be low.
@@ -186,7 +207,8 @@ class History:
         free = [_last(each, NEVER) for each in self._free]
         seconds = self.recent(REPEATED_SECONDS)
         held, moved_w = self.held.tolist(), self._moved_w.tolist()
-        return BaselineSync(term, seconds, free, held, self.meter, self.contact, moved_w)
+        withheld = [list(each) for each in self._withheld]
+        return BaselineSync(term, seconds, free, held, self.meter, self.contact, moved_w, withheld)
 
     def follow(self, baseline_sync: BaselineSync) -> None:
         if baseline_sync.term < self._term or len(baseline_sync.held) != len(self.held):
@@ -198,6 +220,8 @@ class History:
             baseline_sync.meter,
             baseline_sync.contact,
         )
+        withheld = baseline_sync.withheld or [[] for _ in self._free]
+        self._withheld = [deque(each, KEPT_CHANGES) for each in withheld]
         self._moved_w[:] = baseline_sync.moved_w or 0.0
         self._demand_w[:] = [spans[-1][-1] if spans else 0.0 for spans in baseline_sync.free]
         for second in baseline_sync.seconds:

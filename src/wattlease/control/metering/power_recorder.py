@@ -29,6 +29,16 @@ IDLE_WORK_S = 1.0
 """How often jobs' speeds are worked out while no event is being traced."""
 
 
+def _withheld_w(snapshot: FleetSnapshot) -> Floats:
+    """By hall: what running jobs lack. Where no event holds them, their leases have lapsed."""
+    inventory, draws = snapshot.inventory, snapshot.draws
+    capped = snapshot.running & (snapshot.silent | (snapshot.cap_w < draws.high_w))
+    if not capped.any():
+        return np.zeros(inventory.halls)
+    lacking_w = draws.level_w(inventory.peak_w, snapshot.running) - snapshot.estimate_w
+    return inventory.by_hall(lacking_w * capped).clip(0)
+
+
 @dataclass(eq=False)
 class PowerRecorder:
     inventory: Inventory
@@ -121,6 +131,7 @@ class PowerRecorder:
         if now - self._demanded_at >= IDLE_WORK_S:
             self._demanded_at = now
             history.note_demand(self._demand_w(snapshot), snapshot.profiles.understated)
+            history.note_withheld(_withheld_w(snapshot))
         if history.held.any() or self.recorder.busy or now - self._worked_at >= IDLE_WORK_S:
             progress = self.throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now

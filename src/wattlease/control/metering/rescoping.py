@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from wattlease.control.arrays import Floats
 from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.metering.history import History, Second, Span
+from wattlease.control.metering.history import History, Second, Span, with_site
 from wattlease.model.site import Site
 
 _BY_SCOPE = ("power_w", "estimated_w", "least_w", "most_w")
@@ -16,6 +16,7 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
     was_at = [*(old.inventory.hall_index.get(hall) for hall in site.halls), -1]
     told = history.baseline_sync(0)
     gone_w = _gone_w(old, site) * ~np.append(history.held, history.held.any())
+    rerated_w = with_site(_rerated_w(old, site))
 
     def moved(values: list[float]) -> list[float]:
         return [0.0 if at is None else values[at] for at in was_at] if values else []
@@ -24,9 +25,9 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
         return replace(each, **{name: moved(getattr(each, name)) for name in _BY_SCOPE})
 
     def spans(at: int) -> list[Span]:
-        less_w = float(gone_w[at])
+        less_w, more_w = float(gone_w[at]), float(rerated_w[at])
         return [
-            (end_s, span_s, power_w - less_w, demand_w)
+            (end_s, span_s, power_w - less_w, demand_w + more_w)
             for end_s, span_s, power_w, demand_w in told.free[at]
         ]
 
@@ -37,11 +38,31 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
             seconds=[second(each) for each in history.seconds],
             free=[[] if at is None else spans(at) for at in was_at],
             moved_w=moved(told.moved_w),
+            withheld=[[] if at is None else told.withheld[at] for at in was_at],
             held=[all(told.held) if at is None else told.held[at] for at in was_at[:-1]],
             contact=told.contact and replace(told.contact, power_w=moved(told.contact.power_w)),
         )
     )
     return carried
+
+
+def _rerated_w(old: Allocations, site: Site) -> Floats:
+    """By hall: how much more the same jobs are now declared to draw, which is no change in load."""
+    inventory, was = old.inventory, old.inventory.site
+    more_w = [_declared_w(site, x.name) - _declared_w(was, x.name) for x in was.workloads]
+    by_hall_w = inventory.by_hall(np.array([*more_w, 0.0])[old.workload] * (old.number > 0))
+    for job in old.interrupted.values():
+        home, workload = was.index_of.get(job.servers[0]), job.spec.workload
+        if home is not None and workload in inventory.workload_index:
+            each_w = more_w[inventory.workload_index[workload]]
+            by_hall_w[inventory.hall[home]] += job.spec.servers * each_w
+    return by_hall_w
+
+
+def _declared_w(site: Site, name: str) -> float:
+    if (workload := site.workload_named.get(name)) is None:
+        return 0.0
+    return workload.busy_w - site.type_named[workload.server_type].idle_w
 
 
 def _gone_w(old: Allocations, site: Site) -> Floats:

@@ -35,13 +35,13 @@ def harm(limit: Limit, by: str) -> str:
 
 
 class Admission:
-    """For one request. A booked drop is owed from the load at its start, which is now `load_w`."""
+    """For one request. A booked drop is owed from the load at its start, now `fall_w` lower."""
 
     def __init__(
         self,
         schedule: Schedule,
         asked: Limit,
-        load_w: float | None = None,
+        fall_w: float = 0.0,
         beside: Schedule | None = None,
     ) -> None:
         """`beside` is the schedule with the rest of an amendment made."""
@@ -56,9 +56,7 @@ class Admission:
         self._sure_s = max(self._left_s - timing.failover_s, quickest_s)
         self._fall_w = self._wander_w = 0.0
         if asked.floating:
-            self._fall_w = max(
-                asked.baseline_w - (load_w or asked.baseline_w) + self._ending_w(), 0.0
-            )
+            self._fall_w = fall_w + self._ending_w()
             self._wander_w = self._baseline_swing_w()
 
     def accepts(self, drop: bool) -> bool:
