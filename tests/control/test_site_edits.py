@@ -74,7 +74,7 @@ def test_a_late_copy_of_a_refused_change_is_refused_by_the_next_leader_too():
 def test_added_servers_may_be_switched_on_the_moment_that_the_change_is_applied():
     site = GrowingSite(added=8, jobs=(JobGroup("work", 40, pausable=False),))
     site.cluster.begin()
-    event = site.event(0.02, hold_s=100)
+    event = site.event(0.012, hold_s=100)
     site.wait(20)
     removed = [server for server in site.before.servers if server.name in site.removed]
     assert site.apply(replace(site.after, servers=(*site.after.servers, *removed))).applied
