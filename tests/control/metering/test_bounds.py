@@ -5,6 +5,7 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU
+from wattlease.control.fleet.narrowing import Narrowed
 from wattlease.control.metering.outage import proved_w
 
 
@@ -21,6 +22,6 @@ def test_a_silent_server_is_known_to_draw_only_what_its_switch_shows(reachable, 
         live.cluster.network.cut[server.name] += 1
         live.cluster.plant.set_cut(server.index, not reachable)
     live.wait(12)
-    low_w, high_w = live.snapshot().envelope.seen
+    low_w, high_w = Narrowed(live.snapshot()).servers
     assert low_w[:5] == pytest.approx(least_w)
     assert high_w[:5] == pytest.approx(GPU.min_cap_w, rel=0.01)

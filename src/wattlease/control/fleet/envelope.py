@@ -12,7 +12,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.fleet.allocations import Gangs
-from wattlease.control.fleet.allowances import METER_SIGMAS, Risks, meter_deviation, swing_margins_w
+from wattlease.control.fleet.allowances import Risks
 from wattlease.control.fleet.changes import Changes
 from wattlease.control.fleet.descent import Draws, cap_course, pause_course
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
@@ -22,11 +22,6 @@ from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
-FRESH_RENEWALS = 1.5
-"""A renewal, and its retry through the other relay."""
-LEAST_READ = 0.5
-"""With fresh readings from less than this share of its servers, a scope is not measured."""
-
 
 class Outlook(NamedTuple):
     """The most that each server draws at some time."""
@@ -34,11 +29,6 @@ class Outlook(NamedTuple):
     level_w: Floats
     """With its rated share of any cap that may fail."""
     risks: Risks
-
-
-class Bounds(NamedTuple):
-    low_w: Floats
-    high_w: Floats
 
 
 @dataclass
@@ -86,13 +76,14 @@ class Envelope:
         margin_w = outlook.risks.margin_w(inventory.within(scope))
         return inventory.total(outlook.level_w, scope) + margin_w + self.offset_w(scope)
 
-    def late_w(self, at: LeaseTime) -> Floats:
-        """What `high` leaves out for a moment, since it is gone once the cap has settled.
+    @cached_property
+    def late_w(self) -> Floats:
+        """What `high` leaves out just now, since it is gone once the cap has settled.
 
         A cap starts to fall from the most that the job can want, so it bites a little late.
         """
         draws, unsure, inventory = self.draws, self._unsure, self.inventory
-        late_w = np.zeros(inventory.count, np.float32)
+        late_w, at = np.zeros(inventory.count, np.float32), self.standing.now
         if not len(unsure):
             return late_w
         ratings, cap_w = inventory.site.ratings, self.changes.proved_cap_w[unsure]
@@ -119,50 +110,14 @@ class Envelope:
         return max(float(errors_w.sum() if scope == WHOLE_SITE else errors_w[scope]), 0.0)
 
     @cached_property
-    def seen(self) -> Bounds:
-        """Each server's bounds now, as its readings narrow them."""
-        inventory, standing, at = self.inventory, self.standing, self._unread
-        low_w, high_w = self.mean_w.copy(), self.mean_w.copy()
-        if len(at):
-            most_w = self._now.level_w + self.late_w(standing.now)
-            heard, draw_w = (
-                self._fresh[at] & ~self.draws.blind[at],
-                self.fleet.readings["draw_w"][at],
-            )
-            high_w[at] = np.where(self._dark[at], inventory.off_w[at], most_w[at])
-            # A job that is let up may want more than it is thought to.
-            unshed = heard & standing.running[at] & (self.changes.was_w[at] <= self.top_w[at])
-            high_w[at] = np.maximum(high_w[at], draw_w * unshed)
-            lit = heard | self.fleet.switches.lately_on(at, standing.now)
-            rest_w = np.where(lit, inventory.idle_w[at], inventory.off_w[at])
-            runs = heard & standing.running[at]
-            busy_w = np.minimum(draw_w, standing.cap_w[at])
-            low_w[at] = np.minimum(np.where(runs, busy_w, rest_w), high_w[at])
-        return Bounds(low_w, high_w)
-
-    def seen_totals(self) -> Bounds:
-        """By hall, and then for the site's servers: bounds on the sum, but for slices' ripple."""
-        inventory, (low_w, high_w) = self.inventory, self.seen
-        read, ratings = self._read, inventory.site.ratings
-        squares = inventory.by_scope((self.mean_w * read) ** 2)
-        misplaced = np.zeros_like(squares)
-        if (slicing := read & ~self.top_run & self.draws.sliced).any():
-            # A wrong idea of where a reading lies in its pattern is noise that shows its own size.
-            misplaced = inventory.by_scope(((self.mean_w - self.top_w) * slicing) ** 2)
-        # One reading can prove a miss, while `kept` takes many.
-        under_w, over_w = (
-            METER_SIGMAS * np.sqrt(squares * deviation**2 + misplaced)
-            for deviation in (meter_deviation(ratings, 1), meter_deviation(ratings))
-        )
-        return Bounds(
-            inventory.by_scope(low_w) - under_w,
-            inventory.by_scope(high_w) + over_w + self._unread_margins_w(),
-        )
-
-    def unmeasured(self) -> Mask:
-        """By hall, and then for the site: too few of its servers have just been read."""
-        by_scope = self.inventory.by_scope
-        return by_scope(self._fresh | self._dark) < LEAST_READ * self.inventory.sizes
+    def dark(self) -> Mask:
+        """Its switch has lately read off."""
+        standing, dark = self.standing, self.standing.off.copy()
+        at = np.flatnonzero(dark)
+        # A new leader has the last one's word, for as long as it takes to ask.
+        vouched_at = np.where(standing.kept_off[at], self.fleet.since, -np.inf)
+        dark[at] = self.fleet.switches.lately_off(at, vouched_at, standing.now)
+        return dark
 
     @cached_property
     def leaseless_w(self) -> Floats:
@@ -260,42 +215,3 @@ class Envelope:
         left = pause_course(self.inventory.site.ratings, elapsed_s)
         paused_w: Floats = stopped_w + (draws.high_w[servers] - stopped_w) * left
         return paused_w
-
-    @property
-    def _now(self) -> Outlook:
-        return self.high(self.standing.now)
-
-    @cached_property
-    def _fresh(self) -> Mask:
-        standing, timing = self.standing, self.inventory.site.timing
-        age_s = FRESH_RENEWALS * timing.renew_s + timing.relay_s
-        return standing.responsive & (standing.heard > standing.now - age_s)
-
-    @cached_property
-    def _dark(self) -> Mask:
-        """Its switch has lately read off."""
-        standing, dark = self.standing, self.standing.off.copy()
-        at = np.flatnonzero(dark)
-        # A new leader has the last one's word, for as long as it takes to ask.
-        vouched_at = np.where(standing.kept_off[at], self.fleet.since, -np.inf)
-        dark[at] = self.fleet.switches.lately_off(at, vouched_at, standing.now)
-        return dark
-
-    @cached_property
-    def _read(self) -> Mask:
-        return self.metered & self._fresh & ~self.standing.rising
-
-    @cached_property
-    def _unread(self) -> Ints:
-        return np.flatnonzero(~self._read)
-
-    def _unread_margins_w(self) -> Floats:
-        """By scope: cover for the swings and the failed caps that no reading would show."""
-        inventory, gangs, at = self.inventory, self.gangs, self._unread
-        if not len(at):
-            return np.zeros(inventory.halls + 1)
-        lapsed = self.lapse_at + inventory.site.ratings.cap_settle_s < self.standing.now
-        cap_w = np.where(lapsed & self.standing.silent, inventory.safe_cap_w, self.top_cap_w)
-        swings_w = gangs.sum(self.draws.swing_w(cap_w, self.top_run & ~self._read))
-        hall, risks = inventory.hall[gangs.heads], self._now.risks.among(~self._read)
-        return swing_margins_w(swings_w, hall, inventory.halls) + risks.margins_w(inventory)

@@ -7,8 +7,8 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.envelope import Bounds
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.fleet.narrowing import Narrowed
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.metering.history import Contact, History, Second
@@ -34,8 +34,9 @@ class Sampler:
         now, envelope, by_scope = snapshot.now, snapshot.envelope, self.inventory.by_scope
         power_w = by_scope(snapshot.estimate_w)
         estimated_w = by_scope(snapshot.estimate_w * ~envelope.metered)
-        low_w, high_w = self._bounds(snapshot)
-        unmeasured = envelope.unmeasured()
+        narrowed = Narrowed(snapshot)
+        low_w, high_w = narrowed.totals({limit.scope for limit in self.commitments.begun(now)})
+        unmeasured = narrowed.unmeasured()
         if not unmeasured[WHOLE_SITE]:
             self._note_contact(snapshot, power_w)
         elif self.fleet.readings["heard"].max() == LONG_AGO:
@@ -57,14 +58,6 @@ class Sampler:
         sample = Second(self.clock.seconds(now), *columns)
         self.site_meter.correct(sample, now)
         return sample
-
-    def _bounds(self, snapshot: FleetSnapshot) -> Bounds:
-        """Jobs are sliced only for an event, and its scope is the one that will be judged."""
-        low_w, high_w = snapshot.envelope.seen_totals()
-        if snapshot.draws.sliced.any():
-            for scope in {limit.scope for limit in self.commitments.begun(snapshot.now)}:
-                high_w[scope] += snapshot.ripple_w(scope)
-        return Bounds(np.maximum(low_w, 0), high_w)
 
     def _tell_site_meter(
         self, snapshot: FleetSnapshot, low_w: float, power_w: float, high_w: float

@@ -10,8 +10,8 @@ import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.fleet.allowances import meter_margin_w, swing_margin_w
-from wattlease.control.fleet.envelope import Bounds
 from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.narrowing import Bounds, Narrowed
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.model.site import Site
 from wattlease_lab.checks.findings import Finding
@@ -86,7 +86,7 @@ class EnvelopeOracle:
         outlook = envelope.high(snapshot.now)
         # Only a controller turns on a server that it keeps off. A verdict does not assume that.
         excused_w = unknown_w + inventory.idle_w * envelope.standing.kept_off
-        excused_w += envelope.late_w(snapshot.now)
+        excused_w += envelope.late_w
         working = outlook.level_w > draws.rest_w + 1
         swing_w = (draws.high_w - draws.low_w) / 2 * (working & snapshot.has_job)
         high_w = outlook.level_w + swing_w + excused_w
@@ -116,14 +116,17 @@ class EnvelopeOracle:
     def _seen(self, snapshot: FleetSnapshot, unknown_w: Floats) -> tuple[Bounds, Bounds]:
         """The bounds from readings, widened by the most that the meters can be off."""
         draws, envelope, by_scope = snapshot.draws, snapshot.envelope, snapshot.inventory.by_scope
-        (low_w, high_w), risks = envelope.seen, envelope.high(snapshot.now).risks
-        # What is left of a slice's height, once its place is allowed for, is noise on the whole.
-        noise_w = self._error * np.where(draws.sliced, draws.high_w, np.maximum(high_w, 0))
-        high_w = high_w + noise_w + (draws.high_w - draws.low_w) / 2 + unknown_w
+        narrowed, risks = Narrowed(snapshot), envelope.high(snapshot.now).risks
+        (low_w, high_w), slicing = narrowed.servers, draws.sliced & ~snapshot.running
+        noise_w = self._error * np.where(slicing, draws.high_w, high_w)
+        # One reading of a sliced server says little of its mean: only the sum of many does.
+        high_w = np.where(slicing, draws.high_w, high_w) + noise_w + unknown_w
+        high_w += (draws.high_w - draws.low_w) / 2
         high_w[risks.servers] += risks.extra_w
-        totals, sum_w = envelope.seen_totals(), np.sqrt(by_scope(noise_w**2))
+        totals = narrowed.totals([*range(snapshot.inventory.halls), WHOLE_SITE])
+        sum_w = np.sqrt(by_scope(noise_w**2)) + self._bias * totals.high_w
         return (
-            Bounds(low_w - noise_w, high_w),
+            Bounds((low_w - noise_w) * ~slicing, high_w),
             Bounds(totals.low_w - sum_w, totals.high_w + sum_w + by_scope(unknown_w)),
         )
 
