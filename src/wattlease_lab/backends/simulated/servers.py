@@ -101,6 +101,12 @@ class WatchedServer(PlantServer):
         self._effect("save", number=number, hold=hold)
         super().save(number, hold)
 
+    def acknowledge(self, number: int) -> None:
+        """The plant reads the stores' disks at once: a cancel may empty them by its next step."""
+        super().acknowledge(number)
+        cluster = self._server.cluster
+        cluster.plant.step(cluster.world.now)
+
     def release(self) -> None:
         self._effect("release")
         super().release()
