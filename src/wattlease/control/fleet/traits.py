@@ -6,8 +6,11 @@ from wattlease.model.jobs import JobSpec, PauseMode
 from wattlease.model.site import Site
 from wattlease.model.slices import pattern_of
 
-LARGEST_PULSE = 0.5
-"""A gang whose own slices would take more than this share of the ramp limit is only capped."""
+LARGEST_PULSE = 0.3
+"""A job whose own slices would take more than this share of the ramp limit is only capped.
+
+Others fill the gaps between its slices, and a cut that takes three such jobs leaves all that bare.
+"""
 
 
 class Means(NamedTuple):

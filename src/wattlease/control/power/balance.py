@@ -12,6 +12,8 @@ from wattlease.model.site import Site
 
 TOLERATED = 0.3
 """A ripple of this share of the ramp limit is left alone: one gang can make nearly as much."""
+MOST = 0.5
+"""No promise counts on slices that would make more. The rest is for swings and cut-off servers."""
 PASSES = 10
 """Each pass aims at the ripple that the last one left."""
 MOST_A_PASS = 1000
@@ -20,6 +22,16 @@ MOST_A_PASS = 1000
 
 def tolerated_w(site: Site) -> float:
     return TOLERATED * site.ramp_mw_per_s * 1e6
+
+
+def most_w(site: Site) -> float:
+    return MOST * site.ramp_mw_per_s * 1e6
+
+
+def too_uneven(pulses: Pulses, ripple_w: Floats, site: Site) -> Mask:
+    """Which of these pulses to leave out of a ripple that is too large. Jobs' ends can do that."""
+    everyone = np.ones(len(pulses.height_w), bool)
+    return flips(pulses, everyone, ripple_w, np.ones(len(everyone)), most_w(site))
 
 
 def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_w: float) -> Mask:
@@ -50,14 +62,14 @@ def release_order(pulses: Pulses, ripple_w: Floats, allowed_w: float) -> Ints:
     Once the ripple has reached `allowed_w`, only those go that lessen it.
     """
     order, waiting = [], np.arange(len(pulses.height_w))
-    most_w = max(size_w := float(np.ptp(ripple_w)), allowed_w)
+    worst_w = max(size_w := float(np.ptp(ripple_w)), allowed_w)
     for _ in range(PASSES):
         if len(waiting) < len(pulses.height_w) or size_w > allowed_w:
             rows = waiting[_gain(pulses, -1.0, ripple_w)[waiting] >= 0][:MOST_A_PASS]
         else:
             rows = waiting[:MOST_A_PASS]
         after_w = ripple_w - np.cumsum(pulses[rows].each_w(), axis=0)
-        count = int(np.argmax(np.append(np.ptp(after_w, axis=1) > most_w, True)))
+        count = int(np.argmax(np.append(np.ptp(after_w, axis=1) > worst_w, True)))
         order += rows[:count].tolist()
         if count == len(rows) or len(order) >= MOST_A_PASS:
             break

@@ -4,6 +4,7 @@ A floor starts from every job at full draw, since any of them may be by the time
 Only a request that is shed at once can count on what has been shed already.
 """
 
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
@@ -12,10 +13,12 @@ from wattlease.control.arrays import NEVER, Floats, Ints, Mask, largest_sum, onl
 from wattlease.control.fleet.allowances import meter_margin_w, overhead_margin_w, swing_margin_w
 from wattlease.control.fleet.descent import Descent
 from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.power.balance import most_w, too_uneven
 from wattlease.control.power.load import Load
 from wattlease.control.power.parking import Parking, Rates
-from wattlease.model.site import TARGET_SLACK
+from wattlease.control.power.ripple_cover import RippleCover
 
 RESTORE_S = 10.0
 """No order stops a restore. With more time than this, a confirmation can wait for it to end."""
@@ -60,6 +63,10 @@ class Floor:
         pauses = busy & load.pausable & ~draws.blind & (paused_w < capped_w)
         if spared is not None:
             pauses &= ~spared
+        pulses = draws.pulses(load.gangs, least_cap_w, pauses & inside)
+        if (uneven := too_uneven(pulses, pulses.ripple_w(), inventory.site)).any():
+            pauses &= ~load.gangs.servers(uneven)
+            pulses = replace(pulses, height_w=pulses.height_w * ~uneven)
         reached_w = np.where(pauses, paused_w, capped_w)
         if left_s <= RESTORE_S:
             at = _restoring(snapshot, load)
@@ -102,28 +109,29 @@ class Floor:
             "cover for jobs' swings": swing_margin_w(load.gangs.sum(swing_w)),
             "the rest of the site": rest_w,
         }
-        # The ripple has no mean, so it may use the slack over the target.
-        mean_w, sliced = sum(self._parts.values()), pauses & inside & draws.sliced
-        ripple_w = self._ripple_w(sliced, least_cap_w, lost_w) if sliced.any() else 0.0
-        over_w = max(ripple_w - TARGET_SLACK * mean_w, 0.0)
-        self._parts["cover for the slices' ripple"] = over_w / (1 + TARGET_SLACK)
+        self._mean_w, self._ripple = sum(self._parts.values()), None
+        if (sliced := pauses & inside & draws.sliced).any():
+            self._ripple = self._ripple_cover(pulses, sliced, least_cap_w, lost_w)
+            self._parts["cover for the slices' ripple"] = self._ripple.over_w(self._mean_w)
         self.power_w = sum(self._parts.values())
 
     def _cover_w(self, lost_w: Floats) -> float:
         silent, budget = self._snapshot.silent, self._snapshot.inventory.silent_budget
         return max(float(lost_w[silent].sum()), largest_sum(lost_w, budget))
 
-    def _ripple_w(self, sliced: Mask, least_cap_w: Floats, lost_w: Floats) -> float:
-        """At worst, the servers that are cut off would all have been between slices together."""
-        draws, gangs = self._load.draws, self._load.gangs
-        caps_w = self._snapshot.inventory.peak_w, least_cap_w
-        peak_w = max(draws.pulses(gangs, cap_w, sliced).peak_w() for cap_w in caps_w)
+    def _ripple_cover(
+        self, pulses: Pulses, sliced: Mask, least_cap_w: Floats, lost_w: Floats
+    ) -> RippleCover:
+        draws, inventory = self._load.draws, self._snapshot.inventory
+        uncapped = draws.pulses(self._load.gangs, inventory.peak_w, sliced)
+        top_w = max(pulses.peak_w(), uncapped.peak_w())
         deepest_w = np.maximum(self._cut_w - draws.trough_w(least_cap_w), lost_w)
-        return peak_w + self._cover_w(np.where(sliced, deepest_w, lost_w)) - self._cover_w(lost_w)
+        cut_w = self._cover_w(np.where(sliced, deepest_w, lost_w)) - self._cover_w(lost_w)
+        return RippleCover(pulses, top_w, cut_w, most_w(inventory.site))
 
     @cached_property
     def parking(self) -> Parking:
-        other_w = self.power_w - self._parts["cover for cut-off servers"]
+        other_w = self._mean_w - self._parts["cover for cut-off servers"]
         return Parking(
             self._snapshot,
             self._load,
@@ -132,6 +140,7 @@ class Floor:
             other_w,
             self._reached_w,
             self._cut_w,
+            self._ripple,
         )
 
     def limited_by(self, down_to_w: float) -> str:

@@ -9,7 +9,7 @@ from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
-from wattlease.control.power.balance import flips, tolerated_w
+from wattlease.control.power.balance import flips, tolerated_w, too_uneven
 from wattlease.control.power.limits import Levels, Limit, binding, levels
 from wattlease.control.power.planner import SETTLED, Plan, Planner
 from wattlease.control.power.raising import Raises, in_balance, ripple_growth_w, wanted_raises
@@ -112,6 +112,7 @@ class Governor:
             self._lower(shed, planner, plan, each, wanted, raises)
         if wanted:
             self._fill_gaps(snapshot, shed, plan, planner)
+            self._hold_back(snapshot, shed, wanted)
         taken = (snapshot.run & ~shed.run) | (
             shed.cap_w < np.minimum(snapshot.cap_w, snapshot.draws.high_w)
         )
@@ -237,6 +238,19 @@ class Governor:
         added = flips(pulses, np.zeros(gangs.count, bool), ripple_w, cost, allowed_w)
         shed.run &= ~(more := gangs.servers(added))
         np.copyto(shed.cap_w, self._inventory.min_cap_w, where=more)
+
+    def _hold_back(self, snapshot: FleetSnapshot, shed: Shed, wanted: list[Levels]) -> None:
+        """Only cap the jobs whose slices nothing can even out, unless a promise needs them."""
+        if not (new := snapshot.run & ~shed.run & snapshot.draws.sliced).any():
+            return
+        pulses = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, new & snapshot.controlled)
+        sliced = ~np.where(snapshot.silent, snapshot.top_run, shed.run)
+        ripple_w = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, sliced).ripple_w()
+        if (uneven := too_uneven(pulses, ripple_w, self._inventory.site)).any():
+            run = shed.run
+            shed.run = run | (new & snapshot.gangs.servers(uneven))
+            if any(shed.excess_w(each) > 0 for each in wanted):
+                shed.run = run
 
     def _leave_room(self, snapshot: FleetSnapshot, shed: Shed) -> Floats:
         """In the ramp, for what jobs do by themselves. Returns the slices' ripple."""

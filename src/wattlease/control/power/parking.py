@@ -7,6 +7,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
+from wattlease.control.power.ripple_cover import RippleCover
 
 MOST_LEAVING = 1000
 """Jobs that are being checkpointed to leave, at one time."""
@@ -43,8 +44,9 @@ class Parking:
         other_w: float,
         reached_w: Floats,
         cut_w: Floats,
+        ripple: RippleCover | None,
     ) -> None:
-        """`other_w` is the floor with nothing parked, less its cover for cut-off servers."""
+        """`other_w` is the floor with nothing parked, less its cover for cuts and for ripple."""
         inventory, gangs, heads = snapshot.inventory, load.gangs, load.gangs.heads
         self._gangs, self._silent, self._budget = gangs, snapshot.silent, inventory.silent_budget
         sleepable = load.sleepable & inside
@@ -76,7 +78,10 @@ class Parking:
 
         self.heads: Ints = heads[rows]
         levels_w = other_w - float(emptied_w.sum(dtype=float)) - _totals(self._gain_w[rows])
-        self.power_w = np.minimum.accumulate(levels_w + self._cover_w(rows, able, usual_w))
+        levels_w += self._cover_w(rows, able, usual_w)
+        if ripple:
+            levels_w += ripple.after_parking_w(rows, levels_w)
+        self.power_w = np.minimum.accumulate(levels_w)
         self._rising_w = -self.power_w
         # Jobs past the stores' sure room are still parked if a promise needs it, but back none.
         with_room = fitting(load.checkpoint_gb[self.heads], rates.room_gb)
