@@ -41,7 +41,8 @@ def test_every_type_is_cut_down_to_its_released_layout():
         layout = layouts.layout(cut)
         if cut.cls.__name__ in ("JobSpec", "ReserveStart"):
             layout["fields"]["pause"] = layout["fields"]["pause"].replace(", slice", "")
-        if now[name].forbid_unknown_fields:  # It keeps later fields, to refuse them.
+        # What users write keeps its later fields, to refuse them.
+        if now[name].forbid_unknown_fields or name.endswith("_Shared"):
             layout["fields"] = dict(list(layout["fields"].items())[: len(released["fields"])])
         assert list(layout["fields"].items()) == list(released["fields"].items()), name
         assert (layout["tag"], layout["listed"]) == (released["tag"], released["listed"]), name
@@ -99,6 +100,14 @@ def test_a_sliced_job_is_never_paused():
 def test_what_would_change_its_meaning_is_refused(change):
     with pytest.raises(TooNewError):
         THIS.encode(entries.Record(2, NOON, "", change))
+
+
+def test_a_site_that_sets_a_later_key_is_refused():
+    site = small_site()
+    slow_clocks = replace(site.ratings, clock_error_s=0.05)
+    for later in (replace(site, power_off_s=300), replace(site, ratings=slow_clocks)):
+        with pytest.raises(TooNewError):
+            held(api.ApplySite(0, packing.pack(later), {}))
 
 
 def test_a_packed_inventory_has_only_the_old_keys():

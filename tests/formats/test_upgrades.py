@@ -24,6 +24,7 @@ pytestmark = pytest.mark.full
 
 RELEASE_0_1 = "53c26d28179f316f713412383d1f06147108543c"
 RELEASE_0_2 = "ea7616f987b9dfbbfbf25dbd4be0e4b9953e7b24"
+NO_HISTORY = "the upgrade from 0.2.0 was not tested: it needs git, and a clone with its history"
 LATER = successor(THIS)
 BASELINE_S = 12
 
@@ -167,10 +168,7 @@ def test_a_rolling_upgrade_to_a_new_format_keeps_an_event(folder):
         roll(site, (old, THIS), (new, LATER), lambda: None)
 
 
-@pytest.mark.skipif(
-    not in_history(RELEASE_0_2),
-    reason="the upgrade from 0.2.0 was not tested: it needs git, and a clone with its history",
-)
+@pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
 def test_a_rolling_upgrade_from_the_last_release_keeps_an_event_and_every_jobs_meaning(folder):
     old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
     with closing(Site(folder, servers=6)) as site:
@@ -187,6 +185,39 @@ def test_a_rolling_upgrade_from_the_last_release_keeps_an_event_and_every_jobs_m
         roll(site, (old, ProductRelease((0, 2, 0), {2: THIS.codecs[2]})), (new, THIS), meanwhile)
         assert {job["spec"]["pause"] for job in site.get("jobs")["items"]} == {"never"}
         assert (submit(old, "old-client"), submit(new, "new-client")) == ("never", "slice")
+
+
+@pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
+def test_the_last_release_opens_what_this_one_wrote_before_the_raise(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
+    with closing(Site(folder, servers=3)) as site:
+        site.do(old, "init", "site.toml")
+        tried = [name for name in site.daemons if name != "r1"]
+        site.start(old, "r1")
+        site.start(new, *tried)
+        site.until("status", all_heard)
+        stepper = stepper_from(new, folder)
+        for name in ("adopted", "restored"):
+            site.do(new, "job", "submit", f"--id={name}", *stepper)
+            site.until(f"jobs/{name}", running)
+            eventually(lambda name=name: last_step(site, name) > 5)
+            site.do(new, "job", "checkpoint", name)
+            saved = site.until(f"jobs/{name}", lambda job: job["checkpoint"])
+
+        site.stop(*tried)
+        site.start(old, *tried)
+        status = site.until("status", lambda it: all_heard(it) and releases(it) == {"0.2.0"})
+        assert (status["single_copies"], status["lost_copies"]) == (0, 0)
+        assert site.until("jobs/adopted", running)["restarts"] == 0
+        step = last_step(site, "adopted")
+        site.do(old, "job", "move", "adopted")
+        site.until("jobs/adopted", lambda job: job["token"] > saved["token"] and running(job))
+        assert last_step(site, "adopted") >= step
+
+        (program,) = psutil.Process(site.rank(*saved["servers"])["keeper"][0]).children()
+        program.kill()
+        resumed = f"resumed at {saved['checkpoint']['progress_s']:.0f}\n"
+        site.until("jobs/restored/log", lambda log: resumed in log["text"])
 
 
 def roll(site, before, after, meanwhile):

@@ -44,7 +44,7 @@ class Format2:
         layouts = json.decode(files(__package__).joinpath("format_2.json").read_bytes())
         for mended in (name for name, mend in mends.items() if mend is _unslice):
             layouts[mended]["pause"].append("slice")
-        return OlderTypes(layouts, mends)
+        return OlderTypes(layouts, mends, strict=["wattlease.model.packing._Shared"])
 
     def encode(self, value: Any, /) -> bytes:
         match value:

@@ -1,7 +1,7 @@
 """This release's types, cut down to what an older format has."""
 
 import operator
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import cache, reduce
 from types import UnionType
 from typing import Annotated, Any, Literal, Union, get_args, get_origin
@@ -24,11 +24,13 @@ class OlderTypes:
     """Decoding into one drops the later fields, and fails on a later kind or word.
 
     A struct that forbids unknown fields holds what a user wrote. Dropping part of that would change
-    its meaning, so a later field must be at its default there.
+    its meaning, so a later field must be at its default there, and in those named in `strict`.
     """
 
-    def __init__(self, layouts: Layouts, mends: Mapping[str, Mend]) -> None:
-        self._layouts, self._mends = layouts, mends
+    def __init__(
+        self, layouts: Layouts, mends: Mapping[str, Mend], strict: Collection[str]
+    ) -> None:
+        self._layouts, self._mends, self._strict = layouts, mends, strict
         self.struct: Callable[[Any], type[Struct]] = cache(self._struct)
 
     def has(self, kind: Any) -> bool:
@@ -57,7 +59,7 @@ class OlderTypes:
             if each.name in known:
                 default = field(default=each.default, default_factory=each.default_factory)  # type: ignore[call-overload]
                 fields.append((each.name, self._cut(each.type, known[each.name]), default))
-            elif config.forbid_unknown_fields:
+            elif config.forbid_unknown_fields or full_name(kind) in self._strict:
                 fields.append((each.name, each.type | UnsetType, UNSET))
                 later[each.name] = default_of(each)
         mend = self._mends.get(full_name(kind))
