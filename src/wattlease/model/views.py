@@ -326,8 +326,8 @@ class RollCallView(Struct):
     names: list[str]
     """The first 10."""
     stores: list[str]
-    unlisted: int
-    """Servers of the site file that the restored inventory lacks."""
+    unlisted: bool
+    """The restored inventory lacks a server of the site file, or a running job's workload."""
 
 
 class FaultyServer(Struct):

@@ -1,11 +1,13 @@
 """A restored log, and the jobs and checkpoints that the history it replaced left behind."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from tests.control.simulated import SCENARIO, Simulated
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
+from wattlease.model.views import Status
 from wattlease_lab import checks
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
@@ -53,7 +55,9 @@ class Site(Simulated):
         return {name: (rank.job, rank.token) for name, rank in found if rank}
 
     def status(self):
-        return self.ask(api.GetStatus())
+        status = self.ask(api.GetStatus())
+        msgspec.convert(status, Status)
+        return status
 
     def saves(self, name):
         before = self.place(name)[3] or 0

@@ -7,7 +7,9 @@ from typing import get_args
 from msgspec.structs import replace
 
 from wattlease_lab.backends.simulated.plan import Order, SimFault, SimFaultKind, SimPlan
+from wattlease_lab.backends.simulated.restores import OUTAGE_S
 from wattlease_lab.backends.simulated.sites import busy_mw, draw_site
+from wattlease_lab.backends.simulated.store_faults import with_store_faults
 from wattlease_lab.backends.simulated.variations import DAY_S, VARIATIONS, end_s
 from wattlease_lab.backends.simulated.zombies import ZOMBIE_S
 from wattlease_lab.checks.baseline import BASELINE_S
@@ -78,6 +80,8 @@ def draw_plan(seed: int, without: Collection[str] = ()) -> SimPlan:
     plan = replace(
         plan, scenario=replace(scenario, faults=faults), sim_faults=sim_faults, orders=orders
     )
+    if wild:
+        plan = with_store_faults(plan)
     return finish(replace(plan, standard="wild" if wild else "budget"))
 
 
@@ -112,6 +116,7 @@ def finish(plan: SimPlan) -> SimPlan:
             each.at_s + each.for_s + 2 * ZOMBIE_S * (each.kind == "zombie")
             for each in plan.sim_faults
         ),
+        *(each.at_s + each.for_s + OUTAGE_S for each in plan.store_faults),
         *(order.at_s for order in plan.orders),
         *(skip[0] for skip in plan.skips),
     )

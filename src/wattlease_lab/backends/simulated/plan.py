@@ -45,6 +45,15 @@ class SimFault(Struct, frozen=True):
     for_s: float
 
 
+StoreFaultKind = Literal["no_stores", "tight_stores", "orphan_store", "restore", "empty_majority"]
+
+
+class StoreFault(Struct, frozen=True):
+    kind: StoreFaultKind
+    at_s: float
+    for_s: float
+
+
 class Order(Struct, frozen=True):
     """An operator's request about some job or server."""
 
@@ -123,6 +132,7 @@ class SimPlan(Struct, frozen=True):
     floods: tuple[Flood, ...] = ()
     kinds: tuple[str, ...] = ()
     """The names of the variations that were drawn, for whoever reads a failure."""
+    store_faults: tuple[StoreFault, ...] = ()
 
 
 def reseeded(plan: SimPlan, seed: int) -> SimPlan:

@@ -16,11 +16,13 @@ from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
 from wattlease_lab.backends.simulated.judging import judge_run
+from wattlease_lab.backends.simulated.ownership import OwnershipCheck
 from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.retention import RetentionOracle
 from wattlease_lab.backends.simulated.sim_faults import SimFaults
 from wattlease_lab.backends.simulated.site_meter import SimSiteMeter
+from wattlease_lab.backends.simulated.store_faults import StoreFaults
 from wattlease_lab.backends.simulated.world import Trace, ViolationError, World
 from wattlease_lab.checks.figures import DrillFigures
 from wattlease_lab.checks.findings import Finding, Rule
@@ -108,7 +110,9 @@ class Run:
         disks = DiskFaults(cluster, careful=plan.standard != "drill")
         self._faults = ScenarioFaults(cluster, disks)
         sim_faults = SimFaults(cluster, self._faults, disks, clients)
+        store_faults = StoreFaults(cluster, self._faults, disks, clients)
         RetentionOracle(cluster, clients)
+        OwnershipCheck(cluster)
         self._disowned = sim_faults.zombies.disowned
         caller = ClientContext(clients.time, clients.time, clients)
         negotiate = partial(VariedNegotiation, self._grid)
@@ -117,6 +121,8 @@ class Run:
             at(flood.at_s, floods.begin, cluster, clients, flood)
         for sim_fault in plan.sim_faults:
             at(sim_fault.at_s, sim_faults.begin, sim_fault)
+        for store_fault in plan.store_faults:
+            at(store_fault.at_s, store_faults.begin, store_fault)
         for order in plan.orders:
             at(order.at_s, clients.give, order)
         for at_s, by_s in plan.skips:
