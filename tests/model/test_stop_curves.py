@@ -4,7 +4,7 @@ import pytest
 
 from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S, pattern_of
-from wattlease.model.stop_curves import NO_FALL, Reading, StopMeasure, has_fallen, measure_stop
+from wattlease.model.stop_curves import NO_FALL, StopMeasure, StopReading, has_fallen, measure_stop
 
 PATTERN = pattern_of(JobSpec("work", pause="slice"))
 TOP, SETTLE_S = 0.65, 0.2
@@ -24,7 +24,7 @@ def readings(queue_s=0.0, left=0.0, settle_s=SETTLE_S, late_s=0.0, cap=TOP, slic
     rng, after_s, found = Random(seed), -0.5, []
     while not found or found[-1].after_s < (PERIOD_S if sliced else 5):
         share = min(share_at(after_s - late_s, queue_s, left, settle_s, sliced), cap)
-        found.append(Reading(after_s, share + rng.gauss(0, 0.01) * (share + 0.2)))
+        found.append(StopReading(after_s, share + rng.gauss(0, 0.01) * (share + 0.2)))
         after_s += rng.uniform(0.04, 0.07)
     return found
 

@@ -138,6 +138,8 @@ class Agent:
                 self._history, self._term, self._sequence = lease.history, 0, 0
                 self._lifecycle.begin_history()
             self._answered_by = relay
+            if lease.term > self._term and self._lifecycle.token and not self._lifecycle.running:
+                self._read_meter(now)  # A new leader needs to know how long ago it stopped.
             if lease.assignment is not None:
                 self._follow(lease.assignment, now)
             self._obey(lease, now)

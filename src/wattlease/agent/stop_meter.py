@@ -6,13 +6,16 @@ from wattlease.model.slices import Pattern
 from wattlease.model.stop_curves import (
     LEAST_WATCH_S,
     MOST_WATCH_S,
-    Reading,
+    StopMeasure,
+    StopReading,
     has_fallen,
     measure_stop,
 )
 from wattlease.model.tasks import MeasureStop, StopMeasured
 from wattlease.model.timing import LeaseTime, Ratings
 
+READ_EVERY_S = 0.05
+"""A fall is placed to within this, and a slice's width to within a quarter of it."""
 GAP_S = 0.3
 """Readings further apart than this could miss most of a slice."""
 PATIENCE_S = 20.0
@@ -29,7 +32,10 @@ class StopMeter:
         self._ratings, self._idle_w = ratings, kind.idle_w
         self._span_w = max(task.busy_w - kind.idle_w, 1.0)
         self._top = min(max(min(task.low_w, kind.min_cap_w) - kind.idle_w, 1.0) / self._span_w, 1)
-        self._readings: list[Reading] = []
+        # Offers already allow for a meter's own error.
+        misread_w = (ratings.meter_bias + ratings.meter_noise / 2) * kind.idle_w
+        self._error = StopMeasure(READ_EVERY_S, misread_w / self._span_w, READ_EVERY_S / 4)
+        self._readings: list[StopReading] = []
         self._stopped_at: LeaseTime | None = None
         self._read_at = now
         self.answer: StopMeasured | None = None
@@ -46,17 +52,18 @@ class StopMeter:
             self._stopped_at = None
         if self._stopped_at is None:
             if not (0 <= stopped_s <= GAP_S and watch.is_whole(now)):
-                self._readings = [Reading(0.0, share)]
+                self._readings = [StopReading(0.0, share)]
                 return
             self._stopped_at = now - stopped_s
             # A meter with no lag may already show the fall, so the reading before it counts too.
             before_s = -self._ratings.meter_lag_s
-            self._readings = [Reading(before_s, last.share) for last in self._readings[-1:]]
+            self._readings = [StopReading(before_s, last.share) for last in self._readings[-1:]]
         after_s = now - self._stopped_at - self._ratings.meter_lag_s
-        self._readings.append(Reading(after_s, share))
+        self._readings.append(StopReading(after_s, share))
         if self._is_over(after_s, pattern):
             settle_s = self._ratings.pause_settle_s
             measure = measure_stop(self._readings, self._top, settle_s, pattern)
+            measure = measure and measure.beyond(self._error)
             self.answer = StopMeasured(self.task.token, self.task.challenge, measure)
 
     def _is_over(self, after_s: float, pattern: Pattern | None) -> bool:

@@ -29,6 +29,7 @@ from wattlease.control.metering.history import History
 from wattlease.control.metering.outage import OutageBackfill
 from wattlease.control.metering.power_recorder import PowerRecorder
 from wattlease.control.metering.site_meter import SiteMeterValidator
+from wattlease.control.metering.stop_probes import StopProber
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
@@ -40,7 +41,15 @@ from wattlease.model import api, views
 from wattlease.model.copies import Relocation
 from wattlease.model.leases import Digest
 from wattlease.model.site import SILENT_SHARE
-from wattlease.model.tasks import Described, Failed, LogText, Saved, ShutDownFailed, Stopped
+from wattlease.model.tasks import (
+    Described,
+    Failed,
+    LogText,
+    Saved,
+    ShutDownFailed,
+    StopMeasured,
+    Stopped,
+)
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import Node
 
@@ -137,6 +146,9 @@ class Leader:
         )
         self.roll_call = RollCaller(
             allocations, fleet, self.grants, self.copy_manager, self.decisions
+        )
+        self.prober = StopProber(
+            allocations, self.grants, self.commitments, self.governor, self.decisions, rng, now
         )
         self._time_limits = TimeKeeper(allocations, self.decisions, clock, now)
         self._checkpoints = Checkpoints(
@@ -302,6 +314,7 @@ class Leader:
         begun = commitments.governed(now)
         doing = self.governor.doing
         parking_needs = self.evacuation.parking_needs(self._checkpoints.starved)
+        self.governor.measuring = self.prober.pauses(now)
         self.governor.cycle(snapshot, begun, parking_needs, self.may_raise(now))
         self._governed_at = now
         self.grants.flush(now)
@@ -350,6 +363,8 @@ class Leader:
                     self.roll_call.described(server, reply)
                 case ShutDownFailed():
                     self.sleep.shutdown_failed(server, reply.cause)
+                case StopMeasured():
+                    self.prober.answered(server, reply)
                 case LogText():
                     self.jobs.log_read(reply)
 
@@ -399,6 +414,7 @@ class Leader:
         self.roll_call.tick(snapshot)
         self._instances.tick(snapshot)
         self._time_limits.tick(snapshot)
+        self.prober.tick(snapshot)
         limited = bool(self.commitments.begun(now))
         self._checkpoints.tick(snapshot, limited, self.evacuation.parking)
         if now - self._evacuated_at >= EVACUATE_S:

@@ -38,6 +38,11 @@ class StopMeasure(Struct, frozen=True, array_like=True, gc=False):
     def values(self) -> tuple[float, float, float]:
         return self.lag_s, self.left, self.overrun_s
 
+    def beyond(self, error: "StopMeasure") -> "StopMeasure":
+        """Without the figures that this much error explains. The ratings stand for those."""
+        pairs = zip(self.values, error.values, strict=True)
+        return StopMeasure(*(value * (value > most) for value, most in pairs))
+
     @property
     def plausible(self) -> bool:
         """Whether it could have come from a working agent."""
@@ -48,7 +53,7 @@ NO_FALL = StopMeasure(PERIOD_S, 0.0, PERIOD_S)
 """Slices take nothing from it."""
 
 
-class Reading(NamedTuple):
+class StopReading(NamedTuple):
     after_s: float
     """From the stop to the moment that the meter shows, going by its rated lag."""
     share: float
@@ -56,13 +61,13 @@ class Reading(NamedTuple):
 
 
 def measure_stop(
-    readings: Sequence[Reading], top: float, settle_s: float, pattern: Pattern | None
+    readings: Sequence[StopReading], top: float, settle_s: float, pattern: Pattern | None
 ) -> StopMeasure | None:
     """None if the job was not at work. `top` is the least share that it draws while it is.
 
     Under a pattern, the readings begin at the end of a slice and run to a period after it.
     """
-    readings = [Reading(after_s, min(share, top)) for after_s, share in readings]
+    readings = [StopReading(after_s, min(share, top)) for after_s, share in readings]
     if max(share for _, share in readings) < AT_WORK * top:
         return None
     trough_s, left = _trough(readings)
@@ -81,13 +86,13 @@ def measure_stop(
     return StopMeasure(max(lag_s, overrun_s), max(left, 0.0), overrun_s)
 
 
-def has_fallen(readings: Sequence[Reading], top: float) -> bool:
+def has_fallen(readings: Sequence[StopReading], top: float) -> bool:
     """Whether the last readings lie level, well under the job's draw."""
     last = [share for after_s, share in readings if after_s > readings[-1].after_s - 2 * TROUGH_S]
     return max(last) < AT_WORK * top and last[0] - last[-1] < (1 - FALLEN) * top / 2
 
 
-def _trough(readings: Sequence[Reading]) -> tuple[float, float]:
+def _trough(readings: Sequence[StopReading]) -> tuple[float, float]:
     """When the lowest stretch ends, and its level."""
     level, end_s = min(
         (fmean(share for at_s, share in readings if 0 <= end_s - at_s <= TROUGH_S), end_s)
@@ -97,7 +102,7 @@ def _trough(readings: Sequence[Reading]) -> tuple[float, float]:
     return end_s, level
 
 
-def _crossing_s(readings: Sequence[Reading], level: float, before_s: float) -> float:
+def _crossing_s(readings: Sequence[StopReading], level: float, before_s: float) -> float:
     """The last time that the readings came down through this level."""
     crossed_s = readings[0].after_s
     for (from_s, high), (to_s, low) in pairwise(readings):
@@ -106,7 +111,7 @@ def _crossing_s(readings: Sequence[Reading], level: float, before_s: float) -> f
     return crossed_s
 
 
-def _mean(readings: Sequence[Reading], period_s: float) -> float:
+def _mean(readings: Sequence[StopReading], period_s: float) -> float:
     """Over the last whole period, however unevenly it was read."""
     since_s, area = readings[-1].after_s - period_s, 0.0
     for (from_s, first), (to_s, second) in pairwise(readings):

@@ -8,6 +8,8 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.phases import Phases
+from wattlease.control.fleet.stop_profiles import StopProfiles
+from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.fleet.traits import Traits, traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
@@ -61,6 +63,9 @@ class Allocations:
         self.duty = np.zeros(count, np.float32)
         self.phase_s = np.zeros(count, np.float32)
         self.phases = Phases(inventory.site)
+        self._own_stop = np.full((len(StopCurve._fields), count), np.nan)
+        """At a job's first server: what its own stop gave, if that has been measured."""
+        self._stops_version = ledger.stops_version
         self.ends_s = np.full(count, NEVER)
         """When its time limit ends it, on the calendar."""
         self.unregistered = np.zeros(count, bool)
@@ -92,6 +97,21 @@ class Allocations:
     def gangs(self) -> Gangs:
         return Gangs(self.head)
 
+    @cached_property
+    def stops(self) -> StopProfiles:
+        heads = self.gangs.heads
+        jobs = self.workload[heads], self.duty[heads] > 0, self.gangs.size, self._own_stop[:, heads]
+        return StopProfiles(self.inventory.site, self.ledger.state.stops, *jobs)
+
+    @cached_property
+    def stop_curve(self) -> StopCurve:
+        return StopCurve(*map(self.gangs.spread, self.stops.by_job))
+
+    def _forget_stops(self) -> None:
+        self._stops_version = self.ledger.stops_version
+        self.__dict__.pop("stops", None)
+        self.__dict__.pop("stop_curve", None)
+
     def job_on(self, server: int) -> JobRecord | None:
         return self.ledger.state.jobs.get(int(self.number[server]))
 
@@ -107,6 +127,8 @@ class Allocations:
             )
 
     def job_changed(self, job: JobRecord) -> None:
+        if self._stops_version != self.ledger.stops_version:
+            self._forget_stops()
         waits = job.state in ("queued", "parked")
         for jobs, belongs in (
             (self.waiting, waits),
@@ -124,6 +146,8 @@ class Allocations:
             return
         if not (servers := self.servers_of.get(job.number) or self._occupy(job)):
             return
+        if job.stop is not None:
+            self._own_stop[:, servers[0]] = job.stop.values
         self.leaving[servers] = job.state == "leaving"
         self.stopping[servers] = job.state == "stopping"
         if job.spec.time_limit_s and job.started_at and not job.spec.external:
@@ -175,6 +199,7 @@ class Allocations:
             return
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.checkpoint_due[at], self.ends_s[at] = -1, NEVER, NEVER
+        self._own_stop[:, servers[0]] = np.nan
         self.number[at] = self.token[at] = self.leaving[at] = self.stopping[at] = 0
         self._describe(at, Traits())
 
@@ -182,3 +207,4 @@ class Allocations:
         for name, value in zip(Traits._fields, traits, strict=True):
             getattr(self, name)[at] = value
         self.__dict__.pop("gangs", None)
+        self._forget_stops()

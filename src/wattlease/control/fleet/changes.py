@@ -15,6 +15,8 @@ TRUSTED_SHORTFALL = 0.015
 """Jobs that draw less than usual can take it back at any time, so little of that is lent out."""
 TRIM = 0.02
 """After a change smaller than this share, a server's last reading still stands."""
+DATED_S = 0.1
+"""An agent's date for a freeze is taken if it is earlier by this much."""
 FAR_ABOVE = 1.05
 """A server that is first seen this far over its level is carrying out another leader's order."""
 
@@ -60,6 +62,12 @@ class Changes:
         self.trimmed[at] = trimmed = np.abs(level_w - self.was_w[at]) < TRIM * level_w
         self._error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
         self._error_samples[at] //= 2
+
+    def date_freezes(self, standing: Standing, draws: Draws, stopped_s: Floats) -> None:
+        """Its agent knows when a job was frozen, which a new leader would take to be just now."""
+        at = np.flatnonzero((stopped_s > 0) & (self.at > standing.heard - stopped_s + DATED_S))
+        at = at[~standing.running[at] & ~draws.sliced[at]]
+        self.at[at], self.was_w[at] = standing.heard[at] - stopped_s[at], draws.high_w[at]
 
     def verified(self, standing: Standing, draws: Draws) -> Mask:
         """The servers whose meters have been read since their last change settled."""

@@ -49,7 +49,6 @@ class Estimator:
         self.profiles = Profiles(inventory)
         self._roll_call = self.roll_call_type(allocations, fleet, self.occupancy)
         self._changes = Changes(inventory)
-        self.stop = StopCurve(*np.zeros((3, inventory.count), np.float32))
         self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
 
     def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:
@@ -60,6 +59,7 @@ class Estimator:
         draws = self._draws(standing, low_w, high_w)
         level_w = draws.level_w(standing.cap_w, standing.running)
         self._changes.note(standing, level_w, self._fleet.readings["draw_w"])
+        self._changes.date_freezes(standing, draws, self._fleet.readings["stopped_s"])
         envelope = self._envelope(standing, draws, level_w, overhead_w)
         likely_w = self._changes.likely_w(standing, draws, level_w, envelope.metered)
         estimate_w = np.where(envelope.metered, envelope.mean_w, likely_w)
@@ -104,7 +104,7 @@ class Estimator:
 
     def _stop_curve(self, standing: Standing) -> StopCurve:
         """A server whose clock is in doubt does not begin to slice a gang."""
-        stop, allocations = self.stop, self._allocations
+        stop, allocations = self._allocations.stop_curve, self._allocations
         unsliced = standing.flagged(leases.CLOCK_DOUBT) & standing.running
         if not unsliced.any():
             return stop

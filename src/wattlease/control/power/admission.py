@@ -52,7 +52,8 @@ class Admission:
         self._asked = asked
         self._left_s = asked.due - snapshot.now
         timing = self._site.timing
-        quickest_s = min(self._left_s, timing.reach_s + self._site.ratings.pause_settle_s)
+        self._stop_s = snapshot.allocations.stops.stop_s(asked.due - asked.start)
+        quickest_s = min(self._left_s, timing.reach_s + self._stop_s)
         self._sure_s = max(self._left_s - timing.failover_s, quickest_s)
         self._fall_w = self._wander_w = 0.0
         if asked.floating:
@@ -61,7 +62,7 @@ class Admission:
 
     def accepts(self, drop: bool) -> bool:
         snapshot, asked, left_s = self._snapshot, self._asked, self._left_s
-        reach_s = max(left_s - self._site.ratings.pause_settle_s, QUICKEST_REACH_S)
+        reach_s = max(left_s - self._stop_s, QUICKEST_REACH_S)
         # An urgent event forbids raising from now on, so what is already shed stays shed.
         urgent = left_s <= self._schedule.lead_s and not snapshot.scheduler_silent
         held_w = snapshot.held(asked.due, asked.scope)[0] if urgent else None

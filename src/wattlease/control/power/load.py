@@ -10,6 +10,7 @@ from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.fleet.allocations import Gangs
 from wattlease.control.fleet.descent import Draws
 from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.fleet.traits import Traits, traits_of
 from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime
@@ -112,8 +113,12 @@ class Load:
         site, inventory = snapshot.inventory.site, snapshot.inventory
         servers: list[int] = []
         rows: list[tuple[float, ...]] = []
+        stops: list[tuple[float, ...]] = []
         for spec, its_servers, ends_at in arrivals:
-            span_w = snapshot.profiles.new_span_w(inventory.workload_index[spec.workload])
+            workload = inventory.workload_index[spec.workload]
+            span_w = snapshot.profiles.new_span_w(workload)
+            stop = snapshot.allocations.stops.for_new(workload, spec.pause == "slice")
+            stops += [stop.values] * len(its_servers)
             servers += its_servers
             rows += [
                 (its_servers[0], ends_at, not spec.external, *span_w, *traits_of(spec, site))
@@ -124,8 +129,11 @@ class Load:
         heads, ends_at_s, native, low_w, high_w, *traits = np.array(rows).T
         new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
         head, draws = self.gangs.head.copy(), self.draws
+        curve = np.array(draws.stop)
+        curve[:, at] = np.transpose(stops)
         draws = replace(
             draws,
+            stop=StopCurve(*curve),
             low_w=draws.low_w.copy(),
             high_w=draws.high_w.copy(),
             duty=new["duty"],

@@ -12,6 +12,7 @@ from wattlease.control.power.governor import aims_w
 from wattlease.control.power.limits import Limit, binding, levels
 from wattlease.control.power.planner import Planner
 from wattlease.control.power.slots import Need
+from wattlease.control.requests.stop_views import stop_views
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
@@ -67,6 +68,7 @@ class Offers:
             )
             firm_w, limited_by = Admission(schedule, limit).offer()
             offer.firm.append(views.Firm(deadline_s, firm_w / 1e6, limited_by))
+        offer.stops = stop_views(snapshot, self._leader.inventory.scope(hall))
         return offer
 
     def _cost(

@@ -17,6 +17,7 @@ from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.slots import Slot
 from wattlease.control.requests.offers import Offers
+from wattlease.control.requests.stop_views import stop_views
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model import api, views
@@ -80,7 +81,9 @@ class Reports:
             )
             / 1e6,
             target_mw=self._target_mw(WHOLE_SITE, now),
-            steady=leader.settled and not governor.waiting and now > calm_at,
+            steady=leader.settled
+            and not (governor.waiting or leader.prober.busy)
+            and now > calm_at,
             at_risk=bool(risks),
             holding_starts=holding,
             doing=governor.doing,
@@ -111,6 +114,7 @@ class Reports:
             scheduler_silent=snapshot.scheduler_silent,
             scheduler_fault=leader.scheduler.fault,
             site_meter_fault=snapshot.meter_fault,
+            stops=stop_views(snapshot, WHOLE_SITE),
             versions=leader.upgrades.versions(now),
             failed_shutdowns=leader.sleep.failed(),
             storage=leader.copy_manager.view(_checkpoints_gb(leader.allocations), now),

@@ -1,0 +1,79 @@
+"""What to expect of each job's stop: what its own gave, or else what others of its kind gave."""
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, Mask, sum_by
+from wattlease.ledger.stops import Samples, StopSample, stop_kind
+from wattlease.model.site import Site
+from wattlease.model.stop_curves import NO_FALL, StopMeasure
+
+SPREADS = 3.0
+"""Jobs that have not been measured count this many standard errors worse than the sample."""
+
+
+def is_sliced(kind: int) -> bool:
+    return kind % 2 == 1
+
+
+def expected(samples: list[StopSample], jobs: float) -> StopMeasure:
+    """For the sum of this many jobs like the sample. It is never worse than the worst of that."""
+    error = SPREADS * np.sqrt(1 / len(samples) + 1 / max(jobs, 1.0))
+
+    def cautious(values: list[float]) -> float:
+        spread = np.std(values, ddof=1) if len(values) > 1 else 0.0
+        return float(min(np.mean(values) + error * spread, max(values)))
+
+    # One that never falls is covered by the slices' mean. The rest must all be down in time.
+    falling = [sample.measure for sample in samples if sample.measure != NO_FALL] or [NO_FALL]
+    return StopMeasure(
+        max(measure.lag_s for measure in falling),
+        cautious([measure.left for measure in falling]),
+        cautious([sample.measure.overrun_s for sample in samples]),
+    )
+
+
+class StopProfiles:
+    """A kind is a workload's sliced jobs, or its other ones. Arguments have one element a job."""
+
+    def __init__(
+        self, site: Site, logged: Samples, workload: Ints, sliced: Mask, size: Floats, own: Floats
+    ) -> None:
+        self._site = site
+        self.names = [
+            stop_kind(each.server_type, each.name, slices)
+            for each in site.workloads
+            for slices in (False, True)
+        ]
+        count = len(self.names)
+        self.kinds: Ints = np.minimum(2 * workload + sliced, count)
+        """By job. Load that belongs to no known job has one more, the last."""
+        self.own: Mask = ~np.isnan(own[0])
+        """By job: it has been measured itself."""
+        self.samples = [logged.get(name, []) for name in self.names]
+        self.known: Mask = np.array([*map(bool, self.samples), True])
+        # A few large gangs among many small jobs average out no better than a few jobs do.
+        size = size * ~self.own
+        total, squares = (sum_by(self.kinds, each, count + 1) for each in (size, size * size))
+        jobs = total * total / np.maximum(squares, 1)
+        self._usual = [self._expected(kind, jobs[kind]) for kind in range(count)]
+        usual = np.array([each.values for each in (*self._usual, StopMeasure())]).T
+        self.by_job: Floats = np.where(self.own, own, usual[:, self.kinds])
+
+    def stop_s(self, ahead_s: float) -> float:
+        """How long the slowest stop takes, of those that can be of use with this much notice."""
+        settle_s, lag_s = self._site.ratings.pause_settle_s, self.by_job[0]
+        fits = lag_s <= ahead_s - self._site.timing.reach_s - settle_s
+        return settle_s + float(lag_s[fits & (self.by_job[2] < NO_FALL.overrun_s)].max(initial=0))
+
+    def usual(self, kind: int) -> StopMeasure:
+        """For a job that has not been measured itself."""
+        return self._usual[kind]
+
+    def for_new(self, workload: int, sliced: bool) -> StopMeasure:
+        return self._usual[2 * workload + sliced]
+
+    def _expected(self, kind: int, jobs: float) -> StopMeasure:
+        if self.samples[kind]:
+            return expected(self.samples[kind], jobs)
+        # Only an owner can ask for a freeze, and promises of earlier releases rest on its rating.
+        return NO_FALL if is_sliced(kind) else StopMeasure()

@@ -1,0 +1,233 @@
+"""Finding out what stops give: by pausing a few jobs for some seconds, and from real slices."""
+
+from collections import Counter
+from dataclasses import dataclass
+from random import Random
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.grants import Grants
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.fleet.stop_profiles import StopProfiles, is_sliced
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.governor import Governor
+from wattlease.control.power.ramp import SUSTAINED
+from wattlease.ledger.entries import StopsMeasured
+from wattlease.ledger.stops import Samples, StopSample
+from wattlease.model.leases import Phase
+from wattlease.model.stop_curves import StopMeasure
+from wattlease.model.tasks import MeasureStop, StopMeasured
+from wattlease.model.timing import LeaseTime
+
+FIRST_FORMAT = 3
+FIRST_SAMPLE = 8
+"""How many jobs of a new sliced kind are tried at once, if the ramp has room for them."""
+ENOUGH = 4
+"""It is logged, and so offered, once it has this many samples or no more jobs to try."""
+ROUTINE_S = 600.0
+ROUTINE_SHARE = 0.01
+"""That often, jobs that draw this share of the site's power are tried: 0.01% of its throughput."""
+AT_ONCE = 64
+"""The most jobs that are measured together."""
+LOOK_S = 1.0
+"""How often jobs are looked for, and requests repeated."""
+NOTICE_S = 0.3
+"""A job's agent is asked this long before the pause, so that it sees the stop begin."""
+ANSWER_S = 14.0
+"""An answer takes up to 10 s from the stop, and may have to be asked for again."""
+CLEAR_S = 60.0
+"""No job is paused for this within this time of an event's start."""
+LEAST_SPAN = 10
+"""A job that draws under this many of its meter's deviations above idle would show only noise."""
+
+
+@dataclass
+class Question:
+    job: int
+    kind: int
+    task: MeasureStop
+    paused: Ints
+    """The servers that are paused for it. There are none if an event is slicing it anyway."""
+    asked_at: LeaseTime
+    until: LeaseTime
+
+
+class StopProber:
+    def __init__(
+        self,
+        allocations: Allocations,
+        grants: Grants,
+        commitments: Commitments,
+        governor: Governor,
+        decisions: Decisions,
+        rng: Random,
+        now: LeaseTime,
+    ) -> None:
+        self._allocations, self._grants = allocations, grants
+        self._commitments, self._governor = commitments, governor
+        self._decisions, self._rng = decisions, Random(rng.getrandbits(64))
+        self._open: dict[int, Question] = {}
+        """By the server that is asked."""
+        self._found: dict[int, list[StopSample]] = {}
+        """By kind: what is not yet in the log."""
+        self._tried_at = np.full(allocations.inventory.count, LONG_AGO)
+        """By the first server of a job."""
+        self._failures: Counter[int] = Counter()
+        self._due = False
+        self._looked_at, self._routine_at = LONG_AGO, now + ROUTINE_S
+
+    @property
+    def busy(self) -> bool:
+        """Whether jobs are paused for this, or are about to be."""
+        return self._due or any(len(question.paused) for question in self._open.values())
+
+    @property
+    def _stops(self) -> StopProfiles:
+        return self._allocations.stops
+
+    def pauses(self, now: LeaseTime) -> Mask:
+        """The servers to pause now, whatever the plan says."""
+        tokens = self._allocations.token
+        paused = np.zeros(len(tokens), bool)
+        for server, question in self._open.items():
+            if tokens[server] == question.task.token and now > question.asked_at + NOTICE_S:
+                paused[question.paused] = True
+        return paused
+
+    def tick(self, snapshot: FleetSnapshot) -> None:
+        now = snapshot.now
+        if now < self._looked_at + LOOK_S or self._allocations.ledger.state.format < FIRST_FORMAT:
+            return
+        self._looked_at = now
+        for server, question in list(self._open.items()):
+            if now > question.until or self._allocations.token[server] != question.task.token:
+                self._failures[self._open.pop(server).kind] += 1
+        if not self._open and self not in self._decisions:
+            self._choose(snapshot)
+        for server, question in self._open.items():
+            self._grants.give(server, question.task)
+
+    def answered(self, server: int, reply: StopMeasured) -> None:
+        question = self._open.get(server)
+        if question is None or reply.challenge != question.task.challenge:
+            return
+        del self._open[server]
+        if (measure := reply.measure) is None or not measure.plausible:
+            self._failures[question.kind] += 1
+            return
+        if not len(question.paused):
+            # Fans have wound down by now, which they will not have at an event's deadline.
+            left = max(measure.left, self._stops.usual(question.kind).left)
+            measure = StopMeasure(measure.lag_s, left, measure.overrun_s)
+        self._found.setdefault(question.kind, []).append(StopSample(question.job, measure))
+
+    def _choose(self, snapshot: FleetSnapshot) -> None:
+        now, heads, kinds = snapshot.now, snapshot.gangs.heads, self._stops.kinds
+        fresh = self._allocations.pausable[heads] & (self._tried_at[heads] < now - ROUTINE_S)
+        if (sliced := fresh & (self._allocations.duty[heads] > 0) & ~snapshot.run[heads]).any():
+            self._watch(snapshot, sliced & _steady(snapshot))
+        hopeless = [kind for kind, count in self._failures.items() if count >= FIRST_SAMPLE]
+        new = fresh & ~self._stops.known[kinds] & ~np.isin(kinds, hopeless)
+        self._due, unfinished = False, set()
+        if (new.any() or now >= self._routine_at) and not self._event_is_close(now):
+            steps_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
+            room_w = self._governor.sure_ramp_w(snapshot) / SUSTAINED
+            able = fresh & (steps_w <= room_w) & _steady(snapshot)
+            able &= snapshot.gangs.tally(~snapshot.run) == 0
+            unfinished = {x for x in kinds[able & new].tolist() if not self._has_enough(x)}
+            self._due = bool(unfinished)
+            # Raises in flight have spent the ramp that the slices would need.
+            if now > self._governor.raised_at + snapshot.ratings.cap_settle_s:
+                if unfinished:
+                    self._try_new(snapshot, able & new, steps_w, room_w)
+                elif now >= self._routine_at:
+                    self._try_routine(snapshot, able, steps_w, room_w)
+        self._log(unfinished)
+
+    def _event_is_close(self, now: LeaseTime) -> bool:
+        """A probe would lower the load from which a booked drop is owed."""
+        return any(limit.start < now + CLEAR_S for limit in self._commitments.near)
+
+    def _try_routine(
+        self, snapshot: FleetSnapshot, jobs: Mask, steps_w: Floats, room_w: float
+    ) -> None:
+        self._routine_at = snapshot.now + ROUTINE_S
+        self._failures.clear()
+        room_w = min(room_w, ROUTINE_SHARE * float(snapshot.top_w.sum()))
+        self._try(snapshot, self._drawn(jobs & ~self._stops.own), steps_w, room_w)
+
+    def _watch(self, snapshot: FleetSnapshot, jobs: Mask) -> None:
+        for row in self._drawn(jobs):
+            self._ask(snapshot, row, pause=False)
+
+    def _try_new(self, snapshot: FleetSnapshot, jobs: Mask, steps_w: Floats, room_w: float) -> None:
+        """Take the kinds in turn, so that each has its share of the room."""
+        kinds = self._stops.kinds
+        turns = [
+            (turn, row)
+            for kind in np.unique(kinds[jobs]).tolist()
+            if not self._has_enough(kind)
+            for turn, row in enumerate(self._first_sample(jobs & (kinds == kind), kind, steps_w))
+        ]
+        self._try(snapshot, [row for _, row in sorted(turns)], steps_w, room_w)
+
+    def _first_sample(self, jobs: Mask, kind: int, steps_w: Floats) -> list[int]:
+        """No offer waits for a frozen kind, so the load is disturbed as little as can be."""
+        if is_sliced(kind):
+            return self._drawn(jobs)[:FIRST_SAMPLE]
+        return [int(np.argmin(np.where(jobs, steps_w, np.inf)))]
+
+    def _has_enough(self, kind: int) -> bool:
+        return len(self._found.get(kind, ())) >= (ENOUGH if is_sliced(kind) else 1)
+
+    def _try(
+        self, snapshot: FleetSnapshot, rows: list[int], steps_w: Floats, room_w: float
+    ) -> None:
+        """Pause the first of these jobs, and as many more as there is room for."""
+        count = 0
+        for row in rows:
+            if count == 0 or (steps_w[row] <= room_w and count < AT_ONCE):
+                room_w, count = room_w - steps_w[row], count + 1
+                self._ask(snapshot, row, pause=True)
+
+    def _drawn(self, jobs: Mask) -> list[int]:
+        """At random: the cheapest jobs of a workload need not run the same program as the rest."""
+        rows = np.flatnonzero(jobs)
+        return [int(rows[at]) for at in self._rng.sample(range(len(rows)), min(len(rows), AT_ONCE))]
+
+    def _ask(self, snapshot: FleetSnapshot, row: int, pause: bool) -> None:
+        allocations, draws, now = self._allocations, snapshot.draws, snapshot.now
+        head = int(snapshot.gangs.heads[row])
+        job = int(allocations.number[head])
+        servers = allocations.servers_of[job]
+        server = self._rng.choice(servers)
+        low_w, high_w = float(draws.low_w[server]), float(draws.high_w[server])
+        token, challenge = int(allocations.token[head]), self._rng.getrandbits(63)
+        self._tried_at[head] = now
+        self._open[server] = Question(
+            job,
+            int(self._stops.kinds[row]),
+            MeasureStop(token, challenge, (low_w + high_w) / 2, low_w),
+            np.array(servers * pause, int),
+            now,
+            now + float(allocations.pause_s[head]) + ANSWER_S,
+        )
+
+    def _log(self, unfinished: set[int]) -> None:
+        """A new kind waits for the rest of its sample, since offers rest on the spread."""
+        ready = [kind for kind in self._found if kind not in unfinished]
+        samples: Samples = {self._stops.names[kind]: self._found.pop(kind) for kind in ready}
+        if samples:
+            self._decisions.decide(self, StopsMeasured(samples))
+
+
+def _steady(snapshot: FleetSnapshot) -> Mask:
+    """The jobs whose readings would show a stop and nothing else."""
+    draws, noise = snapshot.draws, snapshot.ratings.meter_noise
+    fit = snapshot.controlled & snapshot.measured & snapshot.staying
+    fit &= snapshot.phase == Phase.RUNNING
+    fit &= draws.low_w - draws.rest_w > LEAST_SPAN * noise * draws.low_w
+    return snapshot.gangs.tally(~fit) == 0
