@@ -102,6 +102,7 @@ class Leader:
         )
         self.site_meter = SiteMeterValidator(inventory, history)
         self.commitments = Commitments(inventory, ledger, clock, now)
+        self.grants.committed = lambda: not self.ready or len(self.commitments) > 0
         self.arrivals = Arrivals(allocations, now)
         self.schedules = ScheduleSource(
             self.commitments, self.arrivals, self.copy_manager, self.governor
