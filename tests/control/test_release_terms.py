@@ -7,7 +7,9 @@ def test_leases_tell_every_server_whether_the_site_has_a_commitment():
 
     def told():
         site.world.run_for(3)
-        [(committed, release_s)] = {agent._core.release_terms for agent in site.cluster.agents}
+        awake = [server.agent for server in site.cluster.servers if server.up]
+        assert len(awake) >= 5  # An event may switch the empty ones off.
+        [(committed, release_s)] = {agent._core.release_terms for agent in awake}
         assert release_s > 8 * (7400 - 1150) / 0.1e6
         return committed
 
