@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING
 
 from wattlease.cli.connection import ConfigOption, connect
 from wattlease.cli.options import HallOption
+from wattlease.cli.stop_text import stop_table
 from wattlease.cli.terminal import Format, FormatOption, show, stack, styled, table
 from wattlease.cli.wording import at_most, duration, power
 
@@ -30,4 +31,5 @@ def _render(offer: "Offer") -> "RenderableType":
             f"From a baseline of {power(offer.baseline_mw)} in {offer.hall or 'the whole site'}:"
         ),
         table(("WITHIN", "FIRM DROP", "LIMITED BY"), rows),
+        *(("", stop_table(offer.stops)) if offer.stops else ()),
     )

@@ -10,6 +10,7 @@ import typer
 
 from wattlease.cli.connection import TIMEOUT_S, ConfigOption, connect
 from wattlease.cli.event_text import HEADINGS, event_row
+from wattlease.cli.stop_text import stop_summary
 from wattlease.cli.storage_text import room, storage_alarms
 from wattlease.cli.terminal import (
     Format,
@@ -159,6 +160,7 @@ def _summary(status: "Status") -> "RenderableType":
         ("servers", _servers(status.servers)),
         ("unregistered", _unregistered(status.unregistered_servers)),
         ("jobs", counts(status.jobs)),
+        ("stops", stop_summary(status.stops)),
         ("controllers", f"{controllers}; {status.leader} leads in term {status.term}"),
         ("relays", _peers(status.relays)),
         ("stores", _peers(status.stores)),
