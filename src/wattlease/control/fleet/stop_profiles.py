@@ -60,10 +60,11 @@ class StopProfiles:
         self.by_job: Floats = np.where(self.own, own, usual[:, self.kinds])
 
     def stop_s(self, ahead_s: float) -> float:
-        """How long the slowest stop takes, of those that can be of use with this much notice."""
-        settle_s, lag_s = self._site.ratings.pause_settle_s, self.by_job[0]
-        fits = lag_s <= ahead_s - self._site.timing.reach_s - settle_s
-        return settle_s + float(lag_s[fits & (self.by_job[2] < NO_FALL.overrun_s)].max(initial=0))
+        """The time to allow for stops: for the slowest that is of any use with this notice."""
+        settle_s, (lag_s, _, overrun_s) = self._site.ratings.pause_settle_s, self.by_job
+        spare_s = ahead_s - self._site.timing.reach_s
+        useful = (lag_s < spare_s) & (overrun_s < NO_FALL.overrun_s)
+        return max(min(settle_s + float(lag_s[useful].max(initial=0)), spare_s), settle_s)
 
     def usual(self, kind: int) -> StopMeasure:
         """For a job that has not been measured itself."""

@@ -1,0 +1,124 @@
+"""Offers rest on stops that have been measured, and nobody says which programs give nothing."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.metering.test_reports import ask
+from tests.lab.backends.simulated.sites import GPU, WORK, accepted, offer, play, site
+from wattlease.cli.stop_text import stop_summary
+from wattlease.control.fleet.stop_profiles import expected
+from wattlease.ledger.stops import KEPT_STOPS, StopSample, add_samples
+from wattlease.model import api, views
+from wattlease.model.stop_curves import NO_FALL, StopMeasure
+from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.scenario.schema import JobGroup
+
+SERVERS = 40
+LAYOUT = {"ramp_mw_per_s": 0.1}
+
+
+def scenario(pause="default", queue_s=0.0, paused_w=None, **tables):
+    workload = replace(WORK, true_queue_s=queue_s)
+    jobs = (JobGroup("work", SERVERS, pause=pause),)
+    made = site(SERVERS, layout=LAYOUT, **({"workloads": (workload,), "jobs": jobs} | tables))
+    return replace(made, server_types=(replace(GPU, count=SERVERS, true_paused_w=paused_w),))
+
+
+def started(for_s, **terms):
+    run = Run(SimPlan(scenario(**terms)))
+    run.world.run_for(for_s)
+    return run
+
+
+def stops(run):
+    return ask(run, api.GetStatus(), views.Status).stops
+
+
+def firm_mw(run):
+    return ask(run, api.GetOffer(), views.Offer).firm[0].firm_mw
+
+
+def test_slices_are_held_back_until_they_are_measured():
+    run = started(4)
+    [before] = stops(run)
+    assert (before.samples, before.lag_s) == (0, None)
+    # Three quarters of what a server draws above idle at its lowest cap, less the slices' edges.
+    assert before.held_back_mw == pytest.approx(SERVERS * 3500 * 0.715 / 1e6, rel=0.02)
+    assert "hold back" in stop_summary([before])
+    assert firm_mw(run) < 0.01
+    run.world.run_for(20)
+    [after] = stops(run)
+    assert (after.lag_s, after.left, after.held_back_mw) == (0, 0, 0)
+    assert 4 <= after.jobs_measured < 12
+    assert firm_mw(run) > 0.1
+
+
+def test_a_new_leader_knows_what_was_measured_and_stops_nothing_again():
+    run = started(25, queue_s=0.3, paused_w=1650)
+    [before] = stops(run)
+    assert (before.lag_s, before.left) == pytest.approx((0.3, 500 / 4950), abs=0.03)
+    run.cluster.leader().kill()
+    seen = len(run.cluster.samples)
+    run.world.run_for(15)
+    assert stops(run) == [before]
+    assert not any(sample.paused_servers for sample in run.cluster.samples[seen:])
+
+
+@pytest.mark.parametrize("pause", ["default", "freeze"])
+@pytest.mark.parametrize("terms", [{"queue_s": 0.3}, {"queue_s": 3}, {"paused_w": 2200}])
+def test_the_whole_offer_is_kept_when_stops_are_worse_than_rated(pause, terms):
+    figures = play(scenario(pause, events=(offer("e", 20, 1, 20),), **terms))
+    share = accepted(figures).get("e-offer", 0)
+    assert share < 0.02 if terms.get("queue_s") == 3 else share > 0.3
+
+
+def test_a_workload_that_gives_nothing_is_capped_while_the_other_is_sliced():
+    workloads = WORK, replace(WORK, name="queued", true_queue_s=3)
+    jobs = tuple(JobGroup(each.name, SERVERS // 2, pause="default") for each in workloads)
+    run = started(30, workloads=workloads, jobs=jobs)
+    before, _ = stops(run)
+    request = api.EventRequest("e", 10, 60, drop_mw=0.08)
+    assert ask(run, api.SubmitEvent(request), views.EventView).result == "accepted"
+    run.world.run_for(30)
+    snapshot = run.cluster.leader().core.leader.seen()[0]
+    assert set(snapshot.allocations.workload[~snapshot.run].tolist()) == {0}
+    work, queued = stops(run)
+    assert queued.giving_nothing == queued.samples > 0
+    assert snapshot.allocations.stops.own[snapshot.gangs.row[~snapshot.run]].all()
+    assert work.jobs_measured > before.jobs_measured
+
+
+@pytest.mark.full
+def test_a_few_more_jobs_are_measured_every_ten_minutes():
+    run = started(30, jobs=(JobGroup("work", 14, pause="default"),))
+    [before] = stops(run)
+    run.world.run_for(560)
+    assert stops(run) == [before]
+    run.world.run_for(25)
+    assert stops(run)[0].jobs_measured == before.jobs_measured + 1
+
+
+def samples(*measures):
+    return [StopSample(job, measure) for job, measure in enumerate(measures)]
+
+
+def test_jobs_that_were_not_tried_count_worse_than_a_mixed_sample_and_no_worse_than_its_worst():
+    mixed = samples(*[StopMeasure()] * 30, *[StopMeasure(0.4, 0.1, 0.4)] * 10)
+    many, one = expected(mixed, 1000), expected(mixed, 1)
+    assert many.values == pytest.approx((0.4, 0.046, 0.185), abs=0.002)
+    assert one == StopMeasure(0.4, 0.1, 0.4)
+
+
+def test_a_program_that_gives_nothing_widens_the_slices_and_does_not_delay_the_rest():
+    figure = expected(samples(*[StopMeasure()] * 63, NO_FALL), 1000)
+    assert figure.lag_s == 0
+    assert figure.overrun_s > NO_FALL.overrun_s / 64
+    assert expected(samples(NO_FALL), 1000) == NO_FALL
+
+
+def test_the_log_keeps_the_newest_samples_and_one_for_each_job():
+    kept = {}
+    add_samples(kept, {"kind": samples(*[StopMeasure()] * (KEPT_STOPS + 5))}, {})
+    add_samples(kept, {"kind": [StopSample(10, NO_FALL)]}, {})
+    assert [each.job for each in kept["kind"]] == [*range(5, 10), *range(11, KEPT_STOPS + 5), 10]
