@@ -413,7 +413,7 @@ class Leader:
         self.events.settle(snapshot)
         self.govern(snapshot)
         self.roll_call.tick(snapshot)
-        self._instances.tick(snapshot)
+        self._instances.tick(snapshot, self.evacuation.sleepy)
         self._time_limits.tick(snapshot)
         self.prober.tick(snapshot)
         limited = bool(self.commitments.begun(now))
