@@ -23,7 +23,7 @@ from tests.runner.harness import (
     stands_still,
     steps,
 )
-from wattlease.job import Job
+from wattlease.job import Job, meeting
 from wattlease.job.meeting import Coordinator, Participant
 
 
@@ -208,6 +208,30 @@ def test_a_status_that_is_not_a_plain_valid_file_says_nothing(yard, planted):
         "deep": lambda: status.write_text('{"other": ' + "[" * 4000),
     }[planted]()
     assert scan(runner).progress_s < 0
+
+
+def test_rank_0_is_met_though_its_own_name_is_a_loopback_address_to_itself(monkeypatch):
+    port, resolve = free_port(), socket.getaddrinfo
+    with monkeypatch.context() as debian:
+        debian.setattr(
+            socket, "getaddrinfo", lambda _, *rest, **more: resolve("127.0.1.1", *rest, **more)
+        )
+        chair = Coordinator("node0", port, token=7, size=2)
+    socket.create_connection(("127.0.0.2", port)).close()
+    chair.close()
+
+
+def test_a_rank_that_cannot_reach_rank_0_says_so(monkeypatch, capsys):
+    monkeypatch.setattr(meeting, "COMPLAIN_S", 0.0)
+    port = free_port()
+    guest = Participant("127.0.0.1", port, token=7, rank=1)
+    with ThreadPoolExecutor() as pool:
+        asked = pool.submit(guest.maximum, [0] * 4)
+        eventually(lambda: f"reach rank 0 at 127.0.0.1, port {port}" in capsys.readouterr().err)
+        chair = Coordinator("127.0.0.1", port, token=7, size=2)
+        assert chair.maximum([1] * 4) == asked.result()
+    guest.close()
+    chair.close()
 
 
 def test_a_meeting_survives_strangers_and_broken_connections():

@@ -25,8 +25,8 @@ from wattlease.model.ports import SaveError
 from wattlease.runner import procfs
 from wattlease.runner.folders import LOG_FILE_BYTES, LOG_TAIL_BYTES
 from wattlease.runner.groups import cgroup_parent
-from wattlease.runner.runner import KEPT_RANKS
 from wattlease.runner.settings import JobSettings, job_account, job_settings
+from wattlease.runner.state_folder import KEPT_RANKS
 
 TICKER = "i=0; while :; do i=$((i+1)); echo step $i; sleep 0.01; done"
 # The work is done by an orphan in a session of its own, as under many launchers.

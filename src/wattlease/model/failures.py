@@ -33,4 +33,4 @@ class Blame(Struct, frozen=True, gc=False):
     why: str
     until: datetime
     witnesses: tuple[int, ...] = ()
-    """The jobs that failed there, unless one of them has since run elsewhere."""
+    """The jobs that failed there. If one of them fails for good, the fault was its own."""

@@ -66,6 +66,10 @@ class RankFolder(Mailbox):
         self.log = self.private / "log"
         self.older_log = self.private / "log.1"
 
+    @property
+    def prepared(self) -> bool:
+        return self.wanted.exists() or self.stopping.exists()
+
     def prepare(self) -> None:
         """Make what is missing of all that must not depend, later, on room on the disk."""
         make_folder(self.folder, 0o711)

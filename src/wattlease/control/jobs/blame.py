@@ -53,7 +53,8 @@ class Blames:
 
     def suspect(self, job: JobRecord, failure: Failure) -> None:
         """Where several ranks failed, there is no telling which took the others with it."""
-        early = not failure.ran or failure.lasted_s <= EARLY_S
+        saved_here = job.checkpoint is not None and job.checkpoint.token == job.token
+        early = not failure.ran or (failure.lasted_s <= EARLY_S and not saved_here)
         if early and len(failure.servers) == 1 and self._state.format >= FIRST_FORMAT:
             server = self.allocations.inventory.site.index_of[failure.servers[0]]
             self._suspicions.setdefault(server, {})[job.number] = Suspicion(job, job.token, failure)
@@ -107,7 +108,8 @@ class Blames:
         for each in suspicions:
             if self._ran_elsewhere(each, snapshot, at):
                 verb = "failed" if each.failure.ran else "could not be restored"
-                return Blame(f"job {each.job.id!r} {verb} here, and then ran elsewhere", until)
+                why = f"job {each.job.id!r} {verb} here, and then ran elsewhere"
+                return Blame(why, until, (each.job.number,))
         room = blamed < max(1, int(MOST_SHARE_BY_WITNESSES * count))
         if len(suspicions) < WITNESSES or not room or not self._has_peers(server):
             return None

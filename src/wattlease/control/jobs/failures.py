@@ -3,7 +3,6 @@
 from dataclasses import dataclass, field
 from datetime import timedelta
 
-from wattlease.control.arrays import LONG_AGO
 from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
@@ -51,12 +50,12 @@ class Failures:
         self._names = self.allocations.inventory.names
         self._blames = Blames(self.allocations, self.decisions, self.clock, self.host)
         self._reports: dict[int, Reports] = {}
-        self._expired_at = LONG_AGO
+        self._expired_s = 0.0
 
     def tick(self, snapshot: FleetSnapshot) -> None:
         self._blames.tick(snapshot)
-        if snapshot.now - self._expired_at > EXPIRY_LOOK_S:
-            self._expired_at = snapshot.now
+        if abs((calendar_s := self.clock.seconds(snapshot.now)) - self._expired_s) > EXPIRY_LOOK_S:
+            self._expired_s = calendar_s
             self._expire(snapshot.now)
 
     def hear(self, server: int, failed: Failed, now: LeaseTime) -> None:

@@ -30,7 +30,7 @@ from wattlease.model.timing import LeaseTime
 
 ASK_AGAIN_S = 0.5
 CANCEL_GRACE_S = 10.0
-"""From SIGTERM to SIGKILL, as `docker stop` allows. No plan waits on a cancelled job's end."""
+"""From SIGTERM to SIGKILL, as `docker stop` allows."""
 
 
 @dataclass
@@ -60,11 +60,14 @@ class InstanceReconciler:
             self.allocations, self.copy_manager, self.decisions, self.clock, self.host
         )
         count = self.inventory.count
+        self._sleepy: Mask = np.zeros(count, bool)
         self._asked_at = np.full(count, LONG_AGO)
         self._absent_since = np.full(count, NEVER)
         self._gone_token = np.zeros(count, np.uint32)
 
-    def tick(self, snapshot: FleetSnapshot) -> None:
+    def tick(self, snapshot: FleetSnapshot, sleepy: Mask | None = None) -> None:
+        """`sleepy` servers are to be switched off for an event, which waits for no job's grace."""
+        self._sleepy = self._sleepy if sleepy is None else sleepy
         self._end_broken(snapshot)
         self.failures.tick(snapshot)
         if self.allocations.ledger.state.roll_call is None:  # Else the ledger may be what is wrong.
@@ -104,7 +107,8 @@ class InstanceReconciler:
         proof.missing -= {server for server in proof.missing if self._is_gone(server, job.token)}
         fresh = job.checkpoint if job.why in ("moved", "parked") else None
         acknowledged = fresh.number if fresh else 0
-        grace_s = CANCEL_GRACE_S if job.then == "cancelled" else 0.0
+        gently = job.then == "cancelled" and not self._sleepy[list(proof.missing)].any()
+        grace_s = CANCEL_GRACE_S if gently else 0.0
         stop = Stop(job.token, job.why, proof.challenge, acknowledged, grace_s)
         for server in proof.missing:
             self.grants.give(server, stop)

@@ -1,0 +1,126 @@
+"""The runner's folder on the disk, which is believed only where the real processes agree.
+
+active/TOKEN        an `InstanceRecord`, from launch until the last process is proved gone
+ranks/TOKEN-JOB/    a `RankFolder`; the newest few are kept for their logs and results
+calendar            the last trusted time, for slices
+trash/              being deleted in the background
+"""
+
+import errno
+import os
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from wattlease.job.mailbox import replace_file
+from wattlease.model.tasks import Start
+from wattlease.runner import marks, survivors
+from wattlease.runner.folders import FORMAT, InstanceRecord, RankFolder, make_folder
+from wattlease.runner.groups import Family
+from wattlease.runner.procfs import Process
+from wattlease.runner.settings import Account
+
+KEPT_RANKS = 16
+RM = ("/bin/rm", "-rf", "--one-file-system", "--")
+OPEN_AND_RM = ("/bin/sh", "-c", f'chmod -R u+rwX -- "$@"; exec {" ".join(RM)} "$@"', "-")
+"""Only root can delete from a folder that the job has made read-only."""
+
+
+class StateFolder:
+    def __init__(self, path: Path, account: Account) -> None:
+        self.path = path
+        self.ranks = path / "ranks"
+        self._active = path / "active"
+        self._trash = path / "trash"
+        self._account = account
+        self._deleting: list[subprocess.Popen[bytes]] = []
+        self._doomed: dict[int, Family] = {}
+        """By token: ranks that were found running, and can be given no record."""
+        self.recover()
+
+    def folder_of(self, instance: Start | InstanceRecord) -> RankFolder:
+        return RankFolder(self.ranks / f"{instance.token}-{instance.job}")
+
+    def record_file(self, token: int) -> Path:
+        return self._active / str(token)
+
+    def newest_record(self) -> InstanceRecord | None:
+        try:
+            tokens = [int(name) for name in os.listdir(self._active) if name.isdigit()]
+        except FileNotFoundError:
+            return None
+        return next(filter(None, map(self._record, sorted(tokens, reverse=True))), None)
+
+    def write(self, record: InstanceRecord) -> None:
+        replace_file(self.record_file(record.token), msgspec.json.encode(record))
+
+    def kept(self) -> list[Path]:
+        """Every rank's folder, the oldest first."""
+        return sorted(self.ranks.glob("*-*"), key=lambda path: int(path.name.partition("-")[0]))
+
+    def prepare(self, folder: RankFolder) -> None:
+        self._make_folders()
+        if folder.stopping.exists():
+            self.discard(folder.folder)
+        for old in self.kept()[:-KEPT_RANKS]:
+            if old != folder.folder:
+                self.discard(old)
+        folder.prepare()
+
+    def recover(self) -> None:
+        """Make the records agree with the server's real processes."""
+        try:
+            self._make_folders()
+        except OSError as error:
+            if error.errno != errno.ENOSPC:  # A full disk is no reason to hold no lease.
+                raise
+        for token, processes in marks.marked(self.ranks).items():
+            record = self._record(token)
+            if record is None or not self.folder_of(record).prepared:
+                record = self._adopt(processes)
+            if record is None:
+                self._doomed[token] = Family((0, 0), self.ranks / f"{token}-0")
+            else:
+                survivors.keep_paused(self.folder_of(record), record, processes)
+
+    def sweep(self) -> int:
+        """Kill the ranks that nothing could pause or follow. Gives the newest that is left."""
+        self._deleting = [child for child in self._deleting if child.poll() is None]
+        self._doomed = {token: each for token, each in self._doomed.items() if not each.end()}
+        return max(self._doomed, default=0)
+
+    def discard(self, path: Path) -> None:
+        """Deleting gigabytes takes longer than a lease can wait, so `rm` does it."""
+        with suppress(OSError):  # It is gone already, or the next `rm` takes it too.
+            path.rename(self._trash / os.urandom(8).hex())
+            command = [*(OPEN_AND_RM if os.geteuid() else RM), *map(str, self._trash.iterdir())]
+            self._deleting.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+
+    def _record(self, token: int) -> InstanceRecord | None:
+        try:
+            content = self.record_file(token).read_bytes()
+        except FileNotFoundError:
+            return None
+        if not content:  # Only a power cut empties a record, and then no process is left.
+            self.record_file(token).unlink(missing_ok=True)
+            return None
+        record = msgspec.json.decode(content, type=InstanceRecord)
+        if record.format != FORMAT:
+            raise ValueError(f"{self._active} is in format {record.format}, not {FORMAT}")
+        return record
+
+    def _make_folders(self) -> None:
+        for path in (self.path, self.ranks):
+            make_folder(path, 0o711)
+        for path in (self._active, self._trash):
+            make_folder(path, 0o700)
+
+    def _adopt(self, processes: list[Process]) -> InstanceRecord | None:
+        if origin := survivors.origin_of(processes):
+            with suppress(OSError):
+                survivors.rebuild(self.folder_of(origin.record), origin, self._account)
+                self.write(origin.record)
+                return origin.record
+        return None
