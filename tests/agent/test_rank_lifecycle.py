@@ -125,7 +125,7 @@ def test_a_failed_restore_is_answered_with_its_cause():
     bench.grant(tasks=[bench.start(8, shard=SHARD)])
     bench.machine.transfers[0].cancel()
     bench.wait(0.1)
-    assert (bench.replies, bench.report.token) == ([Failed(8, None, "no room")], 0)
+    assert (bench.replies, bench.report.token) == ([Failed(8, None, "no room", ran=False)], 0)
 
 
 def test_every_report_tells_of_a_failed_rank():

@@ -237,7 +237,7 @@ def test_a_job_that_fills_the_disk_can_still_be_paused_and_stopped(yard):
         for number in range(64):
             subprocess.run(["touch", disk / str(number)], capture_output=True)
         runner.launch(yard.start(shell("true"), token=2))
-        assert (scan(runner).token, scan(runner).exit_code) == (2, 127)
+        assert (scan(runner).token, scan(runner).exit_code, scan(runner).ran) == (2, 127, False)
     finally:
         stop(yard.runners.pop())
         subprocess.run(["umount", "--lazy", disk], check=True)

@@ -83,7 +83,7 @@ class RankLifecycle:
         replies, rank = tuple(self.replies), self.rank
         self.replies.clear()
         if rank is not None and rank.exit_code:
-            return *replies, Failed(rank.token, rank.exit_code, rank.cause[:MAX_CAUSE])
+            return *replies, Failed(rank.token, rank.exit_code, rank.cause[:MAX_CAUSE], rank.ran)
         return replies
 
     def poll(self) -> None:
@@ -92,7 +92,8 @@ class RankLifecycle:
             self._go_on_stopping(self._stop)
         if self._fetch and self._fetch.finished:
             if self._start and self._fetch.shard is None:
-                self.replies.append(Failed(self._start.token, None, self._fetch.error[:MAX_CAUSE]))
+                cause = self._fetch.error[:MAX_CAUSE]
+                self.replies.append(Failed(self._start.token, None, cause, ran=False))
                 self._start = None  # The leader asks again, here or elsewhere.
             self._fetch = None
         if self._save:

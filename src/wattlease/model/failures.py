@@ -21,7 +21,7 @@ class Failure(Struct, frozen=True, gc=False):
     shunned_until: datetime
     """Before this, it waits for other servers rather than take one on which it has failed."""
     ran: bool = True
-    """False if its checkpoint could not be restored, which is never the program's fault."""
+    """False if the restore or the making of its folder failed, which is not the program's fault."""
     exit_code: int | None = None
     cause: str = ""
     """In the agent's words or the program's. It may hold anything that the job printed."""

@@ -57,6 +57,8 @@ class Rank(Struct, gc=False):
     """For a sliced job: what it does while `paused`. Its slices do not change that flag."""
     cause: str = ""
     """What is known of why it failed."""
+    ran: bool = True
+    """False if it failed because the server could not make ready for it."""
 
 
 class LocalCheckpoint(Struct, frozen=True):

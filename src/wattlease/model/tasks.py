@@ -112,6 +112,8 @@ class Failed(_Tagged, frozen=True):
     exit_code: int | None
     """None for a restore, which leaves the server empty."""
     cause: str
+    ran: bool = True
+    """False if the server could not make ready for the program, which then is not at fault."""
 
 
 class Stopped(_Tagged, frozen=True):

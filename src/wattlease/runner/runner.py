@@ -117,6 +117,7 @@ class ProcessRunner:
             # Kept in memory, since the disk may be what failed.
             place, cause = (start.token, start.job, start.rank), f"cannot start the job: {error}"
             self._unstarted = Rank(*place, False, False, False, 0, -1.0, CANNOT_START, cause=cause)
+            self._unstarted.ran = not isinstance(error, OSError)
 
     def launched_by(self) -> Start | None:
         if instance := self._instance():

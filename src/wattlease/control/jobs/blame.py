@@ -107,7 +107,7 @@ class Blames:
             return None
         for each in suspicions:
             if self._ran_elsewhere(each, snapshot, at):
-                verb = "failed" if each.failure.ran else "could not be restored"
+                verb = "failed" if each.failure.ran else "could not start"
                 why = f"job {each.job.id!r} {verb} here, and then ran elsewhere"
                 return Blame(why, until, (each.job.number,))
         room = blamed < max(1, int(MOST_SHARE_BY_WITNESSES * count))

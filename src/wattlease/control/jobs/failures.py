@@ -70,13 +70,13 @@ class Failures:
         if self._can_be_read(job, server, now):
             reports.restores[server] = reports.restores.get(server, 0) + 1
             if reports.restores[server] >= RESTORE_TRIES:
-                self._end(job, [server], failed, now, ran=False)
+                self._end(job, [server], failed, now)
 
     def exited(self, job: JobRecord, servers: list[int], now: LeaseTime) -> None:
         """The ranks on these servers have ended with an error. An old agent does not say which."""
         exits = self._reports_of(job).exits
         servers = list(dict.fromkeys([*exits, *servers]))
-        self._end(job, servers, exits.get(servers[0]) or Failed(job.token, None, ""), now, ran=True)
+        self._end(job, servers, exits.get(servers[0]) or Failed(job.token, None, ""), now)
 
     def failed_restore(self, job: JobRecord) -> tuple[int, str] | None:
         reports = self._reports.get(job.number)
@@ -99,13 +99,11 @@ class Failures:
         shard = job.checkpoint.shards[self.allocations.servers_of[job.number].index(server)]
         return any(map(self.copy_manager.up(now).get, shard.stores))
 
-    def _end(
-        self, job: JobRecord, servers: list[int], said: Failed, now: LeaseTime, ran: bool
-    ) -> None:
+    def _end(self, job: JobRecord, servers: list[int], said: Failed, now: LeaseTime) -> None:
         if job.state not in ("running", "leaving") or job.number in self.decisions:
             return
         at, names = self.clock.calendar(now), tuple(self._names[server] for server in servers)
-        lasted_s = (at - (job.started_at or at)).total_seconds()
+        ran, lasted_s = said.ran, (at - (job.started_at or at)).total_seconds()
         shun_s = min(SHUN_S * 2 ** len(job.failed_on), LONGEST_SHUN_S)
         until = at + timedelta(seconds=0.0 if ran and lasted_s > EARLY_S else shun_s)
         failure = Failure(at, names, lasted_s, until, ran, said.exit_code, said.cause)
@@ -149,6 +147,7 @@ class Failures:
 def describe(failure: Failure) -> str:
     """In our own words alone, so that any reader may see it."""
     if not failure.ran:
-        return f"its checkpoint could not be restored on {failure.servers[0]}"
+        what = "restored" if failure.exit_code is None else "set up"
+        return f"it could not be {what} on {failure.servers[0]}"
     code = "" if failure.exit_code is None else f" with exit code {failure.exit_code}"
     return f"its rank on {failure.servers[0]} failed{code}"
