@@ -135,7 +135,9 @@ class StopProber:
         if (new.any() or now >= self._routine_at) and not self._event_is_close(now):
             steps_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
             room_w = self._governor.sure_ramp_w(snapshot) / SUSTAINED
-            able = fresh & (steps_w <= room_w) & _steady(snapshot)
+            # A frozen job comes back through the ramp. A slice's rise does not wait for it.
+            able = fresh & ((steps_w <= room_w) | (self._allocations.duty[heads] == 0))
+            able &= _steady(snapshot)
             able &= snapshot.gangs.tally(~snapshot.run) == 0
             unfinished = {x for x in kinds[able & new].tolist() if not self._has_enough(x)}
             self._due = bool(unfinished)

@@ -1,0 +1,57 @@
+# Measuring what a stop gives
+
+**Problem.** On a real H200 a stop took a Llama run from 692 W to 130 W in 0.2 s, and left a JAX program drawing for 1.75 s. Nothing in a job's description
+says which it is. With stops taken as rated, five of the six cases in `test_the_whole_offer_is_kept_when_stops_are_worse_than_rated` miss their deadline, one at
+four times its target.
+
+## Who measures
+
+| option | for | against |
+| --- | --- | --- |
+| The leader folds ordinary readings by their place in the pattern | no new message; every slice counts | A server reports once a second. A one-server job needs 11 s to cover a period at 0.2 s steps, and a freeze gives a lag only to within a second, which would end the one-second offer. Reasoned, not built |
+| Every agent reads at 20 Hz through every stop | simple | 180,000 readings a second in the first seconds of an event at 12,000 servers, just when acknowledgements matter |
+| **One agent of a job reads at 20 Hz when asked, and does the arithmetic** | a whole curve in 3 to 5 s; three numbers travel | a new task and reply |
+
+The task orders no stop. The leader pauses and resumes through ordinary leases, so the ramp, the compare-and-set and failovers need no new rule.
+
+## The arithmetic
+
+Readings are cut off at the lowest cap. The result is then the same with a cap that has settled, is settling or is stuck, so real slices can be measured too.
+
+I began with two figures, lag and what is left, and used the lag for the slice's width as well. That charges a late meter, or a fall of 0.3 s where 0.2 is rated, as
+extra running time, though the rise is just as late and the mean is unchanged. Each 0.01 s costs 0.11 MW at 12,000 servers. So the width comes from the area over
+a whole period, which no meter lag changes. It also guards the other way: a meter that is quicker than rated hides a late fall, but cannot narrow the slice.
+
+On rated hardware the raw lags were 0.02 to 0.04 s, all from sampling. Figures within the measurement's own error are therefore zero. Offers already carry the meter's error.
+
+## A cliff that I did not expect
+
+Admission kept exactly `reach_s + pause_settle_s` for stops, so any lag at all fell off the end. One-second offers on a tenth of the reference site, in the simulator:
+
+| | stops as rated | measured | measured, and given their time |
+| --- | --- | --- | --- |
+| `rated` | 1.757 MW | 1.483 | 1.750 (before small figures were zeroed) |
+| `real` | | 0.504 | 1.542 |
+| `queued`, 2 s | | 0.599 | 1.161 |
+
+A second cliff was at a lag of 0.29 s, past which a stop no longer fitted in a second and counted for nothing. It now counts for the part that lands.
+
+## How many jobs
+
+Eight samples that agree say little about a program that one job in twenty runs. Adding one imaginary sample that gives nothing would cover that, and would hold back
+6% with 16 samples, on every site, for a fault that most do not have. Trying every job at the start would be a large, visible load step. I chose a small first sample, a margin
+from the spread that is seen, and 1% of the site every ten minutes, which costs about 0.01% of throughput. The manual states the limit.
+
+The sample is random, since the cheapest jobs of a workload need not run the same program as its gangs.
+
+## Frozen jobs
+
+They are measured too: a paused server that draws more than `idle_w` was a known way to a miss. But they keep their rating until then, because commitments from 0.2.0 rest on it,
+and nothing can be logged during a rolling upgrade. At first I tried eight of them, like sliced ones. On a 40-server site that is a fifth of the load, and it moved the
+baseline of events that came just afterwards. They now give one job. I also kept their steps inside the ramp's room, which only slices need: on a site with a tight ramp
+they were then never tried, and seed 201217 missed its deadline by 2 s.
+
+## What the change of timing uncovered
+
+A longer warm-up changed the luck of `test_a_successor_counts_on_what_was_already_shed`, and it failed. It fails on 4 of 24 seeds on 0.2.0 too: a new leader took a freeze
+to have begun when it first heard of it. Agents now say how long ago it was, and none of the 24 fails.
