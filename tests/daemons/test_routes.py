@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from tests.devices.fakes import eventually
-from wattlease.daemons.routes import MOST_UNANSWERED, Route
+from wattlease.daemons.routes import MOST_UNANSWERED, RelayRoute
 from wattlease.system import addresses
 from wattlease.system.addresses import AddressBook, datagram_socket
 
@@ -31,7 +31,7 @@ def dns(monkeypatch):
 
 
 def route_to(*names):
-    return Route(AddressBook(socket.AF_INET), *(f"{name}:7" for name in names))
+    return RelayRoute(AddressBook(socket.AF_INET), *(f"{name}:7" for name in names))
 
 
 def test_a_name_that_is_missing_at_the_start_is_found_later(dns):

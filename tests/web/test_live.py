@@ -75,7 +75,7 @@ def test_an_event_is_followed_through_the_death_of_the_leader_and_of_the_pages_o
     page.fill("[name=mw]", "0.04")
     page.fill("[name=name]", "evening")
     page.click("#preview")
-    assert "Work lost" in wait_for(page, "#submit-outcome", "Would be accepted")
+    assert "Throughput lost" in wait_for(page, "#submit-outcome", "Would be accepted")
     assert client.events().total == 0
     page.click("#send")
     wait_for(page, "#submit-outcome", "Accepted")

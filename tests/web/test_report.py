@@ -191,7 +191,7 @@ def test_a_report_needs_a_token_and_the_page_does_not(cluster):
 
 @pytest.mark.full
 def test_the_page_draws_its_plot_with_no_other_file(page, tmp_path):
-    path, *_ = EventReport(replace(trace(id=MARKUP), complete=False)).write(tmp_path)
+    path, *_ = EventReport(replace(trace(id=MARKUP), complete=False)).write(tmp_path).written
     asked = []
     page.on("request", lambda request: asked.append(request.url))
     page.goto(path.as_uri())
@@ -203,7 +203,7 @@ def test_the_page_draws_its_plot_with_no_other_file(page, tmp_path):
 
 
 def show(page, shown, folder):
-    page.goto(EventReport(shown).write(folder)[0].as_uri())
+    page.goto(EventReport(shown).write(folder).written[0].as_uri())
     page.wait_for_selector("#chart canvas")
 
 

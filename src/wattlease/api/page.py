@@ -12,6 +12,7 @@ from aiohttp import web
 from wattlease.api.errors import ApiError
 from wattlease.api.gateway import GATEWAY, ControllerPort
 from wattlease.model import api
+from wattlease.model.findings import MEANING
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.views import Trace
 from wattlease.reports.event_report import PARTS, EventReport, file_name
@@ -69,6 +70,7 @@ async def _context(controller: ControllerPort, http: web.Request) -> web.Respons
             "addresses": {node.name: node.api for node in controller.site.controllers},
             "slack": TARGET_SLACK,
             "bounds": _BOUNDS,
+            "meanings": MEANING,
         }
     )
 

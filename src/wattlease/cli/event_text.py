@@ -182,6 +182,7 @@ def render_preview(request: "EventRequest", preview: "Preview") -> "RenderableTy
         return stack(styled("Would be refused", "bold red"), facts(*amounts))
     actions = {
         "capped": preview.jobs_capped,
+        "sliced": preview.jobs_sliced,
         "paused": preview.jobs_paused,
         "parked": preview.jobs_parked,
         "moved": preview.jobs_moved,
@@ -189,5 +190,5 @@ def render_preview(request: "EventRequest", preview: "Preview") -> "RenderableTy
     cost = f"{preview.work_lost:.1%} of the site's, during the window"
     return stack(
         styled("Would be accepted", "bold green"),
-        facts(*amounts, ("jobs", counts(actions)), ("work lost", cost)),
+        facts(*amounts, ("jobs", counts(actions)), ("throughput lost", cost)),
     )

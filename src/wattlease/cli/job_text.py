@@ -21,9 +21,8 @@ NUMBERS_A_TERM = 1 << 31
 def _state(job: "JobView") -> object:
     if job.action == "none":
         return job.state
-    return styled(
-        f"{job.state}, {job.action}", "bold red" if job.action == "stranded" else "yellow"
-    )
+    action = "sliced" if job.sliced else job.action
+    return styled(f"{job.state}, {action}", "bold red" if job.action == "stranded" else "yellow")
 
 
 def _pace(job: "JobView") -> tuple[str | None, str | None]:

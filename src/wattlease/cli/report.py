@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from rich.table import Table
 
     from wattlease.reports.event_report import EventReport
+    from wattlease.reports.terms import JudgedTerms
 
 
 def command(
@@ -27,14 +28,17 @@ def command(
     with connect(config) as client:
         report = EventReport(client.trace(id))
     try:
-        paths = report.write(out)
+        saved = report.write(out)
     except OSError as error:
         fail(f"cannot write {error.filename}: {error.strerror}", Exit.FAILED)
     show(report.figures, output, lambda _: _render(report))
-    warn("\n".join(f"wrote {path}" for path in paths))
+    kept = (f"kept {path}, which holds more than the cluster now gives" for path in saved.kept)
+    warn("\n".join([*(f"wrote {path}" for path in saved.written), *kept]))
 
 
 def _render(report: "EventReport") -> "Table":
+    from wattlease.model.findings import MEANING
+
     trace, event, figures = report.trace, report.trace.event, report.figures
     fallen = figures.counted_from_mw not in (None, figures.baseline_mw)
     whose = "{}" if event.request.baseline_mw is None else "{}, the grid's own"
@@ -43,6 +47,9 @@ def _render(report: "EventReport") -> "Table":
         ("event", event.id),
         ("site", trace.site or None),
         ("verdict", event.verdict if event.result == "accepted" else "refused"),
+        ("cut back by", ", ".join(report.eased_by) or None),
+        *((f"terms {it.revision}", _terms(it)) for it in report.terms if len(report.terms) > 1),
+        ("because", "; ".join(dict.fromkeys(MEANING[it.reason] for it in report.doubts)) or None),
         ("baseline", whose.format(wording.power(figures.baseline_mw))),
         ("load at the start", wording.power(figures.counted_from_mw) if fallen else None),
         ("target", wording.power(figures.target_mw)),
@@ -52,13 +59,22 @@ def _render(report: "EventReport") -> "Table":
         ("claimed by others", _filled("{:.4g} MWh", figures.shared_mwh or None)),
         ("worst excess", wording.power(figures.worst_excess_mw)),
         ("ramp", _filled("{}/s", wording.power(figures.ramp_mw_per_s))),
-        ("work lost", _filled("{:.2%}", figures.work_lost)),
+        ("throughput lost", _filled("{:.2%}", figures.work_lost)),
         ("recovery", _filled("{:.1f} s", figures.recovery_s)),
         ("jobs", departed or None),
         ("estimated", _filled("{:.1%} of the energy in the window", figures.estimated_share)),
         ("not sampled", _filled("{:.0f} s of the window", figures.unsampled_s or None)),
         ("source", report.source),
     )
+
+
+def _terms(terms: "JudgedTerms") -> str:
+    kind = "limit" if terms.drop_mw is None else "drop"
+    asked = f"{kind} {wording.power(terms.drop_mw or terms.limit_mw)} for {terms.hold_s:g} s"
+    fate = "never in force"
+    if terms.since and terms.until:
+        fate = f"in force for {(terms.until - terms.since).total_seconds():.0f} s: {terms.verdict}"
+    return f"{asked}, by {terms.changed_by or 'someone unrecorded'}; {fate}"
 
 
 def _filled(pattern: str, value: object) -> str | None:

@@ -6,7 +6,7 @@ from random import SystemRandom
 
 from wattlease.agent.core import Agent, Ports
 from wattlease.daemons.assignments import AssignmentFile, best_known
-from wattlease.daemons.routes import Route
+from wattlease.daemons.routes import RelayRoute
 from wattlease.model.leases import Lease, Report
 from wattlease.model.roster import Assignment
 from wattlease.model.site import Site
@@ -77,7 +77,7 @@ class _Hosted:
         bound = addresses.datagram_socket(bind_host)
         book, on_disk = host.address_book(bound.family), {it.name: it for it in known.relays}
         self._routes = {
-            filed.name: Route(book, filed.address, on_disk.get(filed.name, filed).address)
+            filed.name: RelayRoute(book, filed.address, on_disk.get(filed.name, filed).address)
             for filed in (site.relay_named[relay] for relay in relays)
         }
         """Until a lease says where each relay is, both the site file and the disk are tried."""

@@ -6,7 +6,7 @@ MOST_UNANSWERED = 3
 """Reports in a row. Then the relay may have moved, and its name is looked up again."""
 
 
-class Route:
+class RelayRoute:
     """Every address that the relay may be at, until one of them answers."""
 
     __slots__ = ("_addresses", "_answering", "_book", "_current", "_tried", "_unanswered")

@@ -107,7 +107,8 @@ class Preview(Struct):
     jobs_parked: int
     jobs_moved: int
     work_lost: float
-    """The share of the whole site's work that is lost during the window."""
+    """The share of the whole site's throughput that is lost during the window."""
+    jobs_sliced: int = 0
 
 
 class Firm(Struct):
@@ -391,6 +392,8 @@ class Status(Struct):
     """Those that the leader has taken out of use, because jobs failed there."""
     scheduler_fault: str | None = None
     """What the adapter last said that it cannot do, which soon counts as silence."""
+    led_s: float | None = None
+    """How long this leader has led. For its first seconds, verdicts lag the time with none."""
 
 
 class CheckpointView(Struct):
@@ -423,6 +426,8 @@ class JobView(Struct):
     """What its server said of the last failed run, restore or checkpoint. Only for operators."""
     kept_until: datetime | None = None
     """Until then a failed job can be restarted from its checkpoint."""
+    sliced: bool = False
+    """Its pause is made of slices, so it goes on at `speed`."""
 
 
 class JobLog(Struct):

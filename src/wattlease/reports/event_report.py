@@ -1,4 +1,4 @@
-"""An event's report: one HTML page that needs no other file, and three CSV tables."""
+"""An event's report: one HTML page that needs no other file, and four CSV tables."""
 
 import base64
 import csv
@@ -16,8 +16,11 @@ import msgspec
 import numpy as np
 
 from wattlease.ledger.figures import GAP_SPANS, Series, WindowPart, WindowTerms, measure
+from wattlease.model.findings import MEANING
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.views import LIVE_STATES, EventView, JobCost, Sample, Target, Trace
+from wattlease.reports.saving import SavedReport, save
+from wattlease.reports.terms import JudgedTerms, eased_by, judged_terms
 
 FORMAT = 1
 LISTED_JOBS = 100
@@ -37,6 +40,9 @@ class EventReport:
         self.series = _series(trace)
         self.targets = _targets(trace.event)
         self.figures = trace.figures or measure(_terms(trace.event, self.targets), self.series)
+        self.terms = judged_terms(trace.event, self.series, self.figures)
+        self.eased_by = eased_by(trace.event, self.terms)
+        self.doubts = [each for each in trace.event.evidence if each.reason != "under_limit"]
         self.own = source is None
         self.source = source or (
             "the site meter" if trace.site_meter else "the sum of the servers' own meters"
@@ -56,6 +62,7 @@ class EventReport:
             listed=self.costs[:LISTED_JOBS],
             plot=self._plot(),
             slack=TARGET_SLACK,
+            meaning=MEANING,
             scripts=scripts,
             style=style,
             licence=_asset("vendor/uPlot.LICENSE"),
@@ -91,8 +98,15 @@ class EventReport:
             "baseline_until": periods[-1].until if periods else None,
             "jobs_moved": departed.get("moved", 0),
             "jobs_parked": departed.get("parked", 0),
+            "submitted_by": event.submitted_by,
+            "cancelled_by": event.cancelled_by,
+            "eased_by": ", ".join(self.eased_by),
+            "terms": msgspec.json.encode(self.terms).decode().replace(";", "\\u003b"),
         }
         return _csv(list(facts), [list(facts.values())])
+
+    def terms_csv(self) -> str:
+        return _csv(JudgedTerms.__struct_fields__, map(msgspec.structs.astuple, self.terms))
 
     def samples_csv(self) -> str:
         samples = sorted(self.trace.samples, key=lambda sample: sample.at)
@@ -104,12 +118,10 @@ class EventReport:
         )
         return _csv(("job", "servers", "weight", "lost_s", "lost_value"), rows)
 
-    def write(self, folder: Path) -> list[Path]:
+    def write(self, folder: Path) -> SavedReport:
         folder.mkdir(parents=True, exist_ok=True)
-        paths = [folder / file_name(self.trace.event.id, part) for part in PARTS]
-        for path, render in zip(paths, PARTS.values(), strict=True):
-            path.write_bytes(render(self).encode())
-        return paths
+        parts = {part: render(self) for part, render in PARTS.items()}
+        return save(parts, lambda part: folder / file_name(self.trace.event.id, part))
 
     def _sample_row(self, sample: Sample) -> tuple[object, ...]:
         at, power_mw, estimated_mw = sample.at, sample.power_mw, sample.estimated_mw
@@ -139,6 +151,7 @@ PARTS: Mapping[str, Callable[[EventReport], str]] = {
     "figures.csv": EventReport.figures_csv,
     "samples.csv": EventReport.samples_csv,
     "jobs.csv": EventReport.jobs_csv,
+    "terms.csv": EventReport.terms_csv,
 }
 
 
@@ -230,6 +243,7 @@ def _template() -> jinja2.Template:
         "lost_value": _lost_value,
         "moment": lambda at: f"{at.astimezone(UTC):%Y-%m-%d %H:%M:%S.%f}"[:-5] + " UTC",
         "mega": _mega,
+        "span": _span,
     }
     return environment.from_string(_asset("report.jinja"))
 
@@ -243,3 +257,7 @@ def _mega(value: float, unit: str) -> str:
     """A number of megawatts or the like, with the prefix that suits its size."""
     prefix, scaled = ("M", value) if abs(value) >= 1 else ("k", value * 1e3)
     return f"{scaled:,.{3 if abs(scaled) < 100 else 1}f} {prefix}{unit}"
+
+
+def _span(seconds: float) -> str:
+    return f"{seconds / 60:,g} min" if seconds >= 120 and seconds % 60 == 0 else f"{seconds:,g} s"

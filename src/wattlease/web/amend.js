@@ -1,7 +1,7 @@
 // The dialog that extends, shortens, moves or deepens a live event.
 import { eventPath, post } from "./api.js";
 import { byId, setOutcome, setText } from "./dom.js";
-import { explain, isEmpty, offerZones, readNumber, readStart } from "./fields.js";
+import { FieldError, explain, isEmpty, offerZones, readNumber, readStart } from "./fields.js";
 import { answerAbout, eventTerms, isLimit, isLive, quoted, refusal } from "./terms.js";
 import { power } from "./units.js";
 
@@ -21,6 +21,8 @@ export class AmendDialog {
   #event = null;
   #open = false;
   #overtaken = false;
+  // Whether the fields were filled in while the start and the deadline could still be changed.
+  #filledEarly = false;
 
   constructor(bounds, onChange) {
     Object.assign(this, { bounds, onChange });
@@ -43,6 +45,7 @@ export class AmendDialog {
     for (const input of [mw, hold, within, start]) input.value = input.defaultValue;
     this.#event = event;
     this.#describe(event);
+    this.#filledEarly = !this.#open;
     say("idle");
     this.#dialog.showModal();
   }
@@ -66,6 +69,7 @@ export class AmendDialog {
   #read() {
     const { kind, mw, hold, within } = this.#fields;
     const edited = (input) => isEmpty(input) || input.value !== input.defaultValue;
+    if (this.#open && this.#filledEarly) this.#dropTimes();
     const changes = {};
     const newAmount = edited(mw) || this.#event.request[kind.value] == null;
     if (newAmount) changes[kind.value] = readNumber(mw, this.bounds.mw);
@@ -75,6 +79,15 @@ export class AmendDialog {
     }
     const start = this.#open ? null : readStart(this.#fields, this.bounds);
     return start ? { ...changes, start } : changes;
+  }
+
+  // Says so once, rather than send the rest of an amendment as if it were the whole.
+  #dropTimes() {
+    const { start, within } = this.#fields;
+    const moved = [start, within].filter((input) => input.validity.badInput || input.value !== input.defaultValue);
+    this.#filledEarly = false;
+    for (const input of moved) input.value = input.defaultValue;
+    if (moved.length) throw new FieldError(moved[0], "cannot be changed, as the window has opened. It has been put back");
   }
 
   async #send() {

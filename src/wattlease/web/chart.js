@@ -45,14 +45,14 @@ export class PowerChart {
   }
 
   // A line is never drawn across more than `gapS` without a sample.
-  show({ times, power: total, estimated, gapS, events, baseline, from, to }) {
+  show({ times, power: total, estimated, gapS, events, baseline, from, to, nowS = -Infinity }) {
     const data = [[], [], []];
     const add = (...row) => row.forEach((value, column) => data[column].push(value));
     times.forEach((at, index) => {
       if (at - times[index - 1] > gapS) add(at - gapS / 2, null, null);
       add(at, total[index], total[index] - estimated[index]);
     });
-    this.view = { events, baseline };
+    this.view = { events, baseline, nowS };
     this.chart.batch(() => {
       this.chart.setData(data, from === undefined);
       if (from !== undefined) this.chart.setScale("x", { min: from, max: to });
@@ -95,26 +95,28 @@ export class PowerChart {
 
   #drawLevels() {
     const { left, width } = this.chart.bbox;
-    const { events, baseline } = this.view;
+    const { events, baseline, nowS } = this.view;
     const levels = events.flatMap(spansOf).flatMap(({ since, until, target_mw: mw }) => {
       const [from, to] = [this.#x(since), this.#x(until)];
+      // A label stands beside the present, so it is for what is owed now or next, in view or not.
+      const past = seconds(until) <= nowS;
       return [
-        { name: "target", mw, from, to, tone: "good", dash: [] },
-        { name: "limit", mw: mw * (1 + this.slack), from, to, tone: "bad", dash: [3, 3] },
+        { name: "target", mw, from, to, past, tone: "good", dash: [] },
+        { name: "limit", mw: mw * (1 + this.slack), from, to, past, tone: "bad", dash: [3, 3] },
       ];
     });
     levels.push({ name: "baseline", mw: baseline, from: left, to: left + width, tone: "quiet", dash: [6, 4] });
-    const shown = levels.filter(({ mw, from, to }) => mw != null && from < to);
+    const shown = levels.filter(({ mw }) => mw != null);
     let labelY = Infinity;
     for (const level of shown.sort((a, b) => a.mw - b.mw)) {
       const y = this.chart.valToPos(level.mw, "y", true);
-      labelY = Math.min(y, labelY - LABEL_HEIGHT * uPlot.pxRatio);
+      if (!level.past) labelY = Math.min(y, labelY - LABEL_HEIGHT * uPlot.pxRatio);
       this.#drawLevel(level, y, labelY);
     }
   }
 
   // The label stands in the margin, where the power line cannot cross it.
-  #drawLevel({ name, mw, from, to, tone, dash }, y, labelY) {
+  #drawLevel({ name, mw, from, to, past, tone, dash }, y, labelY) {
     const [{ ctx, bbox }, ratio] = [this.chart, uPlot.pxRatio];
     ctx.save();
     ctx.strokeStyle = ctx.fillStyle = colour(tone);
@@ -127,7 +129,7 @@ export class PowerChart {
     ctx.font = `${12 * ratio}px system-ui, sans-serif`;
     ctx.textAlign = "left";
     ctx.textBaseline = "middle";
-    ctx.fillText(`${name} ${power(mw)}`, bbox.left + bbox.width + 6 * ratio, labelY);
+    if (!past) ctx.fillText(`${name} ${power(mw)}`, bbox.left + bbox.width + 6 * ratio, labelY);
     ctx.restore();
   }
 }

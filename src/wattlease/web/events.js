@@ -8,7 +8,7 @@ import { counted, duration, moment, power, seconds, spansOf } from "./units.js";
 // As many as a status holds.
 const MOST_LIVE = 200;
 const VERDICT_TONES = { kept: "good", missed: "bad", unknown: "warn" };
-const CSV_TABLES = ["figures", "samples", "jobs"];
+const CSV_TABLES = ["figures", "samples", "jobs", "terms"];
 
 const note = (...children) => element("div", "quiet", ...children);
 const say = (...outcome) => setOutcome("events-outcome", ...outcome);
@@ -42,6 +42,7 @@ export function confirmCancel(event, onChange) {
 
 function termsCell(event) {
   const { deadline_s, hall } = event.request;
+  const [first, last] = [event.terms[0]?.request, event.terms.at(-1)];
   const targets = spansOf(event).map(({ target_mw }) => power(target_mw));
   return cell(
     amount(event.request),
@@ -49,6 +50,8 @@ function termsCell(event) {
     targets.length ? note(`target ${targets.join(", then ")}`) : null,
     event.fallen_mw > 0 ? note(`${power(event.fallen_mw)} lower than booked, as the load fell`) : null,
     event.revision ? note(`amended ${counted(event.revision, "time")}`) : null,
+    event.terms.length > 1 ? note(`at first: ${amount(first)} for ${duration(first.hold_s)}`) : null,
+    event.terms.length > 1 && last.changed_by ? note("last by ", named(last.changed_by)) : null,
   );
 }
 
@@ -56,10 +59,12 @@ function windowCell(event) {
   return cell(moment(event.due), note(`to ${moment(event.end)}`), neverOpened(event) ? note("never opened") : null);
 }
 
-function verdictCell(event) {
+function verdictCell(event, meanings) {
   const verdict = event.verdict === "pending" && event.unwatched ? "unknown" : event.verdict;
-  const why = event.fell_short ? note("the mean was over the target") : null;
-  if (verdict in VERDICT_TONES) return cell(chip(VERDICT_TONES[verdict], verdict), note(event.state), why);
+  const reasons = new Set(event.evidence.map(({ reason }) => reason).filter((reason) => reason !== "under_limit"));
+  const why = [...reasons].map((reason) => note(meanings?.[reason] ?? reason));
+  if (event.fell_short && !why.length) why.push(note("the mean was over the target"));
+  if (verdict in VERDICT_TONES) return cell(chip(VERDICT_TONES[verdict], verdict), note(event.state), ...why);
   return cell(chip(isLive(event) ? "busy" : "idle", event.state));
 }
 
@@ -78,18 +83,18 @@ function actionsCell(event, actions) {
 const refusalCell = (event) =>
   Object.assign(cell(chip("idle", "refused"), note(`At the time: ${eventRefusal(event)}`)), { colSpan: 2 });
 
-function eventRow(event, actions) {
+function eventRow(event, actions, meanings) {
   const name = cell(named(event.id), note("by ", named(event.submitted_by)));
-  const rest = event.result === "refused" ? [refusalCell(event)] : [verdictCell(event), actionsCell(event, actions)];
+  const rest = event.result === "refused" ? [refusalCell(event)] : [verdictCell(event, meanings), actionsCell(event, actions)];
   return row(name, termsCell(event), windowCell(event), ...rest);
 }
 
 // `actions` are what this token may do to a live event, by the name of the button.
-export function showEvents(events, actions) {
+export function showEvents(events, actions, meanings) {
   const live = events.filter(isLive).sort((a, b) => seconds(a.due) - seconds(b.due));
   const sorted = [...live, ...events.filter((event) => !isLive(event))];
   setText("events-count", live.length < MOST_LIVE ? "" : `of the live ones, the ${live.length} that are due first`);
   fill(byId("events"), sorted, () =>
-    sorted.length ? sorted.map((event) => eventRow(event, actions)) : [emptyRow("No events.")],
+    sorted.length ? sorted.map((event) => eventRow(event, actions, meanings)) : [emptyRow("No events.")],
   );
 }

@@ -6,8 +6,8 @@ import { count, percent, power } from "./units.js";
 const PAGE = 50;
 const ACTION_TONES = { capped: "busy", paused: "warn", stranded: "bad" };
 
-function jobRow({ id, spec, state, action, cap_w, speed, why }) {
-  const what = action === "none" ? state : action;
+function jobRow({ id, spec, state, action, sliced, cap_w, speed, why }) {
+  const what = action === "none" ? state : sliced ? "sliced" : action;
   const label = action === "capped" && cap_w != null ? `capped at ${power(cap_w / 1e6)}` : what;
   return row(
     cell(named(id)),

@@ -15,6 +15,7 @@ import { duration, seconds } from "./units.js";
 import { Banner, staleVerdict } from "./verdict.js";
 
 const TICK_MS = 500;
+const SIGN_IN_AGAIN_MS = 1000;
 
 class Page {
   constructor(context) {
@@ -84,7 +85,7 @@ class Page {
     if (!document.hidden) this.power.show(status, this.offer.value, seconds(status.at));
     showAlerts(status);
     showHalls(status);
-    showEvents(status.events, this.actions);
+    showEvents(status.events, this.actions, this.context.meanings);
     showCluster(status);
     this.peers.hear(status);
     this.form.show(status);
@@ -131,13 +132,21 @@ function markAge(panel, feeds) {
   panel.querySelector("h2").dataset.age = age;
 }
 
+let signInRound = 0;
+
+// A token that could not be checked, for want of a quorum, is tried until it can be.
 async function signIn() {
+  const round = ++signInRound;
   let context = null;
   try {
     if (session.token) context = await firstContext();
   } catch (error) {
-    setText("sign-in-outcome", error.message);
+    if (round !== signInRound) return;
+    const passing = error.undecided || error.code === "rate_limited";
+    setText("sign-in-outcome", passing ? `${error.message}. Trying again…` : error.message);
+    if (passing) setTimeout(() => round === signInRound && signIn(), SIGN_IN_AGAIN_MS);
   }
+  if (round !== signInRound) return;
   byId("sign-in").hidden = context !== null;
   byId("signed-in").hidden = context === null;
   if (context) new Page(context).start();

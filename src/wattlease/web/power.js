@@ -57,6 +57,7 @@ export class PowerPanel {
       baseline,
       from,
       to,
+      nowS,
     });
     const { power_mw, target_mw } = hall ?? status;
     setText("now-mw", power(power_mw));
@@ -65,7 +66,7 @@ export class PowerPanel {
     setText("baseline-title", binding ? "Event's baseline" : "Baseline");
     setText("baseline-mw", power(baseline));
     setText("estimated-mw", power(samples.at(-1)?.estimated_mw));
-    setText("work-title", status.unregistered_servers || status.scheduler_silent ? "Known jobs' rate of work" : "Site's rate of work");
+    setText("work-title", status.unregistered_servers || status.scheduler_silent ? "Known jobs' throughput" : "Site's throughput");
     setText("work-share", percent(status.work_share));
     setText("doing", status.doing && `The leader's last step: ${status.doing}`);
   }

@@ -17,10 +17,10 @@ function previewed(preview, request) {
     return ["bad", "Would be refused.", refusal(preview, preview.baseline_mw, isLimit(request)), requestTerms(request)];
   }
   const levels = `a target of ${power(preview.target_mw)}, from a baseline of ${power(preview.baseline_mw)}`;
-  const actions = ["capped", "paused", "parked", "moved"]
+  const actions = ["capped", "sliced", "paused", "parked", "moved"]
     .filter((action) => preview[`jobs_${action}`] > 0)
     .map((action) => `${count(preview[`jobs_${action}`])} ${action}`);
-  const cost = `Jobs: ${actions.join(", ") || "none affected"}. Work lost: ${percent(preview.work_lost)} of the site's.`;
+  const cost = `Jobs: ${actions.join(", ") || "none affected"}. Throughput lost: ${percent(preview.work_lost)} of the site's.`;
   return ["good", `Would be accepted: ${levels}.`, requestTerms(request), cost];
 }
 

@@ -61,6 +61,11 @@ function restingVerdict(status) {
   return atRisk ? ["warn", "A booked event is at risk", detail] : ["idle", "No event in force", detail];
 }
 
+function faultVerdict({ leader, leader_fault }) {
+  const detail = `${leader} reports: ${leader_fault}. Servers fall to their safe caps, and the figures here are not live.`;
+  return { tone: "bad", headline: "The leader cannot govern", detail };
+}
+
 // Besides the log's verdicts, it remembers what this tab has seen for itself.
 export class Banner {
   #seenOver = new Set(JSON.parse(sessionStorage.getItem(SEEN_OVER)));
@@ -74,6 +79,9 @@ export class Banner {
   verdict(status, afterGap) {
     const nowS = seconds(status.at);
     if (afterGap) this.#backAtS = nowS;
+    // A new leader has yet to log the time with no leader, of which a page that was just loaded knows nothing.
+    this.#backAtS = Math.max(this.#backAtS, nowS - (status.led_s ?? Infinity));
+    if (status.leader_fault) return faultVerdict(status);
     const standings = status.events
       .filter((event) => hasStarted(event, nowS))
       .map((event) => this.#standing(status, event))

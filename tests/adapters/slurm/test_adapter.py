@@ -79,7 +79,7 @@ def test_a_changed_comment_cannot_thaw_a_job_during_an_event(world):
 @pytest.mark.parametrize(
     ("fields", "wanted"),
     [
-        ({"partitions": ("other",)}, ("train", 1, "never")),
+        ({"partitions": ("other",)}, ("train", 1, "slice")),
         ({}, ("infer", 5, "freeze")),
         ({"qos": "urgent"}, ("infer", 50, "never")),
         ({"comment": "mine wattlease:weight=2,workload=train,pause=never"}, ("train", 2, "never")),

@@ -12,7 +12,7 @@ from xml.etree.ElementTree import Element
 from wattlease.adapters.openadr.dispatch import EventReader
 from wattlease.adapters.openadr.elements import text_at
 from wattlease.adapters.openadr.exchange import NoReplyError
-from wattlease.adapters.openadr.registration import Registration
+from wattlease.adapters.openadr.registration import VenRegistration
 from wattlease.adapters.openadr.session import VtnSession
 from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import Telemetry
@@ -44,7 +44,7 @@ class OpenAdrAdapter:
         self._log = log
         self._tracker = EventTracker(client, log, implied_cancel=settings.implied_cancel)
         self._session: VtnSession | None = None
-        self._registration = Registration()
+        self._registration = VenRegistration()
         self._heard_at = self._register_at = self._sync_at = -math.inf
         self._polled_at: datetime | None = None
 

@@ -18,7 +18,7 @@ from wattlease.adapters.openadr.settings import OpenAdrSettings
 SERVICE = "EiRegisterParty"
 
 
-class Registration(NamedTuple):
+class VenRegistration(NamedTuple):
     ven_id: str = ""
     id: str = ""
     """Empty if the server gave none. It may still serve us under one that we have lost."""
@@ -26,11 +26,11 @@ class Registration(NamedTuple):
     refusal: str | None = None
 
 
-async def register(ven: Ven, settings: OpenAdrSettings, last: Registration) -> Registration:
+async def register(ven: Ven, settings: OpenAdrSettings, last: VenRegistration) -> VenRegistration:
     """Raises `NoReplyError`."""
     if last.id and (renewed := await _create(ven, settings, last)).id:
         return renewed
-    fresh = await _create(ven, settings, Registration(settings.ven_id or ""))
+    fresh = await _create(ven, settings, VenRegistration(settings.ven_id or ""))
     if fresh.id:
         return fresh
     with suppress(NoReplyError):
@@ -40,7 +40,7 @@ async def register(ven: Ven, settings: OpenAdrSettings, last: Registration) -> R
     return fresh._replace(ven_id=fresh.ven_id or last.ven_id)
 
 
-async def _create(ven: Ven, settings: OpenAdrSettings, quoted: Registration) -> Registration:
+async def _create(ven: Ven, settings: OpenAdrSettings, quoted: VenRegistration) -> VenRegistration:
     reply = await ven.ask(
         SERVICE,
         "oadrCreatePartyRegistration",
@@ -58,9 +58,9 @@ async def _create(ven: Ven, settings: OpenAdrSettings, quoted: Registration) -> 
     return _read(reply, quoted)
 
 
-def _read(reply: Element, quoted: Registration) -> Registration:
+def _read(reply: Element, quoted: VenRegistration) -> VenRegistration:
     refusal = complaint(reply)
-    return Registration(
+    return VenRegistration(
         text_at(reply, "venID") or quoted.ven_id,
         "" if refusal else text_at(reply, "registrationID"),
         text_at(reply, "oadrRequestedOadrPollFreq/duration"),

@@ -11,7 +11,7 @@ from wattlease.adapters.openadr import registration
 from wattlease.adapters.openadr.dispatch import Decision, Dispatch
 from wattlease.adapters.openadr.elements import kind, text_at
 from wattlease.adapters.openadr.exchange import NoReplyError, Ven, acknowledgement, complaint
-from wattlease.adapters.openadr.registration import Registration
+from wattlease.adapters.openadr.registration import VenRegistration
 from wattlease.adapters.openadr.reporting import Reporter
 from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import Telemetry
@@ -30,9 +30,9 @@ class VtnSession:
     def __init__(self, settings: OpenAdrSettings, telemetry: Telemetry, log: Log) -> None:
         self._ven, self._settings = Ven(settings), settings
         self._reporter = Reporter(self._ven, settings, telemetry, log)
-        self.registration = Registration()
+        self.registration = VenRegistration()
 
-    async def open(self, last: Registration = Registration()) -> None:  # noqa: B008
+    async def open(self, last: VenRegistration = VenRegistration()) -> None:  # noqa: B008
         """Register, and offer the reports.
 
         After a refusal we go on if we know our venID, as an earlier registration may still stand.
@@ -95,7 +95,7 @@ class VtnSession:
         }
         with suppress(NoReplyError):
             await self._ven.tell(registration.SERVICE, "oadrCanceledPartyRegistration", **fields)
-        self.registration = Registration()
+        self.registration = VenRegistration()
         raise SessionOverError("the server cancelled our registration")
 
     async def _check_standing(self, message: Element) -> None:

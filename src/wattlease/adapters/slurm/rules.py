@@ -16,7 +16,7 @@ from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
 from wattlease.runner.slurm import PREFIX
 
 Weight = Annotated[float, Meta(gt=0, le=1e9)]
-DEFAULT_PAUSE: ExternalPause = "never"
+DEFAULT_PAUSE: ExternalPause = "slice"
 
 _COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
 

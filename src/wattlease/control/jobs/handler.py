@@ -9,7 +9,7 @@ from random import Random
 import msgspec
 import numpy as np
 
-from wattlease.control.arrays import Floats
+from wattlease.control.arrays import Floats, Ints
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Reply
 from wattlease.control.fleet.allocations import Allocations
@@ -237,12 +237,14 @@ class JobRequestHandler:
             view.why = f"to be {job.why}" if job.state == "leaving" else "a checkpoint"
         elif job.state == "stopping":
             view.why = job.note or f"to be {job.why}"
-        elif not (snapshot.current & (snapshot.phase > Phase.READY))[servers].all():
+        elif not _launched(snapshot, servers):
             view.action, view.why = "starting", cause if near or silent else "being launched"
         elif unpaused := np.flatnonzero(snapshot.flags[servers] & PAUSING).tolist():
             view.action, view.why = "pausing", f"not yet seen to stop on {job.servers[unpaused[0]]}"
         elif view.speed < FULL_SPEED and (snapshot.phase[servers] < Phase.DONE).all():
-            view.action, view.why = "capped" if view.speed > 0 else "paused", cause
+            stopped = not snapshot.running[servers].all()
+            view.sliced = stopped and bool(snapshot.draws.sliced[head])
+            view.action, view.why = "paused" if stopped or not view.speed else "capped", cause
 
     def _add_trouble(self, job: JobRecord, view: views.JobView) -> None:
         """Say what is failing, and being tried again."""
@@ -272,3 +274,10 @@ class JobRequestHandler:
             raise ProblemError(
                 "conflict", f"job {job.id!r} was submitted with no way to checkpoint"
             )
+
+
+def _launched(snapshot: FleetSnapshot, servers: Ints) -> bool:
+    """Silence is no sign that a job has yet to start."""
+    begun = snapshot.phase[servers] > Phase.READY
+    unheard = snapshot.silent[servers] & (begun | snapshot.running[servers])
+    return bool(((snapshot.current[servers] & begun) | unheard).all())

@@ -23,11 +23,13 @@ class JobProgress(NamedTuple):
     halls: Ints
     values: Floats
     speeds: Floats
+    """Without the stalls of routine checkpoints, which are no event's doing."""
+    stalled_speeds: Floats
 
     @property
     def work_share(self) -> float:
         full = float(self.values.sum())
-        return float((self.values * self.speeds).sum()) / full if full else 1.0
+        return float((self.values * self.stalled_speeds).sum()) / full if full else 1.0
 
 
 @dataclass(eq=False)
@@ -57,11 +59,15 @@ class Throughput:
         values[self._not_at_work(snapshot, numbers)] = 0
         away = self._waiting(numbers)
         last_on = [inventory.site.index_of.get(job.servers[0], 0) for job in away]
+        speeds = charged = self.speeds(snapshot)
+        if (snapshot.phase == Phase.SAVING).any():
+            leaving = allocations.leaving[gangs.heads]
+            charged = np.where(leaving, speeds, self.speeds(snapshot, saves_stall=False))
         return JobProgress(
             np.append(numbers, np.array([job.number for job in away], int)),
             inventory.hall[np.append(gangs.heads, np.array(last_on, int))],
             np.append(values, [job.spec.weight * job.spec.servers for job in away]),
-            np.append(self.speeds(snapshot), np.zeros(len(away))),
+            *(np.append(each, np.zeros(len(away))) for each in (charged, speeds)),
         )
 
     def speeds(self, snapshot: FleetSnapshot, saves_stall: bool = True) -> Floats:

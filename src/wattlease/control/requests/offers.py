@@ -15,6 +15,8 @@ from wattlease.control.power.slots import Need
 from wattlease.control.requests.stop_views import stop_views
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
+from wattlease.model.jobs import JobSpec
+from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 
 FRESH_S = 0.25
@@ -85,5 +87,40 @@ class Offers:
         speed = np.where(moved, 1.0, np.where(parked, 0.0, plan.speed))
         view.jobs_moved, view.jobs_parked = int(moved.sum()), int(parked.sum())
         view.jobs_paused = int(((speed == 0) & ~parked).sum())
-        view.jobs_capped = int(((speed > 0) & (speed < 1)).sum())
+        sliced = plan.paused & (speed > 0) & ~moved
+        view.jobs_sliced = int(sliced.sum())
+        view.jobs_capped = int(((speed > 0) & (speed < 1) & ~sliced).sum())
         view.work_lost = float((planner.value * (1 - speed)).sum() / max(planner.value.sum(), 1e-9))
+        if away := self._leader.allocations.interrupted.values():
+            count, lost = _even_cut([job.spec for job in away], limit, snapshot)
+            if lost > view.work_lost:
+                view.jobs_capped, view.work_lost = count - view.jobs_sliced - view.jobs_paused, lost
+
+
+def _even_cut(away: list[JobSpec], limit: Limit, snapshot: FleetSnapshot) -> tuple[int, float]:
+    """The jobs slowed and the throughput lost, if those `away` come back and all give alike.
+
+    The planner sees only placed jobs, so it takes what the others would draw for a gift.
+    """
+    inventory, allocations, heads = snapshot.inventory, snapshot.allocations, snapshot.gangs.heads
+    site = inventory.site
+    placed = zip(
+        allocations.weight[heads] * snapshot.gangs.size,
+        (snapshot.job_want_w - inventory.idle_w[heads]) * snapshot.gangs.size,
+        snapshot.profiles.slowdown[allocations.workload[heads]],
+        inventory.within(limit.scope)[heads],
+        strict=True,
+    )
+    returning = (
+        (spec.weight * spec.servers, _span_w(spec, site), its.slowdown, True)
+        for spec in away
+        if (its := site.workload_named.get(spec.workload))
+    )
+    value, span_w, slowdown, inside = np.array([*placed, *returning], float).reshape(-1, 4).T
+    cut = np.clip((limit.baseline_w - limit.target_w) / max(span_w @ inside, 1.0), 0, 1) * inside
+    return int(inside.sum()), float(value @ (1 - (1 - cut) ** slowdown) / max(value.sum(), 1e-9))
+
+
+def _span_w(spec: JobSpec, site: Site) -> float:
+    workload = site.workload_named[spec.workload]
+    return spec.servers * (workload.busy_w - site.type_named[workload.server_type].idle_w)

@@ -112,6 +112,7 @@ class Reports:
             risks=risks,
             unregistered_servers=int(leader.allocations.unregistered.sum()),
             scheduler_silent=snapshot.scheduler_silent,
+            led_s=now - leader.fleet.since,
             scheduler_fault=leader.scheduler.fault,
             site_meter_fault=snapshot.meter_fault,
             stops=stop_views(snapshot, WHOLE_SITE),
