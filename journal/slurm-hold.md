@@ -65,4 +65,8 @@ free, made it 0.19 s and 0.07 s. That leaves out Slurm's own commands.
 
 Freezing every job on a node together would save more. But a gang ties its nodes to each other, so shared
 nodes chain unrelated jobs into one unit, which changes whenever any of them starts or ends. Jobs that
-share are only capped.
+share were only capped.
+
+Slices changed the balance: they are the default, so capping alone would lose most of a shared site's offer. Tied jobs are now registered
+under one name and sliced together. The unit still changes as they start and end, so in an event it is left as it is while any of its jobs
+keeps each server busy.

@@ -31,3 +31,19 @@ Loans made when a job is slowed do nothing if the adapter is already dead. A boo
 an hour early. Such a loan earns nothing if the adapter sees that the job was never slowed, and earns in
 full if it was not there to see. The note also records the limit that we set, since an administrator may
 set another meanwhile, and the loan must not be taken off that.
+
+## An early loan swallowed the warning
+
+A job with `--time=2 --signal=B:USR1@60` was lent time for a booking, never slowed, and had the loan taken back at its own limit.
+On real Slurm it was warned and killed in the same second. Slurm warns once, when the end is near, and no command shows how near
+(`warn_time` is not in the job record that clients get).
+
+| option | why not |
+| --- | --- |
+| read `--signal` from the script or the submit line | misses the environment and the API, and the submit line is shown only from 25.11 |
+| lend just before the event, or not at all | the early loan is there for an adapter that is dead by then |
+| never take an early loan back | every job that crosses a booking gains the whole event |
+
+Chosen: a take-back leaves the job the longest warning that it could have asked for: its own limit, or an hour. The note
+remembers that the loan began early, since a job that is then frozen has also run through its warning's time. The price is that an
+unslowed job near its end runs up to that much longer.
