@@ -44,6 +44,14 @@ def edit_record(yard, **fields) -> None:
     record_of(yard).write_text(json.dumps(json.loads(record_of(yard).read_text()) | fields))
 
 
+def test_a_later_agent_finds_the_order_that_started_a_rank(yard):
+    spec = shell(TICKER, pause="freeze")
+    [runner] = yard.launch_gang(spec)
+    assert yard.runner("a").launched_by() == yard.start(spec, 0)
+    stop(runner)
+    assert runner.launched_by() is None
+
+
 @either_way
 def test_a_pause_reaches_daemons_and_a_stop_leaves_none(yard, cgroups):
     [runner] = yard.launch_gang(shell(DAEMON, pause="freeze"), cgroups)

@@ -4,10 +4,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.control.live import LiveSite
 from tests.control.simulated import SCENARIO, Simulated
+from wattlease.ledger.entries import JobStopping
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
-from wattlease.model.views import Status
+from wattlease.model.views import RollCallView, Status
 from wattlease_lab import checks
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
@@ -196,3 +198,40 @@ def test_load_that_is_not_yet_adopted_is_capped_for_an_event(site):
     event = site.ask(api.SubmitEvent(api.EventRequest("e", 10, 10, offer)))
     site.world.run_for(12)
     assert sum(site.cluster.plant.draws()) <= 1.03 * event["target_mw"] * 1e6
+
+
+def test_a_failed_job_that_was_started_again_is_adopted(site):
+    leader, job = site.leader.core.leader, site.leader.core.ledger.job_named[site.old]
+    leader.decisions.decide(job.number, JobStopping(job.number, job.token, "crashed", "failed"))
+    site.world.run_for(3)
+    site.back_up()
+    site.do(api.RestartJob(site.old))
+    assert site.saves(site.old)
+    place = site.place(site.old)
+    site.restore()
+    assert (site.place(site.old), site.status()["roll_call"]) == (place, None)
+
+
+def test_an_id_that_is_used_again_does_not_cost_the_old_job_its_life(site):
+    site.do(api.SubmitJob("job", SPEC))
+    (server,), ranks = site.job("job")["servers"], site.ranks()
+    site.cluster.network.cut[server] += 1
+    site.restore()
+    site.do(api.SubmitJob("job", SPEC))
+    site.cluster.network.cut.clear()
+    site.world.run_for(10)
+    assert site.job(f"job.{ranks[server][0]}")["servers"] == [server]
+    site.cluster.history.clear()  # The checkers tell jobs apart by their ids.
+
+
+def test_the_roll_call_waits_for_servers_that_the_backups_inventory_lacks():
+    live = LiveSite(8, changeable=True)
+    cluster = live.cluster
+    faults = ScenarioFaults(cluster, DiskFaults(cluster, careful=True))
+    restorer = Restorer(cluster, faults, Clients(cluster))
+    restorer.restore(restorer.back_up(), listed=[*cluster.site.index_of, "added-since"])
+    live.wait(15)
+    assert live.status().roll_call == RollCallView(0, [], [], unlisted=True)
+    assert live.apply(ramp_mw_per_s=0.2).applied
+    live.wait(10)
+    assert live.status().roll_call is None

@@ -97,9 +97,12 @@ class RollCaller:
         return due
 
     def _ask(self, strange: Mask, now: LeaseTime) -> None:
-        unknown = (x for x in np.flatnonzero(strange).tolist() if x not in self._described)
+        """In the order of their tokens, so that few gangs are half described at a time."""
+        token, servers = self.fleet.readings["token"], np.flatnonzero(strange)
+        servers = servers[np.argsort(token[servers], kind="stable")]
+        unknown = (x for x in servers.tolist() if x not in self._described)
         for server in islice((x for x in unknown if self._due(x, now)), MOST_A_ROUND):
-            self.grants.give(server, Describe(int(self.fleet.readings["token"][server])))
+            self.grants.give(server, Describe(int(token[server])))
 
     def _instances(self, snapshot: FleetSnapshot) -> Iterator[Ranks]:
         """Stops the stale ones. Gives those that are whole first, since the others must wait."""

@@ -66,14 +66,14 @@ class ScenarioFaults:
         for name in names:
             self._begin(kind, name)
         self._down.update(names)
-        self._watch.set_down(self._down, self._world.t_s)
+        self._tell_watch()
 
     async def end_fault(self, kind: FaultKind, names: list[str]) -> None:
         if kind in AILMENTS:
             self._afflict(kind, names, begins=False)
             return
         self._down -= Counter(names)
-        self._watch.set_down(self._down, self._world.t_s)
+        self._tell_watch()
         for name in names:
             self._end(kind, name)
 
@@ -86,6 +86,13 @@ class ScenarioFaults:
     def _afflict(self, ailment: Ailment, names: list[str], begins: bool) -> None:
         for name in names:
             self._cluster.servers[self.site.index_of[name]].files.afflict(ailment, begins)
+
+    def _tell_watch(self) -> None:
+        """While a new history has few members, one controller may be a quorum."""
+        down = set(self._down)
+        if self._cluster.log_oracle.growing:
+            down -= {controller.name for controller in self.site.controllers}
+        self._watch.set_down(down, self._world.t_s)
 
     def _begin(self, kind: FaultKind, name: str) -> None:
         cluster = self._cluster

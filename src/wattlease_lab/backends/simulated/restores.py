@@ -1,5 +1,7 @@
 """An operator who starts the log again, by the manual's steps for a lost quorum."""
 
+from collections.abc import Collection
+
 from wattlease import raft
 from wattlease.ledger.records import State
 from wattlease.model import api
@@ -35,20 +37,21 @@ class Restorer:
         self._world.note("operator", "restores" if same else "overrides")
         self._found(backup if same else latest)
 
-    def restore(self, backup: backups.Backup) -> None:
+    def restore(self, backup: backups.Backup, listed: Collection[str] = ()) -> None:
+        """`listed` are the servers in the operator's site file."""
         self._stop_all()
-        self._found(backup)
+        self._found(backup, listed)
 
     def _stop_all(self) -> None:
         names = [each.name for each in self._cluster.controllers]
         self._faults.strike("kill", "controller", names, OUTAGE_S)
 
-    def _found(self, backup: backups.Backup) -> None:
+    def _found(self, backup: backups.Backup, listed: Collection[str] = ()) -> None:
         founder, *others = self._rng.sample(
             self._cluster.controllers, len(self._cluster.controllers)
         )
         founder.disk = backups.refound(
-            backup, _member(founder), self._world.calendar(OUTAGE_S), rng=self._rng
+            backup, _member(founder), self._world.calendar(OUTAGE_S), listed=listed, rng=self._rng
         )
         if len(others) > SURELY_IDLE:
             for other in others:
