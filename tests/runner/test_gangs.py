@@ -114,7 +114,7 @@ def test_a_paused_gang_writes_nothing_until_it_is_resumed(gang):
 def test_a_save_that_raises_is_answered_on_every_rank_and_the_job_goes_on(yard, gang, error):
     (yard.work("b") / "disk-full").write_text(error)
     gang[1].save(1, hold=True)
-    assert [refusal(runner, 1) for runner in gang] == ["", f"{error}: no room", ""]
+    assert [refusal(runner, 1) for runner in gang] == ["", f"{error}: no room?", ""]
     assert advances(gang[1]) and "checkpoint-1 failed" in gang[1].log(1)
     (yard.work("b") / "disk-full").unlink()
     gang[1].save(2, hold=False)

@@ -90,11 +90,13 @@ def test_a_frozen_job_is_not_taken_for_running_on_an_old_folder(yard, cgroups):
     assert advances(runner)
 
 
-def test_a_program_whose_working_folder_is_gone_is_not_taken_for_finished(yard):
+@pytest.mark.parametrize("deleted", [True, False], ids=["deleted", "moved aside"])
+def test_a_program_whose_working_folder_is_gone_is_not_taken_for_finished(yard, deleted):
     [runner] = yard.launch_gang(counter(yard, {"signal": "USR1"}))
     assert advances(runner)
     replace_folder(yard)
-    shutil.rmtree(yard.folder / "lost")
+    if deleted:
+        shutil.rmtree(yard.folder / "lost")
     runner = yard.runner()
     runner.save(1, hold=True)
     assert exit_code(runner) == 255 and "working folder" in scan(runner).cause

@@ -65,6 +65,12 @@ def test_times_modes_links_and_holes_come_back(tmp_path, inside):
     assert not os.listdir(inside)
 
 
+def test_a_path_too_long_to_be_restored_is_refused_as_it_is_packed(inside):
+    inside.joinpath(*["d" * 250] * 13).mkdir(parents=True)
+    with pytest.raises(PackError, match="bytes long"):
+        packed(inside)
+
+
 def test_a_link_is_packed_and_never_followed(tmp_path, inside):
     (tmp_path / "private").write_text("not the job's")
     (inside / "file").symlink_to(tmp_path / "private")

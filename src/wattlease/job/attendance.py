@@ -116,7 +116,8 @@ class GangMember:
     def fail(self, number: int, cause: str) -> None:
         """Answer an order to save with "no"."""
         self._attempted, self._unmoved = number, False  # There is nothing to hold for.
-        self.status = replace(self.status, failed=number, cause=cause[:MAX_CAUSE])
+        cause = cause[:MAX_CAUSE].encode(errors="replace").decode()  # It may name any file.
+        self.status = replace(self.status, failed=number, cause=cause)
         if self._speaks:
             shutil.rmtree(self.mailbox.checkpoint(number), ignore_errors=True)
         self.report(waiting=False)

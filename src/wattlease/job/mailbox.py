@@ -84,8 +84,8 @@ class Mailbox:
 
 
 def say(message: str) -> None:
-    """Put a line in the rank's log. The program may have sent its errors to a full disk."""
-    with suppress(OSError):
+    """Put a line in the rank's log. The program may have closed it, or sent it to a full disk."""
+    with suppress(OSError, ValueError):
         print(f"wattlease: {message}", file=sys.stderr, flush=True)
 
 

@@ -8,6 +8,7 @@ import encodings.idna  # noqa: F401  (sockets load it late, when the job's user 
 import os
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path, PurePath
 
 from wattlease.job.attendance import POLL_S, GangMember, Proposal
@@ -51,9 +52,7 @@ class ExitMode:
             proposal = self._member.agree(extra=code is None)
             if not proposal.extra:
                 return 0
-            if proposal.save and not os.stat(".").st_nlink:
-                self._kill(program)
-                say("its working folder has been deleted, so it goes back to its last checkpoint")
+            if proposal.save and self._is_adrift(program):
                 return KEEPER_LOST
             if not proposal.save or not self._may_interrupt(program, proposal):
                 self._sleep()
@@ -61,6 +60,8 @@ class ExitMode:
             before = self._files.stamps()
             codes = self._interrupt(program, before)
             wrote = self._wrote(before)
+            if self._is_adrift(program):
+                return KEEPER_LOST
             if code := self._failure(codes, wrote):
                 return code
             if not self._member.on_any_rank(wrote):
@@ -74,6 +75,15 @@ class ExitMode:
             Path(self._rule.stop_file).unlink(missing_ok=True)
         self._started_s = self._ran_s
         return Program(command, self._environment)
+
+    def _is_adrift(self, program: Program) -> bool:
+        """If its folder was replaced, it would seem to write nothing, and so to have finished."""
+        with suppress(OSError):
+            if os.path.samefile(".", self._member.mailbox.work):
+                return False
+        self._kill(program)
+        say("its working folder is gone, so it goes back to its last checkpoint")
+        return True
 
     def _may_interrupt(self, program: Program, proposal: Proposal) -> bool:
         """Whatever can be known to fail is refused now, while no rank has been stopped."""
@@ -124,7 +134,7 @@ class ExitMode:
     def _outwait(self, program: Program, before: dict[Path, Stamp]) -> bool:
         """A wrapper's `wait` returns at the signal, while its program has yet to write.
 
-        False if a process had one of the files open for writing, and never finished.
+        False if it gives up on a process that was writing the files, or may never have been told.
         """
         seen, still_since = before, self._ran_s
         while self._lingers(program):
@@ -132,12 +142,13 @@ class ExitMode:
                 seen, still_since = stamps, self._ran_s
             left, inodes = program.processes(), {inode for inode, _, _ in stamps.values()}
             writers = [each.name for each in left if inodes & files_being_written(each.pid)]
-            may_write = writers or not self._wrote(before) or any(map(self._can_be_told, left))
-            patience_s = WRITER_PATIENCE_S if may_write else self._helper_patience_s
+            wrote, listens = self._wrote(before), any(map(self._can_be_told, left))
+            idle = wrote and not (writers or listens)
+            patience_s = self._helper_patience_s if idle else WRITER_PATIENCE_S
             if self._ran_s - still_since > patience_s:
                 names = ", ".join(writers or [each.name for each in left])
                 say(f"{names} did not end with the program, and is killed")
-                return not writers
+                return not writers and (wrote or not listens)
         return True
 
     def _lingers(self, program: Program) -> bool:

@@ -20,6 +20,8 @@ MAX_ENTRIES = 100_000
 MAX_DEPTH = 32
 MAX_LINK_BYTES = 4096
 """Linux's PATH_MAX."""
+MAX_PATH_BYTES = 3072
+"""That leaves room within PATH_MAX for the path of the folder that it is restored to."""
 
 HEADER = struct.Struct("!8sQ")
 """The format, then the bytes of file content that follow."""
@@ -138,6 +140,8 @@ class _Walk:
         kind = _KINDS.get(stat.S_IFMT(seen.st_mode))
         if kind is None:
             raise PackError(f"{path!r} is a device")
+        if len(os.fsencode(path)) > MAX_PATH_BYTES:
+            raise PackError(f"a path under {path[:60]!r} is over {MAX_PATH_BYTES} bytes long")
         if seen.st_uid != self._owner:
             raise PackError(f"{path!r} is another user's file, or a hard link to one")
         if not self._exact and kind not in (FILE, FOLDER):

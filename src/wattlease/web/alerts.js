@@ -17,6 +17,7 @@ function alerts(status) {
     ["warn", down(status.stores), "store", "down"],
     ["warn", status.servers.silent, "server", "silent"],
     ["warn", status.servers.stuck, "server", "stuck"],
+    ["warn", status.faulty_servers.length, "server", "faulty"],
     ["warn", status.failed_shutdowns.length, "server", "not powering off"],
     ["warn", status.unregistered_servers, "server", "busy with no known job"],
     ["warn", status.single_copies, "checkpoint", "on one copy"],

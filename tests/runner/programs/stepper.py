@@ -19,7 +19,7 @@ if job.restore_folder:
 
 def save(folder: Path) -> None:
     if Path("disk-full").exists():
-        raise getattr(builtins, Path("disk-full").read_text())("no room")
+        raise getattr(builtins, Path("disk-full").read_text())("no room\udcff")
     (folder / "deep").mkdir(exist_ok=True)
     (folder / "deep" / "state.json").write_text(json.dumps(state))
     if Path("link-to").exists():
