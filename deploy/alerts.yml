@@ -37,6 +37,35 @@ groups:
           summary: "{{ $labels.site }} passed the limit of an event that is still running"
           action: "`wattlease event report ID` shows when, and by how much."
 
+      - alert: WattleaseRequestRefused
+        expr: max by (site) (wattlease_requests_refused) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.site }} has refused {{ $value }} events or amendments in the last hour"
+          action: "`wattlease status` names the last, and `wattlease event show ID` says why."
+
+      - alert: WattleaseCertificateExpiring
+        expr: min by (site, name) (wattlease_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.name }} in {{ $labels.site }} ends in {{ $value | humanizeDuration }}"
+          action: "Run `wattlease keys issue site.toml`, copy the controllers' keys, and reload them."
+
+      - alert: WattleaseAuthorityExpiring
+        expr: min by (site) (wattlease_authority_expiry_timestamp_seconds) - time() < 365 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate authority of {{ $labels.site }} ends in {{ $value | humanizeDuration }}"
+          action: "No client connects after that. See Keys in docs/deploy.md."
+
+      - alert: WattleaseSiteFileIgnored
+        expr: max by (site, name) (wattlease_site_file_ignored) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The site file of {{ $labels.name }} differs from the inventory of {{ $labels.site }}"
+          action: "`wattlease site apply` puts the file in force, and `wattlease site export` brings it up to date."
+
       - alert: WattleaseSchedulerSilent
         expr: max by (site) (wattlease_scheduler_silent) == 1
         for: 15s

@@ -52,7 +52,8 @@ def event_view(request=None, **changes):
 
 
 COUNTS = views.ServerCounts(leased=90, capped=10)
-MEMBERS = [views.ControllerView("c0", "10.0.0.1:7400", "leader")]
+CHECK = views.SelfCheck(NOON.replace(year=2032), NOON.replace(year=2039))
+MEMBERS = [views.ControllerView("c0", "10.0.0.1:7400", "leader", CHECK)]
 JOB = views.JobView(
     *(NASTY, JobSpec("train", ("sleep", "\x1b[2J")), "running", 1, ["gpu1"], "hall0"),
     *("capped", "for an event", 5000.0, 5.0, 0.8, views.CheckpointView(1, 60, 1000, 2), 0, "me"),
@@ -84,6 +85,7 @@ STATUS = views.Status(
     stores=[views.PeerView("s0", False)],
     accepted_ids=[NASTY],
     events=[event_view()],
+    refusals=views.Refusals(2, "e", NOON),
     storage=views.StorageView(40, 50, 2, [views.StoreRoom("s1", 80, 100, False)], ["s0"]),
 )
 TOKEN = TokenView("utility", "grid", NOON, "operator")

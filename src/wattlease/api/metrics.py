@@ -107,6 +107,7 @@ class Metrics:
 def _add_site(scrape: _Scrape, status: Status) -> None:
     _add_power(scrape, status)
     _add_doubts(scrape, status)
+    _add_upkeep(scrape, status)
     if status.storage:
         _add_storage(scrape, status.storage)
     for name, text, value in (
@@ -145,6 +146,21 @@ def _add_doubts(scrape: _Scrape, status: Status) -> None:
         scrape.gauge(name, text, value)
     risks = dict.fromkeys((risk.id for risk in status.risks), 1)
     scrape.by("event", "event_at_risk", "1 for each commitment that could be missed.", risks)
+
+
+def _add_upkeep(scrape: _Scrape, status: Status) -> None:
+    refused = status.refusals.count if status.refusals else 0
+    scrape.gauge("requests_refused", "Events and amendments refused in the last hour.", refused)
+    checks = {each.name: each.check for each in status.controllers if each.check}
+    ignored = {name: bool(check.ignored) for name, check in checks.items()}
+    scrape.by("name", "site_file_ignored", "Whether its site file is not in force.", ignored)
+    for name, ends in (
+        ("certificate", {name: check.certificate_ends for name, check in checks.items()}),
+        ("authority", {name: check.authority_ends for name, check in checks.items()}),
+    ):
+        times_s = {name: end.timestamp() for name, end in ends.items() if end}
+        text = f"When a controller's {name} stops being trusted."
+        scrape.by("name", f"{name}_expiry_timestamp_seconds", text, times_s)
 
 
 def _add_storage(scrape: _Scrape, storage: StorageView) -> None:

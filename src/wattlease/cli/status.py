@@ -25,6 +25,7 @@ from wattlease.cli.terminal import (
     table,
     warn,
 )
+from wattlease.cli.upkeep_text import upkeep_alarms
 from wattlease.cli.wording import counts, moment, power
 
 if TYPE_CHECKING:
@@ -145,6 +146,7 @@ def _alarms(status: "Status") -> Iterator[str]:
     if status.single_copies:
         yield f"Checkpoints with a single copy: {status.single_copies}."
     yield from storage_alarms(status)
+    yield from upkeep_alarms(status)
 
 
 def _summary(status: "Status") -> "RenderableType":

@@ -36,6 +36,7 @@ from wattlease.model.release import THIS
 from wattlease.model.site import Site
 from wattlease.model.site_diff import SiteDiff
 from wattlease.model.timing import LeaseTime
+from wattlease.model.views import SelfCheck
 
 COMPACT_BYTES = 4 << 20
 UNFIT_DELAY_S = 2.0
@@ -79,6 +80,8 @@ class Replica:
         self._history = History(self._inventory.halls)
         self._clock = CalendarClock(host.calendar(), now)
         self._clock_sample_at = now
+        self.checks: dict[str, SelfCheck] = {}
+        """By controller. The host keeps them up to date."""
         self.leader: Leader | None = None
         self._handler: RequestHandler | None = None
         self._stand_in: StandIn | None = None
@@ -436,7 +439,7 @@ class Replica:
 
     def _office(self) -> Office:
         parts = self.node, self.ledger, self.site, self._clock, self._host, self._append
-        return Office(*parts, lambda: self._failures.fault)
+        return Office(*parts, lambda: self._failures.fault, self.checks)
 
     def _govern(self, now: LeaseTime) -> None:
         node = self.node

@@ -20,6 +20,7 @@ from wattlease.control.host import Health
 from wattlease.control.replica import Replica
 from wattlease.control.wire import ToController
 from wattlease.daemons.network import DIRECT, Connectors
+from wattlease.daemons.self_check import SelfChecker
 from wattlease.daemons.switching import SwitchPool
 from wattlease.ledger.access import Access
 from wattlease.model import addresses
@@ -28,13 +29,14 @@ from wattlease.model.access import Role as TokenRole
 from wattlease.model.api import AddMember, Caller, Enrol, Outcome, Problem, Request, SyncTokens
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
-from wattlease.model.members import Listening, Members
+from wattlease.model.members import Checked, Listening, Members
 from wattlease.model.ports import Switches
 from wattlease.model.site import Relay, Site
 from wattlease.persistence import genesis
 from wattlease.persistence.logdisk import LogDisk
 from wattlease.persistence.logwriter import LogWriter
 from wattlease.raft import Member, Write
+from wattlease.security import certificates
 from wattlease.security.credentials import AUTHORITY_FILE, TLS_FILE, TOKENS_FILE
 from wattlease.security.digest_validator import DigestValidator
 from wattlease.security.enrolment import Welcome
@@ -48,13 +50,14 @@ from wattlease.transport.links import Peer
 
 MEMBERS_S = 0.25
 ADOPT_S = 0.1
+CHECK_S = 1.0
 THREAD_TURN_S = 0.0005
 """The log's thread takes the interpreter back after each call to SQLite; by default in 5 ms."""
 
 _FROM_OTHER_ROLES = (Digest, *get_args(FromStore))
 _FromController = reduce(or_, (it for it in get_args(ToController) if it not in _FROM_OTHER_ROLES))
 _ACCEPTS: dict[Role, object] = {
-    "controller": _FromController | Listening,
+    "controller": _FromController | Listening | Checked,
     "relay": Digest,
     "store": FromStore,
 }
@@ -88,6 +91,8 @@ class ControllerDaemon:
         self._open = True
         self._validator = DigestValidator(site)
         self._replica = Replica(site, self.name, stored, self, Random(), clock.now())
+        self.checker = SelfChecker(site, self.log)
+        self._replica.checks[self.name] = self.checker.found
         self._ticker = Ticker(self, self._fail)
         self._follow_members()
 
@@ -147,6 +152,14 @@ class ControllerDaemon:
         keys = self._keys.issue(admission.site, admission.role, request.name)
         return msgspec.json.encode(Welcome(keys, admission.site))
 
+    async def check_self(self) -> None:
+        while True:
+            if self.health().ready:
+                await self.checker.compare(self._replica.ledger.state.inventory, self.site)
+            for name in filter(self.links.connected, (x.name for x in self._replica.members)):
+                self.links.send(name, Checked(self.checker.found))
+            await asyncio.sleep(CHECK_S)
+
     def health(self) -> Health:
         return self._replica.health(clock.now())
 
@@ -196,9 +209,12 @@ class ControllerDaemon:
         self._ticker.close()
         stop_daemon(error)
 
-    def _deliver(self, sender: str, message: ToController | Listening) -> None:
+    def _deliver(self, sender: str, message: ToController | Listening | Checked) -> None:
         if isinstance(message, Listening):
             self.listening[sender] = message.address
+            return
+        if isinstance(message, Checked):
+            self._replica.checks[sender] = message.check
             return
         if self._validator.site is not self.site:
             self._validator = DigestValidator(self.site)
@@ -271,21 +287,28 @@ def run_controller(
     log.capture_logging()
     own = {node.name: node for node in site.controllers}[keys.name]
     tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    _load_certificate(tls, node_folder / TLS_FILE)
+    certificate_ends = _load_certificate(tls, node_folder / TLS_FILE)
     authority = (node_folder / AUTHORITY_FILE).read_bytes()
     sys.setswitchinterval(THREAD_TURN_S)
+
+    running: list[ControllerDaemon] = []
 
     def reload() -> None:
         keys.reload()
         tokens.reload(node_folder / TOKENS_FILE)
-        _load_certificate(tls, node_folder / TLS_FILE)
+        renewed_until = _load_certificate(tls, node_folder / TLS_FILE)
+        for controller in running:
+            controller.checker.found.certificate_ends = renewed_until
 
     async def main(stop: asyncio.Event) -> None:
         controller = ControllerDaemon(site, keys, disk, tokens, switches, network, authority)
+        controller.checker.certified(certificate_ends, certificates.expiry(authority))
+        running.append(controller)
         with closing(controller):
             await controller.links.listen(own.address)
             api = await serve(controller, own.api, tls)
-            tasks = [start_task(service(controller)) for service in (_adopt_tokens, *services)]
+            own_services = _adopt_tokens, ControllerDaemon.check_self
+            tasks = [start_task(service(controller)) for service in (*own_services, *services)]
             gc.freeze()
             log("started", role="controller", cluster=keys.cluster_id, generation=keys.current)
             await stop.wait()
@@ -310,11 +333,13 @@ def _settle(answer: asyncio.Future[Outcome], outcome: Outcome) -> None:
         answer.set_result(outcome)
 
 
-def _load_certificate(tls: ssl.SSLContext, path: Path) -> None:
-    read_private(path)
+def _load_certificate(tls: ssl.SSLContext, path: Path) -> datetime:
+    """Returns when it ends."""
+    pem = read_private(path)
     try:
         # A failed load can leave a context without a usable key, so try a spare one first.
         for context in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), tls):
             context.load_cert_chain(path)
     except ssl.SSLError as error:
         raise CredentialError(f"{path} must hold a private key and its certificate") from error
+    return certificates.expiry(pem)

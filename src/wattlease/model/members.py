@@ -1,6 +1,8 @@
-"""How daemons learn of a controller that their site files do not list."""
+"""What controllers say of themselves, beside the log."""
 
 from msgspec import Struct
+
+from wattlease.model.views import SelfCheck
 
 
 class Members(Struct, frozen=True, array_like=True, tag="m.members"):
@@ -9,6 +11,12 @@ class Members(Struct, frozen=True, array_like=True, tag="m.members"):
     position: tuple[int, int]
     """The sender's term and commit index. The highest list is the newest."""
     addresses: dict[str, str]
+
+
+class Checked(Struct, frozen=True, array_like=True, tag="m.checked"):
+    """Each controller to the others, so that any leader can show it."""
+
+    check: SelfCheck
 
 
 class Listening(Struct, frozen=True, array_like=True, tag="m.listening"):

@@ -255,10 +255,29 @@ class RackView(Struct):
     servers: ServerCounts
 
 
+class SelfCheck(Struct):
+    """What a controller has found of its own files."""
+
+    certificate_ends: datetime | None = None
+    authority_ends: datetime | None = None
+    ignored: list[str] = []
+    """The first few changes that its site file would make to the inventory in force."""
+
+
+class Refusals(Struct):
+    """Of events and amendments, in the last hour."""
+
+    count: int
+    last_id: str
+    last_at: datetime
+
+
 class ControllerView(Struct):
     name: str
     address: str
     role: Literal["leader", "follower", "silent"]
+    check: SelfCheck | None = None
+    """None until it has been heard."""
 
 
 class PeerView(Struct):
@@ -394,6 +413,7 @@ class Status(Struct):
     """What the adapter last said that it cannot do, which soon counts as silence."""
     led_s: float | None = None
     """How long this leader has led. For its first seconds, verdicts lag the time with none."""
+    refusals: Refusals | None = None
 
 
 class CheckpointView(Struct):

@@ -1,7 +1,7 @@
 """The requests that the log alone can answer. The leader's own handler adds the rest."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import islice
@@ -43,6 +43,7 @@ class Office:
     append: Append
     fault: Callable[[], str | None]
     """How governing has lately failed."""
+    checks: Mapping[str, views.SelfCheck]
 
 
 class LedgerHandler(ABC):
@@ -158,6 +159,7 @@ class LedgerHandler(ABC):
         node, patience_s = self._office.node, 2 * self._office.site.timing.election_s
         listed = [views.ControllerView(x.name, x.address, "follower") for x in node.members]
         for view in listed:
+            view.check = self._office.checks.get(view.name)
             if view.name == node.name:
                 view.role = "leader"
             elif now - node.heard_at(view.name) > patience_s:

@@ -17,6 +17,7 @@ from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.slots import Slot
 from wattlease.control.requests.offers import Offers
+from wattlease.control.requests.refusals import RecentRefusals
 from wattlease.control.requests.stop_views import stop_views
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.state import Ledger
@@ -42,6 +43,7 @@ class Reports:
         self._leader = leader
         self._servers: ServerViews | None = None
         self._offers = Offers(leader)
+        self._refusals = RecentRefusals()
         self._forecast_at, self._forecast_version = -NEVER, -1
         self._risks: list[views.Risk] = []
         self._holding = False
@@ -119,6 +121,7 @@ class Reports:
             versions=leader.upgrades.versions(now),
             failed_shutdowns=leader.sleep.failed(),
             storage=leader.copy_manager.view(_checkpoints_gb(leader.allocations), now),
+            refusals=self._refusals.view(ledger.state.audit, leader.clock.calendar(now)),
             roll_call=leader.roll_call.view(),
         )
 
