@@ -24,21 +24,32 @@ class Claimant(NamedTuple):
 
 def shared(claimants: list[Claimant]) -> list[Floats]:
     """For each, in order of acceptance: the part of its drop that the others claim."""
-    order = sorted(range(len(claimants)), key=lambda index: claimants[index].hall is None)
-    waiting: defaultdict[str | None, Floats | int] = defaultdict(int)
-    for each in claimants:
-        waiting[each.hall] = waiting[each.hall] + np.isfinite(each.owed_drop)
-    taken: defaultdict[str | None, Floats | float] = defaultdict(float)
-    shares: dict[int, Floats] = {}
-    for index in order:
-        hall, drop, owed_drop = claimants[index]
-        inside = np.isfinite(owed_drop)
-        waiting[hall] = waiting[hall] - inside
-        on_offer = np.maximum(drop, 0) * inside
-        claim = np.maximum(on_offer - taken[hall], 0)
-        is_last = np.equal(waiting[hall] + waiting[None], 0)
-        claim = np.where(is_last, claim, np.fmin(claim, np.maximum(owed_drop, 0)))
-        for scope in {hall, None}:
-            taken[scope] = taken[scope] + claim
-        shares[index] = on_offer - claim
-    return [shares[index] for index in range(len(claimants))]
+    shares = [np.zeros(len(each.drop)) for each in claimants]
+    for moment in range(len(claimants[0].drop) if claimants else 0):
+        inside = [n for n, each in enumerate(claimants) if np.isfinite(each.owed_drop[moment])]
+        present = [claimants[n] for n in inside]
+        drops, owed = [x.drop[moment] for x in present], [x.owed_drop[moment] for x in present]
+        for n, share in zip(inside, shared_at([x.hall for x in present], drops, owed), strict=True):
+            shares[n][moment] = share
+    return shares
+
+
+def shared_at(halls: list[str | None], drops: list[float], owed: list[float]) -> list[float]:
+    """The same at one moment, for the events whose windows are open."""
+    last_in = {hall: index for index, hall in enumerate(halls)}
+    takes_the_rest = {last_in[None]} if None in last_in else set(last_in.values())
+    taken: defaultdict[str | None, float] = defaultdict(float)
+    shares = [0.0] * len(halls)
+    for index in sorted(range(len(halls)), key=lambda index: halls[index] is None):
+        hall, drop = halls[index], drops[index]
+        if drop <= 0:
+            continue
+        claim = drop - taken[hall]
+        if index not in takes_the_rest and owed[index] < claim:
+            claim = owed[index]
+        if claim > 0:
+            for scope in {hall, None}:
+                taken[scope] += claim
+            drop -= claim
+        shares[index] = drop
+    return shares

@@ -38,6 +38,8 @@ OUTAGE_S = 900.0
 RECHECK_S = 1.0
 MAX_WAITING_CLIENTS = 100
 MAX_UNCONFIRMED = 20
+MOST_REBASED = 200
+"""In one round. Every controller applies their entries in one step."""
 MOST_BASELINE = 2.0
 """Times the most that a scope's servers can draw. Cooling and losses do not double a site."""
 encode = msgspec.json.Encoder().encode
@@ -97,11 +99,12 @@ class Events:
     def follow_load(self, snapshot: FleetSnapshot) -> None:
         """A booked drop is owed from the load at its start, which the log is then told."""
         now = snapshot.now
-        load_at = cache(self._load)
+        load_at, logged = cache(self._load), 0
         for event, limit in self.commitments.unstarted(now):
             fall_w = load_at(limit.scope, self.clock.seconds(min(limit.start, now))).fall_w(event)
             self.commitments.follow_fall(event, limit, fall_w)
-            if limit.start <= now and limit.id not in self._pending:
+            if limit.start <= now and limit.id not in self._pending and logged < MOST_REBASED:
+                logged += 1
                 self.decisions.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
 
     def _load(self, scope: int, at_s: float = NEVER) -> ScopeLoad:

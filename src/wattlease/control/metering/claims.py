@@ -1,17 +1,33 @@
 """For each second on record, how much of each open event's drop other events claim."""
 
+from collections import defaultdict
+from collections.abc import Hashable
 from dataclasses import dataclass
+from itertools import groupby
+from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.metering.history import History, Second
-from wattlease.ledger import overlaps
+from wattlease.ledger.overlaps import shared_at
+from wattlease.control.arrays import Floats
 from wattlease.ledger.figures import counted_from_w
 from wattlease.ledger.records import EventRecord
 
 MOMENTS_S = np.linspace(-0.45, 0.45, 10)
 """About a sample's time. A window can open or close inside its second."""
+
+
+
+class _Part(NamedTuple):
+    """Of a window. Times are on the calendar."""
+
+    since_s: float
+    until_s: float
+    scope: int
+    from_w: float
+    owed_drop_w: float
 
 
 @dataclass(eq=False)
@@ -20,37 +36,61 @@ class Claims:
     history: History
 
     def __post_init__(self) -> None:
-        self._events: list[EventRecord] = []
+        self._parts_of: dict[Hashable, list[_Part]] = {}
+        self._owners: list[EventRecord] = []
+        self._parts: Floats = np.zeros((0, len(_Part._fields)))
         self._shared_w: dict[float, dict[str, float]] = {}
 
     def among(self, events: list[EventRecord]) -> None:
         """The events that are being traced, in order of acceptance."""
-        self._events = events
+        keys = [_version(event) for event in events] if len(events) > 1 else []
+        if keys != list(self._parts_of):
+            known = self._parts_of
+            pairs = list(zip(keys, events, strict=False))
+            self._parts_of = {key: known.get(key) or self._split(event) for key, event in pairs}
+            self._owners = [event for key, event in pairs for _ in self._parts_of[key]]
+            self._parts = np.array([part for each in self._parts_of.values() for part in each])
         seconds = self.history.seconds
         oldest_s = seconds[0].calendar_s if seconds and events else np.inf
         self._shared_w = {at_s: w for at_s, w in self._shared_w.items() if at_s >= oldest_s}
 
+    def cost(self, second: Second) -> int:
+        """How many claims `shared_w` would have to weigh."""
+        return 0 if second.calendar_s in self._shared_w else len(self._owners)
+
     def shared_w(self, event: EventRecord, second: Second) -> float:
-        if len(self._events) < 2:
+        if not self._owners:
             return 0.0
         if second.calendar_s not in self._shared_w:
             self._shared_w[second.calendar_s] = self._share(second)
         return self._shared_w[second.calendar_s].get(event.request.id, 0.0)
 
     def _share(self, second: Second) -> dict[str, float]:
-        everyone = {event.request.id: self._claimant(event, second) for event in self._events}
-        present = {name: x for name, x in everyone.items() if np.isfinite(x.owed_drop).any()}
-        shares = zip(present.items(), overlaps.shared(list(present.values())), strict=True)
-        return {name: float(w[np.isfinite(x.owed_drop)].mean()) for (name, x), w in shares}
+        """Each event's mean over those moments of the second at which its window is open."""
+        since_s, until_s, scope, from_w, owed_drop_w = self._parts.T
+        at_s = second.calendar_s + MOMENTS_S[:, None]
+        drop_w = from_w - np.array(second.power_w)[scope.astype(int)]
+        sums_w: defaultdict[str, float] = defaultdict(float)
+        moments: defaultdict[str, int] = defaultdict(int)
+        for inside, alike in groupby((since_s <= at_s) & (at_s < until_s), np.ndarray.tobytes):
+            rows, count = np.flatnonzero(np.frombuffer(inside, bool)), len(list(alike))
+            requests = [self._owners[row].request for row in rows.tolist()]
+            halls = [request.hall for request in requests]
+            shares_w = shared_at(halls, drop_w[rows].tolist(), owed_drop_w[rows].tolist())
+            for request, share_w in zip(requests, shares_w, strict=True):
+                sums_w[request.id] += share_w * count
+                moments[request.id] += count
+        return {name: sum_w / moments[name] for name, sum_w in sums_w.items() if sum_w}
 
-    def _claimant(self, event: EventRecord, second: Second) -> overlaps.Claimant:
-        hall, from_w, at_s = (
-            event.request.hall,
-            counted_from_w(event),
-            second.calendar_s + MOMENTS_S,
-        )
-        owed_drop_w = np.full_like(at_s, np.nan)
-        for since, until, owed_w in event.spans():
-            owed_drop_w[(since.timestamp() <= at_s) & (at_s < until.timestamp())] = from_w - owed_w
-        drop_w = from_w - second.power_w[self.inventory.scope(hall)]
-        return overlaps.Claimant(hall, np.full_like(at_s, drop_w), owed_drop_w)
+    def _split(self, event: EventRecord) -> list[_Part]:
+        scope, from_w = self.inventory.scope(event.request.hall), counted_from_w(event)
+        return [
+            _Part(since.timestamp(), until.timestamp(), scope, from_w, from_w - owed_w)
+            for since, until, owed_w in event.spans()
+        ]
+
+
+def _version(event: EventRecord) -> Hashable:
+    """It changes with the event's window, and with the load that it counts from."""
+    loaded = event.start_load and event.start_load.start
+    return event.request.id, event.revision, event.cancelled_at, event.fallen_w, loaded

@@ -1,5 +1,6 @@
 """Logging each event's trace, from before anything is done for it until its scope is back."""
 
+from collections import deque
 from dataclasses import InitVar, dataclass, field
 from datetime import datetime, timedelta
 
@@ -10,7 +11,7 @@ from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.metering.claims import Claims
 from wattlease.control.metering.costs import Costs, Departure, Exits
-from wattlease.control.metering.history import History, Second
+from wattlease.control.metering.history import KEPT_SECONDS, History, Second
 from wattlease.control.metering.judge import Judge
 from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.metering.throughput import JobProgress
@@ -26,8 +27,11 @@ from wattlease.model.views import Departures
 
 LOG_EVERY_S = 4.0
 COSTS_EVERY_S = 20.0
-ENTRIES_PER_TICK = 25
-"""The rest wait their turn, so that a crowd of events cannot hold the leader up."""
+ENTRIES_A_STEP = 10
+POINTS_A_STEP = 600
+CLAIMS_A_STEP = 6000
+"""The rest wait their turn, so that no crowd of events and no outage can hold the leader up.
+Each is about 10 ms of work. Five steps a second keep up with the most events that there may be."""
 JUDGED_AFTER_S = READING_AGE_S + 1.5 * SAMPLE_S
 """This long after a window, the last sample that speaks of it is complete."""
 MAX_RECOVERY_S = 1200.0
@@ -36,6 +40,12 @@ WORK_BACK_S = 60.0
 SAME_S = 1e-3
 STEP_S = 1.0
 """A smaller jump of the calendar moves a sample by less than its own age."""
+
+
+@dataclass
+class _Allowance:
+    points: int = POINTS_A_STEP
+    claims: int = CLAIMS_A_STEP
 
 
 @dataclass
@@ -73,6 +83,8 @@ class TraceRecorder:
         self._exits = Exits(self.inventory, self.allocations, self.clock)
         self._departed: list[Departure] = []
         self._progress: JobProgress | None = None
+        self._due: deque[EventRecord] = deque()
+        self._ticked_on = self.clock.calendar(now)
         self._ticked_at, self._offset_s = now, self.clock.seconds(0)
 
     @property
@@ -84,7 +96,7 @@ class TraceRecorder:
         self._departed += self._exits.poll(now)
 
     def tick(self, now: LeaseTime) -> None:
-        calendar = self.clock.calendar(now)
+        calendar = self._ticked_on = self.clock.calendar(now)
         traced, unbegun = self._sort_out(calendar, now)
         self._recordings = {x.request.id: self._recording(x, calendar, now) for x in traced}
         self._note_steps()
@@ -94,20 +106,38 @@ class TraceRecorder:
             self._note_departures(event, calendar)
         self._departed, self._ticked_at = [], now
         due = [event for event in traced if self._is_due(event, calendar, now)]
-        due.sort(key=lambda event: self._recordings[event.request.id].logged_at)
-        for event in due[:ENTRIES_PER_TICK]:
-            self._log(event, calendar, now)
-        for event in unbegun[:ENTRIES_PER_TICK]:
+        due.sort(key=lambda x: (calendar < x.end, self._recordings[x.request.id].logged_at))
+        self._due = deque(due)
+        for event in unbegun[:ENTRIES_A_STEP]:
             self._decide(EventWatched(event.request.id, [], {}, 0.0, False, closed=True))
 
+    def log_some(self, now: LeaseTime) -> None:
+        """One step's worth of the traces that are due."""
+        allowance = _Allowance()
+        for _ in range(min(len(self._due), ENTRIES_A_STEP)):
+            if allowance.points <= 0 or allowance.claims <= 0:
+                return
+            self._log(self._due.popleft(), allowance, now)
+
     def points(self, event: EventRecord) -> list[Point]:
-        """What has been seen of an open event since its last logged point."""
+        """What has been seen of an open event since its last logged point, or the first of it."""
+        return self._unlogged(event, _Allowance(points=KEPT_SECONDS))[0]
+
+    def _unlogged(self, event: EventRecord, allowance: _Allowance) -> tuple[list[Point], bool]:
+        """As many points as there is time for, and whether those are all."""
         if (recording := self._recordings.get(event.request.id)) is None:
-            return []
+            return [], True
         origin_s = event.origin.timestamp()
         logged_s = origin_s + event.points[-1].offset_s if event.points else 0.0
         seconds = self.history.since(max(recording.from_s, logged_s + SAME_S))
-        return [self._point(event, recording.scope, origin_s, second) for second in seconds]
+        points = []
+        for second in seconds[: allowance.points]:
+            if (cost := self._claims.cost(second)) and allowance.claims <= 0:
+                break
+            allowance.claims -= cost
+            points.append(self._point(event, recording.scope, origin_s, second))
+        allowance.points -= len(points)
+        return points, len(points) == len(seconds)
 
     def recovery_s(self, event: EventRecord) -> float | None:
         end_s = event.end.timestamp()
@@ -186,13 +216,15 @@ class TraceRecorder:
         )
         return (back and timed) or after_s > MAX_RECOVERY_S / 2
 
-    def _log(self, event: EventRecord, calendar: datetime, now: LeaseTime) -> None:
-        recording, closed = self._recordings[event.request.id], self._is_over(event, calendar)
-        recording.logged_at, lost_s = now, {}
+    def _log(self, event: EventRecord, allowance: _Allowance, now: LeaseTime) -> None:
+        calendar, recording = self._ticked_on, self._recordings[event.request.id]
+        points, whole = self._unlogged(event, allowance)
+        closed, lost_s = whole and self._is_over(event, calendar), {}
+        if whole:
+            recording.logged_at = now
         if closed or now - recording.costed_at >= COSTS_EVERY_S or not recording.costs.all_taken:
             recording.costed_at, lost_s = now, recording.costs.take()
         departures, recording.departures = summed(recording.departures), []
-        points = self.points(event)
         watched = EventWatched(
             event.request.id,
             points,
@@ -204,17 +236,18 @@ class TraceRecorder:
             start_load=self._start_load(event, recording.scope, calendar),
             departures=departures,
             recovery_s=self.recovery_s(event),
-            judgement=self._judge(event, points, calendar),
+            judgement=self._judge(event, points, whole, calendar),
         )
         self._decide(watched)
 
-    def _judge(self, event: EventRecord, points: list[Point], calendar: datetime) -> Judgement:
+    def _judge(self, event: EventRecord, points: list[Point], whole: bool, calendar: datetime) -> Judgement:
         judge = Judge(event)
         if self._recordings[event.request.id].stepped:
             judge.doubt("calendar_stepped")
         if event.floats and event.request.drop_mw and event.due <= calendar:
             judge.doubt("load_in_doubt")
-        return judge.weigh(points, last=(calendar - event.end).total_seconds() > JUDGED_AFTER_S)
+        over = (calendar - event.end).total_seconds() > JUDGED_AFTER_S
+        return judge.weigh(points, last=whole and over)
 
     def _decide(self, watched: EventWatched) -> None:
         self.decisions.decide(("watch", watched.id), watched)

@@ -3,6 +3,8 @@
 from bisect import bisect_left
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import cached_property
+from operator import attrgetter
 
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.inventory import Inventory
@@ -34,10 +36,7 @@ class Commitments:
         self._offset_s = clock.seconds(0)
         self._proposed: dict[str, EventRecord] = {}
         self._parts: dict[str, list[Limit]] = {}
-        self.limits: list[Limit] = []
-        """Every part of a window that has not ended, the first due first."""
-        self.near: list[Limit] = []
-        """Those for which something may have to be done before the next `advance`."""
+        self._near_until = now + PARK_HORIZON_S
         self.acting: set[str] = set()
         """The events for which jobs have left or servers slept."""
         self.version = 0
@@ -50,11 +49,25 @@ class Commitments:
     def __len__(self) -> int:
         return len(self._parts)
 
+    @cached_property
+    def limits(self) -> list[Limit]:
+        """Every part of a window that has not ended, the first due first."""
+        return sorted((x for each in self._parts.values() for x in each), key=attrgetter("due"))
+
+    @cached_property
+    def near(self) -> list[Limit]:
+        """Those for which something may have to be done before the next `advance`."""
+        return self.limits[: bisect_left(self.limits, self._near_until, key=attrgetter("due"))]
+
     def of(self, name: str) -> list[Limit]:
         return self._parts.get(name, [])
 
     def begun(self, now: LeaseTime) -> list[Limit]:
-        return [limit for limit in self.near if self.has_begun(limit, now)]
+        due_by = now + self.lead_s
+        return [x for x in self.near if x.due <= due_by and x.waits_until <= now < x.end]
+
+    def any_begun(self, now: LeaseTime) -> bool:
+        return any(self.has_begun(limit, now) for limit in self.near)
 
     def governed(self, now: LeaseTime) -> list[Limit]:
         """Those that have begun, less any room that is being made."""
@@ -68,7 +81,7 @@ class Commitments:
         self._room = now + ROOM_S, room_w
 
     def has_begun(self, limit: Limit, now: LeaseTime) -> bool:
-        return max(limit.due - self.lead_s, limit.waits_until) <= now < limit.end
+        return limit.due <= now + self.lead_s and limit.waits_until <= now < limit.end
 
     def is_acting(self, name: str, now: LeaseTime) -> bool:
         """Whether jobs are being held back, moved or parked for a live event."""
@@ -143,9 +156,7 @@ class Commitments:
                 self._parts[name] = new
             if not new or (old and new[0].due > max(old[0].due + POSTPONED_S, now + self.lead_s)):
                 self.acting.discard(name)
-        self.limits = sorted(
-            (x for each in self._parts.values() for x in each), key=lambda x: x.due
-        )
+        self.__dict__.pop("limits", None)
         self.version += 1
         self._find_near(now)
 
@@ -161,5 +172,5 @@ class Commitments:
         return new
 
     def _find_near(self, now: LeaseTime) -> None:
-        until = now + PARK_HORIZON_S
-        self.near = self.limits[: bisect_left(self.limits, until, key=lambda limit: limit.due)]
+        self._near_until = now + PARK_HORIZON_S
+        self.__dict__.pop("near", None)
