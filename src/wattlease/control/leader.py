@@ -248,7 +248,7 @@ class Leader:
     def _vouched_at(self) -> LeaseTime:
         """A lease says that the commitments are being enforced, so a stalled round renews none."""
         quorum_at = self._node.quorum_sent_at
-        if not self.commitments.begun(quorum_at):
+        if not self.commitments.any_begun(quorum_at):
             return quorum_at
         return min(quorum_at, self._governed_at + 2 * self._round_s)
 
@@ -425,12 +425,12 @@ class Leader:
         self.sleep.tick(snapshot, self.evacuation.sleepy, self.may_raise(now))
         self.sample(snapshot)
         self.grants.flush(now)
+        self.power_recorder.trace(now)
 
     def sample(self, snapshot: FleetSnapshot) -> None:
         self.history.correct(self._estimator.take_overcount_j())
         if self.power_recorder.sample(snapshot):
             self._estimator.learn(snapshot)
-            self.power_recorder.trace(snapshot)
             self._tell_followers()
 
     def _relocate(self, relocations: list[Relocation]) -> None:

@@ -8,16 +8,15 @@ from typing import NamedTuple
 
 import numpy as np
 
+from wattlease.control.arrays import Floats
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.metering.history import History, Second
-from wattlease.ledger.overlaps import shared_at
-from wattlease.control.arrays import Floats
 from wattlease.ledger.figures import counted_from_w
+from wattlease.ledger.overlaps import shared_at
 from wattlease.ledger.records import EventRecord
 
 MOMENTS_S = np.linspace(-0.45, 0.45, 10)
 """About a sample's time. A window can open or close inside its second."""
-
 
 
 class _Part(NamedTuple):

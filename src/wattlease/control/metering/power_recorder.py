@@ -84,6 +84,7 @@ class PowerRecorder:
             now,
         )
         self.work_share = self.history.work_share
+        self._untraced = False
 
     def hold(self, acting: list[Limit], snapshot: FleetSnapshot) -> bool:
         """Mark the halls that are held down or coming back. True if one has just become so."""
@@ -136,8 +137,13 @@ class PowerRecorder:
             progress = self.throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now
             self.recorder.note(progress, now)
-        return history.add(self._sampler.take(snapshot, self.work_share))
+        whole = history.add(self._sampler.take(snapshot, self.work_share))
+        self._untraced |= whole
+        return whole
 
-    def trace(self, snapshot: FleetSnapshot) -> None:
-        """Once a second: log what the open events have seen."""
-        self.recorder.tick(snapshot.now)
+    def trace(self, now: LeaseTime) -> None:
+        """Each round, and never while a request waits: log what the open events have seen."""
+        if self._untraced:
+            self._untraced = False
+            self.recorder.tick(now)
+        self.recorder.log_some(now)

@@ -240,7 +240,9 @@ class TraceRecorder:
         )
         self._decide(watched)
 
-    def _judge(self, event: EventRecord, points: list[Point], whole: bool, calendar: datetime) -> Judgement:
+    def _judge(
+        self, event: EventRecord, points: list[Point], whole: bool, calendar: datetime
+    ) -> Judgement:
         judge = Judge(event)
         if self._recordings[event.request.id].stepped:
             judge.doubt("calendar_stepped")
