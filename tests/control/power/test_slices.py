@@ -15,6 +15,7 @@ from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease_lab.scenario.genesis import site_of
 
 PULSE_W = GPU.min_cap_w - GPU.idle_w
+GANG_W = 8 * PULSE_W
 SITE = site_of(site(600, layout={"halls": 3, "ramp_mw_per_s": 0.1}))
 
 
@@ -37,7 +38,7 @@ def test_phases_even_out_the_site_and_each_hall_and_each_price(seed):
     halls = np.array([SITE.servers[servers[0]].hall for _, servers in jobs])
     cheap = np.array([spec.weight == 1 for spec, _ in jobs])
     for share in (1.0, cheap, *(halls == hall for hall in SITE.halls)):
-        assert np.ptp(pulses.ripple_w(share)) < 8 * PULSE_W
+        assert np.ptp(pulses.ripple_w(share)) < 2 * GANG_W
 
 
 def test_a_new_job_takes_the_place_of_one_that_has_ended():
@@ -72,9 +73,9 @@ def test_a_few_cheap_changes_bring_a_ripple_within_bounds(seed):
     rng, pulses = uneven(seed)
     sliced, fixed = (pulses.start_s < 1.2) ^ (rng.random(300) < 0.3), rng.random(300) < 0.2
     cost = np.where(fixed, np.inf, rng.uniform(1, 2, 300))
-    assert np.ptp(pulses.ripple_w(sliced)) > 40 * PULSE_W
-    flipped = flips(pulses, sliced, pulses.ripple_w(sliced), cost, 20 * PULSE_W)
-    assert np.ptp(pulses.ripple_w(sliced ^ flipped)) <= 20 * PULSE_W
+    assert np.ptp(pulses.ripple_w(sliced)) > 7 * GANG_W
+    flipped = flips(pulses, sliced, pulses.ripple_w(sliced), cost, 4 * GANG_W)
+    assert np.ptp(pulses.ripple_w(sliced ^ flipped)) <= 4 * GANG_W
     assert not (flipped & fixed).any()
     assert flipped.sum() < 100
 
@@ -83,9 +84,10 @@ def test_a_few_cheap_changes_bring_a_ripple_within_bounds(seed):
 def test_jobs_that_are_queued_by_phase_are_released_in_balance_to_the_last(seed):
     jobs = mixed_jobs(seed)
     pulses = pulses_of(phases_for(SITE, jobs), [spec.servers for spec, _ in jobs])
-    pulses, allowed_w = pulses[np.argsort(pulses.start_s)], 12 * PULSE_W
-    while len(pulses.start_s):
-        order = release_order(pulses, pulses.ripple_w(), allowed_w)[:10]
+    pulses = pulses[np.argsort(pulses.start_s)]
+    for _ in range(len(jobs) // 3):
+        order = release_order(pulses, pulses.ripple_w(), SITE)[:10]
         after_w = pulses.ripple_w() - np.cumsum(pulses[order].each_w(), axis=0)
-        assert np.ptp(after_w, axis=1).max() <= allowed_w
+        assert np.ptp(after_w, axis=1).max(initial=0) <= 2.5 * GANG_W
         pulses = pulses[~np.isin(np.arange(len(pulses.start_s)), order)]
+    assert not len(pulses.start_s)

@@ -6,7 +6,7 @@ group, so these bend the choice of jobs, as little as they can. Ripples are size
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, enough
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, enough
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.model.site import Site
 
@@ -14,10 +14,12 @@ TOLERATED = 0.3
 """A ripple of this share of the ramp limit is left alone: one gang can make nearly as much."""
 MOST = 0.5
 """No promise counts on slices that would make more. The rest is for swings and cut-off servers."""
-PASSES = 10
+PASSES = 16
 """Each pass aims at the ripple that the last one left."""
 MOST_A_PASS = 1000
 """Of jobs. It bounds a round's work; what is left waits for the next."""
+LOOK_AHEAD = 200
+"""Of jobs in their own order, in each pass. Most passes end well before that."""
 
 
 def tolerated_w(site: Site) -> float:
@@ -41,46 +43,57 @@ def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_
     """
     flipped, sign = np.zeros(len(sliced), bool), np.where(sliced, -1.0, 1.0)
     for _ in range(PASSES):
-        if (size_w := float(np.ptp(ripple_w))) <= allowed_w:
+        if np.ptp(ripple_w) <= allowed_w:
             break
-        gain = _gain(pulses, sign, ripple_w) * ~flipped / np.maximum(pulses.height_w, 1) / cost
-        rows = np.flatnonzero(gain > 0)
-        rows = rows[np.argsort(-gain[rows], kind="stable")][:MOST_A_PASS]
-        rows = rows[: enough(pulses.height_w[rows], size_w)]
+        rows, after_w = _evening(pulses, sign, ripple_w, np.where(flipped, NEVER, cost))
         if not len(rows):
             break
-        after_w = ripple_w + np.cumsum(pulses[rows].each_w() * sign[rows, None], axis=0)
-        within = np.flatnonzero(np.ptp(after_w, axis=1) <= allowed_w)
-        last = within[0] if len(within) else np.argmin((after_w * after_w).sum(axis=1))
-        flipped[rows[: last + 1]], ripple_w = True, after_w[last]
+        count = _first(np.ptp(after_w, axis=1) <= allowed_w) + 1
+        flipped[rows[:count]], ripple_w = True, after_w[:count][-1]
     return flipped
 
 
-def release_order(pulses: Pulses, ripple_w: Floats, allowed_w: float) -> Ints:
-    """The first of these jobs to release, in their own order but for those that have to wait.
-
-    Once the ripple has reached `allowed_w`, only those go that lessen it.
-    """
-    order, waiting = [], np.arange(len(pulses.height_w))
-    worst_w = max(size_w := float(np.ptp(ripple_w)), allowed_w)
+def release_order(pulses: Pulses, ripple_w: Floats, site: Site) -> Ints:
+    """The first of these jobs to release: in their own order, but that others may clear the way."""
+    order: list[int] = []
+    waiting, sign = np.ones(len(pulses.height_w), bool), np.full(len(pulses.height_w), -1.0)
     for _ in range(PASSES):
-        if len(waiting) < len(pulses.height_w) or size_w > allowed_w:
-            rows = waiting[_gain(pulses, -1.0, ripple_w)[waiting] >= 0][:MOST_A_PASS]
-        else:
-            rows = waiting[:MOST_A_PASS]
-        after_w = ripple_w - np.cumsum(pulses[rows].each_w(), axis=0)
-        count = int(np.argmax(np.append(np.ptp(after_w, axis=1) > worst_w, True)))
-        order += rows[:count].tolist()
-        if count == len(rows) or len(order) >= MOST_A_PASS:
+        ahead = np.flatnonzero(waiting)[:LOOK_AHEAD]
+        if not len(ahead) or len(order) >= MOST_A_PASS:
             break
-        ripple_w = after_w[count - 1] if count else ripple_w
-        waiting = np.setdiff1d(waiting, rows[: count + 1], assume_unique=True)
-    if not order and len(pulses.height_w):
+        after_w = ripple_w - np.cumsum(pulses[ahead].each_w(), axis=0)
+        sizes_w = np.ptp(after_w, axis=1)
+        rows = ahead[: _first(sizes_w > max(tolerated_w(site), float(np.ptp(ripple_w))))]
+        if not len(rows):
+            rows, evened_w = _evening(pulses, sign, ripple_w, np.where(waiting, 1, NEVER))
+            after_w = evened_w if len(rows) else after_w
+        if not len(rows) and sizes_w[0] <= most_w(site):
+            rows = ahead[:1]
+        waiting[rows if len(rows) else ahead[0]] = False
+        order += rows.tolist()
+        ripple_w = after_w[len(rows) - 1] if len(rows) else ripple_w
+    if not order and len(waiting):
         # Any of them makes it worse. One has to go, or none ever would.
-        order = [int(np.argmax(_gain(pulses, -1.0, ripple_w)))]
+        order = [int(np.argmax(_gain(pulses, sign, ripple_w)))]
     return np.array(order, np.intp)
 
 
-def _gain(pulses: Pulses, sign: Floats | float, ripple_w: Floats) -> Floats:
+def _evening(pulses: Pulses, sign: Floats, ripple_w: Floats, cost: Floats) -> tuple[Ints, Floats]:
+    """The cheapest changes that lessen this ripple, while they do, and the ripple after each."""
+    gain = _gain(pulses, sign, ripple_w) / np.maximum(pulses.height_w, 1) / cost
+    rows = np.flatnonzero(gain > 0)
+    rows = rows[np.argsort(-gain[rows], kind="stable")][:MOST_A_PASS]
+    rows = rows[: enough(pulses.height_w[rows], float(np.ptp(ripple_w)))]
+    after_w = ripple_w + np.cumsum(pulses[rows].each_w() * sign[rows, None], axis=0)
+    count = int(np.argmin((after_w * after_w).sum(axis=1))) + 1 if len(rows) else 0
+    return rows[:count], after_w[:count]
+
+
+def _gain(pulses: Pulses, sign: Floats, ripple_w: Floats) -> Floats:
     """By how much the ripple's sum of squares falls if one pulse is added or taken away."""
     return -2 * sign * pulses.overlap(ripple_w) - pulses.squares()
+
+
+def _first(found: Mask) -> int:
+    """Its length if there is none."""
+    return int(np.argmax(np.append(found, True)))

@@ -8,7 +8,7 @@ from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
-from wattlease.control.power.balance import release_order, tolerated_w
+from wattlease.control.power.balance import release_order
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan
 from wattlease.model import leases
 from wattlease.model.leases import Phase
@@ -104,7 +104,7 @@ def in_balance(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Rai
     if (released := _released(raises, snapshot)) is None:
         return raises
     pulses, job = released
-    order = release_order(pulses, ripple_w, tolerated_w(snapshot.inventory.site))
+    order = release_order(pulses, ripple_w, snapshot.inventory.site)
     turn = np.full(len(pulses.height_w), -1)
     turn[order] = np.arange(len(order))
     chosen = np.flatnonzero(turn[job] >= 0)
