@@ -4,15 +4,18 @@ from collections.abc import Iterable
 from functools import cached_property
 
 import numpy as np
+from msgspec.structs import replace
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.phases import Phases
 from wattlease.control.fleet.stop_profiles import StopProfiles
 from wattlease.control.fleet.stops import StopCurve
+from wattlease.control.fleet.ties import Ties
 from wattlease.control.fleet.traits import Traits, traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
+from wattlease.model.jobs import JobSpec
 
 
 class Gangs:
@@ -63,6 +66,10 @@ class Allocations:
         self.duty = np.zeros(count, np.float32)
         self.phase_s = np.zeros(count, np.float32)
         self.phases = Phases(inventory.site)
+        self._parts: dict[str, dict[int, JobSpec]] = {}
+        """By another scheduler's name for a job: its placed parts, of which each hall has one."""
+        self._whole = np.zeros(count, int)
+        """For the parts of one job: the number of the first. Else the job's own."""
         self._own_stop = np.full((len(StopCurve._fields), count), np.nan)
         """At a job's first server: what its own stop gave, if that has been measured."""
         self._stops_version = ledger.stops_version
@@ -96,6 +103,11 @@ class Allocations:
     @cached_property
     def gangs(self) -> Gangs:
         return Gangs(self.head)
+
+    @cached_property
+    def ties(self) -> Ties:
+        heads = self.gangs.heads
+        return Ties(np.where(self.number[heads] > 0, self._whole[heads], -1 - heads))
 
     @cached_property
     def stops(self) -> StopProfiles:
@@ -190,13 +202,32 @@ class Allocations:
         self.unparked[at] = job.why == "parked"
         self.workload[at], self.unregistered[at] = workload, False
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
+        self._whole[at] = job.number
         self._describe(at, traits_of(spec, inventory.site))
+        if spec.external:
+            self._tie(job.number, spec, self._parts.setdefault(spec.external, {}))
         return servers
+
+    def _tie(self, number: int, spec: JobSpec, parts: dict[int, JobSpec]) -> None:
+        """The parts' slices come together, so it is their sum that has to fit the ramp limit."""
+        parts[number] = spec
+        whole = self._whole[self.servers_of[next(iter(parts))][0]]
+        servers = sum(part.servers for part in parts.values())
+        for each, part in parts.items() if len(parts) > 1 else ():
+            at = self.servers_of[each]
+            self._whole[at] = whole
+            self.pausable[at] = traits_of(
+                replace(part, servers=servers), self.inventory.site
+            ).pausable
 
     def _vacate(self, job: JobRecord) -> None:
         self.phases.remove(job.number)
         if (servers := self.servers_of.pop(job.number, None)) is None:
             return
+        if job.spec.external:
+            del self._parts[job.spec.external][job.number]
+            if not self._parts[job.spec.external]:
+                del self._parts[job.spec.external]
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.checkpoint_due[at], self.ends_s[at] = -1, NEVER, NEVER
         self._own_stop[:, servers[0]] = np.nan
@@ -207,4 +238,5 @@ class Allocations:
         for name, value in zip(Traits._fields, traits, strict=True):
             getattr(self, name)[at] = value
         self.__dict__.pop("gangs", None)
+        self.__dict__.pop("ties", None)
         self._forget_stops()

@@ -106,6 +106,11 @@ def _at_worst(requests: list[ReserveStart], snapshot: FleetSnapshot, scope: int)
             hosts = np.flatnonzero((fits & allocations.pausable)[gangs.heads])
             hosts = hosts[np.argsort(-gangs.size[hosts], kind="stable")[: request.servers]]
             places.append(gangs.heads[hosts])
+            # On a full site it takes busy servers, and outlasts the jobs that were to end there.
+            fits[gangs.heads[hosts]] = False
+            busy = np.flatnonzero(fits & snapshot.has_job)
+            soonest = busy[np.argsort(snapshot.ends_at[busy], kind="stable")]
+            places.append(soonest[: request.servers - len(places[0])])
         for servers in places:
             if len(servers):
                 unused[servers] = False

@@ -53,29 +53,36 @@ def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_
     return flipped
 
 
-def release_order(pulses: Pulses, ripple_w: Floats, site: Site) -> Ints:
-    """The first of these jobs to release: in their own order, but that others may clear the way."""
+def release_order(pulses: Pulses, ripple_w: Floats, site: Site, must: bool = False) -> Ints:
+    """The first of these jobs to release: in their own order, but that others may clear the way.
+
+    None if any of them would make the ripple too large, unless one `must` go.
+    """
     order: list[int] = []
-    waiting, sign = np.ones(len(pulses.height_w), bool), np.full(len(pulses.height_w), -1.0)
+    waiting = np.ones(len(pulses.height_w), bool)
     for _ in range(PASSES):
-        ahead = np.flatnonzero(waiting)[:LOOK_AHEAD]
-        if not len(ahead) or len(order) >= MOST_A_PASS:
+        if not waiting.any() or len(order) >= MOST_A_PASS:
             break
-        after_w = ripple_w - np.cumsum(pulses[ahead].each_w(), axis=0)
-        sizes_w = np.ptp(after_w, axis=1)
-        rows = ahead[: _first(sizes_w > max(tolerated_w(site), float(np.ptp(ripple_w))))]
+        rows = _next_released(pulses, waiting, ripple_w, site, must and not order)
         if not len(rows):
-            rows, evened_w = _evening(pulses, sign, ripple_w, np.where(waiting, 1, NEVER))
-            after_w = evened_w if len(rows) else after_w
-        if not len(rows) and sizes_w[0] <= most_w(site):
-            rows = ahead[:1]
-        waiting[rows if len(rows) else ahead[0]] = False
+            break
         order += rows.tolist()
-        ripple_w = after_w[len(rows) - 1] if len(rows) else ripple_w
-    if not order and len(waiting):
-        # Any of them makes it worse. One has to go, or none ever would.
-        order = [int(np.argmax(_gain(pulses, sign, ripple_w)))]
+        waiting[rows], ripple_w = False, ripple_w - pulses[rows].ripple_w()
     return np.array(order, np.intp)
+
+
+def _next_released(pulses: Pulses, waiting: Mask, ripple_w: Floats, site: Site, must: bool) -> Ints:
+    ahead, size_w = np.flatnonzero(waiting)[:LOOK_AHEAD], float(np.ptp(ripple_w))
+    each_w = pulses[ahead].each_w()
+    sizes_w = np.ptp(ripple_w - np.cumsum(each_w, axis=0), axis=1)
+    if count := _first(sizes_w > max(tolerated_w(site), size_w)):
+        return ahead[:count]
+    sign = np.full(len(waiting), -1.0)
+    rows, after_w = _evening(pulses, sign, ripple_w, np.where(waiting, 1, NEVER))
+    if count := _first(np.ptp(after_w, axis=1) > max(most_w(site), size_w)):
+        return rows[:count]
+    alone_w = np.ptp(ripple_w - each_w, axis=1)
+    return ahead[alone_w <= max(most_w(site), must * alone_w.min())][:1]
 
 
 def _evening(pulses: Pulses, sign: Floats, ripple_w: Floats, cost: Floats) -> tuple[Ints, Floats]:

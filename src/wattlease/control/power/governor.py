@@ -92,7 +92,9 @@ class Governor:
         wanted = [levels(limit, snapshot) for limit in binding(limits, now)]
         shed = Shed(snapshot)
         if wanted:
-            planner = Planner(snapshot, min(each.at for each in wanted), spared=parking.spared)
+            limited = np.any([snapshot.jobs_within(each.limit.scope) for each in wanted], axis=0)
+            at = min(each.at for each in wanted)
+            planner = Planner(snapshot, at, spared=parking.spared, limited=limited)
             plan, wanted = self._plan(snapshot, planner, wanted)
             self._probe(snapshot, plan, shed)
             for each in wanted:

@@ -49,6 +49,7 @@ class Planner:
     """The jobs, as the planner sees them at `at`, and as if those `gone` had left.
 
     Jobs on `spared` servers must run in order to be parked, so they are the last to be paused.
+    The parts of a job that are `limited`, by default all, stand for the whole of it.
     """
 
     def __init__(
@@ -57,6 +58,7 @@ class Planner:
         at: LeaseTime,
         gone: Mask | None = None,
         spared: Mask | None = None,
+        limited: Mask | None = None,
     ) -> None:
         inventory, allocations, gangs = snapshot.inventory, snapshot.allocations, snapshot.gangs
         heads, draws = gangs.heads, snapshot.draws
@@ -69,7 +71,11 @@ class Planner:
         self._low_w, self._high_w = draws.low_w[heads], draws.high_w[heads]
         self._span_w = snapshot.job_want_w - self._idle_w
         self._slowdown = snapshot.profiles.slowdown[allocations.workload[heads]]
-        self.value = allocations.weight[heads] * gangs.size
+        ties, own_value = allocations.ties, allocations.weight[heads] * gangs.size
+        stake_w = (
+            self._span_w * gangs.size * np.where(True if limited is None else limited, 1, 1e-6)
+        )
+        self.value = ties.total(own_value) * stake_w / ties.total(stake_w)
         self._least = self._share_at(snapshot.least_cap_w[heads])
         # A gang runs at its slowest server's speed, so what a silent one loses, all may give up.
         lapsing = snapshot.silent & (snapshot.lapse_at < at + 2 * inventory.site.timing.renew_s)
@@ -109,6 +115,8 @@ class Planner:
         self.pause_price[stalled] -= LAST_RESORT
         self.spared = allocations.leaving[heads] | (False if spared is None else spared[heads])
         self.pause_price[self.spared] += LAST_RESORT
+        if len(ties.rows):
+            self.pause_price = ties.total(self.pause_price * stake_w) / ties.total(stake_w)
         useless = self._paused_off_w(self._least) < WORTH_A_PAUSE * self._cappable_w
         self.pause_price[useless | ~allocations.pausable[heads]] = NEVER
 

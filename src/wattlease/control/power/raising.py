@@ -15,6 +15,8 @@ from wattlease.model.leases import Phase
 
 MISJUDGED = 1.03
 """A job may want this much more than its measured peak, and a raise is charged for that."""
+SPLIT = 0.125
+"""If no sliced gang can be released whole, this share of each one's servers goes first."""
 
 
 @dataclass
@@ -99,12 +101,17 @@ def wanted_raises(
     return Raises(at[order], cap_w[order], rise_w[order], quick_w[order], slow_w[order])
 
 
-def in_balance(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Raises:
+def in_balance(
+    raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats, split: bool = False
+) -> Raises:
     """The first of these raises, in an order that keeps the slices that are left even."""
     if (released := _released(raises, snapshot)) is None:
         return raises
     pulses, job = released
-    order = release_order(pulses, ripple_w, snapshot.inventory.site)
+    if not len(order := release_order(pulses, ripple_w, snapshot.inventory.site, must=split)):
+        # The same share of every gang takes the same share off the ripple.
+        rank = np.arange(len(job)) - np.searchsorted(job, job)
+        return in_balance(raises[rank < SPLIT * np.bincount(job)[job]], snapshot, ripple_w, True)
     turn = np.full(len(pulses.height_w), -1)
     turn[order] = np.arange(len(order))
     chosen = np.flatnonzero(turn[job] >= 0)
