@@ -104,9 +104,8 @@ class Allocations:
     def gangs(self) -> Gangs:
         return Gangs(self.head)
 
-    @cached_property
-    def ties(self) -> Ties:
-        heads = self.gangs.heads
+    def ties(self, gangs: Gangs) -> Ties:
+        heads = gangs.heads if self._parts else gangs.heads[:0]
         return Ties(np.where(self.number[heads] > 0, self._whole[heads], -1 - heads))
 
     @cached_property
@@ -238,5 +237,4 @@ class Allocations:
         for name, value in zip(Traits._fields, traits, strict=True):
             getattr(self, name)[at] = value
         self.__dict__.pop("gangs", None)
-        self.__dict__.pop("ties", None)
         self._forget_stops()

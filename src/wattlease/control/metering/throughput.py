@@ -79,7 +79,7 @@ class Throughput:
         if (slicing := snapshot.draws.sliced & ~snapshot.running).any():
             duty = snapshot.draws.duty[gangs.heads]
             speeds[:-1] *= np.where(gangs.tally(slicing) > 0, duty, 1)
-        return speeds[:-1]
+        return self.allocations.ties(gangs).least(speeds[:-1])
 
     def _server_speeds(self, snapshot: FleetSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""

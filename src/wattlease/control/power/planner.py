@@ -71,7 +71,7 @@ class Planner:
         self._low_w, self._high_w = draws.low_w[heads], draws.high_w[heads]
         self._span_w = snapshot.job_want_w - self._idle_w
         self._slowdown = snapshot.profiles.slowdown[allocations.workload[heads]]
-        ties, own_value = allocations.ties, allocations.weight[heads] * gangs.size
+        ties, own_value = allocations.ties(gangs), allocations.weight[heads] * gangs.size
         stake_w = (
             self._span_w * gangs.size * np.where(True if limited is None else limited, 1, 1e-6)
         )
