@@ -20,7 +20,7 @@ from wattlease.daemons.assignments import AssignmentFile
 from wattlease.daemons.release import free_job, restore_limits
 from wattlease.devices import settings
 from wattlease.devices.factory import open_control
-from wattlease.devices.found_limits import FoundLimits, Recording
+from wattlease.devices.found_limits import FoundLimits, RecordingControl
 from wattlease.model.ports import DeviceError
 from wattlease.model.roster import Assignment
 
@@ -83,7 +83,7 @@ def test_the_limits_from_before_the_first_cap_come_back_whoever_capped_since(con
     before, found = control.limits(), FoundLimits(tmp_path)
     found.mark_untouched()
     for cap_w in (1800, 2500, 1800):
-        Recording(control, FoundLimits(tmp_path)).set_cap(cap_w)
+        RecordingControl(control, FoundLimits(tmp_path)).set_cap(cap_w)
     assert control.limits() != before
     for _ in range(2):
         restore_limits(control, found, GPU.peak_w, print)
@@ -99,8 +99,10 @@ def test_our_own_cap_is_never_taken_for_the_one_from_before(control, tmp_path, e
     highest, found = control.limits(), FoundLimits(tmp_path)
     if not earlier_release:
         found.mark_untouched()
-    Recording(SimpleNamespace(limits=unreadable, set_cap=control.set_cap), found).set_cap(1800)
-    Recording(control, found).set_cap(1800)
+    RecordingControl(SimpleNamespace(limits=unreadable, set_cap=control.set_cap), found).set_cap(
+        1800
+    )
+    RecordingControl(control, found).set_cap(1800)
     restore_limits(control, found, GPU.peak_w, print)
     assert control.limits() == highest
 

@@ -15,7 +15,7 @@ from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S, Pattern
 from wattlease.runner import procfs
 from wattlease.runner.brakes import SignalBrake
-from wattlease.runner.calendar import Calendar, kernel_doubts
+from wattlease.runner.calendar import TrustedCalendar, kernel_doubts
 from wattlease.runner.groups import SignalledGroup
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
@@ -208,7 +208,7 @@ def test_a_doubted_step_moves_no_process_s_calendar_and_a_trusted_one_moves_all(
     system = {"doubted": False, "offset_s": 1000.0}
 
     def opened():
-        return Calendar(
+        return TrustedCalendar(
             tmp_path / "c", False, lambda: system["doubted"], lambda: system["offset_s"]
         )
 

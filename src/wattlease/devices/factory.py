@@ -12,7 +12,7 @@ from msgspec import Struct
 from wattlease.devices import nvml, rapl, settings
 from wattlease.devices.chips import Bank, ChipControl, Found
 from wattlease.devices.control import Control, TimeSource
-from wattlease.devices.found_limits import FoundLimits, Recording
+from wattlease.devices.found_limits import FoundLimits, RecordingControl
 from wattlease.devices.power import ServerPower
 from wattlease.devices.settings import DeviceSettings
 from wattlease.model.ports import DeviceError
@@ -68,7 +68,7 @@ def open_power(
     devices = settings.read(sections)
     control = open_control(devices, kind.name, server, machine)
     if found is not None and kind.name in devices.types:
-        control = Recording(control, found)
+        control = RecordingControl(control, found)
     return ServerPower(control, kind, devices.shutdown)
 
 

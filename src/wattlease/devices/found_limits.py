@@ -52,7 +52,7 @@ class FoundLimits:
             return None
 
 
-class Recording:
+class RecordingControl:
     """A control that records the limits before its first cap."""
 
     def __init__(self, control: Control, found: FoundLimits) -> None:

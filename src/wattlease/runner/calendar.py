@@ -52,7 +52,7 @@ def system_offset_s() -> float:
             return calendar_s - before
 
 
-class Calendar:
+class TrustedCalendar:
     """Every process on a server that opens the same file has the same one."""
 
     def __init__(

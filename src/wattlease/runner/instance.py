@@ -4,7 +4,7 @@ from pathlib import Path
 
 from wattlease.model.ports import Rank
 from wattlease.runner import procfs
-from wattlease.runner.calendar import Calendar
+from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.folders import KEEPER_LOST, InstanceRecord, RankFolder
 from wattlease.runner.groups import Cgroup, Family, Group
 from wattlease.runner.slicing import Slicing
@@ -23,7 +23,7 @@ def group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
 
 class Instance:
     def __init__(
-        self, record: InstanceRecord, folder: RankFolder, server: str, calendar: Calendar
+        self, record: InstanceRecord, folder: RankFolder, server: str, calendar: TrustedCalendar
     ) -> None:
         self.record = record
         self.folder = folder

@@ -21,7 +21,7 @@ from wattlease.model.ports import LocalCheckpoint, Rank, SaveError
 from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start
 from wattlease.runner import marks, procfs, survivors
-from wattlease.runner.calendar import Calendar
+from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.environment import gang_port
 from wattlease.runner.folders import (
     CANNOT_START,
@@ -57,7 +57,7 @@ class ProcessRunner:
         self._account = job_account(settings)
         self._boot = procfs.boot_id()
         self._state = state = StateFolder(Path(folder).resolve(), self._account)
-        self._calendar = Calendar(state.path / "calendar", settings.trust_clock)
+        self._calendar = TrustedCalendar(state.path / "calendar", settings.trust_clock)
         self._launched = launched or state.path / "launched"
         self._known: Instance | None = None
         self._unstarted: Rank | None = None

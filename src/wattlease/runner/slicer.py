@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from wattlease.runner.brakes import brake_for
-from wattlease.runner.calendar import Calendar
+from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.folders import InstanceRecord, RankFolder, flip
 from wattlease.runner.instance import group_of
 from wattlease.runner.slicing import FOLDER_VARIABLE, SLICING, WAITING, Slices, Slicing
@@ -39,7 +39,7 @@ class Slicer:
         self._brake = brake_for(self._group, BELL)
         self._begun = False
         _name(WAITING)
-        self._calendar = Calendar(Path(slices.calendar), slices.trust_clock)
+        self._calendar = TrustedCalendar(Path(slices.calendar), slices.trust_clock)
         self._timetable = Timetable(slices.pattern, self._calendar.offset_s())
 
     def run(self) -> None:
