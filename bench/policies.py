@@ -157,13 +157,14 @@ def _held_w(power_w):
     return max(power_w.mean(), power_w.max() / (1 + TARGET_SLACK))
 
 
-def timeouts(scenario, policy, depth):
-    """How many jobs fail if the policy is held at this depth through the first event."""
+def harm(scenario, policy, depth):
+    """Held at this depth through the first event: the jobs that fail, and the ramp in MW/s."""
     site, event = Site(scenario, policy, timeouts=True), scenario.events[0]
     site.cut_off()
     site.order(*policy(site, depth))
-    site.run(event.deadline_s + event.hold_s)
-    return site.timed_out()
+    power_w, _ = site.run(event.deadline_s + event.hold_s)
+    rise_w = max((power_w[n:] - power_w[:-n]).max() for n in range(1, int(1 / STEP_S) + 1))
+    return site.timed_out(), rise_w / 1e6
 
 
 def reach_mw(scenario, policy):

@@ -5,7 +5,7 @@ python bench/rivals.py [rated thin real queued real-calm] [--runs 5] [--at-once 
 Where a scenario takes the whole offer, this gives the megawatts that each can hold. Otherwise it
 gives the throughput that each loses. Ours is a drill, and is promised beforehand. The rivals are
 our own reimplementations (bench/policies.py): they lose the same servers and need no controller,
-and theirs is what hindsight shows.
+and theirs is what hindsight shows. Their ramp leaves out the return from the event.
 """
 
 from functools import partial
@@ -18,12 +18,12 @@ RIVALS = policies.POLICIES | {"slice by priority": policies.slice_by_priority}
 
 
 def rival(scenario, policy):
-    """Its figure, and how many jobs it times out. None if it cannot keep the event."""
+    """Its figure, how many jobs it times out, and its ramp. None if it cannot keep the event."""
     if scenario.events[0].take_offer:
         found = 1.0, policies.reach_mw(scenario, policy)
     else:
         found = policies.shallowest(scenario, policy)
-    return found and (found[1], policies.timeouts(scenario, policy, found[0]))
+    return found and (found[1], *policies.harm(scenario, policy, found[0]))
 
 
 def ours(result, takes_offer):
@@ -31,7 +31,7 @@ def ours(result, takes_offer):
     if not events or events[-1].result != "accepted":
         return None
     figure = events[0].feasible_mw if takes_offer else events[0].work_lost
-    return figure, result.figures.stops.get("timeout", 0)
+    return figure, result.figures.stops.get("timeout", 0), result.figures.ramp_mw_per_s
 
 
 def measure(scenario, out, rivals_only):
@@ -52,6 +52,7 @@ def add(table, scenario, name, figures):
     else:
         table.add(f"{label}, throughput lost", figures[0], "%")
     table.add(f"{label}, jobs timed out", figures[1])
+    table.add(f"{label}, ramp", figures[2], "MW/s")
 
 
 def main():
