@@ -5,7 +5,7 @@ from collections import deque
 import numpy as np
 from numpy.typing import NDArray
 
-from wattlease.model.leases import BLIND, Tally
+from wattlease.model.leases import BLIND, OVER_CAP, STUCK, Tally
 from wattlease.model.roster import Roster
 from wattlease.model.timing import LeaseTime, Timing
 
@@ -25,6 +25,9 @@ class Tallies:
         self._peak_w, self._lease_s = np.array([kind.peak_w for kind in kinds]), timing.lease_s
         self._safe_w = np.array([kind.leaseless_cap_w for kind in kinds])
         self._lapsed_s = timing.lease_s + roster.ratings.cap_settle_s / 2
+        self._capped_s = timing.lease_s + timing.guard_s + roster.ratings.cap_settle_s
+        failing = roster.ratings.cap_stuck_share + roster.ratings.cap_fail_rate**2
+        self._capped_w = self._safe_w + (self._peak_w - self._safe_w) * failing
         self._lag_s = roster.ratings.meter_lag_s
         self._fresh_s = 2.5 * timing.renew_s
         self._kept: deque[tuple[LeaseTime, NDArray[np.float64]]] = deque()
@@ -37,8 +40,7 @@ class Tallies:
         age_s, draw_w = now - readings["heard"], readings["draw_w"]
         fresh = age_s < self._fresh_s
         if fresh.any():
-            read = (age_s < self._lease_s) & (readings["flags"] & BLIND == 0)
-            high_w = np.where(read, draw_w, self._peak_w)
+            high_w = self._high_w(readings, age_s)
             draw_w = np.where(age_s > self._lapsed_s, np.minimum(draw_w, self._safe_w), draw_w)
             true_at = now - float(age_s[fresh].mean()) - self._lag_s
             sums_w = [
@@ -47,6 +49,16 @@ class Tallies:
             self._kept.append((true_at, np.array(sums_w, np.float64).T))
         while self._kept and self._kept[0][0] < max(led_at - LEAD_IN_S, now - KEPT_S):
             self._kept.popleft()
+
+    def _high_w(
+        self, readings: NDArray[np.void], age_s: NDArray[np.float64]
+    ) -> NDArray[np.float64]:
+        """A server that has fallen silent may draw anything until it has capped itself."""
+        flags = readings["flags"]
+        capped = (age_s > self._capped_s) & (age_s < np.inf) & (flags & (OVER_CAP | STUCK) == 0)
+        unread_w = np.where(capped, self._capped_w, self._peak_w)
+        high_w = np.where(age_s < self._lease_s, readings["draw_w"], unread_w)
+        return np.where(flags & BLIND == 0, high_w, self._peak_w)
 
     def told(self) -> list[Tally]:
         return [

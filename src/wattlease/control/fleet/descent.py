@@ -87,9 +87,16 @@ class Draws:
         return np.where(busy | self.blind, self.running_w(cap_w), self.rest_w)
 
     def swing_w(self, cap_w: Floats, run: Mask) -> Floats:
-        """How far a running job goes either side of its level."""
-        cap_w = np.where(self.capless, self.high_w, cap_w)
-        return (run | self.blind) * (np.clip(cap_w, self.low_w, self.high_w) - self.low_w) / 2
+        """How far a job goes either side of its level. A sliced one swings while it runs."""
+        cap_w, share = np.where(self.capless, self.high_w, cap_w), run | self.blind
+        swing_w = (np.clip(cap_w, self.low_w, self.high_w) - self.low_w) / 2
+        return swing_w * (np.maximum(share, self.running_share) if self.sliced.any() else share)
+
+    @cached_property
+    def running_share(self) -> Floats:
+        """Of the time for which a paused server draws as if running."""
+        sliced_s = self.duty * PERIOD_S + self.stop.overrun_s + self.settle_s
+        return np.minimum(sliced_s / PERIOD_S, 1) * self.sliced
 
     @cached_property
     def sliced(self) -> Mask:
@@ -120,7 +127,10 @@ class Draws:
         """By job: the slices of these servers under these caps."""
         if self._residue is None:
             return Pulses(*np.zeros((4, gangs.count)))
-        _, height_w, length_s, edge_s = self._slice(self._residue, cap_w)
+        # The ripple is highest at the top of a swing.
+        swing_w = (self.high_w - self.low_w) / 2 * self.sliced
+        residue = self._residue._replace(span_w=self._residue.span_w + swing_w)
+        _, height_w, length_s, edge_s = self._slice(residue, cap_w)
         height_w *= paused & self.sliced & ~self.blind & (length_s < PERIOD_S)
         total_w = gangs.sum(height_w)
         length_s, edge_s = (

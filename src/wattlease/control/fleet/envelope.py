@@ -19,7 +19,6 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.standing import Standing
 from wattlease.control.fleet.state import Fleet
 from wattlease.model.leases import Phase
-from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
 
@@ -90,8 +89,7 @@ class Envelope:
         low_w, high_w = draws.low_w[unsure], draws.high_w[unsure]
         above_w = np.minimum(cap_w, high_w + inventory.checkpoint_w[unsure])
         above_w -= np.minimum(cap_w, (low_w + high_w) / 2)
-        sliced_s = draws.duty[unsure] * PERIOD_S + draws.stop.overrun_s[unsure] + draws.settle_s
-        above_w *= np.where(self.top_run[unsure], 1, np.minimum(sliced_s / PERIOD_S, 1))
+        above_w *= np.where(self.top_run[unsure], 1, draws.running_share[unsure])
         lapsed = self.standing.silent[unsure] & (self.lapse_at[unsure] < at)
         since = np.where(lapsed, self.lapse_at[unsure], self.changes.at[unsure])
         left, _ = cap_course(ratings, at - since)

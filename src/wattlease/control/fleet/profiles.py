@@ -12,6 +12,10 @@ from wattlease.model.timing import LeaseTime
 
 PRIOR_WEIGHT = 0.02
 """The declared slowdown counts as much as one job seen at 87% of its power."""
+PEAK_NOISE = 0.03
+"""An agent's peak is the highest of many noisy readings."""
+RAISE_RETRIED_S = 6.0
+"""A job is not taken to want less than it declared until it has been watched for this long."""
 PROBE_S = 10.0
 PROBE_VALUE_SHARE = 0.05
 MEMORY = 0.9
@@ -69,7 +73,11 @@ class Profiles:
         )
         # An agent's mean follows a slow swing up and down, so only its peak tells anything.
         seen_w = np.where(slow, peak_w / (1 + swing), mean_w)
+        # A raise that the hardware ignored holds the first readings down, and so the mean.
+        seen_w = np.maximum(seen_w, peak_w / (1 + swing + PEAK_NOISE))
+        early = watched_s < RAISE_RETRIED_S
         whole = (seen > 0) & ((watched_s >= self.swing_period_s[workload]) | (swing == 0))
+        whole &= ~(early & (seen_w < self.declared_w[workload] * (1 - swing - PEAK_NOISE)))
         pool = sum_by(workload, seen * whole, kinds)
         pooled_w = sum_by(workload, seen * whole * seen_w, kinds) / np.maximum(pool, 1)
         self.busy_w = np.where(pool > 0, pooled_w, self.busy_w)
@@ -77,9 +85,9 @@ class Profiles:
         usual_w, bias = self.busy_w[workload], 2 * self._inventory.site.ratings.meter_bias
         apart = np.abs(seen_w - usual_w) > usual_w * (swing * ~slow + bias)
         declared_w = np.maximum(self.declared_w[workload], usual_w)
-        most_w = mean_w / np.maximum(1 - swing, 0.1)
+        most_w = np.maximum(mean_w / np.maximum(1 - swing, 0.1), seen_w)
         refuted = np.where(slow, peak_w, mean_w) > declared_w * (1 + swing + bias)
-        refuted |= ~slow & (seen > 0) & (most_w * (1 + bias) < declared_w)
+        refuted |= ~slow & ~early & (seen > 0) & (most_w * (1 + bias) < declared_w)
         unsure_w = np.where(refuted, np.maximum(most_w, seen_w), declared_w)
         return np.where(whole, np.where(apart, seen_w, usual_w), unsure_w)
 

@@ -96,7 +96,9 @@ class RollCall:
 
     def _unaccounted(self, known: Mask) -> Mask:
         """The ledger has no job there, which does not show that nothing runs."""
-        return ~known | self._allocations.dead
+        stray = (self._fleet.readings["token"] != 0) & (self._allocations.head < 0)
+        unaccounted: Mask = ~known | self._allocations.dead | stray
+        return unaccounted
 
     def _kept_off(self, heard: Floats) -> Mask:
         kept_off, switches = self._allocations.confirmed_off.copy(), self._fleet.switches

@@ -48,6 +48,7 @@ class EnvelopeOracle:
         self._draws_w = np.zeros((KEPT_STEPS, scenario.servers))
         self._unreported = np.zeros((KEPT_STEPS, scenario.servers), bool)
         self._copied = np.zeros(scenario.servers, int)
+        self._sliced_step = np.zeros(scenario.servers, int)
         self._steps = 0
         self._look: _Look | None = None
         self.findings: list[Finding] = []
@@ -86,7 +87,7 @@ class EnvelopeOracle:
         outlook = envelope.high(snapshot.now)
         # Only a controller turns on a server that it keeps off. A verdict does not assume that.
         excused_w = unknown_w + inventory.idle_w * envelope.standing.kept_off
-        excused_w += envelope.late_w
+        excused_w += envelope.late_w + self._last_slice_w(snapshot)
         working = outlook.level_w > draws.rest_w + 1
         swing_w = (draws.high_w - draws.low_w) / 2 * (working & snapshot.has_job)
         high_w = outlook.level_w + swing_w + excused_w
@@ -94,15 +95,27 @@ class EnvelopeOracle:
         high_w = np.where(draws.sliced, np.maximum(high_w, draws.high_w + excused_w), high_w)
         job_swing_w = snapshot.gangs.sum(swing_w)
         totals_w = inventory.by_scope(excused_w + outlook.level_w * self._bias)
+        lent_w = np.maximum(-envelope.error_w, 0)
+        lent_w = np.append(lent_w, lent_w.sum())
         for scope in (*range(inventory.halls), WHOLE_SITE):
             totals_w[scope] += (
                 envelope.total_w(outlook, scope)
                 - envelope.overhead_w * (scope == WHOLE_SITE)
+                # What jobs are not drawing is lent out, since the slack over a target covers it.
+                + lent_w[scope]
                 + swing_margin_w(job_swing_w[snapshot.jobs_within(scope)])
                 + meter_margin_w(snapshot.ratings, outlook.level_w * inventory.within(scope))
                 + (snapshot.ripple_w(scope) if draws.sliced.any() else 0.0)
             )
         return high_w, totals_w
+
+    def _last_slice_w(self, snapshot: FleetSnapshot) -> Floats:
+        """A job that ends in a slice falls from its top, which the ripple no longer covers."""
+        sliced = snapshot.draws.sliced
+        self._sliced_step[sliced] = self._steps
+        return snapshot.inventory.peak_w * (
+            ~sliced & (self._sliced_step > self._steps - NEWS_STEPS)
+        )
 
     def _check_ahead(self, before: _Look, after: _Look) -> None:
         steps = np.arange(before.step, after.step) % KEPT_STEPS
@@ -119,6 +132,9 @@ class EnvelopeOracle:
         narrowed, risks = Narrowed(snapshot), envelope.high(snapshot.now).risks
         (low_w, high_w), slicing = narrowed.servers, draws.sliced & ~snapshot.running
         noise_w = self._error * np.where(slicing, draws.high_w, high_w)
+        # A new leader has the last one's word for a switch, until it has had time to read it.
+        unread = envelope.fleet.switches.off_at < envelope.fleet.since
+        unknown_w = unknown_w + snapshot.inventory.idle_w * (envelope.dark & unread)
         # One reading of a sliced server says little of its mean: only the sum of many does.
         high_w = np.where(slicing, draws.high_w, high_w) + noise_w + unknown_w
         high_w += (draws.high_w - draws.low_w) / 2

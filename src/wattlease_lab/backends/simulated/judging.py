@@ -4,7 +4,8 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from wattlease_lab.backends.simulated import allowances, offers, windows
+from wattlease.ledger.records import EventRecord
+from wattlease_lab.backends.simulated import allowances, baselines, offers, windows
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.grid import Grid
 from wattlease_lab.backends.simulated.plan import SimPlan
@@ -29,6 +30,7 @@ def judge_run(
     judgement.findings += [
         *windows.check(record.meter, grid.commitments, site.ratings),
         *offers.check(grid.refused_offers, grid.acceptances_s, elected_s, record.meter, site),
+        *baselines.check(plan, record, _logged_events(cluster), grid.commitments),
         *_check_errors(plan, grid),
         *cluster.envelope_oracle.findings,
         *_check_elections(plan, record, elected_s),
@@ -53,6 +55,11 @@ def _with_allowances(
     return DrillRecord(record.meter, [*history, audit]), replace(
         terms, reads_per_s=0.0, events=expected
     )
+
+
+def _logged_events(cluster: SimCluster) -> dict[str, EventRecord]:
+    leader = cluster.leader()
+    return leader.core.ledger.state.events if leader else {}
 
 
 def _check_errors(plan: SimPlan, grid: Grid) -> Iterator[Finding]:

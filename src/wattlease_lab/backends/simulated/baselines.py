@@ -1,0 +1,115 @@
+"""Each baseline, against the true power in the seconds that its event's report says it came from.
+
+The drill's check has to guess when earlier events let go, and holds a few dozen meters to 1%. So
+it gives only misses here. This one is wrong only if the baseline is.
+"""
+
+from collections.abc import Iterator, Mapping
+from math import inf
+
+import numpy as np
+
+from wattlease.ledger.records import EventRecord
+from wattlease_lab.backends.simulated.commitments import Commitment
+from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.checks.baseline import BASELINE_S
+from wattlease_lab.checks.findings import Finding
+from wattlease_lab.record import DrillRecord, EventSent, FaultLine
+
+METER_ERROR = 0.02
+"""A hall of one or two servers has the whole of a meter's bias, and some of its noise."""
+UNSEEN_S = 3.0
+"""Readings lag, and a failover leaves a gap, so this much of a baseline may be from other times."""
+EDGE_S = 0.5
+
+Span = tuple[float, float]
+
+
+def check(
+    plan: SimPlan,
+    record: DrillRecord,
+    logged: Mapping[str, EventRecord],
+    commitments: list[Commitment],
+) -> Iterator[Finding]:
+    metered_wrongly = plan.site_meter is not None and plan.site_meter.fault is not None
+    for sent in record.lines(EventSent):
+        event = logged.get(sent.id)
+        if event is None or not event.baseline_periods or sent.t_s > _trusted_until_s(plan, record):
+            continue
+        spans = _spans(sent, event)
+        earlier = [
+            x for x in commitments if x.sent.id != sent.id and x.sent.t_s < sent.t_s + UNSEEN_S
+        ]
+        problems = [_held_meanwhile(sent, spans, earlier), _stale(sent, spans, record, earlier)]
+        if not (metered_wrongly and sent.hall is None):
+            problems.append(_off(plan, record, sent, spans, event.baseline_w))
+        yield from (Finding("target", f"{sent.id}: its baseline {x}") for x in problems if x)
+
+
+def _trusted_until_s(plan: SimPlan, record: DrillRecord) -> float:
+    """Past the fault budget a baseline may be a guess."""
+    if plan.standard != "wild":
+        return inf
+    faults_s = (fault.t_s for fault in record.lines(FaultLine))
+    return min(inf, inf, *faults_s, *(fault.at_s for fault in plan.sim_faults)) - UNSEEN_S
+
+
+def _spans(sent: EventSent, event: EventRecord) -> list[Span]:
+    start = event.terms[0].start if event.terms else event.start
+    return [
+        (
+            sent.start_s + (period.since - start).total_seconds(),
+            sent.start_s + (period.until - start).total_seconds(),
+        )
+        for period in event.baseline_periods
+    ]
+
+
+def _held_meanwhile(sent: EventSent, spans: list[Span], earlier: list[Commitment]) -> str | None:
+    for other in earlier:
+        if None not in (other.sent.hall, sent.hall) and other.sent.hall != sent.hall:
+            continue
+        for from_s, to_s, target_mw in other.spans():
+            overlap_s = sum(max(min(to_s, b) - max(from_s, a), 0.0) for a, b in spans)
+            if overlap_s > EDGE_S and target_mw < other.answer.baseline_mw:
+                return f"takes {overlap_s:.1f} s from the window of {other.sent.id}"
+    return None
+
+
+def _stale(
+    sent: EventSent, spans: list[Span], record: DrillRecord, earlier: list[Commitment]
+) -> str | None:
+    """A request that is shed for and then refused holds its scope too, so only the first counts."""
+    first = not earlier and all(x.t_s >= sent.t_s for x in record.lines(EventSent))
+    if first and spans[0][0] < sent.t_s - BASELINE_S - UNSEEN_S:
+        return f"goes back to {spans[0][0]:.1f} s, though nothing was held down"
+    return None
+
+
+def _off(
+    plan: SimPlan, record: DrillRecord, sent: EventSent, spans: list[Span], stated_w: float
+) -> str | None:
+    inside, around = (
+        np.concatenate([record.meter.between(a - by_s, b).power_w(sent.hall) for a, b in spans])
+        for by_s in (0.0, UNSEEN_S)
+    )
+    if not len(inside):
+        return None
+    true_w = float(inside.mean())
+    allowed_w = METER_ERROR * true_w + float(np.ptp(around)) * UNSEEN_S / BASELINE_S
+    if abs(stated_w - true_w) > allowed_w + _unheard_w(plan, record, spans):
+        return f"is {stated_w / 1e6:.6g} MW, and the true one {true_w / 1e6:.6g} MW"
+    return None
+
+
+def _unheard_w(plan: SimPlan, record: DrillRecord, spans: list[Span]) -> float:
+    """A job on a silent server may have ended, or been paused, unseen."""
+    began_s: dict[str, float] = {}
+    silent: set[str] = set()
+    for fault in record.lines(FaultLine):
+        for name in fault.names if fault.target == "agent" and fault.t_s < spans[-1][1] else ():
+            if fault.phase == "begin":
+                began_s[name] = fault.t_s
+            elif began_s.pop(name, inf) < fault.t_s - UNSEEN_S and fault.t_s > spans[0][0]:
+                silent.add(name)
+    return len(silent | set(began_s)) * max(kind.peak_w for kind in plan.scenario.server_types)
