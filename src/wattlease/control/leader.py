@@ -351,7 +351,7 @@ class Leader:
         if not self.grants.receive(relay, digest, now):
             return
         if not self.ready:
-            self._outage.hear(digest.tallies, self.grants.offset_s(relay))
+            self._outage.hear(relay, digest.tallies, self.grants.offset_s(relay))
         for server, reply in digest.replies:
             match reply:
                 case Saved():

@@ -172,7 +172,7 @@ class Tally(Struct, array_like=True, gc=False):
     fresh_w: float = 0.0
     """The part of `power_w` that is from fresh readings."""
     high_w: float = 0.0
-    """With every server at its peak that has given no reading for a lease. 0 if not known."""
+    """With the most that each silent server can draw. 0 if not known."""
 
 
 class Digest(Struct, array_like=True, tag=True):

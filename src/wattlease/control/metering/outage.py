@@ -53,7 +53,7 @@ class OutageBackfill:
     def __post_init__(self) -> None:
         self._series: dict[tuple[int, int], dict[str, Told]] = {}
 
-    def hear(self, tallies: list[Tally], offset_s: float, relay: str = "") -> None:
+    def hear(self, relay: str, tallies: list[Tally], offset_s: float) -> None:
         told: dict[tuple[int, int], list[tuple[float, ...]]] = {}
         for tally in tallies:
             row = tally.stamp + offset_s, tally.power_w, tally.fresh_w, tally.high_w or NEVER
