@@ -150,3 +150,12 @@ def test_gangs_that_are_a_quarter_of_the_ramp_each_go_down_and_come_back_inside_
         40, seed, {"ramp_mw_per_s": 0.056}, jobs=jobs, events=events, faults=(cut(14.9, 15),)
     )
     assert accepted(play(scenario))["e-offer"] > 0.45
+
+
+@pytest.mark.parametrize("deadline_s", [1, 10])
+def test_a_lone_sliced_job_offers_no_less_than_its_cap_would(deadline_s):
+    sites = (
+        LiveSite(3, jobs=(job,)) for job in (default_jobs(1), JobGroup("work", 1, pausable=False))
+    )
+    sliced, capped = (live.event("e", deadline_s, drop_mw=99).feasible_mw for live in sites)
+    assert sliced >= 0.98 * capped

@@ -111,7 +111,8 @@ class Floor:
         }
         self._mean_w, self._ripple = sum(self._parts.values()), None
         if (sliced := pauses & inside & draws.sliced).any():
-            self._ripple = self._ripple_cover(pulses, sliced, least_cap_w, lost_w)
+            cap_w = descent.capped_w(draws.high_w, np.maximum(draws.high_w - least_cap_w, 0))
+            self._ripple = self._ripple_cover(pulses, sliced, cap_w, lost_w)
             self._parts["cover for the slices' ripple"] = self._ripple.over_w(self._mean_w)
         self.power_w = sum(self._parts.values())
 
@@ -120,13 +121,16 @@ class Floor:
         return max(float(lost_w[silent].sum()), largest_sum(lost_w, budget))
 
     def _ripple_cover(
-        self, pulses: Pulses, sliced: Mask, least_cap_w: Floats, lost_w: Floats
+        self, pulses: Pulses, sliced: Mask, cap_w: Floats, lost_w: Floats
     ) -> RippleCover:
+        """`cap_w` is where each cap has got to by the deadline."""
         draws, inventory = self._load.draws, self._snapshot.inventory
-        uncapped = draws.pulses(self._load.gangs, inventory.peak_w, sliced)
-        top_w = max(pulses.peak_w(), uncapped.peak_w())
-        deepest_w = np.maximum(self._cut_w - draws.trough_w(least_cap_w), lost_w)
+        top_w = max(pulses.peak_w(), draws.pulses(self._load.gangs, cap_w, sliced).peak_w())
+        deepest_w = np.maximum(self._cut_w - draws.trough_w(inventory.min_cap_w), lost_w)
         cut_w = self._cover_w(np.where(sliced, deepest_w, lost_w)) - self._cover_w(lost_w)
+        # At its worst, slicing is no worse than capping.
+        all_w = float(np.maximum(cap_w - self._reached_w, 0)[sliced].sum(dtype=float))
+        top_w, cut_w = min(top_w, all_w), min(cut_w, max(all_w - top_w, 0.0))
         return RippleCover(pulses, top_w, cut_w, most_w(inventory.site))
 
     @cached_property
