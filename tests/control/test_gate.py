@@ -85,7 +85,9 @@ class Sequence:
     def book(self):
         rng, load_mw = self.rng, self.live.status().baseline_mw
         start = self.live.world.calendar(rng.choice((0, 0, 30, 100, 180)))
-        asked = api.EventRequest("", rng.choice((2, 10, 10, 60)), rng.choice((20, 60)), 99, None, start)
+        asked = api.EventRequest(
+            "", rng.choice((2, 10, 10, 60)), rng.choice((20, 60)), 99, None, start
+        )
         match rng.choice(("site", "site", "hall", "grid's baseline", "above the load")):
             case "hall":
                 asked = replace(asked, hall=rng.choice("01"))
@@ -207,7 +209,9 @@ class Sequence:
             owed = {x.id for x in self.views() if x.state in ("booked", "shedding", "holding")}
             schedule = self.live.schedule()
             require(owed <= {x.id for x in schedule.limits}, "not in the schedule", owed)
-            to_come = (x for x in schedule.slots if x.need.limit.due - schedule.lead_s > schedule.now)
+            to_come = (
+                x for x in schedule.slots if x.need.limit.due - schedule.lead_s > schedule.now
+            )
             if not (unsure := [slot for slot in to_come if not slot.holds]):
                 return
             self.live.wait(1)

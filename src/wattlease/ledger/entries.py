@@ -65,6 +65,8 @@ class EventWatched(_Entry, frozen=True):
     recovery_s: float | None = None
     judgement: Judgement | None = None
     """Up to the last of the points. Without one, the ledger judges them as format 2 did."""
+    traces: int = 1
+    """How many are being kept at this time."""
 
 
 class JobSubmitted(_Entry, frozen=True):

@@ -13,7 +13,10 @@ from wattlease.ledger.verdicts import UNWATCHED_S, Format2Judge
 from wattlease.model.views import Departures
 
 MAX_POINTS = 8000
+ALL_POINTS = 800_000
+"""Of the traces that are growing, together: more would make a snapshot hold up the heartbeats."""
 WHOLE_S = 300.0
+"""So long either side of a window's opening is not thinned, in a trace of `MAX_POINTS`."""
 
 
 def add_points(event: EventRecord, watched: EventWatched) -> None:
@@ -29,8 +32,9 @@ def add_points(event: EventRecord, watched: EventWatched) -> None:
         judge.conclude()
     if watched.judgement and not event.judged:
         _store(event, watched.judgement)
-    if len(event.points) > MAX_POINTS:
-        event.points = _thinned(event.points, event.offset_s(event.due), event.offset_s(event.end))
+    if len(event.points) > (most := min(MAX_POINTS, ALL_POINTS // max(watched.traces, 1))):
+        window_s = event.offset_s(event.due), event.offset_s(event.end)
+        event.points = _thinned(event.points, *window_s, most)
     for job, lost_s in watched.lost_s.items():
         event.lost_s[job] = event.lost_s.get(job, 0.0) + lost_s
     event.departures = summed([*event.departures, *watched.departures])
@@ -64,17 +68,19 @@ def summed(departures: list[Departures]) -> list[Departures]:
     return list(totals.values())
 
 
-def _thinned(points: list[Point], opens_s: float, closes_s: float) -> list[Point]:
+def _thinned(points: list[Point], opens_s: float, closes_s: float, most: int) -> list[Point]:
     """Average a long trace over even steps. The shed, the worst point and the newest stay."""
     first_s, newest = points[0].offset_s, points[-1]
     # A power of two, so that each thinning's grid lies on the last one's.
-    step_s = 2 ** ceil(log2((newest.offset_s - first_s) / (MAX_POINTS / 2)))
+    step_s = 2 ** ceil(log2((newest.offset_s - first_s) / (most / 2)))
     window = [point for point in points if opens_s + UNWATCHED_S <= point.offset_s <= closes_s]
     worst = max(window, key=lambda point: point.power_w, default=newest)
     thinned = []
     for _, group in groupby(points, key=lambda point: point.offset_s // step_s):
         step = list(group)
-        whole = abs(step[0].offset_s - opens_s) < WHOLE_S + step_s or worst in step
+        whole = (
+            abs(step[0].offset_s - opens_s) < WHOLE_S * most / MAX_POINTS + step_s or worst in step
+        )
         thinned += step if whole or step[-1] is newest else [_mean(step)]
     return thinned
 

@@ -237,6 +237,7 @@ class TraceRecorder:
             departures=departures,
             recovery_s=self.recovery_s(event),
             judgement=self._judge(event, points, whole, calendar),
+            traces=len(self._recordings),
         )
         self._decide(watched)
 

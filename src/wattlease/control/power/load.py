@@ -140,10 +140,12 @@ class Load:
             phase_s=draws.phase_s.copy(),
         )
         draws.phase_s[at] = np.nan
-        shared = self.busy[at]
+        # Our own job takes its servers over, though one may still seem busy with the last.
+        shared = self.busy[at] & (native == 0)
+        split = self.busy[heads.astype(int)] & (native == 0)
         for name, values in zip(Traits._fields, traits, strict=True):
             new[name][at] = values
-        head[at[~shared]] = np.where(self.busy[heads.astype(int)], at, heads)[~shared]
+        head[at[~shared]] = np.where(split, at, heads)[~shared]
         for draw_w, values in ((draws.low_w, low_w), (draws.high_w, high_w)):
             values = np.clip(values, inventory.idle_w[at] + 1, inventory.peak_w[at])
             draw_w[at] = np.where(shared, inventory.peak_w[at], values)
