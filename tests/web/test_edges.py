@@ -1,11 +1,13 @@
 """The page in Chromium, at the moments when it used to give a wrong answer."""
 
+import re
 from datetime import timedelta
 
 import pytest
 from msgspec.structs import replace
 
 from tests.api.fakes import JOB, NO_LEADER, NOON, canned
+from tests.control.live import LiveSite
 from tests.web.browsing import (
     amend,
     asked,
@@ -19,6 +21,7 @@ from tests.web.browsing import (
 )
 from wattlease.model import api, views
 from wattlease.model.findings import Finding
+from wattlease_lab.scenario.schema import JobGroup
 
 pytestmark = pytest.mark.full
 
@@ -87,6 +90,35 @@ def test_slices_and_their_cost_are_called_by_their_names(page, cluster):
     page.fill("[name=mw]", "6")
     page.click("#preview")
     wait_for(page, "#submit-outcome", "1 capped, 7 sliced. Throughput lost: 4.0%")
+
+
+def serve(cluster, live, *kinds):
+    """A simulated leader answers these requests."""
+    cluster.answer(lambda asked: live.ask(asked) if isinstance(asked, kinds) else canned(asked))
+
+
+def test_with_both_relays_dead_running_jobs_do_not_read_as_starting(page, cluster):
+    live = LiveSite(jobs=(JobGroup("work", 18),))
+    for relay in live.cluster.relays:
+        relay.kill()
+    live.wait(8)
+    serve(cluster, live, api.ListJobs)
+    visit(page, cluster)
+    jobs = wait_for(page, "#jobs", "is silent, and caps itself")
+    assert "capped at" in jobs and "starting" not in jobs and "0.0%" not in jobs
+
+
+def test_a_preview_while_jobs_are_coming_back_has_a_cost(page, cluster):
+    live = LiveSite(jobs=(JobGroup("work", 18),))
+    live.take_offer("e", 120, hold_s=10)
+    live.wait(131)
+    serve(cluster, live, api.PreviewEvent)
+    visit(page, cluster)
+    page.fill("[name=mw]", "0.02")
+    page.fill("[name=within]", "600")
+    page.click("#preview")
+    cost = re.search(r"Throughput lost: (.*)%", wait_for(page, "#submit-outcome", "Would be"))
+    assert 5 < float(cost[1]) < 15
 
 
 def test_an_unknown_verdict_comes_with_its_reason(page, cluster):

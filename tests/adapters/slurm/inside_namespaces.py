@@ -8,6 +8,8 @@ from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tests.adapters.slurm.daemons import RealSlurm
 from tests.adapters.slurm.fakes import DAY_S, World
 from tests.runner import examples
@@ -21,6 +23,7 @@ from wattlease.config import sitefile
 from wattlease.config.sitefile.hosts import expand
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec
+from wattlease.model.slices import PERIOD_S, pattern_of
 from wattlease.model.views import EventView
 from wattlease.runner import procfs
 from wattlease_lab.backends.local.sandbox import Sandbox
@@ -204,7 +207,8 @@ def test_a_far_booking_holds_only_the_jobs_that_could_break_it(yard, tmp_path):
         eventually(holds)
         slurm.wait_for("COMPLETED", slurm.submit("true", "--time=2"), timeout_s=10)
 
-        share = ("sbatch", "--parsable", "--time=30-0", "--wrap=sleep 900")
+        whole = "--comment=wattlease:pause=never"
+        share = ("sbatch", "--parsable", "--time=30-0", whole, "--wrap=sleep 900")
         shared = [slurm.run(*share).strip() for _ in range(16)]
         slurm.wait_for("RUNNING", shared[0])
         time.sleep(20)
@@ -248,6 +252,26 @@ def test_with_the_adapter_down_status_says_so_and_holds_stay(yard, tmp_path):
         eventually(lambda: not box.client.status().scheduler_silent)
         slurm.wait_for("RUNNING", long)
         assert eventually(lambda: box.client.jobs(state="running").total == 5)
+
+
+def test_jobs_that_say_nothing_are_sliced_together_on_a_shared_node(yard):
+    slurm = RealSlurm(yard.results, ["g1"])
+    share = ("sbatch", "--parsable", f"--wrap={counter('count', 9000)}")
+    jobs = [slurm.run(*share).strip() for _ in range(2)]
+    eventually(lambda: all(map(slurm.output, jobs)))
+    world = OnRealSlurm()
+    world.run()
+    [view] = world.cluster.live
+    assert (view.spec.pause, view.spec.external) == ("slice", f"slurm:{','.join(jobs)}")
+    runner = yard.runner("g1")
+    runner.launch(replace(yard.start(view.spec), pattern=pattern_of(view.spec)))
+    pause(runner)
+    before = [slurm.output(job).count("count") for job in jobs]
+    time.sleep(4 * PERIOD_S)
+    for job, count in zip(jobs, before, strict=True):
+        assert 0.1 < (slurm.output(job).count("count") - count) * 0.1 / (4 * PERIOD_S) < 0.5
+    stop(runner)
+    assert all(growing(slurm, job) for job in jobs)
 
 
 def test_an_event_pauses_jobs_and_holds_the_queue_and_all_finish(yard, tmp_path):

@@ -50,6 +50,7 @@ exit
         "test_granted_jobs_keep_to_their_own_reservations_and_out_of_others",
         "test_a_far_booking_holds_only_the_jobs_that_could_break_it",
         "test_with_the_adapter_down_status_says_so_and_holds_stay",
+        "test_jobs_that_say_nothing_are_sliced_together_on_a_shared_node",
         "test_an_event_pauses_jobs_and_holds_the_queue_and_all_finish",
     ],
 )
