@@ -5,7 +5,7 @@ from wattlease.model.tasks import Failed, Save, Saved
 from wattlease_lab.backends.simulated.world import ViolationError, World
 
 ANSWER_S = 60.0
-"""Longer than any drawn job takes to reach a safe point. Time spent uploading does not count."""
+"""Time spent on the way to a safe point, or uploading, is not counted."""
 REPEATS = 20
 """An order that was only heard of in a few stale leases has not been given."""
 
@@ -20,10 +20,10 @@ class OrderOracle:
         self._restores: list[int] = []
         """The token of each since the last failure was reported."""
 
-    def delivered(self, lease: Lease, uploading: bool) -> None:
+    def delivered(self, lease: Lease, under_way: bool) -> None:
         for save in (task for task in lease.tasks if isinstance(task, Save)):
             key, now = (save.token, save.number), self._world.now
-            since, count = (now, 0) if uploading else self._waiting.get(key, (now, 0))
+            since, count = (now, 0) if under_way else self._waiting.get(key, (now, 0))
             self._waiting[key] = since, count + 1
             if now - since > ANSWER_S and count > REPEATS:
                 self._fail(f"left save {save.number} unanswered for {ANSWER_S:.0f} s")

@@ -13,6 +13,7 @@ from wattlease_lab.backends.simulated.oracles import LeaseOracle
 from wattlease_lab.backends.simulated.order_oracle import OrderOracle
 from wattlease_lab.backends.simulated.shipper import SimTransfer
 from wattlease_lab.backends.simulated.world import DriftingClock, SimProcess, ViolationError
+from wattlease_lab.plant import board as at
 from wattlease_lab.plant.files import MemoryFiles
 from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.plant.shipper import PlantShipper
@@ -76,6 +77,11 @@ class WatchedServer(PlantServer):
             problem = f"{self._server.name} was switched off while it ran unregistered work"
             raise ViolationError("unpausable", problem)
         super().shut_down()
+
+    @property
+    def nears_safe_point(self) -> bool:
+        """It has been told to save, and has not yet come to where it can."""
+        return self._get(at.SAVE) >> 1 not in (0, self._get(at.SAVED))
 
     def restore_folder(self, start: Start) -> str:
         self._server.agent.orders.restoring(start.token)
@@ -164,7 +170,8 @@ class AgentProcess(SimProcess):
             self._core.receive(sender, lease, self.clock.read())
         finally:
             oracle.delivered()
-        self.orders.delivered(lease, uploading=self.shipper.uploads > 0)
+        if lease.tasks:
+            self.orders.delivered(lease, self.shipper.uploads > 0 or self.hardware.nears_safe_point)
 
     def _send(self, relay: str, report: Report) -> None:
         self._server.cluster.network.send(self, relay, report)
