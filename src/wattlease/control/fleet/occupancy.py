@@ -13,6 +13,8 @@ WARM_SIGMAS = 6.0
 """A server is busy if it draws that share above idle, beyond its meter's bias and noise."""
 TAKEN_SHARE = 0.25
 """It gets no job once it is this far from idle to its lowest cap. Less may be a wrong `idle_w`."""
+COOLING_S = 180.0
+"""Fans run on after a job. For this long, only a draw that would make it taken shows other load."""
 LULL_S = 30.0
 """A job can be quiet for a while, so a server that was busy counts as busy for this long."""
 MISSED_POLLS = 3
@@ -29,6 +31,11 @@ class Occupancy:
         self._busy_w = inventory.idle_w * (1 + WARM_SHARE + error)
         self._taken_w = inventory.idle_w + TAKEN_SHARE * (inventory.min_cap_w - inventory.idle_w)
         self._ours_at = np.full(inventory.count, LONG_AGO)
+        self._lately_ours = np.zeros(inventory.count, bool)
+        """A job that waits was last here, and may have left just before this leader came."""
+        left = {name for job in allocations.interrupted.values() for name in job.servers}
+        index_of = inventory.site.index_of
+        self._lately_ours[[index_of[name] for name in left if name in index_of]] = True
         self._first_hot_at = np.full(inventory.count, NEVER)
         self._busy_until = np.full(inventory.count, LONG_AGO)
         self._reported = np.zeros(inventory.count, bool)
@@ -53,8 +60,13 @@ class Occupancy:
         return poll_s is not None and now - self._reported_at > MISSED_POLLS * poll_s + POLL_SLACK_S
 
     def hot(self) -> Mask:
-        """The servers whose last reading is above idle."""
-        return np.greater(self._fleet.readings["draw_w"], self._busy_w)
+        """The servers whose last reading is above idle, and above what a job leaves behind."""
+        readings = self._fleet.readings
+        hot: Mask = np.greater(readings["draw_w"], self._busy_w)
+        warm = np.flatnonzero(hot & (readings["draw_w"] <= self._taken_w))
+        left_at = np.where(self._lately_ours[warm], self._fleet.since, LONG_AGO)
+        hot[warm] = readings["heard"][warm] > np.maximum(self._ours_at[warm], left_at) + COOLING_S
+        return hot
 
     def taken(self) -> Mask:
         """The servers that have a job, or so much other load that they must not be given one."""
