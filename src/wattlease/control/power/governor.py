@@ -9,10 +9,16 @@ from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
-from wattlease.control.power.balance import flips, tolerated_w, too_uneven
+from wattlease.control.power.evening import fill_gaps, hold_back
 from wattlease.control.power.limits import Levels, Limit, binding, levels
-from wattlease.control.power.planner import SETTLED, Plan, Planner
-from wattlease.control.power.raising import Raises, in_balance, ripple_growth_w, wanted_raises
+from wattlease.control.power.planner import Plan, Planner
+from wattlease.control.power.raising import (
+    Raises,
+    in_balance,
+    ripple_growth_w,
+    ripple_peak_change_w,
+    wanted_raises,
+)
 from wattlease.control.power.ramp import Ramp
 from wattlease.control.power.shedding import Shed
 from wattlease.control.power.stray_swings import MEMORY_S, StraySwings
@@ -42,6 +48,44 @@ def aims_w(wanted: list[Levels], halls: int) -> tuple[Floats, float]:
     for each in wanted:
         lowest_w[each.limit.scope] = min(lowest_w[each.limit.scope], each.aim_w)
     return lowest_w[:WHOLE_SITE], float(lowest_w[WHOLE_SITE])
+
+
+def _best_plan(
+    snapshot: FleetSnapshot, planner: Planner, now: list[Levels]
+) -> tuple[Plan, list[Levels]]:
+    """The plan, and the levels with the swings that it brings."""
+    plan, swings_w, rippled = _settled_plan(snapshot, planner, now)
+    # On a small site, the room that a ripple needs can cost more than the slices save.
+    if rippled:
+        unsliced = planner.without_slices()
+        other, other_swings_w, _ = _settled_plan(snapshot, unsliced, now)
+        if unsliced.meets(other) and other.speed @ planner.value >= plan.speed @ planner.value:
+            plan, swings_w = other, other_swings_w
+    wanted = [replace(levels(x.limit, snapshot, swings_w), ceiling_w=x.ceiling_w) for x in now]
+    return plan, wanted
+
+
+def _settled_plan(
+    snapshot: FleetSnapshot, planner: Planner, now: list[Levels]
+) -> tuple[Plan, Floats, bool]:
+    """A plan's own swings and ripple lower its aim. Also gives the swings, and if ripple did."""
+    gangs, swings_w, ripples_w = snapshot.gangs, snapshot.job_swing_w, np.zeros(len(now))
+    wanted = [levels(x.limit, snapshot, swings_w, 0.0) if x.ripple_w else x for x in now]
+    for _ in range(REPLANS):
+        plan = planner.solve(*aims_w(wanted, snapshot.inventory.halls))
+        planned_w = snapshot.draws.swing_w(gangs.spread(plan.cap_w), gangs.servers(~plan.paused))
+        swings_w = np.maximum(swings_w, gangs.sum(planned_w))
+        ripples_w = np.maximum(ripples_w, [planner.ripple_w(plan, x.limit.scope) for x in now])
+        was, wanted = (
+            wanted,
+            [
+                levels(each.limit, snapshot, swings_w, ripple_w)
+                for each, ripple_w in zip(now, ripples_w.tolist(), strict=True)
+            ],
+        )
+        if all(old.aim_w - new.aim_w < new.band_w for old, new in zip(was, wanted, strict=True)):
+            break
+    return plan, swings_w, any(each.rippled_w > each.band_w for each in wanted)
 
 
 def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
@@ -95,7 +139,7 @@ class Governor:
             limited = np.any([snapshot.jobs_within(each.limit.scope) for each in wanted], axis=0)
             at = min(each.at for each in wanted)
             planner = Planner(snapshot, at, spared=parking.spared, limited=limited)
-            plan, wanted = self._plan(snapshot, planner, wanted)
+            plan, wanted = _best_plan(snapshot, planner, wanted)
             self._probe(snapshot, plan, shed)
             for each in wanted:
                 if not shed.caps_can_land(each):
@@ -113,8 +157,8 @@ class Governor:
         for each in wanted:
             self._lower(shed, planner, plan, each, wanted, raises)
         if wanted:
-            self._fill_gaps(snapshot, shed, plan, planner)
-            self._hold_back(snapshot, shed, wanted)
+            fill_gaps(snapshot, shed, plan, planner)
+            hold_back(snapshot, shed, wanted)
         taken = (snapshot.run & ~shed.run) | (
             shed.cap_w < np.minimum(snapshot.cap_w, snapshot.draws.high_w)
         )
@@ -127,7 +171,7 @@ class Governor:
         self.waiting = bool(len(raises.servers))
         ripple_w = self._leave_room(snapshot, shed)
         raises = in_balance(raises, snapshot, ripple_w)
-        raises = self._within_limits(raises, snapshot, shed, wanted, ripple_w)
+        raises = self._within_limits(raises, snapshot, shed, wanted)
         resuming = (parking.next_up & ~snapshot.run)[raises.servers]
         if parking.starved or resuming.any():
             raises = raises[resuming]
@@ -159,30 +203,6 @@ class Governor:
             return False
         self._unseen.append((now + within_s, rise_w))
         return True
-
-    def _plan(
-        self, snapshot: FleetSnapshot, planner: Planner, now: list[Levels]
-    ) -> tuple[Plan, list[Levels]]:
-        """A job that the plan resumes brings its swing with it, which lowers the aim."""
-        gangs, wanted, swings_w = snapshot.gangs, now, snapshot.job_swing_w
-        for _ in range(REPLANS):
-            plan = planner.solve(*aims_w(wanted, self._inventory.halls))
-            planned_w = snapshot.draws.swing_w(
-                gangs.spread(plan.cap_w), gangs.servers(~plan.paused)
-            )
-            swings_w = np.maximum(swings_w, gangs.sum(planned_w))
-            was, wanted = (
-                wanted,
-                [
-                    replace(levels(each.limit, snapshot, swings_w), ceiling_w=each.ceiling_w)
-                    for each in now
-                ],
-            )
-            if all(
-                old.aim_w - new.aim_w < new.band_w for old, new in zip(was, wanted, strict=True)
-            ):
-                break
-        return plan, wanted
 
     def _probe(self, snapshot: FleetSnapshot, plan: Plan, shed: Shed) -> None:
         unfit = snapshot.gangs.tally(
@@ -223,36 +243,6 @@ class Governor:
             deeper = planner.solve_caps(deeper_w[:WHOLE_SITE], deeper_w[WHOLE_SITE], plan.paused)
             shed.toward(deeper, these, needed_w, urgent=True)
         shed.bridge(planner, these)
-
-    def _fill_gaps(self, snapshot: FleetSnapshot, shed: Shed, plan: Plan, planner: Planner) -> None:
-        """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
-        draws, gangs = snapshot.draws, snapshot.gangs
-        if not (snapshot.run & ~shed.run & draws.sliced).any():
-            return
-        allowed_w = max(
-            tolerated_w(self._inventory.site), float(np.ptp(snapshot.pulses.ripple_w()))
-        )
-        if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
-            return
-        pulses = draws.pulses(gangs, snapshot.top_cap_w, shed.run & snapshot.controlled)
-        cost = np.exp(planner.pause_price) * np.where(plan.paused, SETTLED, 1)
-        cost[plan.hall_price[snapshot.job_hall] == 0] = NEVER
-        added = flips(pulses, np.zeros(gangs.count, bool), ripple_w, cost, allowed_w)
-        shed.run &= ~(more := gangs.servers(added))
-        np.copyto(shed.cap_w, self._inventory.min_cap_w, where=more)
-
-    def _hold_back(self, snapshot: FleetSnapshot, shed: Shed, wanted: list[Levels]) -> None:
-        """Only cap the jobs whose slices nothing can even out, unless a promise needs them."""
-        if not (new := snapshot.run & ~shed.run & snapshot.draws.sliced).any():
-            return
-        pulses = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, new & snapshot.controlled)
-        sliced = ~np.where(snapshot.silent, snapshot.top_run, shed.run)
-        ripple_w = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, sliced).ripple_w()
-        if (uneven := too_uneven(pulses, ripple_w, self._inventory.site)).any():
-            run = shed.run
-            shed.run = run | (new & snapshot.gangs.servers(uneven))
-            if any(shed.excess_w(each) > 0 for each in wanted):
-                shed.run = run
 
     def _leave_room(self, snapshot: FleetSnapshot, shed: Shed) -> Floats:
         """In the ramp, for what jobs do by themselves. Returns the slices' ripple."""
@@ -300,7 +290,6 @@ class Governor:
         snapshot: FleetSnapshot,
         shed: Shed,
         wanted: list[Levels],
-        ripple_w: Floats,
     ) -> Raises:
         self._spare_w, self.over = {}, set()
         for each in wanted:
@@ -319,8 +308,10 @@ class Governor:
             room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
             inside = self._inventory.within(scope)[raises.servers]
             safe_w = each.top_w - bound_w - hidden_w(snapshot, raises, scope)
-            safe_w -= ripple_growth_w(raises, snapshot, ripple_w)
-            fits = np.cumsum(raises.level_w * inside) <= np.minimum(room_w, safe_w)
+            # A job that is released takes its slices' share of the ripple's peak with it.
+            peak_w = ripple_peak_change_w(raises, snapshot, scope)
+            most_w = np.minimum(room_w + np.clip(-peak_w, 0, each.rippled_w), safe_w - peak_w)
+            fits = np.logical_and.accumulate(np.cumsum(raises.level_w * inside) <= most_w)
             raises = raises[fits | ~inside]
         return raises
 

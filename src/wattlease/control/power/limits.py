@@ -8,6 +8,7 @@ from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.model.site import TARGET_SLACK
+from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime, Ratings, Timing
 
 BASELINE_S = 10.0
@@ -104,10 +105,17 @@ class Levels:
     """A level above this could break the promise."""
     ripple_w: float
     """The room above that which slices take now."""
+    rippled_w: float
+    """By how much that lowers the aim."""
 
 
-def levels(limit: Limit, snapshot: FleetSnapshot, job_swing_w: Floats | None = None) -> Levels:
-    """With jobs swinging as they do now, or by `job_swing_w`."""
+def levels(
+    limit: Limit,
+    snapshot: FleetSnapshot,
+    job_swing_w: Floats | None = None,
+    ripple_w: float | None = None,
+) -> Levels:
+    """With the jobs' swings and the slices' ripple as they are now, or else as given."""
     swings_w = snapshot.job_swing_w if job_swing_w is None else job_swing_w
     scope, hold_s = limit.scope, max(limit.end - limit.due, 1e-3)
     meter_w = snapshot.meter_margin_w(snapshot.draws.level_w(snapshot.cap_w, snapshot.run), scope)
@@ -117,13 +125,18 @@ def levels(limit: Limit, snapshot: FleetSnapshot, job_swing_w: Floats | None = N
     lasting_w = snapshot.swing_margin_w(swings_w * (open_s < snapshot.job_period_s / 2), scope)
     under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
     band_w = max(under_w / 3, meter_w / 2)
-    ripple_w = snapshot.ripple_w(scope)
+    ripple_w = snapshot.ripple_w(scope) if ripple_w is None else ripple_w
     top_w = limit.target_w * (1 + TARGET_SLACK) - swing_w - meter_w - ripple_w
-    aim_w = min(limit.target_w - under_w - meter_w - lasting_w, top_w - 2 * band_w)
+    mean_w = limit.target_w - under_w - meter_w - lasting_w
+    lasting_ripple_w = max(ripple_w - under_w, 0.0) * (open_s < PERIOD_S / 2)
+    aim_w = min(mean_w - lasting_ripple_w, top_w - 2 * band_w)
+    rippled_w = min(mean_w, top_w + ripple_w - 2 * band_w) - aim_w
     earned = min(open_s / EARN_SLACK_S, 1) * min(hold_s / FULL_SLACK_HOLD_S, 1)
     promised_w = min(limit.target_w - meter_w - swing_w, top_w)
     ceiling_w = max(aim_w + max((top_w - aim_w) * earned, 2 * band_w), promised_w)
     rise_w = aim_w + float(np.clip(limit.credit_j / REPAY_S, band_w, ceiling_w - aim_w - band_w))
     owed_w = float(np.clip(limit.credit_j / REPAY_S + band_w, aim_w - top_w, 0))
     at = max(limit.due, snapshot.now)
-    return Levels(limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w, ripple_w)
+    return Levels(
+        limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w, ripple_w, rippled_w
+    )

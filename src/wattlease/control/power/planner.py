@@ -5,6 +5,7 @@ pauses if that earns more. Bisection finds the price: for each limited hall, the
 A sliced job is a paused job that still draws a little, and still earns a little.
 """
 
+from copy import copy
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -149,6 +150,22 @@ class Planner:
         price = self._clear(hall_aim_w, site_aim_w, np.where(paused, -NEVER, NEVER))
         return self._plan(price, hall_aim_w, site_aim_w, paused)
 
+    def without_slices(self) -> "Planner":
+        planner = copy(self)
+        planner.pause_price = np.where(self._stopped_speed > 0, NEVER, self.pause_price)
+        return planner
+
+    def meets(self, plan: Plan) -> bool:
+        """Whether it keeps within the aims for which it was made."""
+        return bool(plan.hall_price.max() < np.exp(self._highest - 0.5))
+
+    def ripple_w(self, plan: Plan, scope: int) -> float:
+        """How far the plan's slices would take a scope above its mean."""
+        if not (self._stopped_speed > 0).any():
+            return 0.0
+        (pulses, unheard), within = self._slices, self._snapshot.jobs_within(scope)
+        return float((pulses.ripple_w(plan.paused & within) + unheard.ripple_w(within)).max())
+
     def _balanced(self, hall_aim_w: Floats, site_aim_w: float) -> tuple[Floats, Mask]:
         """The price, and the jobs to pause: by price, but for a few that even out the slices."""
         pause_price = self.pause_price
@@ -166,20 +183,20 @@ class Planner:
         snapshot, job_price = self._snapshot, price[self._hall]
         if not (paused & (self._stopped_speed > 0)).any():
             return np.zeros_like(paused)
-        pulses, unheard_w = self._slices
+        pulses, unheard = self._slices
         free = (pause_price == self.pause_price) & (pause_price < NEVER) & (job_price > FREE)
         cost = np.abs(job_price - self.pause_price) + STICKINESS
         cost = np.where(free, cost * np.where(paused == self._was_paused, 1, SETTLED), NEVER)
-        ripple_w = pulses.ripple_w(paused) + unheard_w
+        ripple_w = pulses.ripple_w(paused) + unheard.ripple_w()
         return flips(pulses, paused, ripple_w, cost, tolerated_w(snapshot.inventory.site))
 
     @cached_property
-    def _slices(self) -> tuple[Pulses, Floats]:
-        """Each job's pulse if it is sliced, and the ripple of those that take no orders."""
+    def _slices(self) -> tuple[Pulses, Pulses]:
+        """Each job's pulse if it is sliced, and that of its sliced servers that take no orders."""
         snapshot = self._snapshot
         draws, gangs, cap_w = snapshot.draws, snapshot.gangs, snapshot.inventory.min_cap_w
         unheard = draws.pulses(gangs, cap_w, snapshot.silent & ~snapshot.top_run)
-        return draws.pulses(gangs, cap_w, self._counted), unheard.ripple_w()
+        return draws.pulses(gangs, cap_w, self._counted), unheard
 
     @cached_property
     def _highest(self) -> float:

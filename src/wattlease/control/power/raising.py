@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
@@ -53,6 +54,7 @@ def wanted_raises(
     below &= ~(draws.capless & snapshot.run & (plan.hall_price[inventory.hall] > 0))
     # A job resumed while its cap is still falling would overshoot the level that it is charged.
     settled = snapshot.changed_at + snapshot.ratings.cap_check_s < snapshot.now
+    settled &= snapshot.top_cap_w <= snapshot.cap_w + 1
     below &= snapshot.run | settled | (snapshot.phase == Phase.READY)
     # A gang starts together, so no rank is launched until all have their shards.
     unready = gangs.tally(~snapshot.current | (snapshot.phase < Phase.READY)) > 0
@@ -127,16 +129,31 @@ def ripple_growth_w(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -
     grown_w = (after_w.max(axis=1) - ripple_w.max()).clip(0) + (
         ripple_w.min() - after_w.min(axis=1)
     ).clip(0)
+    return _by_raise(np.maximum.accumulate(grown_w), job)
+
+
+def ripple_peak_change_w(raises: Raises, snapshot: FleetSnapshot, scope: int) -> Floats:
+    """After each of those raises: by how much a scope's ripple peaks higher than it does now."""
+    if (released := _released(raises, snapshot, scope)) is None:
+        return np.zeros(len(raises.servers))
+    (pulses, job), ripple_w = released, snapshot.pulses.ripple_w(snapshot.jobs_within(scope))
+    after_w = ripple_w - np.cumsum(pulses.each_w(), axis=0)
+    return _by_raise(after_w.max(axis=1) - ripple_w.max(), job)
+
+
+def _by_raise(by_job_w: Floats, job: Ints) -> Floats:
+    """Part of a gang changes a ripple's size by no more than its share."""
     ends = np.append(0, np.cumsum(np.bincount(job)))
-    by_job_w = np.append(0, np.maximum.accumulate(grown_w))
-    return np.interp(np.arange(len(job)) + 1, ends, by_job_w)
+    return np.interp(np.arange(len(job)) + 1, ends, np.append(0, by_job_w))
 
 
-def _released(raises: Raises, snapshot: FleetSnapshot) -> tuple[Pulses, Ints] | None:
+def _released(
+    raises: Raises, snapshot: FleetSnapshot, scope: int = WHOLE_SITE
+) -> tuple[Pulses, Ints] | None:
     """The slices that these raises end, by job, and each raise's job. None if they end none."""
     resumed = np.zeros(snapshot.inventory.count, bool)
     resumed[raises.servers] = True
-    resumed &= ~snapshot.run & snapshot.draws.sliced
+    resumed &= ~snapshot.run & snapshot.draws.sliced & snapshot.inventory.within(scope)
     if not resumed.any():
         return None
     row = snapshot.gangs.row[raises.servers]

@@ -1,0 +1,40 @@
+"""Last changes to a round's lowerings, so that the slices that they begin add up evenly."""
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.power.balance import flips, tolerated_w, too_uneven
+from wattlease.control.power.limits import Levels
+from wattlease.control.power.planner import SETTLED, Plan, Planner
+from wattlease.control.power.shedding import Shed
+
+
+def fill_gaps(snapshot: FleetSnapshot, shed: Shed, plan: Plan, planner: Planner) -> None:
+    """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
+    draws, gangs = snapshot.draws, snapshot.gangs
+    if not (snapshot.run & ~shed.run & draws.sliced).any():
+        return
+    allowed_w = max(tolerated_w(snapshot.inventory.site), float(np.ptp(snapshot.pulses.ripple_w())))
+    if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
+        return
+    pulses = draws.pulses(gangs, snapshot.top_cap_w, shed.run & snapshot.controlled)
+    cost = np.exp(planner.pause_price) * np.where(plan.paused, SETTLED, 1)
+    cost[plan.hall_price[snapshot.job_hall] == 0] = NEVER
+    added = flips(pulses, np.zeros(gangs.count, bool), ripple_w, cost, allowed_w)
+    shed.run &= ~(more := gangs.servers(added))
+    np.copyto(shed.cap_w, snapshot.inventory.min_cap_w, where=more)
+
+
+def hold_back(snapshot: FleetSnapshot, shed: Shed, wanted: list[Levels]) -> None:
+    """Only cap the jobs whose slices nothing can even out, unless a promise needs them."""
+    if not (new := snapshot.run & ~shed.run & snapshot.draws.sliced).any():
+        return
+    pulses = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, new & snapshot.controlled)
+    sliced = ~np.where(snapshot.silent, snapshot.top_run, shed.run)
+    ripple_w = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, sliced).ripple_w()
+    if (uneven := too_uneven(pulses, ripple_w, snapshot.inventory.site)).any():
+        run = shed.run
+        shed.run = run | (new & snapshot.gangs.servers(uneven))
+        if any(shed.excess_w(each) > 0 for each in wanted):
+            shed.run = run
