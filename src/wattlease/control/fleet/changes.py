@@ -28,6 +28,8 @@ class Changes:
         count = inventory.count
         self._cap_w = np.zeros(count, np.float32)
         self._running = np.zeros(count, bool)
+        self._by_stop = np.zeros(count, bool)
+        """Its last change may have been a stop, and not a new cap on a job that was stopped."""
         self._last_w = np.zeros(count, np.float32)
         self._overcount_j = np.zeros(inventory.halls)
         self._error_w = np.zeros(count, np.float32)
@@ -58,6 +60,7 @@ class Changes:
             self._inventory.peak_w[at],
             np.maximum(self.proved_cap_w[at], cap_w[at]),
         )
+        self._by_stop[at] = first | self._running[at]
         self._cap_w[at], self._running[at] = cap_w[at], running[at]
         self.trimmed[at] = trimmed = np.abs(level_w - self.was_w[at]) < TRIM * level_w
         self._error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
@@ -66,7 +69,7 @@ class Changes:
     def date_freezes(self, standing: Standing, draws: Draws, stopped_s: Floats) -> None:
         """Its agent knows when a job was frozen, which a new leader would take to be just now."""
         at = np.flatnonzero((stopped_s > 0) & (self.at > standing.heard - stopped_s + DATED_S))
-        at = at[~standing.running[at] & ~draws.sliced[at]]
+        at = at[~standing.running[at] & ~draws.sliced[at] & self._by_stop[at]]
         self.at[at], self.was_w[at] = standing.heard[at] - stopped_s[at], draws.high_w[at]
 
     def verified(self, standing: Standing, draws: Draws) -> Mask:

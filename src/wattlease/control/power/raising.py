@@ -13,6 +13,7 @@ from wattlease.control.power.balance import release_order
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan
 from wattlease.model import leases
 from wattlease.model.leases import Phase
+from wattlease.model.slices import PERIOD_S
 
 MISJUDGED = 1.03
 """A job may want this much more than its measured peak, and a raise is charged for that."""
@@ -77,10 +78,13 @@ def wanted_raises(
         under_w = np.where(capless, high_w, under_w)
         return (np.minimum(low_w, under_w) + np.minimum(high_w, under_w)) / 2
 
-    # A resume is charged from the mean of its slices, since the ripple about that has its own room.
     stopped_w = draws.stopped_w(snapshot.cap_w)[at]
+    # The ramp charges a resume from the mean of its slices, since their ripple has its own room.
+    # A stop is measured for its worst, so here it counts as rated, and as whole if it is unknown.
+    rippling = draws.sliced[at] & (draws.duty[at] + draws.stop.overrun_s[at] / PERIOD_S < 1)
+    lowest_w = idle_w + (level_w(from_w) - idle_w) * draws.duty[at] * rippling
     rise_w = level_w(cap_w) - np.where(resumes, stopped_w, level_w(from_w))
-    quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, from_w)) - stopped_w)
+    quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
     # One reading over its cap does not prove that a raise will have no effect.
     slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0)
 
