@@ -62,5 +62,8 @@ Keeping it beside the shards would put commands and secrets on every store.
   During a roll call, a server is now busy until it has been seen empty.
 - "Dead" in a backup looked like proof. The server may have been mended since, and be running the very job that is
   about to start. It is restored as "drained", and "off" as "waking".
+- Salvage first took the newest attempt that was whole. A sweep of 2,101 runs had two in which that was an upload cut short
+  at one copy, and logging it deleted the acknowledged checkpoint with its two. It now takes the newest that has two copies of every shard,
+  and a single copy only if the log's own checkpoint is gone.
 - The directed tests read status as plain JSON and passed, while the typed client could not decode it during a roll call.
   The first sweep of the simulator with restores found that in every such run.

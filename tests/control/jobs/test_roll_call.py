@@ -145,6 +145,28 @@ def test_half_of_a_later_checkpoint_is_not_taken_for_one(site):
     assert site.place("gang") == place
 
 
+@pytest.mark.parametrize("acknowledged", [False, True])
+def test_a_single_copy_is_salvaged_only_if_there_is_nothing_safer(site, acknowledged):
+    (server,), stores, logged = (
+        site.job(site.old)["servers"],
+        site.cluster.stores,
+        site.place(site.old),
+    )
+    if acknowledged:
+        assert site.saves(site.old)
+        logged = site.place(site.old)
+        lost = next(x for x in stores if any(key.number == logged[3] for key, _ in x.disk.blobs))
+        site.cluster.network.cut[lost.name] += 1
+    else:
+        site.cluster.network.blocked.update((server, store.name) for store in stores[1:])
+        site.do(api.CheckpointJob(site.old), 0)
+        while all(key.number <= logged[3] for key, _ in stores[0].disk.blobs):
+            site.world.run_for(0.01)
+    site.restore(0.1)
+    site.world.run_for(20)
+    assert (site.place(site.old), site.job(site.old)["checkpoint"]["copies"]) == (logged, 2)
+
+
 def test_a_job_that_was_cancelled_after_the_backup_can_checkpoint_again():
     site = Site()
     site.do(api.SubmitJob("job", SPEC))

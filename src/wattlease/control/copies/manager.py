@@ -58,8 +58,8 @@ class CopyManager:
         """Also stores that the log names and the site no longer has."""
         self._budget = min(MESSAGE_BUDGET, 1 + TICK_BUDGET // max(1, len(self._stores)))
         self._first_look = Walk(state)
-        self._salvage = Salvage(state, [link.name for link in self._stores])
         self._census = Census(state)
+        self._salvage = Salvage(state, self._census, [link.name for link in self._stores])
         self._repairs = Repairs(self._census, self._links, send, relocate, rng)
         self._chosen: dict[StoreLink, int] = {}
 

@@ -39,7 +39,7 @@ class Storage:
             store.name: StoreProcess(world, store.name, self, site) for store in site.stores
         }
         self.digests: dict[ShardKey, bytes] = {}
-        """Every shard whose upload succeeded."""
+        """Of every shard that has reached a store."""
         self.ruined: set[tuple[str, ShardKey]] = set()
         """The copies that faults destroyed."""
 
@@ -125,6 +125,7 @@ class StoreProcess(SimProcess):
         digest = digest_of(content)
         self.effect()
         self.disk.blobs[key, digest] = content
+        self._storage.digests.setdefault(key, digest)
         self.effect()
         refusal = self.core.commit(key, token, digest)
         if refusal is None and key.job not in self._told:

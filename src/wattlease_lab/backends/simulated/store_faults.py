@@ -15,6 +15,7 @@ from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.plan import SimPlan, StoreFault, StoreFaultKind
 from wattlease_lab.backends.simulated.restores import Restorer
+from wattlease_lab.backends.simulated.variations import end_s
 from wattlease_lab.backends.simulated.world import ViolationError
 
 SHARES: dict[StoreFaultKind, float] = {
@@ -25,6 +26,8 @@ SHARES: dict[StoreFaultKind, float] = {
     "empty_majority": 0.05,
 }
 """Of the runs that go past the fault budget."""
+QUIET_S = 25.0
+"""After the last event. Until its trace is complete, a restore would lose part of it."""
 ASK_S = 2.0
 RESTART_S = 0.3
 _NEW_HISTORY = ("restore", "empty_majority")
@@ -38,7 +41,10 @@ def with_store_faults(plan: SimPlan) -> SimPlan:
     for kind, share in SHARES.items():
         second_history = kind in _NEW_HISTORY and any(x.kind in _NEW_HISTORY for x in faults)
         if rng.random() < share and not second_history:
-            faults.append(StoreFault(kind, rng.uniform(0, span_s), rng.uniform(5, 25)))
+            at_s = rng.uniform(0, span_s)
+            if kind == "restore" and rng.random() < 0.6:
+                at_s = max(map(end_s, plan.scenario.events)) + QUIET_S
+            faults.append(StoreFault(kind, at_s, rng.uniform(5, 25)))
     if any(fault.kind in _NEW_HISTORY for fault in faults):
         plan = _with_sound_logs(plan)
     return replace(plan, store_faults=tuple(faults))
