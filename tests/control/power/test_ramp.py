@@ -9,7 +9,7 @@ from tests.lab.backends.simulated.sites import GPU
 from wattlease.control.power.ramp import Ramp
 from wattlease.model.site import ServerType, Site
 from wattlease.model.timing import Ratings
-from wattlease_lab.scenario.schema import JobGroup
+from wattlease_lab.scenario.schema import JobGroup, JobProfile
 
 SITE = Site("site", (), (), (), (), (), (), ramp_mw_per_s=1.0)
 STEP_S = 0.01
@@ -97,3 +97,24 @@ def test_resumes_that_land_at_their_slowest_leave_room_for_boots_that_land_at_on
         now += rng.uniform(0.05, 0.5)
     second = round(1 / STEP_S)
     assert (power_w[second:] - power_w[:-second]).max() <= 1e6
+
+
+def stray_gang(period_s, seed=1, **truth):
+    """Eight servers that no job of the ledger's explains, each stepping by 2.5 kW."""
+    phased = JobProfile("phased", "gpu", 5000, 0.5, swing=0.25, swing_period_s=period_s, **truth)
+    live = LiveSite(
+        8, seed=seed, workloads=(phased,), jobs=(JobGroup("phased", 1, 8, registered=False),)
+    )
+    return live, lambda: 2 * live.leader.governor.sure_ramp_w(live.snapshot())
+
+
+def test_load_of_no_known_job_gets_room_for_the_step_that_it_has_shown():
+    live, pace_w = stray_gang(12, true_busy_w=4000)
+    live.wait(20)
+    assert 0 < pace_w() <= 50_000 - 8 * 2000
+
+
+def test_it_gets_room_before_its_first_step_if_it_resembles_a_declared_workload():
+    gangs = (stray_gang(1e5, seed) for seed in range(2, 20))
+    pace_w = next(pace_w for live, pace_w in gangs if live.power_mw() < 8 * 5000 / 1e6)
+    assert 0 < pace_w() <= 50_000 - 8 * 2500
