@@ -39,11 +39,13 @@ class Changes:
         """When the last change began."""
         self.was_w = np.zeros(count, np.float32)
         """Its level then."""
+        self._fell_at = np.full(count, LONG_AGO)
+        self._fell_from_w = np.zeros(count, np.float32)
         self.trimmed = np.zeros(count, bool)
         self.proved_cap_w = inventory.peak_w.copy()
         """The highest cap that it has had since its meter last showed one holding it down."""
 
-    def note(self, standing: Standing, level_w: Floats, draw_w: Floats) -> None:
+    def note(self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats) -> None:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
         differs = (cap_w != self._cap_w) | (running != self._running)
         at = np.flatnonzero(differs & (heard > LONG_AGO))
@@ -54,6 +56,7 @@ class Changes:
         self.was_w[at] = np.where(first, np.where(falling, draw_w, level_w), self._last_w[at])
         self.at[at] = np.where(first & ~falling, LONG_AGO, heard[at])
         self._note_ended(standing, at, level_w)
+        self._note_caps(standing, draws, at)
         # What a cap did before a stop says nothing of it now: the server may have booted.
         self.proved_cap_w[at] = np.where(
             running[at] & ~self._running[at],
@@ -133,6 +136,14 @@ class Changes:
         """By hall: energy in earlier snapshots that later news shows was not drawn."""
         overcount_j, self._overcount_j = self._overcount_j, np.zeros(self._inventory.halls)
         return overcount_j
+
+    def _note_caps(self, standing: Standing, draws: Draws, at: Ints) -> None:
+        """A job that starts while its cap is still falling starts above its level."""
+        fell = at[standing.cap_w[at] < self._cap_w[at]]
+        self._fell_at[fell], self._fell_from_w[fell] = standing.heard[fell], self._cap_w[fell]
+        falling = self._fell_at[at] + self._ratings.cap_settle_s > standing.heard[at]
+        if len(early := at[falling & standing.running[at] & ~self._running[at]]):
+            self.was_w[early] = draws.running_w(self._fell_from_w)[early]
 
     def _note_ended(self, standing: Standing, at: Ints, level_w: Floats) -> None:
         """An agent finds that its job has ended only when it next looks, half a renewal late."""

@@ -23,6 +23,8 @@ from wattlease.model.timing import LeaseTime
 
 RELEARN_S = 1.0
 """Servers report once in this time, so what jobs want is worked out no more often."""
+JUST_RAISED = 0.04
+"""A reading is further under its level than this only by a swing, or while a raise lands."""
 ENDLESS_S = 1e6
 """The lag of a stop that will not come."""
 
@@ -58,7 +60,7 @@ class Estimator:
         job_want_w, low_w, high_w = self._wants(measured, now)
         draws = self._draws(standing, low_w, high_w)
         level_w = draws.level_w(standing.cap_w, standing.running)
-        self._changes.note(standing, level_w, self._fleet.readings["draw_w"])
+        self._changes.note(standing, draws, level_w, self._fleet.readings["draw_w"])
         self._changes.date_freezes(standing, draws, self._fleet.readings["stopped_s"])
         envelope = self._envelope(standing, draws, level_w, overhead_w)
         likely_w = self._changes.likely_w(standing, draws, level_w, envelope.metered)
@@ -120,7 +122,11 @@ class Estimator:
         changes, timing = self._changes, self._site.timing
         verified = changes.verified(standing, draws)
         metered, mean_w = self._readings(standing, draws, verified)
-        self._learn_from(standing, draws, metered & verified, mean_w - level_w)
+        steady = metered & verified
+        if standing.now < self._fleet.since + self._site.ratings.cap_check_s + timing.renew_s:
+            # A low reading may be of a server that the last leader had just raised.
+            steady &= mean_w > level_w * (1 - JUST_RAISED)
+        self._learn_from(standing, draws, steady, mean_w - level_w)
         return self.envelope_type(
             self._inventory,
             self._fleet,

@@ -1,6 +1,7 @@
 """Recent power, and the baseline: each scope's mean over its last ten free seconds."""
 
 from collections import deque
+from collections.abc import Callable
 from datetime import UTC, datetime
 from itertools import islice, takewhile
 
@@ -88,6 +89,8 @@ class History:
         """By scope: the demand that events have moved out, which is no fall in its load."""
         self._withheld = [deque[tuple[float, float]](maxlen=KEPT_CHANGES) for _ in self._free]
         """By scope: from each calendar time, what servers that had capped themselves lacked."""
+        self._moves_w: dict[int, Floats] = {}
+        """By job: its part of that, if this leader moved it."""
         self._last: tuple[float, Floats] | None = None
         self._part: list[Second] = []
         self._term = 0
@@ -136,10 +139,17 @@ class History:
         self._understated = understated
         self._demand_w = with_site(by_hall_w) + self._moved_w
 
-    def note_move(self, from_hall: int, to_hall: int, demand_w: float) -> None:
-        if self.held[from_hall]:
-            self._moved_w[from_hall] += demand_w
-            self._moved_w[to_hall] -= demand_w
+    def note_move(self, job: int, from_hall: int, to_hall: int, demand_w: float) -> None:
+        if self.held[from_hall] and from_hall != to_hall:
+            moved_w = np.zeros_like(self._moved_w)
+            moved_w[[from_hall, to_hall]] = demand_w, -demand_w
+            self._moved_w += moved_w
+            self._moves_w[job] = self._moves_w.get(job, 0.0) + moved_w
+
+    def end_moves(self, unfinished: Callable[[int], bool]) -> None:
+        """A job that was moved out and has since ended would have ended in its old hall too."""
+        for job in [job for job in self._moves_w if not unfinished(job)]:
+            self._moved_w -= self._moves_w.pop(job)
 
     def baseline_periods(self, scope: int, before_s: float = NEVER) -> list[Period]:
         """Which seconds those are, oldest first: more than one run if an event lies between."""
@@ -222,7 +232,7 @@ class History:
         )
         withheld = baseline_sync.withheld or [[] for _ in self._free]
         self._withheld = [deque(each, KEPT_CHANGES) for each in withheld]
-        self._moved_w[:] = baseline_sync.moved_w or 0.0
+        self._moved_w[:], self._moves_w = baseline_sync.moved_w or 0.0, {}
         self._demand_w[:] = [spans[-1][-1] if spans else 0.0 for spans in baseline_sync.free]
         for second in baseline_sync.seconds:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:

@@ -131,6 +131,8 @@ class PowerRecorder:
         history, now = self.history, snapshot.now
         if now - self._demanded_at >= IDLE_WORK_S:
             self._demanded_at = now
+            jobs = self.ledger.state.jobs
+            history.end_moves(lambda number: number in jobs and not jobs[number].finished)
             history.note_demand(self._demand_w(snapshot), snapshot.profiles.understated)
             history.note_withheld(_withheld_w(snapshot))
         if history.held.any() or self.recorder.busy or now - self._worked_at >= IDLE_WORK_S:

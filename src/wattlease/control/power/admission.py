@@ -175,6 +175,10 @@ class Admission:
         """How far swings alone can lower one baseline from another."""
         snapshot = self._snapshot
         over_s = BASELINE_S % snapshot.job_period_s
-        unaveraged = np.minimum(over_s, snapshot.job_period_s - over_s) / BASELINE_S
+        # Two baselines that are a moment apart share most of their seconds.
+        apart_s = max(self._asked.start - snapshot.now, 0.0)
+        unaveraged = (
+            np.minimum(over_s, snapshot.job_period_s - over_s).clip(0, apart_s) / BASELINE_S
+        )
         swings_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.low_w)
         return snapshot.swing_margin_w(swings_w * unaveraged, self._asked.scope)

@@ -36,6 +36,8 @@ class Commitments:
         self._offset_s = clock.seconds(0)
         self._proposed: dict[str, EventRecord] = {}
         self._parts: dict[str, list[Limit]] = {}
+        self._ends: dict[str, dict[tuple[int, int], LeaseTime]] = {}
+        """Of each part that has begun, by the calendar that it began under."""
         self._near_until = now + PARK_HORIZON_S
         self.acting: set[str] = set()
         """The events for which jobs have left or servers slept."""
@@ -154,6 +156,8 @@ class Commitments:
                     new += self._carried_on(self.parts(event), old, now)
             if new := [limit for limit in new if now < limit.end]:
                 self._parts[name] = new
+            else:
+                self._ends.pop(name, None)
             if not new or (old and new[0].due > max(old[0].due + POSTPONED_S, now + self.lead_s)):
                 self.acting.discard(name)
         self.__dict__.pop("limits", None)
@@ -168,7 +172,10 @@ class Commitments:
                 known = same_terms[-back]
                 limit.credit_j, limit.waits_until = known.credit_j, known.waits_until
                 if known.due - self.lead_s <= now:
-                    limit.due, limit.end = min(limit.due, known.due), max(limit.end, known.end)
+                    # A calendar that goes back and then returns must not leave a later end behind.
+                    ends = self._ends.setdefault(limit.id, {})
+                    end = ends.setdefault((limit.revision, back), known.end)
+                    limit.due, limit.end = min(limit.due, known.due), max(limit.end, end)
         return new
 
     def _find_near(self, now: LeaseTime) -> None:

@@ -38,6 +38,12 @@ class Grid:
         self.turned_down: dict[str, str] = {}
         """Events that got an error in place of an answer, and its message."""
 
+    @property
+    def window_open(self) -> bool:
+        """A cancel that was logged under a calendar that ran ahead ends its window only then."""
+        views = (each.last_view for each in self.commitments if each.last_view)
+        return any(x.verdict == "pending" and x.end > self.cluster.world.calendar() for x in views)
+
     def read_verdicts(self) -> bool:
         """Ask after each event that is over and has no verdict yet. False if there is none."""
 

@@ -147,10 +147,12 @@ class Run:
 
     def _await_verdicts(self) -> None:
         """A verdict follows its window by some seconds, and cannot be checked before that."""
-        for _ in range(VERDICTS_S):
+        waited_s = 0
+        while waited_s < VERDICTS_S:
             if not self._grid.read_verdicts():
                 return
             self.world.run_for(1)
+            waited_s += not self._grid.window_open
         raise ViolationError("process", f"a verdict is still pending {VERDICTS_S} s after healing")
 
     def _conclude(self, stopped_by: Finding | None) -> Outcome:
