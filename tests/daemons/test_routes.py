@@ -89,3 +89,14 @@ def test_one_socket_reaches_every_family_that_the_machine_has():
                 agent.sendto(b"report", target)
                 relay.sendto(b"lease", relay.recvfrom(99)[1])
                 assert agent.recvfrom(99) == (b"lease", target)
+
+
+def test_an_address_that_worked_is_tried_until_a_new_one_answers(dns):
+    dns["right"], dns["new"] = [A], [B]
+    route = route_to("right")
+    assert eventually(lambda: route.next_targets() == [A])
+    route.answered_from(A)
+    route.follow("new:7")
+    assert eventually(lambda: route.next_targets() == [B, A])
+    route.answered_from(B)
+    assert route.next_targets() == [B]

@@ -87,6 +87,8 @@ class Allocations:
         self.waking = np.zeros(count, bool)
         self.withdrawn = np.zeros(count, bool)
         self.dead = np.zeros(count, bool)
+        self.drained = np.zeros(count, bool)
+        """Someone may be working on it, so it is never switched off."""
         self.waiting: dict[int, JobRecord] = {}
         self.interrupted: dict[int, JobRecord] = {}
         """Those of the waiting that have run before."""
@@ -183,6 +185,7 @@ class Allocations:
                 self.confirmed_off[server] = state.asleep.get(name) == "off"
                 self.waking[server] = state.asleep.get(name) == "waking"
                 self.withdrawn[server] = name in state.service
+                self.drained[server] = state.service.get(name) == "drained"
                 self.dead[server] = state.service.get(name) == "dead"
 
     def _occupy(self, job: JobRecord) -> list[int]:

@@ -17,7 +17,6 @@ from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.power import gate
 from wattlease.control.power.arrivals import OFFER_LIFE_S
-from wattlease.control.power.floor_cache import drained
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
@@ -90,12 +89,11 @@ class SleepManager:
             return
         empty = snapshot.responsive & ~snapshot.has_job & (fleet.readings["token"] == 0)
         stopping = allocations.asleep & ~allocations.confirmed_off & ~allocations.waking
-        in_repair = drained(allocations)
-        sleepy = sleepy & ~in_repair
+        sleepy = sleepy & ~allocations.drained
         needed = sleepy.copy()
         for scope in self.schedules.current(snapshot).kept_down:
             needed |= self.inventory.within(scope)
-        needed &= ~in_repair | allocations.confirmed_off
+        needed &= ~allocations.drained | allocations.confirmed_off
         self.fleet.switches.note_waking(allocations.waking, now)
         self._watch_shutdowns(snapshot, stopping)
         # An order can still arrive for as long as a lease lasts, and a job would die with it.

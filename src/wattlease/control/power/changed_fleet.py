@@ -15,7 +15,7 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.power.arrivals import Arrivals
-from wattlease.control.power.floor_cache import FloorCache, drained
+from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.load import Arrival
 from wattlease.control.power.schedule import Schedule
@@ -37,7 +37,7 @@ def schedule_for(site: Site, present: Schedule, fleet: Fleet, clock: CalendarClo
     arrivals = Arrivals(snapshot.allocations, seen.now)
     was = present.floor_cache
     let_in = _renumbered(was.arrivals(WHOLE_SITE), old, site)
-    kept_on = drained(snapshot.allocations)
+    kept_on = snapshot.allocations.drained.copy()
     if was.kept_on is not None:
         kept_on |= np.append(was.kept_on, False)[_rows_in(old, site)]
     floor_cache = FloorCache(snapshot, rates, lambda _: let_in, arrivals.returning, kept_on=kept_on)

@@ -7,7 +7,6 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask
-from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.floors import Floor
@@ -18,11 +17,6 @@ from wattlease.model.timing import LeaseTime
 
 MOST_END_TIMES = 6
 """For each scope. Further commitments count on no more jobs ending than the last of these."""
-
-
-def drained(allocations: Allocations) -> Mask:
-    """Someone may be working on these, so they are never switched off."""
-    return allocations.withdrawn & ~allocations.dead
 
 
 def most_w(snapshot: FleetSnapshot, scope: int) -> float:

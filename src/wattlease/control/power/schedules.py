@@ -6,7 +6,7 @@ from wattlease.control.copies.manager import CopyManager
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.power.floor_cache import FloorCache, drained
+from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import Rates
 from wattlease.control.power.schedule import Schedule
@@ -58,7 +58,7 @@ class ScheduleSource:
         version, floors = self._floor_cache or (-1, None)
         if not floors or floors.snapshot is not snapshot or version != arrivals.version:
             rates = self._rates(snapshot)
-            kept_on = drained(snapshot.allocations)
+            kept_on = snapshot.allocations.drained.copy()
             kept_on[list(self.failed_off)] = True
             let_in = arrivals.let_in(snapshot)
             floors = FloorCache(snapshot, rates, let_in, arrivals.returning, kept_on=kept_on)
