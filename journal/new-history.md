@@ -52,6 +52,11 @@ A shard's file name has its job, number, rank and digest, so a manifest can be r
 every rank is found is a checkpoint, acknowledged or not. Until the roll call ends, no fence voids the
 lost history's numbers, and no audit deletes jobs that the log lacks.
 
+**Jobs that ended** in the lost history have had their checkpoints deleted. Left alone, each would be given servers and would try
+its restore for ever, which after a day-old backup is much of the site. The roll call fails them. It goes by what the stores say
+they hold, and not by the census, since repairs may have moved a shard to stores that the backup does not name. If a store is silent,
+the job keeps its manifest, and can be restarted.
+
 **Not saved:** a job that was submitted after the backup and is not running. Nothing but the lost log had its description.
 Keeping it beside the shards would put commands and secrets on every store.
 

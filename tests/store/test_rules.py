@@ -52,7 +52,7 @@ def test_a_new_history_voids_the_old_ones_facts_and_keeps_its_copies():
     rig.write(KEY, 9)
     rig.tell(Fence(1, 9, 5, void=(6, 100)), ended=(2,))
     answer = rig.tell(Fence(1, 1, 3), Fence(2, 1, 0), history=7, survey=True)
-    assert (answer.history, answer.newer) == (7, (HeldCopy(KEY, 1, b"d"),))
+    assert (answer.history, answer.held) == (7, (HeldCopy(KEY, 1, b"d"),))
     assert [rig.store.admit_write(ShardKey(job, 6, 0), 1) for job in (1, 2)] == [None, None]
     assert rig.disk.saved == {1: Fence(1, 1, 3), 2: Fence(2, 1, 0)}
 

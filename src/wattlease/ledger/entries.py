@@ -222,6 +222,15 @@ class CheckpointFound(_Entry, frozen=True):
     manifest: Manifest
 
 
+class JobWrittenOff(_Entry, frozen=True):
+    """The roll call has found neither an instance of it nor any shard of its checkpoint."""
+
+    job: int
+    token: int
+    sure: bool
+    """Every store has answered. Otherwise it keeps its manifest, as any failed job does."""
+
+
 class RollCalled(_Entry, frozen=True):
     """Every server and store is accounted for, so the restored jobs may start."""
 
@@ -260,6 +269,7 @@ Change = (
     | StopsMeasured
     | InstanceFound
     | CheckpointFound
+    | JobWrittenOff
     | RollCalled
     | Noted
     | AccessChange

@@ -318,6 +318,12 @@ class Ledger:
                 if job.then == "failed" and job.checkpoint and record.format >= 3:
                     job.kept_until = record.at + KEPT_FOR
                 self._enter(job, job.then)
+            case entries.JobWrittenOff(token=job.token) as written_off, "queued" | "parked":
+                job.kept_until = None if written_off.sure else record.at + KEPT_FOR
+                job.note = (
+                    "its checkpoint is gone, so it probably ended before the log was restored"
+                )
+                self._enter(job, "failed")
             case entries.JobRestarted(token=job.token), "failed" if not job.over:
                 job.failures, job.failed_on, job.kept_until, job.note = 0, (), None, ""
                 job.why, job.restarts = "crashed", job.restarts + 1

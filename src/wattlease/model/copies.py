@@ -43,7 +43,7 @@ class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):
     """The one in use."""
     history: int = 0
     survey: bool = False
-    """Asks for `Synced.newer`."""
+    """Asks for `Synced.held`."""
 
 
 class FetchShard(Struct, frozen=True, array_like=True, tag="s.fetch"):
@@ -79,8 +79,8 @@ class Synced(Struct, frozen=True, array_like=True, tag="s.synced"):
     history: int = 0
     room: Room | None = None
     """None if it does not say."""
-    newer: tuple[HeldCopy, ...] = ()
-    """For each fence of a survey: its copies of later checkpoints than the one in the log."""
+    held: tuple[HeldCopy, ...] = ()
+    """For each fence of a survey: its copies of that checkpoint, and of later attempts."""
 
 
 class Fetched(Struct, frozen=True, array_like=True, tag="s.fetched"):

@@ -192,7 +192,7 @@ class StoreCore:
             self.release.build,
             self.history,
             self._disk.room(),
-            tuple(self._newer(sync.fences)) if sync.survey else (),
+            tuple(self._survey(sync.fences)) if sync.survey else (),
         )
 
     def _begin_history(self, history: int) -> None:
@@ -201,11 +201,10 @@ class StoreCore:
         for facts in (self._fences, self._void, self._ended, self._unsaved):
             facts.clear()
 
-    def _newer(self, fences: Iterable[Fence]) -> Iterator[HeldCopy]:
+    def _survey(self, fences: Iterable[Fence]) -> Iterator[HeldCopy]:
         for fence in fences:
             for key, digest in self._held.get(fence.job, ()):
-                wanted = key.number > fence.number and self.holds(key, digest)
-                if wanted and (size := self._disk.size(key, digest)) is not None:
+                if self.holds(key, digest) and (size := self._disk.size(key, digest)) is not None:
                     yield HeldCopy(key, size, digest)
 
     def _raise_fence(self, news: Fence) -> None:

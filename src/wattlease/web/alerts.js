@@ -21,10 +21,13 @@ function alerts(status) {
     ["warn", status.failed_shutdowns.length, "server", "not powering off"],
     ["warn", status.unregistered_servers, "server", "busy with no known job"],
     ["warn", status.single_copies, "checkpoint", "on one copy"],
+    ["warn", status.storage?.stores.filter(({ full }) => full).length, "store", "full"],
+    ["warn", status.refusals?.count, "request", "refused in the last hour"],
   ];
   return [
     status.site_meter_fault && ["bad", `Site meter not believed: ${status.site_meter_fault}`],
     status.scheduler_silent && ["bad", `The scheduler's adapter is ${status.scheduler_fault ? `failing: ${status.scheduler_fault}` : "silent"}`],
+    status.roll_call && ["bad", "Restored jobs wait for servers or stores: see wattlease status"],
     ...counts.map(([tone, n, noun, state]) => n > 0 && [tone, `${counted(n, noun)} ${state}`]),
   ].filter(Boolean);
 }

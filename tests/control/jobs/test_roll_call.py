@@ -176,6 +176,35 @@ def test_a_job_that_was_cancelled_after_the_backup_can_checkpoint_again():
     assert site.saves("job")
 
 
+@pytest.mark.parametrize("store_away", [False, True])
+def test_a_job_that_ended_and_left_no_checkpoint_takes_no_servers(site, store_away):
+    site.do(api.CancelJob(site.old), 15)
+    site.cluster.network.cut.update(["store-0"] * store_away)
+    site.restore(20)
+    job, status = site.job(site.old), site.status()
+    assert (job["state"], "probably ended" in job["why"]) == ("failed", True)
+    assert (bool(job["checkpoint"]), status["lost_copies"]) == (store_away, store_away)
+    assert (len(site.ranks()), status["roll_call"]) == (1, None)
+
+
+def test_a_checkpoint_that_repairs_had_moved_to_other_stores_is_not_given_up(site):
+    place, stores = site.place(site.old), site.cluster.stores
+    key, named = next((k, s) for s in stores for k, _ in s.disk.blobs if k.job == 1)
+    holders = [store for store in stores if any(k == key for k, _ in store.disk.blobs)]
+    spare = next(store for store in stores if store not in holders)
+    for store in stores:
+        store.kill()
+    spare.disk.blobs |= {copy: it for copy, it in named.disk.blobs.items() if copy[0] == key}
+    for store in holders:
+        store.disk.blobs = {copy: it for copy, it in store.disk.blobs.items() if copy[0] != key}
+    site.restore(0.1)
+    site.crash(place[2][0])
+    for store in stores:
+        store.revive()
+    site.world.run_for(25)
+    assert (site.place(site.old)[0], site.place(site.old)[3]) == ("running", place[3])
+
+
 def test_an_instance_that_the_replaced_history_had_superseded_is_stopped(site):
     (server,) = site.job(site.old)["servers"]
     site.cluster.network.cut[server] += 1

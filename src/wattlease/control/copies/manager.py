@@ -3,7 +3,7 @@
 A copy manager lives for one term and stores nothing. It rebuilds its view by auditing every store.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from heapq import nlargest
 from math import inf
 from random import Random
@@ -21,7 +21,7 @@ from wattlease.control.copies.store_link import (
 )
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import Fetched, FromStore, Relocation, Sync, ToStore
-from wattlease.model.jobs import Manifest, Shard, ShardKey
+from wattlease.model.jobs import Shard, ShardKey
 from wattlease.model.site import Site
 from wattlease.model.views import StorageView, StoreRoom
 
@@ -59,7 +59,7 @@ class CopyManager:
         self._budget = min(MESSAGE_BUDGET, 1 + TICK_BUDGET // max(1, len(self._stores)))
         self._first_look = Walk(state)
         self._census = Census(state)
-        self._salvage = Salvage(state, self._census, [link.name for link in self._stores])
+        self.salvage = Salvage(state, [link.name for link in self._stores])
         self._repairs = Repairs(self._census, self._links, send, relocate, rng)
         self._chosen: dict[StoreLink, int] = {}
 
@@ -73,7 +73,7 @@ class CopyManager:
         unheard = link.boot != message.boot
         if (question := link.answered(message, now)) is not None:
             self._record(link, question, message.missing)
-            self._salvage.hear(store, question, message.newer)
+            self.salvage.hear(store, question, message.held)
             if unheard:  # It takes no write, and its copies are in doubt, until it is audited.
                 self._ask(link, link.news(self._budget, now), now)
             self._hurry(link, now)
@@ -114,9 +114,6 @@ class CopyManager:
         gone = [link.name for link in self._stores if link.gone]
         late = [link.name for link in self._stores if not link.gone and link.unchecked != set()]
         return late + gone * (len(gone) >= COPIES)
-
-    def salvaged(self) -> Iterator[tuple[int, Manifest]]:
-        return self._salvage.whole()
 
     def audit(self, now: float) -> None:
         for link in self._stores:

@@ -7,7 +7,7 @@ later ones, and any attempt of which every rank's shard can be found is a checkp
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from wattlease.control.copies.census import COPIES, Census
+from wattlease.control.copies.census import COPIES
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import HeldCopy, Sync, first_number
 from wattlease.model.jobs import Manifest, Shard
@@ -16,37 +16,51 @@ Holders = dict[HeldCopy, list[str]]
 
 
 class Salvage:
-    def __init__(self, state: State, census: Census, stores: list[str]) -> None:
-        self._state, self._census, self._stores = state, census, stores
+    def __init__(self, state: State, stores: list[str]) -> None:
+        self._state, self._stores = state, stores
         self._held: defaultdict[int, dict[str, list[HeldCopy]]] = defaultdict(dict)
-        """By job and store."""
+        """By job and store: copies of the log's checkpoint, and of later attempts."""
+        self._unjudged: dict[int, None] = {}
 
-    def hear(self, store: str, question: Sync, newer: Iterable[HeldCopy]) -> None:
-        if (roll_call := self._state.roll_call) is None:
+    def hear(self, store: str, question: Sync, held: Iterable[HeldCopy]) -> None:
+        if self._state.roll_call is None:
             self._held.clear()
             return
         for fence in question.fences:
-            self._held.get(fence.job, {}).pop(store, None)
-        for copy in newer:
-            if copy.key.number < first_number(roll_call.first_term):
+            self._held[fence.job].pop(store, None)
+            self._unjudged[fence.job] = None
+        for copy in held:
+            if self._is_replaced(copy.key.number):
                 self._held[copy.key.job].setdefault(store, []).append(copy)
 
     def whole(self) -> Iterator[tuple[int, Manifest]]:
         """For each job: a whole checkpoint that is later than the log's, if there is one."""
-        for number in list(self._held):
+        for number in list(self._unjudged):
             job = self._state.jobs.get(number)
             if job is not None and not job.over and (manifest := self._best(job)):
                 yield number, manifest
             else:
-                del self._held[number]
+                del self._unjudged[number]
+
+    def left_nothing(self, job: JobRecord) -> bool:
+        """Whether it had a checkpoint, and the stores have no shard of that or of any later one."""
+        had_one = job.checkpoint is not None and self._is_replaced(job.checkpoint.number)
+        return had_one and not self._held[job.number]
+
+    def _is_replaced(self, number: int) -> bool:
+        roll_call = self._state.roll_call
+        return roll_call is not None and number < first_number(roll_call.first_term)
 
     def _best(self, job: JobRecord) -> Manifest | None:
         """Logging one deletes the older ones, so a single copy is taken only as a last resort."""
         known = job.checkpoint or Manifest(0, 0, 0.0, ())
-        attempts = {x: parts for x, parts in self._attempts(job) if x > known.number}
-        safe = [x for x, parts in attempts.items() if min(map(len, parts.values())) >= COPIES]
-        usable = job.checkpoint is not None and self._census.least_copies(job.number) > 0
-        if (number := max(safe if safe or usable else attempts, default=None)) is None:
+        attempts = {x: parts for x, parts in self._attempts(job) if x >= known.number}
+        safe = [
+            number
+            for number, parts in attempts.items()
+            if number == known.number or min(map(len, parts.values())) >= COPIES
+        ]
+        if (number := max(safe or attempts, default=known.number)) == known.number:
             return None
         shards = tuple(self._shard(*part) for part in attempts[number].items())
         return Manifest(number, job.token, known.progress_s, shards)

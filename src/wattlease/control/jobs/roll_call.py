@@ -81,7 +81,8 @@ class RollCaller:
         self._misfit = False
         for ranks in islice(self._instances(snapshot), MOST_A_ROUND):
             self._adopt(ranks, everyone and not roll_call.unlisted)
-        if self._salvage() and self._accounted.all() and not roll_call.unlisted:
+        complete = self._salvage() and self._accounted.all() and not roll_call.unlisted
+        if complete and self._write_off(snapshot):
             self.decisions.decide("roll call", entries.RollCalled())
 
     def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
@@ -160,11 +161,33 @@ class RollCaller:
             change = entries.JobStopping(job.number, job.token, "fenced", then, REPLACED)
         self.decisions.decide(job.number, change)
 
+    def _write_off(self, snapshot: FleetSnapshot) -> bool:
+        """Fail the jobs that neither run nor left a shard. They would hold servers for ever.
+
+        True if none is left. One that the ledger still places is first stopped as broken.
+        """
+        salvage, servers_of = self.copy_manager.salvage, self.allocations.servers_of
+        left = (
+            job
+            for job in self._state.jobs.values()
+            if not job.finished
+            and salvage.left_nothing(job)
+            and not (job.placed and snapshot.current[servers_of[job.number]].all())
+        )
+        jobs = list(islice(left, MOST_A_ROUND))
+        sure = all(self.copy_manager.up(snapshot.now).values())
+        for job in jobs:
+            if not job.placed:
+                self.decisions.decide(
+                    job.number, entries.JobWrittenOff(job.number, job.token, sure)
+                )
+        return not jobs
+
     def _salvage(self) -> bool:
         """Log the later checkpoints that the stores hold. True if none is left to find."""
         if self.copy_manager.unsurveyed():
             return False
-        found = list(islice(self.copy_manager.salvaged(), MOST_A_ROUND))
+        found = list(islice(self.copy_manager.salvage.whole(), MOST_A_ROUND))
         for job, manifest in found:
             self.decisions.decide(("salvage", job), entries.CheckpointFound(job, manifest))
         return not found
