@@ -6,6 +6,7 @@ import statistics
 import tempfile
 import time
 from collections.abc import Callable
+from itertools import product
 
 from wattlease.job import meeting
 from wattlease.model.jobs import JobSpec
@@ -32,9 +33,9 @@ def pause_fully(runner: ProcessRunner) -> None:
         pass
 
 
-def measure(folder: str, cgroups: bool) -> None:
+def measure(folder: str, cgroups: bool, pause: str) -> None:
     runner = ProcessRunner(folder, "bench", JobSettings(cgroups=cgroups))
-    start = Start(0, 1, 1, "bench", JobSpec("any", ("sh", "-c", JOB), pause="freeze"), 0, ("host",))
+    start = Start(0, 1, 1, "bench", JobSpec("any", ("sh", "-c", JOB), pause=pause), 0, ("host",))
     times = {"launch": [timed_ms(lambda: runner.launch(start))]}
     try:
         while "ready" not in runner.log(1):
@@ -49,13 +50,15 @@ def measure(folder: str, cgroups: bool) -> None:
             for name, call in calls.items():
                 times.setdefault(name, []).append(timed_ms(call))
         table = procfs.everything()
-        [keeper] = [p for p in table if p.parent == os.getpid()]
+        keeper = min((p for p in table if p.parent == os.getpid()), key=lambda p: p.started)
         keeper_mb = int(procfs.status(keeper.pid)["VmRSS"][0]) / 1000
     finally:
         runner.stop("done")
         while runner.scan() is not None:
             time.sleep(0.01)
-    print(f"cgroups={cgroups}: {len(table)} processes on the machine, keeper {keeper_mb:.0f} MB")
+    print(
+        f"{pause}, cgroups={cgroups}: {len(table)} processes on the machine, keeper {keeper_mb:.0f} MB"
+    )
     for name, each in times.items():
         print(f"  {name:12} median {statistics.median(each):6.2f} ms, worst {max(each):6.2f} ms")
 
@@ -80,8 +83,8 @@ def measure_meeting(size: int) -> None:
 
 
 if __name__ == "__main__":
-    for cgroups in (True, False):
+    for pause, cgroups in product(("freeze", "slice"), (True, False)):
         with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-            measure(folder, cgroups)
+            measure(folder, cgroups, pause)
     for size in (2, 64, 512):
         measure_meeting(size)

@@ -21,6 +21,7 @@ from wattlease.runner.settings import JobSettings
 from wattlease.runner.slicing import FOLDER_VARIABLE
 
 RANKS = 3
+STALLS = 25
 FREE_S, HELD_S = 4, 8 * PERIOD_S
 PYTHON = "/usr/bin/python3" if os.geteuid() == 0 else sys.executable
 """The job's user must be able to run it."""
@@ -44,6 +45,12 @@ def cpu_s(processes):
         each for process in processes for each in Path(f"/proc/{process.pid}/task").iterdir()
     ]
     return sum(int((thread / "schedstat").read_bytes().split()[0]) for thread in threads) / 1e9
+
+
+def stop(runner):
+    runner.stop("done")
+    while runner.scan() is not None:
+        time.sleep(0.02)
 
 
 class Gang:
@@ -78,9 +85,7 @@ class Gang:
 
     def stop(self):
         for runner in self.runners:
-            runner.stop("done")
-            while runner.scan() is not None:
-                time.sleep(0.02)
+            stop(runner)
 
 
 def measure(cgroups, least_run, wait_s):
@@ -105,7 +110,34 @@ def measure(cgroups, least_run, wait_s):
     )
 
 
+def measure_stalls(cgroups):
+    """The deepest stalls as a job sees them, with four busy processes of its own on each core."""
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        Path(folder).chmod(0o755)
+        ticker = shutil.copy(Path(__file__).parents[1] / "tests/runner/programs/ticker.py", folder)
+        spinner = "sh -c 'while :; do :; done' & " * 4 * len(os.sched_getaffinity(0))
+        script = f"{spinner} {PYTHON} {ticker} stalls"
+        spec = JobSpec("any", ("sh", "-c", script), least_run=0.01)
+        runner = ProcessRunner(folder, "bench", JobSettings(cgroups=cgroups))
+        runner.launch(Start(0, 1, 1, "bench", spec, 0, ("127.0.0.1",)))
+        try:
+            time.sleep(2)
+            runner.pause()
+            time.sleep(STALLS * PERIOD_S)
+            lines = Path(folder, "ranks/1-1/work/stalls").read_text("ascii").splitlines()
+        finally:
+            stop(runner)
+    stalls = sorted(float(end) - float(begin) for begin, end in map(str.split, lines))
+    planned_s = PERIOD_S - pattern_of(spec).run_s
+    print(
+        f"cgroups={cgroups}: {len(stalls)} stalls planned at {planned_s:.3f} s: "
+        f"median {stalls[len(stalls) // 2]:.3f} s, longest {stalls[-1]:.3f} s"
+    )
+
+
 if __name__ == "__main__":
+    for cgroups in (True, False):
+        measure_stalls(cgroups)
     for least_run, wait_s in ((0.25, 0), (0.01, 0), (0.25, 0.03)):
         for cgroups in (True, False):
             measure(cgroups, least_run, wait_s)

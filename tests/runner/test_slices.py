@@ -1,6 +1,7 @@
 import os
 import shutil
 import signal
+import sys
 import threading
 import time
 from itertools import groupby, pairwise
@@ -132,6 +133,19 @@ def test_a_lost_disk_ends_no_pattern_and_the_next_daemon_can(yard, cgroups, posi
     assert job.runs_freely()
 
 
+def test_where_no_slicer_will_start_the_job_is_let_run_and_is_not_called_paused(yard, monkeypatch):
+    job = Ticker(yard, cgroups=False)
+    pause(job.runner)
+    wait_for(0.6)
+    procfs.send(slicers(yard.folder), signal.SIGKILL)
+    monkeypatch.setattr(sys, "executable", "/bin/false")
+    eventually(lambda: scan(job.runner).pausing)
+    assert job.runs_freely()
+    monkeypatch.undo()
+    eventually(lambda: not scan(job.runner).pausing)
+    assert job.keeps_its_pattern(time.time(), periods=2)
+
+
 def test_a_pause_whose_agent_died_before_ringing_still_begins(yard):
     job = Ticker(yard, cgroups=False)
     folder = yard.folder / "a/ranks/1-1"
@@ -209,7 +223,7 @@ def test_a_doubted_step_moves_no_process_s_calendar_and_a_trusted_one_moves_all(
 
     def opened():
         return TrustedCalendar(
-            tmp_path / "c", False, lambda: system["doubted"], lambda: system["offset_s"]
+            tmp_path / "c", False, 0.005, lambda _: system["doubted"], lambda: system["offset_s"]
         )
 
     first = opened()

@@ -64,9 +64,10 @@ def _clock(site: "Site") -> "list[Diagnosis]":
     from wattlease.devices.doctor import Diagnosis
     from wattlease.runner.calendar import kernel_doubts
 
-    if site.sections.get("jobs", {}).get("trust_clock") or not kernel_doubts():
+    rated_s = site.ratings.clock_error_s
+    if site.sections.get("jobs", {}).get("trust_clock") or not kernel_doubts(rated_s):
         return []
-    detail = "the kernel does not say that it is within 5 ms, so no gang is sliced here: run chrony"
+    detail = f"not known to be within {1000 * rated_s:g} ms, so no gang is sliced here: run chrony"
     return [Diagnosis("clock", "warning", detail)]
 
 

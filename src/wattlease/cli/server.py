@@ -165,4 +165,6 @@ def _power(site: Site, found: FoundLimits, log: Log) -> Iterator[Power]:
 
 def open_runner(site: Site, state: Path, launched: Path | None = None) -> ProcessRunner:
     settings = job_settings(site.sections)
-    return ProcessRunner(state / "jobs", site.servers[0].name, settings, launched)
+    return ProcessRunner(
+        state / "jobs", site.servers[0].name, settings, launched, site.ratings.clock_error_s
+    )

@@ -35,14 +35,14 @@ class _Timex(ctypes.Structure):
     )
 
 
-def kernel_doubts() -> bool:
+def kernel_doubts(rated_s: float = CLOCK_ERROR_S) -> bool:
     """By what the time daemon has told the kernel. Not by STA_UNSYNC: chrony can leave it set."""
     state = _Timex()
     if _LIBC.adjtimex(ctypes.byref(state)) < 0:
         return True
     unslewed_s = abs(state.offset) / (1e9 if state.status & STA_NANO else 1e6)
     error_s: float = state.esterror / 1e6 + unslewed_s
-    return error_s > CLOCK_ERROR_S or state.maxerror / 1e6 > MOST_MAXERROR_S
+    return error_s > max(rated_s, SAME_OFFSET_S) or state.maxerror / 1e6 > MOST_MAXERROR_S
 
 
 def system_offset_s() -> float:
@@ -59,28 +59,35 @@ class TrustedCalendar:
         self,
         path: Path,
         trusted: bool = False,
-        doubts: Callable[[], bool] = kernel_doubts,
+        rated_s: float = CLOCK_ERROR_S,
+        doubts: Callable[[float], bool] = kernel_doubts,
         offset_s: Callable[[], float] = system_offset_s,
     ) -> None:
-        self.path, self.trusted = path, trusted
+        self.path, self.trusted, self.rated_s = path, trusted, rated_s
         self._doubts, self._system_offset_s = doubts, offset_s
         self._boot = procfs.boot_id()
         self._offset_s: float | None = None
 
     def in_doubt(self) -> bool:
-        return not self.trusted and self._doubts()
+        return not self.trusted and self._doubts(self.rated_s)
 
     def offset_s(self) -> float:
         """What to add to the boot clock."""
         system_s = self._system_offset_s()  # First, so that a step before this shows as doubt.
         if self.in_doubt():
-            with suppress(OSError, ValueError):
-                boot, kept_s = msgspec.json.decode(self.path.read_bytes(), type=tuple[str, float])
-                self._offset_s = kept_s if boot == self._boot else self._offset_s
+            self._recall()
             if self._offset_s is not None:
                 return self._offset_s
+        elif self._offset_s is None:
+            self._recall()  # To spare a write, which can wait for the disk.
         if self._offset_s is None or abs(system_s - self._offset_s) > SAME_OFFSET_S:
             self._offset_s = system_s
             with suppress(OSError):  # On a full disk each process goes by its own memory.
                 replace_file(self.path, msgspec.json.encode((self._boot, system_s)))
         return self._offset_s
+
+    def _recall(self) -> None:
+        with suppress(OSError, ValueError):
+            boot, kept_s = msgspec.json.decode(self.path.read_bytes(), type=tuple[str, float])
+            if boot == self._boot:
+                self._offset_s = kept_s

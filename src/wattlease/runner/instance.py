@@ -88,6 +88,8 @@ class Instance:
         if self._slices is None:
             return paused and self.settle()
         if not self._slicing.attend():
-            self.group.thaw()  # The server can start no process. A stall would cost the job's work.
+            if paused:  # No slicer will run here. A stall would cost the job its work.
+                self.group.thaw()
+                self._slicing.mark(gripped=False)
             return False
         return self.record.pause == "slice" and self._slicing.gripped.exists()

@@ -18,7 +18,7 @@ import msgspec
 from wattlease.job.mailbox import FOLDER_VARIABLE, Orders, RankStatus, replace_file
 from wattlease.model.jobs import StopReason
 from wattlease.model.ports import LocalCheckpoint, Rank, SaveError
-from wattlease.model.slices import pattern_of
+from wattlease.model.slices import CLOCK_ERROR_S, pattern_of
 from wattlease.model.tasks import Start
 from wattlease.runner import marks, procfs, survivors
 from wattlease.runner.calendar import TrustedCalendar
@@ -50,6 +50,7 @@ class ProcessRunner:
         server: str,
         settings: JobSettings = JobSettings(),  # noqa: B008  (it is frozen)
         launched: Path | None = None,
+        clock_error_s: float = CLOCK_ERROR_S,
     ) -> None:
         """`launched` is a file for the last launch, in memory and apart from `folder`."""
         self._server = server
@@ -57,7 +58,9 @@ class ProcessRunner:
         self._account = job_account(settings)
         self._boot = procfs.boot_id()
         self._state = state = StateFolder(Path(folder).resolve(), self._account)
-        self._calendar = TrustedCalendar(state.path / "calendar", settings.trust_clock)
+        self._calendar = TrustedCalendar(
+            state.path / "calendar", settings.trust_clock, clock_error_s
+        )
         self._launched = launched or state.path / "launched"
         self._known: Instance | None = None
         self._unstarted: Rank | None = None
@@ -236,7 +239,8 @@ class ProcessRunner:
         if pattern := start.pattern or pattern_of(start.spec):
             gang, record = start.spec.servers > 1, str(self._state.record_file(start.token))
             calendar = str(self._calendar.path), self._calendar.trusted
-            Slicing(folder).prepare(Slices(pattern, gang, self._server, *calendar, record))
+            slices = Slices(pattern, gang, self._server, *calendar, record, self._calendar.rated_s)
+            Slicing(folder).prepare(slices)
 
     def _spawn(self, start: Start, folder: RankFolder, record: InstanceRecord) -> None:
         if not start.spec.command:

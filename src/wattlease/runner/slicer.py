@@ -7,6 +7,7 @@ does follows from the pause marker and the calendar alone.
 import os
 import resource
 import select
+import threading
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,7 +15,7 @@ import msgspec
 
 from wattlease.runner.brakes import brake_for
 from wattlease.runner.calendar import TrustedCalendar
-from wattlease.runner.folders import InstanceRecord, RankFolder, flip
+from wattlease.runner.folders import InstanceRecord, RankFolder
 from wattlease.runner.instance import group_of
 from wattlease.runner.slicing import FOLDER_VARIABLE, SLICING, WAITING, Slices, Slicing
 from wattlease.runner.timetable import Timetable
@@ -38,11 +39,15 @@ class Slicer:
         self._group = group_of(record, self._folder, slices.server)
         self._brake = brake_for(self._group, BELL)
         self._begun = False
-        _name(WAITING)
-        self._calendar = TrustedCalendar(Path(slices.calendar), slices.trust_clock)
+        self._marker_is_wrong = threading.Event()
+        self._calendar = TrustedCalendar(
+            Path(slices.calendar), slices.trust_clock, slices.clock_error_s
+        )
         self._timetable = Timetable(slices.pattern, self._calendar.offset_s())
 
     def run(self) -> None:
+        _name(WAITING)
+        threading.Thread(target=self._keep_marking, daemon=True).start()
         attend_at = 0.0
         while not self._over():
             wait_s = self._act()
@@ -64,7 +69,7 @@ class Slicer:
             wanted = sliced and not self._timetable.runs_at(now), sliced
             if wanted == done:
                 return min(LOOK_S, self._timetable.next_edge_s(now)) if sliced else LOOK_S
-            self._mark(gripped=self._brake.hold(*wanted) and sliced)
+            self._note(gripped=self._brake.hold(*wanted) and sliced)
             done = wanted
 
     def _sliced(self) -> bool:
@@ -79,13 +84,18 @@ class Slicer:
         begun = self._begun or self._slicing.gripped.exists()
         return begun or not (self._slices.gang and self._calendar.in_doubt())
 
-    def _mark(self, gripped: bool) -> None:
+    def _note(self, gripped: bool) -> None:
         if gripped != self._begun:
             self._begun = gripped
             _name(SLICING if gripped else WAITING)
-        markers = self._slicing.loose, self._slicing.gripped
-        if not markers[gripped].exists():
-            flip(markers[not gripped], markers[gripped])
+        if gripped != self._slicing.gripped.exists():
+            self._marker_is_wrong.set()
+
+    def _keep_marking(self) -> None:
+        """In a thread, since a rename can wait seconds for a busy disk while the job is stopped."""
+        while self._marker_is_wrong.wait():
+            self._marker_is_wrong.clear()
+            self._slicing.mark(self._begun)
 
     def _over(self) -> bool:
         folder = self._folder
@@ -114,8 +124,14 @@ def _take_favours() -> None:
 def main() -> None:
     _take_favours()
     slicing = Slicing(RankFolder(Path(os.environ[FOLDER_VARIABLE])))
-    if slices := slicing.read():
-        Slicer(slicing, slices).run()
+    try:
+        if slices := slicing.read():
+            Slicer(slicing, slices).run()
+    except FileNotFoundError:  # The rank ended as this began.
+        return
+    except Exception as error:
+        slicing.folder.note(f"a slicer failed: {error!r}")
+        raise
 
 
 if __name__ == "__main__":

@@ -14,11 +14,14 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from wattlease.model.slices import Pattern
+from wattlease.model.slices import CLOCK_ERROR_S, Pattern
 from wattlease.runner import procfs
-from wattlease.runner.folders import RankFolder
+from wattlease.runner.folders import RankFolder, flip
+from wattlease.system import clock
 
 SLICERS = 2
+RETRY_S = 1.0
+"""After a slicer has failed by itself, no other is started for this long."""
 FOLDER_VARIABLE = "WATTLEASE_SLICES"
 """Not the job's own variable, which would make a slicer one of the job's processes."""
 SLICING, WAITING = "wattlease-slice", "wattlease-wait"
@@ -35,6 +38,7 @@ class Slices(Struct, frozen=True):
     trust_clock: bool
     record: str
     """Where the instance's record is, for as long as the instance lasts."""
+    clock_error_s: float = CLOCK_ERROR_S
 
 
 class Slicing:
@@ -47,6 +51,7 @@ class Slicing:
         # A slicer holds one open and waits on it, so one write both finds and wakes the slicer.
         self._bells = [folder.private / f"slicer-{number}" for number in range(SLICERS)]
         self._children: list[subprocess.Popen[bytes]] = []
+        self._retry_at = 0.0
 
     def prepare(self, slices: Slices) -> None:
         """Every file is made now, while the job cannot have filled the disk."""
@@ -66,8 +71,16 @@ class Slicing:
 
     def attend(self, wake: bool = False) -> bool:
         """Start any slicer that is missing. False if there is none and none can be started."""
+        if any((child.poll() or 0) > 0 for child in self._children):
+            self._retry_at = clock.now() + RETRY_S
         self._children = [child for child in self._children if child.poll() is None]
-        return any([self._ring(bell, wake) or self._start(bell) for bell in self._bells])  # noqa: C419
+        found = [self._ring(bell, wake) or self._start(bell) for bell in self._bells]
+        return any(found)
+
+    def mark(self, gripped: bool) -> None:
+        markers = self.loose, self.gripped
+        with suppress(OSError):
+            flip(markers[not gripped], markers[gripped])
 
     def owns(self, bell: int) -> bool:
         """Whether this open file is one of the folder's bells, as it is unless the disk is lost."""
@@ -100,6 +113,8 @@ class Slicing:
         return True
 
     def _start(self, bell: Path) -> bool:
+        if clock.now() < self._retry_at:
+            return False
         command = [sys.executable, "-I", "-m", "wattlease.runner.slicer"]
         quiet = subprocess.DEVNULL
         try:
