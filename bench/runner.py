@@ -56,9 +56,7 @@ def measure(folder: str, cgroups: bool, pause: str) -> None:
         runner.stop("done")
         while runner.scan() is not None:
             time.sleep(0.01)
-    print(
-        f"{pause}, cgroups={cgroups}: {len(table)} processes on the machine, keeper {keeper_mb:.0f} MB"
-    )
+    print(f"{pause}, cgroups={cgroups}: {len(table)} processes here, keeper {keeper_mb:.0f} MB")
     for name, each in times.items():
         print(f"  {name:12} median {statistics.median(each):6.2f} ms, worst {max(each):6.2f} ms")
 
