@@ -70,7 +70,9 @@ class Admission:
         draft = replace(asked, target_w=target_w)
         # More time never hurts, but the cover for a few caps that may fail can grow with it.
         times_s = (left_s, reach_s), (self._sure_s, self._site.timing.reach_s)
-        proposed = (self._beside.asking(self._asking(draft, *each, held_w)) for each in times_s)
+        ways = (self._asking(draft, *each, held_w) for each in times_s)
+        # A year of bookings is not laid out for a target that no schedule could reach.
+        proposed = (self._beside.asking(x) for x in ways if not (x.need and x.need.short_w > 0))
         return any(gate.objection(self._schedule, each) is None for each in proposed)
 
     def need(self) -> Need | None:
@@ -132,22 +134,16 @@ class Admission:
         floor = self._floor(left_s, reach_s, held_w)
         if floor.power_w > draft.target_w:
             need = Need(draft, floor, floor.parking.needed(draft.target_w), NEAR_S)
-            return Asked(draft, need, pauses=True)
-        # What it pauses matters only to a commitment that parks jobs.
-        gentle = not self._may_park or (
-            self._floor(left_s, reach_s, gentle=True).power_w <= draft.target_w
+            return Asked(draft, need, lambda: True)
+        return Asked(
+            draft, None, lambda: self._floor(left_s, reach_s, gentle=True).power_w > draft.target_w
         )
-        return Asked(draft, None, pauses=not gentle)
-
-    @cached_property
-    def _may_park(self) -> bool:
-        return bool(self._beside.limits and self._delayed[0].needs)
 
     def _doubt(self, draft: Limit, left_s: float, reach_s: float, after_s: float) -> str:
         """Why these terms cannot be offered; empty if they can."""
         asked = self._asking(draft, left_s, reach_s)
         schedule, other = self._delayed
-        if other is None and asked.pauses:
+        if other is None and (asked.need or schedule.needs) and asked.pauses():
             other = schedule.eroded_by(draft, asked.need, after_s)
         if other is draft:
             return "too few jobs can be parked in time"

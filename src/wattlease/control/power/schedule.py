@@ -5,7 +5,7 @@ from the present state, so a new leader arrives at the same one.
 """
 
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import cached_property
 from itertools import takewhile
 from typing import NamedTuple
@@ -38,8 +38,8 @@ class Asked(NamedTuple):
 
     limit: Limit
     need: Need | None
-    pauses: bool
-    """It may take the pausing of jobs that could be parked."""
+    pauses: Callable[[], bool]
+    """Whether it may take the pausing of jobs that could be parked."""
 
 
 class Schedule:
@@ -218,6 +218,6 @@ class Schedule:
     def _gentle(self, limit: Limit) -> bool:
         """Whether it is met with every job that could be parked still running."""
         if self._asked and limit is self._asked.limit:
-            return not self._asked.pauses
+            return not self._asked.pauses()
         floor = self.floor_cache.floor(limit.scope, self.is_near(limit), gentle=True)
         return floor.power_w <= limit.target_w
