@@ -40,5 +40,5 @@ use its parser only for reports, with ids marked as text.
 
 ## A test that failed once
 
-`test_events_answers_and_reports` failed once on a busy machine. Eight copies started together on one core reproduced a failure in seven: separate test runs
-drew the same port, which was free when each looked. Ports are now claimed across processes.
+`test_events_answers_and_reports` failed once on a busy machine. With eight copies at a time on one core it failed in 15 runs of 32, always because separate
+test runs drew the same port, which was free when each looked. Ports are now claimed across processes, and eight of eight pass. The first failure's own log was not seen.

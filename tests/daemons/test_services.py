@@ -156,7 +156,7 @@ async def test_a_failed_meter_reading_is_left_out():
             return self.polls
 
     readings = []
-    task = start_task(metering.poll(Meter(), readings.append, LOG))
+    task = start_task(metering.poll(Meter(), lambda: True, readings.append, LOG))
     await until(lambda: len(readings) >= 2)
     task.cancel()
     assert readings[:2] == [1, 3]

@@ -57,7 +57,7 @@ class StrictServer:
         content = await request.read()
         validate_xml_schema(content)
         (asked,) = find_all(fromstring(content), "oadrSignedObject/*")
-        await asyncio.sleep(self.delay_s * (kind(asked) == "oadrCreatedEvent"))
+        await asyncio.sleep(self.delay_s * (kind(asked) == "oadrCreatePartyRegistration"))
         reply = self._reply(asked)
         if isinstance(reply, int):
             return web.Response(status=reply)
