@@ -16,6 +16,10 @@ It is run for 23 phases, since a renewal that happens to fall on the top hides t
 
 The meter goes on showing slices for its lag after a resume, which would have cleared the flag once. Those readings prove nothing either.
 
+That was enough for the simulator's meter, and wrong for a real one. Chips are sampled four times a second, so the lag is anywhere in a quarter of a second, and the
+reading aimed at the top can show the fall. With such a meter in the test the flags flapped, at both depths. Now a failure is undone at once only by a reading
+that is pinned at the cap, and by a lower one only after five periods with no failure. Requiring the pinned reading always would leave a job that no longer reaches its cap flagged for good.
+
 The guard needed no change. It reads twice a second, which walks through every part of a 2.2 s period, and it needs "stuck" only in order to pause a job that is not yet paused.
 
 ## Edges that did not happen

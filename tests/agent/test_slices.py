@@ -20,7 +20,7 @@ class SlicedMachine(Machine):
         self.rank.pattern = pattern
         self.clock, self.offset_s, self.doubted = lambda: 0.0, 1.7e9, False
         self.paused_at = self.resumed_at = float("inf")
-        self.reads = []
+        self.reads, self.sample_s = [], 1e-9
 
     def calendar(self):
         return self.clock() + self.offset_s
@@ -42,7 +42,8 @@ class SlicedMachine(Machine):
 
     def read_w(self):
         self.reads.append(self.clock())
-        shown = self.clock() - RATED.meter_lag_s
+        # A sampled meter's rated lag is its longest.
+        shown = (self.clock() // self.sample_s + 1) * self.sample_s - RATED.meter_lag_s
         share = sum(self.runs_at(shown - RATED.pause_settle_s * n / 20) for n in range(20)) / 20
         return min(self.cap_w, 100 + 800 * share)
 
@@ -80,6 +81,16 @@ def test_a_sliced_server_that_cannot_cap_is_found_and_its_flags_hold_steady(run_
         heard += hold(bench, 30)
         bench.grant(400, rise=True)
         heard += hold(bench, 5, run=True)
+        assert changes(heard, leases.OVER_CAP) in ([False, True], [True])
+        assert changes(heard, leases.STUCK) == [False, True]
+
+
+@pytest.mark.parametrize("run_s", [0.26, 0.62])
+def test_the_flags_hold_steady_on_a_meter_that_is_sampled_four_times_a_second(run_s):
+    for phase_s in PHASES:
+        bench = raised(Pattern(PERIOD_S, run_s, phase_s))
+        bench.machine.ignoring, bench.machine.sample_s = 10**6, 0.251
+        heard = hold(bench, 60)
         assert changes(heard, leases.OVER_CAP) in ([False, True], [True])
         assert changes(heard, leases.STUCK) == [False, True]
 

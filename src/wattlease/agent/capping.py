@@ -1,11 +1,14 @@
 """Setting a cap and checking by the meter that it took. The agent and the guard share this."""
 
 from wattlease.model.ports import DeviceError, Power
+from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime, Ratings
 
 STUCK_AFTER = 3
 REASSERT_S = 30.0
 """Other software can reset a cap, which the meter shows only while the job wants more."""
+SLICED_CALM_S = 5 * PERIOD_S
+"""A sampled meter can miss a slice's top, so one low reading does not undo a failure."""
 
 
 class Capper:
@@ -58,7 +61,7 @@ class Capper:
         # A small step, or one on a paused server, fails unseen: so say it once more regardless.
         self.settled_at = self._reassert_at = now + self._check_s
 
-    def check(self, now: LeaseTime, at_top: bool = True) -> None:
+    def check(self, now: LeaseTime, at_top: bool = True, sliced: bool = False) -> None:
         """Read the meter and, if the cap has had its time and did not take, try again.
 
         Any reading can show that it failed. One from between two slices cannot show that it took.
@@ -77,10 +80,12 @@ class Capper:
             self.settled_at = self._reassert_at = now + self._check_s
             self._command()
             return
-        if at_top:
+        pinned = excess > -self._tolerance
+        missed = sliced and self.over and not pinned and now < self.settled_at + SLICED_CALM_S
+        if at_top and not missed:
             self.over = self.unproven = False
             # A stuck server under its cap may only be idle. One pinned to it has been mended.
-            if not self.stuck or excess > -self._tolerance:
+            if not self.stuck or pinned:
                 self._failures = 0
         if now >= self._reassert_at:
             self._reassert_at = now + REASSERT_S

@@ -151,7 +151,7 @@ class Agent:
         watch = self._watch
         watch.follow(rank := self._lifecycle.rank, now)
         at_top = now >= self._slices_shown_until and watch.shows_top(self._ratings, now)
-        self._capper.check(now, at_top)
+        self._capper.check(now, at_top, sliced=watch.pattern is not None)
         stopping = rank is not None and rank.pausing
         self._stopped_s = NO_EDGE if stopping or self._capper.unmetered else watch.stopped_s(now)
         if (meter := self._stop_meter) and meter.wants_reading(self._lifecycle.token, now):
