@@ -110,3 +110,11 @@ def test_no_number_that_a_site_file_may_hold_makes_the_leader_fail():
             live.ask(api.CancelEvent(f"e{number}"))
             live.apply(**{key: getattr(first, key) for key in edit})
     assert applied > 20
+
+
+@pytest.mark.parametrize(("notice_s", "applied"), [(20, False), (600, True)])
+def test_slower_caps_are_refused_if_a_booking_would_have_had_to_begin_already(notice_s, applied):
+    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),), changeable=True)
+    live.event("e", 10, notice_s=notice_s, drop_mw=0.015)
+    slower = replace(live.site_in_force().ratings, cap_settle_s=60.0)
+    assert live.apply(ratings=slower).applied == applied

@@ -123,6 +123,10 @@ def _added_idle_w(diff: SiteDiff) -> dict[int, float]:
 
 
 def _broken(present: Schedule, changed: Schedule) -> list[str]:
+    # A floor assumes that shedding has the whole lead, which slower ratings make longer.
+    soon = (x for x in changed.near if present.lead_s < x.due - changed.now < changed.lead_s)
+    if limit := next(soon, None):
+        return [f"event {limit.id!r} is due before load could be shed with those ratings"]
     if (limit := gate.objection(present, changed)) is None:
         return []
     floor = changed.floor_cache.floor(limit.scope, changed.is_near(limit))
