@@ -1,32 +1,36 @@
 """Ports for servers that a test starts later.
 
 One that the kernel picks can be given to another process's connection in the meantime, so these
-come from below its range, and each test worker has its own. Another test run on this machine has
-the same ranges, so a port is also claimed, until this process ends.
+come from below its range. Each test worker begins at a place of its own. Other test runs on this
+machine begin at the same places, so a port is also claimed for as long as a test could need it.
 """
 
 import os
 import socket
-from itertools import cycle
+from collections import deque
+from itertools import cycle, islice
 
 FIRST, EACH, WORKERS = 13_000, 400, 16
+CLAIMS = 100
+"""More than one test takes."""
 
 _worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw")) % WORKERS
-_ports = cycle(range(FIRST + EACH * _worker, FIRST + EACH * (_worker + 1)))
-_claims = {}
+_ports = islice(cycle(range(FIRST, FIRST + EACH * WORKERS)), EACH * _worker, None)
+_claims = deque()
 
 
 def _claim(port):
     """By an abstract socket, whose name is held in the same network namespace as the port."""
-    if port not in _claims:
-        with socket.socket(socket.AF_UNIX) as claim:
-            claim.bind(f"\0wattlease-test-port-{port}")
-            _claims[port] = claim.detach()
+    with socket.socket(socket.AF_UNIX) as claim:
+        claim.bind(f"\0wattlease-test-port-{port}")
+        _claims.append(claim.detach())
+    if len(_claims) > CLAIMS:
+        os.close(_claims.popleft())
 
 
 def free_port():
     """Free for both TCP and UDP, as a relay needs."""
-    for _ in range(EACH):
+    for _ in range(EACH * WORKERS):
         address = "127.0.0.1", next(_ports)
         try:
             _claim(address[1])
