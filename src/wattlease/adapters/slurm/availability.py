@@ -29,6 +29,7 @@ class NodeAvailability:
                 self._ever_free[node.partition].append(node)
         self._idle_cpus = {node.name: node.idle_cpus for node in nodes}
         self._free_at = dict(view.free_at)
+        self._given_up: dict[tuple[int, str], set[str]] = {}
         self._taken: set[str] = set()
         self._places: list[NodeHold] = []
 
@@ -57,11 +58,7 @@ class NodeAvailability:
 
     def preemptible(self, job: QueueEntry, barred: Collection[str]) -> list[str]:
         """The same, once Slurm has removed the jobs that must give way to it."""
-        policy = self._view.policy
-        if not (policy.preemptible_partitions or policy.preempts_qos):
-            return []
-        victims = (each for each in self._view.jobs if policy.may_preempt(job, each))
-        freed = {node for victim in victims for node in victim.nodes} - self._taken
+        freed = self._given_up_to(job) - self._taken
         for partition in job.partitions if freed else ():
             nodes = self._in_partition[partition]
             nodes = [node for node in nodes if node.name in freed or self._has_cpus(node, job)]
@@ -90,6 +87,16 @@ class NodeAvailability:
             return None
         self._places.append(NodeHold(frozenset(names), HoldSpan(since, since)))
         return self._places[-1]
+
+    def _given_up_to(self, job: QueueEntry) -> set[str]:
+        policy = self._view.policy
+        if not (policy.preemptible_partitions or policy.preempts_qos):
+            return set()
+        rank = policy.tier(job), job.qos
+        if rank not in self._given_up:
+            victims = (each for each in self._view.jobs if policy.may_preempt(job, each))
+            self._given_up[rank] = {node for victim in victims for node in victim.nodes}
+        return self._given_up[rank]
 
     def _free(self, name: str) -> float:
         return max(self._free_at.get(name, 0.0), self._view.now)
