@@ -13,6 +13,7 @@ from wattlease.control.power.evening import fill_gaps, hold_back
 from wattlease.control.power.limits import Levels, Limit, binding, levels
 from wattlease.control.power.planner import Plan, Planner
 from wattlease.control.power.raising import (
+    MISJUDGED,
     Raises,
     in_balance,
     ripple_growth_w,
@@ -127,6 +128,8 @@ class Governor:
         """The halls in which a limit is taking power from jobs."""
         self.measuring: Mask = np.zeros(inventory.count, bool)
         """Set from outside: servers to pause, at their present caps, to see what that gives."""
+        self._uncapped: Mask = np.zeros(inventory.count, bool)
+        """It was paused for that, and so its cap is not lowered as a paused server's is."""
         self.doing = "nothing since it took over"
 
     def cycle(
@@ -162,7 +165,7 @@ class Governor:
         taken = (snapshot.run & ~shed.run) | (
             shed.cap_w < np.minimum(snapshot.cap_w, snapshot.draws.high_w)
         )
-        shed.run &= ~(self.measuring & snapshot.allocations.pausable)
+        self._pause_for_measuring(snapshot, shed, bool(wanted))
         lowered = self._order_lowerings(snapshot, shed, plan)
         self.holding = (plan.hall_price > 0) | (self._inventory.by_hall(taken) > 0)
         raises = raises[~lowered[raises.servers]]
@@ -244,6 +247,15 @@ class Governor:
             shed.toward(deeper, these, needed_w, urgent=True)
         shed.bridge(planner, these)
 
+    def _pause_for_measuring(self, snapshot: FleetSnapshot, shed: Shed, limited: bool) -> None:
+        """Afterwards a job is resumed at its old cap, if the ramp has room for so large a step."""
+        if self._uncapped.any():
+            step_w = snapshot.draws.high_w * MISJUDGED - snapshot.draws.rest_w
+            self._uncapped &= ~snapshot.run & (step_w < self._ramp.budget_w) & (not limited)
+        if self.measuring.any():
+            self._uncapped |= self.measuring
+            shed.run &= ~(self.measuring & snapshot.allocations.pausable)
+
     def _leave_room(self, snapshot: FleetSnapshot, shed: Shed) -> Floats:
         """In the ramp, for what jobs do by themselves. Returns the slices' ripple."""
         changed = (shed.run != snapshot.run).any()
@@ -273,7 +285,7 @@ class Governor:
             paused = int(pauses.sum())
             self.doing = f"to keep a limit: capped {len(lowered) - paused} servers, paused {paused}"
         # These change no draw now: backstops, and the lowest cap wherever nothing runs.
-        idle = ~snapshot.has_job | (~shed.run & ~self.measuring)
+        idle = ~snapshot.has_job | (~shed.run & ~self._uncapped)
         backstop_w = np.maximum(gangs.spread(plan.cap_w), snapshot.draws.high_w)
         bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
         loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w

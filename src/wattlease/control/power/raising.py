@@ -53,12 +53,15 @@ def wanted_raises(
     below &= launched | (snapshot.allocations.unregistered & (snapshot.phase == Phase.EMPTY))
     # Raising a cap that does not work would only hide that it does not.
     below &= ~(draws.capless & snapshot.run & (plan.hall_price[inventory.hall] > 0))
-    # A job resumed while its cap is still falling would overshoot the level that it is charged.
+    # A job resumed or launched under a cap that is still falling would overshoot its charge.
     settled = snapshot.changed_at + snapshot.ratings.cap_check_s < snapshot.now
     settled &= snapshot.top_cap_w <= snapshot.cap_w + 1
-    below &= snapshot.run | settled | (snapshot.phase == Phase.READY)
+    below &= snapshot.run | settled
     # A gang starts together, so no rank is launched until all have their shards.
-    unready = gangs.tally(~snapshot.current | (snapshot.phase < Phase.READY)) > 0
+    waits = (snapshot.phase < Phase.READY) | (
+        (snapshot.phase == Phase.READY) & ~settled & ~snapshot.run
+    )
+    unready = gangs.tally(~snapshot.current | waits) > 0
     below &= ~(gangs.servers(unready) & (snapshot.phase == Phase.READY))
     at = np.flatnonzero(below)
 
