@@ -20,7 +20,20 @@ def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     for stop in record.lines(InstanceStop):
         # What is left of a gang has to be stopped once one of its servers has crashed.
         excused = ("done", "crashed", "fenced") if stop.t_s >= first_crash_s else ("done",)
-        if stop.job in unpausable and stop.why not in excused:
+        if stop.job in unpausable and stop.why not in excused and not _never_whole(record, stop):
             yield Finding(
                 "unpausable", f"unpausable job {stop.job} was {stop.why} at {stop.t_s:.2f} s"
             )
+
+
+def _never_whole(record: DrillRecord, stop: InstanceStop) -> bool:
+    """It did no work, since a server that could launch nothing was given one of its ranks."""
+    spoiled = any(
+        fault.kind in ("bad_server", "full_disk") and fault.t_s <= stop.t_s
+        for fault in record.lines(FaultLine)
+    )
+    idle = any(
+        (start.job, start.instance, start.progress_s) == (stop.job, stop.instance, stop.progress_s)
+        for start in record.lines(InstanceStart)
+    )
+    return stop.why == "crashed" and spoiled and idle

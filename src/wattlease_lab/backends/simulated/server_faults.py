@@ -66,9 +66,7 @@ class ServerFaults:
         return self._rng.sample(firsts, min(MOST_BAD, len(firsts)))
 
     def _afflict(self, server: SimServer, ailment: Ailment, for_s: float) -> None:
-        self._world.note(server.name, ailment)
-        server.files.afflict(ailment, True)
-        self._world.after(for_s, server.files.afflict, ailment, False)
+        self._faults.strike(ailment, "agent", [server.name], for_s)
         for after_s in TIDY_AFTER_S:
             self._world.after(for_s + after_s, self._tidy)
 

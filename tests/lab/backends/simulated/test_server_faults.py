@@ -71,3 +71,9 @@ def test_the_checks_catch_a_planted_bug(plan, parts, rule):
 def test_a_save_that_is_repeated_after_its_hold_was_lifted_loses_no_work():
     outcome = Run(stored_plans()[901535]).play()
     assert [each for each in outcome.violations if each.rule == "progress"] == []
+
+
+def test_an_unpausable_gang_that_is_given_a_bad_server_starts_again_without_it():
+    jobs = (JobGroup("work", 1, nodes=3, pausable=False, arrive_s=2),)
+    fault = ScenarioFault("bad_server", "agent", at_s=1, pick="hall", for_s=20)
+    assert play(site(4, jobs=jobs, faults=(fault,)), "wild").stops == {"crashed": 1}
