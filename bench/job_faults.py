@@ -35,9 +35,17 @@ SCENARIO = """
 name = "job-faults"
 seed = 1
 duration_s = 60
-site = { halls = 1, controllers = 3, stores = 3, ramp_mw_per_s = 0.05, rack_size = 4 }
 physics = { cap_stuck_share = 0 }
 workloads = [{ name = "w", server_type = "gpu", busy_w = 6000, slowdown = 0.5 }]
+
+[site]
+halls = 1
+controllers = 3
+stores = 3
+ramp_mw_per_s = 0.05
+rack_size = 4
+storage_gb_per_s = 0.005  # So that an upload lasts long enough for a fault to land in it.
+byte_scale = 1
 
 [[server_types]]
 name = "gpu"
@@ -50,7 +58,7 @@ boot_s = 3
 KINDS = ("full_disk", "failed_save", "bad_server", "old_disk", "empty_disk")
 JOBS = 4
 MOST_FAULTS = 2
-FAULT_EVERY_S, MOVE_EVERY_S, PARK_EVERY_S = 8, 6, 420
+FAULT_EVERY_S, MOVE_EVERY_S, PARK_EVERY_S = 8, 6, 300
 PARK_DEADLINE_S = 75
 STALL_S = 45
 """A job that takes no step for this long must say why. Twice that, and "under way" is no reason."""

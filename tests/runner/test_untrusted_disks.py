@@ -102,6 +102,15 @@ def test_a_program_whose_working_folder_is_gone_is_not_taken_for_finished(yard, 
     assert exit_code(runner) == 255 and "working folder" in scan(runner).cause
 
 
+def test_a_held_program_is_not_resumed_in_a_folder_that_is_gone(yard):
+    [runner] = yard.launch_gang(counter(yard, {"signal": "USR1"}))
+    runner.save(1, hold=True)
+    snapshot(runner, 1)
+    keeper = json.loads((yard.folder / "a/active/1").read_text())["keeper"][0]
+    shutil.rmtree(yard.folder / "a")
+    eventually(lambda: procfs.look(keeper) is None)
+
+
 @either_way
 def test_a_killed_keepers_orphan_is_found_in_any_disguise(yard, cgroups):
     runner, job = disguised(yard, cgroups)

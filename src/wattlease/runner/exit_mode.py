@@ -67,6 +67,8 @@ class ExitMode:
             if not self._member.on_any_rank(wrote):
                 return 0  # It ended without writing its files, so its work is done.
             self._member.attend(self._member.agree(), self._files.copy, self._ran_s)
+            if self._is_adrift(program):
+                return KEEPER_LOST
             program = self._start(self._rule.resume)
         return code
 
@@ -77,7 +79,7 @@ class ExitMode:
         return Program(command, self._environment)
 
     def _is_adrift(self, program: Program) -> bool:
-        """If its folder was replaced, it would seem to write nothing, and so to have finished."""
+        """With its folder replaced it would seem to have finished, or would resume from nothing."""
         with suppress(OSError):
             if os.path.samefile(".", self._member.mailbox.work):
                 return False
