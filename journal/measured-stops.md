@@ -24,6 +24,10 @@ a whole period, which no meter lag changes. It also guards the other way: a mete
 
 On rated hardware the raw lags were 0.02 to 0.04 s, all from sampling. Figures within the measurement's own error are therefore zero. Offers already carry the meter's error.
 
+I first zeroed each sample's width by itself. The positive outliers survived, the kind took its worst sample, and `rated` lost 0.16 MW. Widths are now logged with their
+sign, and it is the kind's mean that is tested against the noise (0.015 s a sample), so many samples can still show a small overrun. That exposed a bias of 0.011 s: the trough
+is a minimum of noisy means, so it reads low. Taking a trough within the meter's error as idle halved it.
+
 ## A cliff that I did not expect
 
 Admission kept exactly `reach_s + pause_settle_s` for stops, so any lag at all fell off the end. One-second offers on a tenth of the reference site, in the simulator:

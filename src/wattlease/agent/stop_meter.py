@@ -6,7 +6,6 @@ from wattlease.model.slices import Pattern
 from wattlease.model.stop_curves import (
     LEAST_WATCH_S,
     MOST_WATCH_S,
-    StopMeasure,
     StopReading,
     has_fallen,
     measure_stop,
@@ -14,8 +13,6 @@ from wattlease.model.stop_curves import (
 from wattlease.model.tasks import MeasureStop, StopMeasured
 from wattlease.model.timing import LeaseTime, Ratings
 
-READ_EVERY_S = 0.05
-"""A fall is placed to within this, and a slice's width to within a quarter of it."""
 GAP_S = 0.3
 """Readings further apart than this could miss most of a slice."""
 PATIENCE_S = 20.0
@@ -33,8 +30,7 @@ class StopMeter:
         self._span_w = max(task.busy_w - kind.idle_w, 1.0)
         self._top = min(max(min(task.low_w, kind.min_cap_w) - kind.idle_w, 1.0) / self._span_w, 1)
         # Offers already allow for a meter's own error.
-        misread_w = (ratings.meter_bias + ratings.meter_noise / 2) * kind.idle_w
-        self._error = StopMeasure(READ_EVERY_S, misread_w / self._span_w, READ_EVERY_S / 4)
+        self._misread = (ratings.meter_bias + ratings.meter_noise / 2) * kind.idle_w / self._span_w
         self._readings: list[StopReading] = []
         self._stopped_at: LeaseTime | None = None
         self._read_at = now
@@ -62,8 +58,7 @@ class StopMeter:
         self._readings.append(StopReading(after_s, share))
         if self._is_over(after_s, pattern):
             settle_s = self._ratings.pause_settle_s
-            measure = measure_stop(self._readings, self._top, settle_s, pattern)
-            measure = measure and measure.beyond(self._error)
+            measure = measure_stop(self._readings, self._top, settle_s, pattern, self._misread)
             self.answer = StopMeasured(self.task.token, self.task.challenge, measure)
 
     def _is_over(self, after_s: float, pattern: Pattern | None) -> bool:

@@ -13,6 +13,8 @@ from msgspec import Struct
 
 from wattlease.model.slices import PERIOD_S, Pattern
 
+READ_EVERY_S = 0.05
+"""So a fall is placed to within this."""
 FALLEN = 0.9
 """A fall counts as over once this share of it has come."""
 TROUGH_S = 0.3
@@ -32,21 +34,17 @@ class StopMeasure(Struct, frozen=True, array_like=True, gc=False):
     left: float = 0.0
     """The share of its draw above idle, with no cap, that was still there after the fall."""
     overrun_s: float = 0.0
-    """How much longer than its length a slice drew."""
+    """How much longer than its length a slice drew. Noise can make it negative."""
 
     @property
     def values(self) -> tuple[float, float, float]:
         return self.lag_s, self.left, self.overrun_s
 
-    def beyond(self, error: "StopMeasure") -> "StopMeasure":
-        """Without the figures that this much error explains. The ratings stand for those."""
-        pairs = zip(self.values, error.values, strict=True)
-        return StopMeasure(*(value * (value > most) for value, most in pairs))
-
     @property
     def plausible(self) -> bool:
         """Whether it could have come from a working agent."""
-        return self.left <= 1 and all(0 <= value <= 2 * MOST_WATCH_S for value in self.values)
+        in_time = 0 <= self.lag_s <= 2 * MOST_WATCH_S and abs(self.overrun_s) <= PERIOD_S
+        return in_time and 0 <= self.left <= 1
 
 
 NO_FALL = StopMeasure(PERIOD_S, 0.0, PERIOD_S)
@@ -61,11 +59,16 @@ class StopReading(NamedTuple):
 
 
 def measure_stop(
-    readings: Sequence[StopReading], top: float, settle_s: float, pattern: Pattern | None
+    readings: Sequence[StopReading],
+    top: float,
+    settle_s: float,
+    pattern: Pattern | None,
+    misread: float = 0.0,
 ) -> StopMeasure | None:
     """None if the job was not at work. `top` is the least share that it draws while it is.
 
     Under a pattern, the readings begin at the end of a slice and run to a period after it.
+    A level within `misread` of idle is taken to be idle, and a lag under one reading to be none.
     """
     readings = [StopReading(after_s, min(share, top)) for after_s, share in readings]
     if max(share for _, share in readings) < AT_WORK * top:
@@ -73,17 +76,23 @@ def measure_stop(
     trough_s, left = _trough(readings)
     if left >= AT_WORK * top:
         return NO_FALL if pattern else StopMeasure(left=1.0)
+    left = left if left > misread else 0.0
     fallen_s = _crossing_s(readings, left + (1 - FALLEN) * (top - left), trough_s)
     rated_s = settle_s * (1 - (1 - FALLEN) * (top - left) / (1 - left))
-    lag_s = max(fallen_s - rated_s, 0.0)
+    lag_s = fallen_s - rated_s
     if pattern is None:
-        return StopMeasure(lag_s, max(left, 0.0))
+        return StopMeasure(_told(lag_s), left)
     # Cut off at `top`, a rated rise is over early, and a rated fall begins late.
     widened_s = settle_s * (1 - top) / (1 - left)
     drawn_s = (_mean(readings, pattern.period_s) - left) / (top - left) * pattern.period_s
-    overrun_s = max(drawn_s - widened_s - pattern.run_s, 0.0)
+    overrun_s = drawn_s - widened_s - pattern.run_s
     # A meter that is quicker than rated hides a late fall, but cannot narrow a slice.
-    return StopMeasure(max(lag_s, overrun_s), max(left, 0.0), overrun_s)
+    lag_s = max(lag_s, overrun_s)
+    return StopMeasure(_told(lag_s), left, overrun_s)
+
+
+def _told(lag_s: float) -> float:
+    return lag_s if lag_s > READ_EVERY_S else 0.0
 
 
 def has_fallen(readings: Sequence[StopReading], top: float) -> bool:

@@ -117,6 +117,13 @@ def test_a_program_that_gives_nothing_widens_the_slices_and_does_not_delay_the_r
     assert expected(samples(NO_FALL), 1000) == NO_FALL
 
 
+def test_noise_in_a_few_widths_is_no_overrun_and_many_samples_show_a_small_one():
+    widths_s = [0.03, -0.02, 0.01, 0.0]
+    assert expected(samples(*(StopMeasure(0, 0, x) for x in widths_s)), 1000).overrun_s == 0
+    wider = samples(*(StopMeasure(0, 0, x + 0.01) for x in widths_s * 16))
+    assert expected(wider, 1000).overrun_s > 0.015
+
+
 def test_the_log_keeps_the_newest_samples_and_one_for_each_job():
     kept = {}
     add_samples(kept, {"kind": samples(*[StopMeasure()] * (KEPT_STOPS + 5))}, {})

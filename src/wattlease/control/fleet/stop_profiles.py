@@ -5,10 +5,12 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask, sum_by
 from wattlease.ledger.stops import Samples, StopSample, stop_kind
 from wattlease.model.site import Site
-from wattlease.model.stop_curves import NO_FALL, StopMeasure
+from wattlease.model.stop_curves import NO_FALL, READ_EVERY_S, StopMeasure
 
 SPREADS = 3.0
 """Jobs that have not been measured count this many standard errors worse than the sample."""
+WIDTH_NOISE_S = 0.015
+"""The deviation of one slice's measured width. Only many samples can show a smaller overrun."""
 
 
 def is_sliced(kind: int) -> bool:
@@ -25,10 +27,13 @@ def expected(samples: list[StopSample], jobs: float) -> StopMeasure:
 
     # One that never falls is covered by the slices' mean. The rest must all be down in time.
     falling = [sample.measure for sample in samples if sample.measure != NO_FALL] or [NO_FALL]
+    overruns_s = [sample.measure.overrun_s for sample in samples]
+    as_rated = max(overruns_s) < READ_EVERY_S
+    as_rated &= bool(np.mean(overruns_s) < SPREADS * WIDTH_NOISE_S / np.sqrt(len(samples)))
     return StopMeasure(
         max(measure.lag_s for measure in falling),
         cautious([measure.left for measure in falling]),
-        cautious([sample.measure.overrun_s for sample in samples]),
+        0.0 if as_rated else max(cautious(overruns_s), 0.0),
     )
 
 
@@ -58,6 +63,9 @@ class StopProfiles:
         self._usual = [self._expected(kind, jobs[kind]) for kind in range(count)]
         usual = np.array([each.values for each in (*self._usual, StopMeasure())]).T
         self.by_job: Floats = np.where(self.own, own, usual[:, self.kinds])
+        # One width is a noisy figure, so it stands only where it is clearly not the kind's.
+        own_s, usual_s = self.by_job[2], usual[2, self.kinds]
+        self.by_job[2] = np.where(abs(own_s - usual_s) > READ_EVERY_S, own_s.clip(0), usual_s)
 
     def stop_s(self, ahead_s: float) -> float:
         """The time to allow for stops: for the slowest that is of any use with this notice."""

@@ -18,6 +18,7 @@ from wattlease.control.power.ramp import SUSTAINED
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import Samples, StopSample
 from wattlease.model.leases import Phase
+from wattlease.model.site import TARGET_SLACK
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import MeasureStop, StopMeasured
 from wattlease.model.timing import LeaseTime
@@ -137,7 +138,7 @@ class StopProber:
             room_w = self._governor.sure_ramp_w(snapshot) / SUSTAINED
             # A frozen job comes back through the ramp. A slice's rise does not wait for it.
             able = fresh & ((steps_w <= room_w) | (self._allocations.duty[heads] == 0))
-            able &= _steady(snapshot)
+            able &= _steady(snapshot) & ~_lone(snapshot, steps_w)
             able &= snapshot.gangs.tally(~snapshot.run) == 0
             unfinished = {x for x in kinds[able & new].tolist() if not self._has_enough(x)}
             self._due = bool(unfinished)
@@ -224,6 +225,12 @@ class StopProber:
         samples: Samples = {self._stops.names[kind]: self._found.pop(kind) for kind in ready}
         if samples:
             self._decisions.decide(self, StopsMeasured(samples))
+
+
+def _lone(snapshot: FleetSnapshot, steps_w: Floats) -> Mask:
+    """A large job with no other to fill the gaps between its slices. They could meet no target."""
+    sliced = snapshot.allocations.duty[snapshot.gangs.heads] > 0
+    return sliced & (sliced.sum() == 1) & (steps_w > TARGET_SLACK * snapshot.top_w.sum())
 
 
 def _steady(snapshot: FleetSnapshot) -> Mask:
