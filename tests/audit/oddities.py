@@ -84,6 +84,7 @@ class Oddities:
             "left_s": (None, 0, TINY, 60, 1e308),
             "attempt": ("", "once"),
             "may_end": (True, False),
+            "fault": (None, "", "squeue failed"),
             "sha256": ("0" * 64, "1" * 64),
             "claim": ("a" * 64, "b" * 64),
             "news": self._news,

@@ -46,7 +46,7 @@ LEAST_SPAN = 10
 
 
 @dataclass
-class Question:
+class StopQuestion:
     job: int
     kind: int
     task: MeasureStop
@@ -70,7 +70,7 @@ class StopProber:
         self._allocations, self._grants = allocations, grants
         self._commitments, self._governor = commitments, governor
         self._decisions, self._rng = decisions, Random(rng.getrandbits(64))
-        self._open: dict[int, Question] = {}
+        self._open: dict[int, StopQuestion] = {}
         """By the server that is asked."""
         self._found: dict[int, list[StopSample]] = {}
         """By kind: what is not yet in the log."""
@@ -136,8 +136,7 @@ class StopProber:
         if (new.any() or now >= self._routine_at) and not self._event_is_close(now):
             steps_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
             room_w = self._governor.sure_ramp_w(snapshot) / SUSTAINED
-            # A frozen job comes back through the ramp. A slice's rise does not wait for it.
-            able = fresh & ((steps_w <= room_w) | (self._allocations.duty[heads] == 0))
+            able = fresh & _within_ramp(snapshot, steps_w, room_w)
             able &= _steady(snapshot) & ~_lone(snapshot, steps_w)
             able &= snapshot.gangs.tally(~snapshot.run) == 0
             unfinished = {x for x in kinds[able & new].tolist() if not self._has_enough(x)}
@@ -210,7 +209,7 @@ class StopProber:
         low_w, high_w = float(draws.low_w[server]), float(draws.high_w[server])
         token, challenge = int(allocations.token[head]), self._rng.getrandbits(63)
         self._tried_at[head] = now
-        self._open[server] = Question(
+        self._open[server] = StopQuestion(
             job,
             int(self._stops.kinds[row]),
             MeasureStop(token, challenge, (low_w + high_w) / 2, low_w),
@@ -225,6 +224,14 @@ class StopProber:
         samples: Samples = {self._stops.names[kind]: self._found.pop(kind) for kind in ready}
         if samples:
             self._decisions.decide(self, StopsMeasured(samples))
+
+
+def _within_ramp(snapshot: FleetSnapshot, steps_w: Floats, room_w: float) -> Mask:
+    """A slice rises all at once. A frozen job comes back a server at a time, at its lowest cap."""
+    inventory, heads = snapshot.inventory, snapshot.gangs.heads
+    resume_w = inventory.min_cap_w[heads] - inventory.idle_w[heads]
+    sliced = snapshot.allocations.duty[heads] > 0
+    return np.where(sliced, steps_w <= room_w, resume_w <= inventory.site.ramp_mw_per_s * 1e6)
 
 
 def _lone(snapshot: FleetSnapshot, steps_w: Floats) -> Mask:
