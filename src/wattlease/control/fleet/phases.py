@@ -51,7 +51,7 @@ class Phases:
             return 0.0
         groups = _groups(spec, self._site.servers[first_server].hall)
         ripple_w = np.sum([self._ripples_w[group] for group in groups], axis=0)
-        phase_s = round(int(np.argmin(shapes_w @ ripple_w)) * SLOT_S, 6)
+        phase_s = round(int(np.argmin((shapes_w * ripple_w).sum(axis=1))) * SLOT_S, 6)
         # Another scheduler's job has a part in each hall, and its ranks must run together.
         phase_s = next(iter(self._parts.get(spec.external, {}).values()), phase_s)
         self.add(job, spec, first_server, phase_s)

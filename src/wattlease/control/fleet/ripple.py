@@ -9,6 +9,9 @@ from wattlease.control.arrays import Floats, Ints, Mask, sum_by
 from wattlease.model.slices import PERIOD_S, SLOT_S
 
 SLOTS = round(PERIOD_S / SLOT_S)
+_APART = np.abs(np.subtract.outer(np.arange(SLOTS), np.arange(SLOTS)))
+_BENT = _APART * (SLOTS - _APART) / (2 * SLOTS) - (SLOTS**2 - 1) / (12 * SLOTS)
+"""Row `n` bends up by 1 in slot `n`, and down by as much over the whole period. Its mean is 0."""
 
 
 def clipped_slice(
@@ -43,7 +46,7 @@ class Pulses:
         """One element a slot, with this share of each pulse."""
         slots, bends_w = self._corners
         bend_w = sum_by(slots.ravel(), (bends_w * share).ravel(), SLOTS)
-        return _centred(np.roll(np.cumsum(_centred(np.cumsum(bend_w))), 1))
+        return _from_bends(bend_w)
 
     def peak_w(self) -> float:
         """Jobs that are yet to be placed go where they fit best, which costs one pulse at most."""
@@ -54,14 +57,12 @@ class Pulses:
         """A row for each job, with the ripple that it makes alone."""
         (slots, bends_w), count = self._corners, len(self.height_w)
         bend_w = sum_by((slots + SLOTS * np.arange(count)).ravel(), bends_w.ravel(), count * SLOTS)
-        slope_w = _centred(np.cumsum(bend_w.reshape(count, SLOTS), axis=1))
-        return _centred(np.roll(np.cumsum(slope_w, axis=1), 1, axis=1))
+        return _from_bends(bend_w.reshape(count, SLOTS))
 
     def overlap(self, ripple_w: Floats) -> Floats:
         """`each_w() @ ripple_w`, without the rows: positive where a pulse adds to the ripple."""
-        summed = _centred(np.cumsum(_centred(np.roll(ripple_w, -1))[::-1]))
         slots, bends_w = self._corners
-        overlap: Floats = (np.cumsum(summed)[::-1][slots] * bends_w).sum(axis=0)
+        overlap: Floats = (_from_bends(ripple_w)[slots] * bends_w).sum(axis=0)
         return overlap
 
     def squares(self) -> Floats:
@@ -82,6 +83,8 @@ class Pulses:
         return np.vstack([slots, slots + 1]) % SLOTS, np.vstack([bends_w - later_w, later_w])
 
 
-def _centred(values: Floats) -> Floats:
-    centred: Floats = values - values.mean(axis=-1, keepdims=True)
-    return centred
+def _from_bends(bends_w: Floats) -> Floats:
+    """The periodic curve with no mean that bends by so much in each slot."""
+    # Unlike `@`, this starts no threads, which on a busy machine took ten times as long.
+    curve_w: Floats = np.einsum("...i,ij->...j", bends_w, _BENT)
+    return curve_w

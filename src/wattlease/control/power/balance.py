@@ -14,6 +14,8 @@ TOLERATED = 0.3
 """A ripple of this share of the ramp limit is left alone: one gang can make nearly as much."""
 MOST = 0.5
 """No promise counts on slices that would make more. The rest is for swings and cut-off servers."""
+A_ROUND = 0.5
+"""Slices of this share of the ramp limit are as many as one round is likely to release."""
 PASSES = 16
 """Each pass aims at the ripple that the last one left."""
 MOST_A_PASS = 1000
@@ -60,8 +62,9 @@ def release_order(pulses: Pulses, ripple_w: Floats, site: Site, must: bool = Fal
     """
     order: list[int] = []
     waiting = np.ones(len(pulses.height_w), bool)
+    round_w = A_ROUND * site.ramp_mw_per_s * 1e6
     for _ in range(PASSES):
-        if not waiting.any() or len(order) >= MOST_A_PASS:
+        if not waiting.any() or len(order) >= MOST_A_PASS or pulses.height_w[order].sum() > round_w:
             break
         rows = _next_released(pulses, waiting, ripple_w, site, must and not order)
         if not len(rows):

@@ -60,7 +60,7 @@ def _best_plan(
     if rippled:
         unsliced = planner.without_slices()
         other, other_swings_w, _ = _settled_plan(snapshot, unsliced, now)
-        if unsliced.meets(other) and other.speed @ planner.value >= plan.speed @ planner.value:
+        if unsliced.meets(other) and ((other.speed - plan.speed) * planner.value).sum() >= 0:
             plan, swings_w = other, other_swings_w
     wanted = [replace(levels(x.limit, snapshot, swings_w), ceiling_w=x.ceiling_w) for x in now]
     return plan, wanted
