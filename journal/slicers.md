@@ -67,5 +67,9 @@ Running in both the old and the new slices for one period and one slice needs no
 - `srun` printed "got SIGCONT" into the user's output twice a period, and `mpirun` "Forwarding signal 18 to job". Launchers only pass output on, so slices leave them awake.
 - A slicer first ended when its record was gone, which freed the job if the state folder was lost. It now goes on until it is relieved, and its process name tells
   the next daemon that the job was paused, which the job's own state shows only in a gap.
-- A gang that pauses between steps can be sliced until it gets there, and the runner does so if its start order has a pattern. That stretches the step by 1 / duty,
-  which helps a 1 s deadline and hurts a 10 s one. A lease cannot say which is wanted, so the leader gives such gangs no pattern.
+
+## Gangs that pause between steps are not sliced
+
+Such a gang gives nothing but its cap before its step ends. Slicing it until it gets there was built and tested in the runner (commit f5bdddb), and removed. It stretches
+the step by 1 / duty, so it helps a deadline shorter than one step and hurts those between one step and four, and a lease cannot say which is wanted. Gangs would also leave the
+pattern at moments that nobody chose, which unbalances the phases.

@@ -10,7 +10,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import advances, eventually, job_python, pause, scan, stands_still, stop
+from tests.runner.harness import eventually, job_python, pause, scan, stop
 from tests.runner.slices import slicers
 from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S, Pattern
@@ -161,19 +161,6 @@ def test_a_gang_is_sliced_only_where_the_clock_is_trusted(yard):
     assert scan(job.runner).paused == scan(job.runner).pausable != kernel_doubts()
     trusting = ProcessRunner(yard.folder / "a", "a", JobSettings(trust_clock=True))
     assert scan(trusting).pausable
-
-
-def test_a_job_that_pauses_between_steps_is_sliced_only_until_it_waits(yard):
-    runner = yard.runner(cgroups=False)
-    runner.launch(replace(yard.start(yard.stepper(pause="step")), pattern=QUICK))
-    assert advances(runner)
-    wait_for(0.5)
-    pause(runner)
-    assert scan(runner).pattern is None
-    assert stands_still(runner)
-    eventually((yard.folder / "a/ranks/1-1/private/loose").exists)
-    runner.resume()
-    assert advances(runner)
 
 
 def test_a_search_that_hangs_delays_no_thaw(yard):

@@ -41,8 +41,6 @@ class StopWatch:
             if was_sliced and abs(offset_s - self._offset_s) > CALENDAR_STEP_S:
                 self._paused_since, self._stopped_at = now, None
             self._offset_s = offset_s
-        elif was_sliced:  # It has reached its step, somewhere in a slice.
-            self._stopped_at = None
 
     def stopped_s(self, now: LeaseTime) -> float:
         """The time since the last edge at which the job really stopped."""

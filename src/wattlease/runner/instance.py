@@ -79,7 +79,7 @@ class Instance:
             held=orders.save if orders.hold and status.held == orders.save else 0,
             progress_s=status.progress_s,
             exit_code=exit_code,
-            pattern=self._slices.pattern if self._slices and not waiting else None,
+            pattern=self._slices.pattern if self._slices else None,
             cause=folder.last_words(exit_code) if exit_code else "",
         )
 
@@ -92,4 +92,4 @@ class Instance:
                 self.group.thaw()
                 self._slicing.mark(gripped=False)
             return False
-        return self.record.pause == "slice" and self._slicing.gripped.exists()
+        return self._slicing.gripped.exists()

@@ -34,7 +34,6 @@ class Slicer:
         self._slicing, self._slices, self._folder = slicing, slices, slicing.folder
         self._record_file = Path(slices.record)
         record = msgspec.json.decode(self._record_file.read_bytes(), type=InstanceRecord)
-        self._steps = record.pause == "step"
         self._ours = record.external is None
         self._group = group_of(record, self._folder, slices.server)
         self._brake = brake_for(self._group, BELL)
@@ -79,8 +78,6 @@ class Slicer:
             return False
         if not folder.paused.exists():
             return self._begun
-        if self._steps and folder.read_status().waiting:
-            return False
         begun = self._begun or self._slicing.gripped.exists()
         return begun or not (self._slices.gang and self._calendar.in_doubt())
 
