@@ -96,3 +96,15 @@ def test_what_servers_lose_by_capping_themselves_is_no_fall_in_load(cut_first, f
         live.cluster.leader().kill()
     live.wait(10)
     assert fallen_mw(live, "e") == pytest.approx(JOB_MW, abs=0.0007)
+
+
+def test_jobs_moved_out_for_it_just_before_a_failover_are_no_fall_in_load():
+    live = LiveSite(40, layout={"halls": 2}, jobs=(JobGroup("work", 20, checkpoint_gb=1),))
+    live.event("e", 10, hold_s=600, notice_s=30, hall="0", drop_mw=0.04)
+    while not live.leader.arrivals.placing:
+        live.wait(0.001)
+    live.wait(0.05)
+    live.cluster.leader().kill()
+    live.wait(35)
+    assert live.status().halls[1].power_mw > 0.09
+    assert fallen_mw(live, "e") < 0.001

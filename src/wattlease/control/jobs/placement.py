@@ -249,11 +249,8 @@ class Placement:
             self._log(job, servers)
 
     def _place(self, job: JobRecord, arrival: Arrival, snapshot: FleetSnapshot) -> None:
-        inventory, now = self.inventory, snapshot.now
+        now = snapshot.now
         if self._log(job, arrival.servers):
-            if job.token and (left := inventory.site.index_of.get(job.servers[0])) is not None:
-                old, new = inventory.hall[[left, arrival.servers[0]]].tolist()
-                self.history.note_move(job.number, old, new, snapshot.demand_w(job.spec, left))
             self.arrivals.appended(job.number, arrival)
             self._restoring_until = max(self._restoring_until, now) + self._restore_s(job)
 

@@ -1,7 +1,6 @@
 """Recent power, and the baseline: each scope's mean over its last ten free seconds."""
 
 from collections import deque
-from collections.abc import Callable
 from datetime import UTC, datetime
 from itertools import islice, takewhile
 
@@ -72,6 +71,8 @@ class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     contact: Contact | None = None
     moved_w: list[float] = []
     withheld: list[list[tuple[float, float]]] = []
+    left: list[tuple[int, int]] = []
+    inherited_w: list[float] = []
 
 
 class History:
@@ -89,8 +90,10 @@ class History:
         """By scope: the demand that events have moved out, which is no fall in its load."""
         self._withheld = [deque[tuple[float, float]](maxlen=KEPT_CHANGES) for _ in self._free]
         """By scope: from each calendar time, what servers that had capped themselves lacked."""
-        self._moves_w: dict[int, Floats] = {}
-        """By job: its part of that, if this leader moved it."""
+        self.left: set[tuple[int, int]] = set()
+        """Jobs, and the halls that they left while those were held."""
+        self._inherited_w = np.zeros(halls + 1)
+        """What a leader of format 2 had moved, with no word of which jobs."""
         self._last: tuple[float, Floats] | None = None
         self._part: list[Second] = []
         self._term = 0
@@ -131,25 +134,14 @@ class History:
             if withheld_w[scope] != (changes[-1][1] if changes else 0.0):
                 changes.append((self.last_s, float(withheld_w[scope])))
 
-    def note_demand(self, by_hall_w: Floats, understated: float) -> None:
+    def note_demand(self, by_hall_w: Floats, moved_w: Floats, understated: float) -> None:
         """What the jobs are declared to draw beyond idle, and by what factor that may be low.
 
         Measured draws would do no better: their noise, times all jobs, would read as a fall.
         """
         self._understated = understated
+        self._moved_w = np.append(moved_w, 0.0) + self._inherited_w
         self._demand_w = with_site(by_hall_w) + self._moved_w
-
-    def note_move(self, job: int, from_hall: int, to_hall: int, demand_w: float) -> None:
-        if self.held[from_hall] and from_hall != to_hall:
-            moved_w = np.zeros_like(self._moved_w)
-            moved_w[[from_hall, to_hall]] = demand_w, -demand_w
-            self._moved_w += moved_w
-            self._moves_w[job] = self._moves_w.get(job, 0.0) + moved_w
-
-    def end_moves(self, unfinished: Callable[[int], bool]) -> None:
-        """A job that was moved out and has since ended would have ended in its old hall too."""
-        for job in [job for job in self._moves_w if not unfinished(job)]:
-            self._moved_w -= self._moves_w.pop(job)
 
     def baseline_periods(self, scope: int, before_s: float = NEVER) -> list[Period]:
         """Which seconds those are, oldest first: more than one run if an event lies between."""
@@ -218,7 +210,8 @@ class History:
         seconds = self.recent(REPEATED_SECONDS)
         held, moved_w = self.held.tolist(), self._moved_w.tolist()
         withheld = [list(each) for each in self._withheld]
-        return BaselineSync(term, seconds, free, held, self.meter, self.contact, moved_w, withheld)
+        moves = moved_w, withheld, sorted(self.left), self._inherited_w.tolist()
+        return BaselineSync(term, seconds, free, held, self.meter, self.contact, *moves)
 
     def follow(self, baseline_sync: BaselineSync) -> None:
         if baseline_sync.term < self._term or len(baseline_sync.held) != len(self.held):
@@ -232,7 +225,8 @@ class History:
         )
         withheld = baseline_sync.withheld or [[] for _ in self._free]
         self._withheld = [deque(each, KEPT_CHANGES) for each in withheld]
-        self._moved_w[:], self._moves_w = baseline_sync.moved_w or 0.0, {}
+        self._moved_w[:], self.left = baseline_sync.moved_w or 0.0, set(baseline_sync.left)
+        self._inherited_w[:] = baseline_sync.inherited_w or self._moved_w
         self._demand_w[:] = [spans[-1][-1] if spans else 0.0 for spans in baseline_sync.free]
         for second in baseline_sync.seconds:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
