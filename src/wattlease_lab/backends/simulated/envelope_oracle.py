@@ -48,7 +48,7 @@ class EnvelopeOracle:
         self._draws_w = np.zeros((KEPT_STEPS, scenario.servers))
         self._unreported = np.zeros((KEPT_STEPS, scenario.servers), bool)
         self._copied = np.zeros(scenario.servers, int)
-        self._sliced_step = np.zeros(scenario.servers, int)
+        self._there_step = np.zeros(scenario.servers, int)
         self._steps = 0
         self._look: _Look | None = None
         self.findings: list[Finding] = []
@@ -67,7 +67,7 @@ class EnvelopeOracle:
     def looked(self, term: int, snapshot: FleetSnapshot, t_s: float) -> None:
         if not self._rated or self._steps < KEPT_STEPS or snapshot.inventory.names != self._names:
             return
-        unknown_w = self._unknown_w(snapshot)
+        unknown_w = self._unknown_w(snapshot) + self._just_ended_w(snapshot)
         bounds = *self._ahead(snapshot, unknown_w), *self._seen(snapshot, unknown_w)
         before, self._look = self._look, _Look(term, self._steps, *bounds)
         self._snapshot, self._t_s = snapshot, t_s
@@ -87,7 +87,7 @@ class EnvelopeOracle:
         outlook = envelope.high(snapshot.now)
         # Only a controller turns on a server that it keeps off. A verdict does not assume that.
         excused_w = unknown_w + inventory.idle_w * envelope.standing.kept_off
-        excused_w += envelope.late_w + self._last_slice_w(snapshot)
+        excused_w += envelope.late_w
         working = outlook.level_w > draws.rest_w + 1
         swing_w = (draws.high_w - draws.low_w) / 2 * (working & snapshot.has_job)
         high_w = outlook.level_w + swing_w + excused_w
@@ -109,13 +109,11 @@ class EnvelopeOracle:
             )
         return high_w, totals_w
 
-    def _last_slice_w(self, snapshot: FleetSnapshot) -> Floats:
-        """A job that ends in a slice falls from its top, which the ripple no longer covers."""
-        sliced = snapshot.draws.sliced
-        self._sliced_step[sliced] = self._steps
-        return snapshot.inventory.peak_w * (
-            ~sliced & (self._sliced_step > self._steps - NEWS_STEPS)
-        )
+    def _just_ended_w(self, snapshot: FleetSnapshot) -> Floats:
+        """A job may end at the top of a swing or a slice, which nothing covers once it is gone."""
+        there = ~snapshot.draws.empty
+        self._there_step[there] = self._steps
+        return snapshot.inventory.peak_w * (~there & (self._there_step > self._steps - NEWS_STEPS))
 
     def _check_ahead(self, before: _Look, after: _Look) -> None:
         steps = np.arange(before.step, after.step) % KEPT_STEPS
