@@ -1,4 +1,4 @@
-"""Verdicts and kept figures, from entries written out by hand. The target is 100 W."""
+"""Verdicts of format 2, and kept figures, from entries written by hand. The target is 100 W."""
 
 from datetime import timedelta
 from math import inf

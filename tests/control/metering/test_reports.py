@@ -89,6 +89,14 @@ def test_silent_servers_prove_a_miss_only_if_their_switches_show_them_on(kind, v
     assert report(run, true.id).trace.event.verdict == verdict
 
 
+@pytest.mark.parametrize(("cut_off", "verdict"), [(0.05, "kept"), (0.4, "unknown")])
+def test_the_relays_tallies_show_a_window_kept_with_every_controller_dead(cut_off, verdict):
+    dead = ScenarioFault("kill", "controller", at_s=22, share=1.0, for_s=14)
+    silence = ScenarioFault("cut", "agent", at_s=21 if cut_off > 0.05 else 5, share=cut_off)
+    run, _ = play(replace(EVENT, hold_s=25, drop_mw=0.09), faults=(dead, silence))
+    assert report(run).trace.event.verdict == verdict
+
+
 def test_a_miss_with_every_controller_dead_is_called_one():
     booked = replace(EVENT, notice_s=20, hold_s=5, drop_mw=0.12)
     run, _ = play(

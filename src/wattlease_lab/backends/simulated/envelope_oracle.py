@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats
+from wattlease.control.arrays import Floats, Mask
 from wattlease.control.fleet.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.narrowing import Bounds, Narrowed
@@ -30,7 +30,7 @@ class _Look(NamedTuple):
     term: int
     step: int
     high_w: Floats
-    """By server: the most at any instant, if every cap that may fail does."""
+    """By server: the most at any instant, with the whole risk of each cap that has failed."""
     totals_w: Floats
     """By hall, and then for the site."""
     seen: Bounds
@@ -91,7 +91,8 @@ class EnvelopeOracle:
         working = outlook.level_w > draws.rest_w + 1
         swing_w = (draws.high_w - draws.low_w) / 2 * (working & snapshot.has_job)
         high_w = outlook.level_w + swing_w + excused_w
-        high_w[outlook.risks.servers] += outlook.risks.extra_w - outlook.risks.expected_w
+        risks = outlook.risks.among(self._failing())
+        high_w[risks.servers] += risks.extra_w - risks.expected_w
         high_w = np.where(draws.sliced, np.maximum(high_w, draws.high_w + excused_w), high_w)
         job_swing_w = snapshot.gangs.sum(swing_w)
         totals_w = inventory.by_scope(excused_w + outlook.level_w * self._bias)
@@ -108,6 +109,9 @@ class EnvelopeOracle:
                 + (snapshot.ripple_w(scope) if draws.sliced.any() else 0.0)
             )
         return high_w, totals_w
+
+    def _failing(self) -> Mask:
+        return self._plant.stuck() | (self._plant.ignored_caps() > 0)
 
     def _just_ended_w(self, snapshot: FleetSnapshot) -> Floats:
         """A job may end at the top of a swing or a slice, which nothing covers once it is gone."""
@@ -128,6 +132,7 @@ class EnvelopeOracle:
         """The bounds from readings, widened by the most that the meters can be off."""
         draws, envelope, by_scope = snapshot.draws, snapshot.envelope, snapshot.inventory.by_scope
         narrowed, risks = Narrowed(snapshot), envelope.high(snapshot.now).risks
+        risks = risks.among(self._failing())
         (low_w, high_w), slicing = narrowed.servers, draws.sliced & ~snapshot.running
         noise_w = self._error * np.where(slicing, draws.high_w, high_w)
         # A new leader has the last one's word for a switch, until it has had time to read it.
