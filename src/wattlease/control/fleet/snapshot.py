@@ -149,6 +149,8 @@ class FleetSnapshot:
 
     def ripple_w(self, scope: int) -> float:
         """How far slices take the scope above the sum of its levels."""
+        if not self.draws.sliced.any():
+            return 0.0
         if scope not in self._ripples_w:
             self._ripples_w[scope] = float(self.pulses.ripple_w(self.jobs_within(scope)).max())
         return self._ripples_w[scope]

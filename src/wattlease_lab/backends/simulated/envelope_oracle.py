@@ -106,7 +106,7 @@ class EnvelopeOracle:
                 + lent_w[scope]
                 + swing_margin_w(job_swing_w[snapshot.jobs_within(scope)])
                 + meter_margin_w(snapshot.ratings, outlook.level_w * inventory.within(scope))
-                + (snapshot.ripple_w(scope) if draws.sliced.any() else 0.0)
+                + snapshot.ripple_w(scope)
             )
         return high_w, totals_w
 
