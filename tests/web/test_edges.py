@@ -20,7 +20,7 @@ from tests.web.browsing import (
     wait_for,
 )
 from wattlease.model import api, views
-from wattlease.model.findings import Finding
+from wattlease.model.findings import Stretch
 from wattlease_lab.scenario.schema import JobGroup
 
 pytestmark = pytest.mark.full
@@ -122,7 +122,7 @@ def test_a_preview_while_jobs_are_coming_back_has_a_cost(page, cluster):
 
 
 def test_an_unknown_verdict_comes_with_its_reason(page, cluster):
-    found = [Finding("unread", PEAK.due, PEAK.due + MINUTE, 32.0)]
+    found = [Stretch("unread", PEAK.due, PEAK.due + MINUTE, 32.0)]
     script(cluster, GetStatus=status_with(replace(PEAK, verdict="unknown", evidence=found)))
     visit(page, cluster)
     wait_for(page, "#events", "too few meters were read")

@@ -10,7 +10,7 @@ from tests.control.live import LiveSite
 from tests.web.test_report import at, rows
 from tests.web.traces import trace
 from wattlease.model import api
-from wattlease.model.findings import Finding
+from wattlease.model.findings import Stretch
 from wattlease.model.views import Target, TermsView
 from wattlease.reports.event_report import EventReport
 from wattlease_lab.scenario.schema import JobGroup
@@ -70,7 +70,7 @@ def test_only_giving_less_than_the_submitter_asked_is_cutting_back(report, names
     ],
 )
 def test_each_set_is_judged_alike_on_the_page_and_in_both_tables(reason, span_s, verdict, each):
-    found = [Finding(reason, *map(at, span_s), 32.0)]
+    found = [Stretch(reason, *map(at, span_s), 32.0)]
     report = amended("a;=b", drop_mw=7, verdict=verdict, evidence=found)
     table, (figures,) = rows(report.terms_csv()), rows(report.figures_csv())
     listed, shown = json.loads(figures["terms"]), text_of(report, 'id="terms"')

@@ -5,7 +5,7 @@ from datetime import datetime
 from msgspec import Struct
 
 from wattlease.ledger.access import AccessChange
-from wattlease.ledger.records import EventRecord, Judgement, Point, Service, Sleep, StartLoad, Step
+from wattlease.ledger.records import EventRecord, Point, Ruling, Service, Sleep, StartLoad, Step
 from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
 from wattlease.model.copies import Relocation
@@ -63,7 +63,7 @@ class EventWatched(_Entry, frozen=True):
     departures: list[Departures] = []
     """Since the last entry."""
     recovery_s: float | None = None
-    judgement: Judgement | None = None
+    judgement: Ruling | None = None
     """Up to the last of the points. Without one, the ledger judges them as format 2 did."""
     traces: int = 1
     """How many are being kept at this time."""

@@ -9,7 +9,7 @@ from wattlease.ledger.access import Access
 from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
 from wattlease.model.failures import Blame, Failure
-from wattlease.model.findings import Finding
+from wattlease.model.findings import Stretch
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.release import THIS
 from wattlease.model.site_changes import SiteRevision
@@ -53,13 +53,13 @@ class Evidence(Struct):
     """From format 3: the upper bound of the last sample that had one, at `shown_until_s`."""
 
 
-class Judgement(Struct, frozen=True):
+class Ruling(Struct, frozen=True):
     """What the leader has made of a window so far."""
 
     missed: bool
     fell_short: bool
     unwatched: bool
-    findings: list[Finding]
+    findings: list[Stretch]
     evidence: Evidence | None
     """What it goes on from. None once the verdict is final."""
 
@@ -137,7 +137,7 @@ class EventRecord(Struct, gc=False):
     """Once amended: every set, the first included."""
     withheld_w: float = 0.0
     """How much lower its baseline was for servers that had capped themselves."""
-    findings: list[Finding] = []
+    findings: list[Stretch] = []
     """The evidence for its verdict."""
     confirmed: bool = False
     """Servers acknowledged orders that met its first target, before it was accepted."""

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.figures import figures_of
-from wattlease.ledger.records import EventRecord, Judgement, Point
+from wattlease.ledger.records import EventRecord, Point, Ruling
 from wattlease.ledger.verdicts import UNWATCHED_S, Format2Judge
 from wattlease.model.views import Departures
 
@@ -45,7 +45,7 @@ def add_points(event: EventRecord, watched: EventWatched) -> None:
     event.closed = watched.closed
 
 
-def _store(event: EventRecord, judgement: Judgement) -> None:
+def _store(event: EventRecord, judgement: Ruling) -> None:
     event.missed, event.fell_short = judgement.missed, judgement.fell_short
     event.unwatched, event.findings = judgement.unwatched, judgement.findings
     event.evidence, event.judged = judgement.evidence, judgement.evidence is None

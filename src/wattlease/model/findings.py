@@ -28,7 +28,7 @@ MEANING: dict[Reason, str] = {
 }
 
 
-class Finding(Struct, frozen=True):
+class Stretch(Struct, frozen=True):
     """The powers are those of the stretch's worst second, or for a mean the window's."""
 
     reason: Reason

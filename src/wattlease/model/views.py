@@ -6,7 +6,7 @@ from typing import Generic, Literal, TypeVar
 from msgspec import Struct
 
 from wattlease.model.api import EventRequest
-from wattlease.model.findings import Finding
+from wattlease.model.findings import Stretch
 from wattlease.model.jobs import JobSpec
 
 OFFER_DEADLINES_S = (1.0, 2.0, 10.0, 60.0, 600.0)
@@ -83,7 +83,7 @@ class EventView(Struct):
     cancelled_at: datetime | None = None
     terms: list[TermsView] = []
     """Every set that was accepted, the first first. Their periods make up the window."""
-    evidence: list[Finding] = []
+    evidence: list[Stretch] = []
     """What the verdict rests on, so far. Empty if release 0.2 or earlier gave it."""
 
 

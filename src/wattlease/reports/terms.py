@@ -5,7 +5,7 @@ from datetime import datetime, timedelta
 from msgspec import Struct
 
 from wattlease.ledger.figures import Series, WindowPart, WindowTerms, measure
-from wattlease.model.findings import Finding
+from wattlease.model.findings import Stretch
 from wattlease.model.views import LIVE_STATES, EventView, Figures, TermsView, Verdict
 
 
@@ -117,5 +117,5 @@ def _verdict(terms: TermsView, event: EventView, figures: Figures) -> Verdict:
     return "unknown" if found - {"under_limit"} else "kept"
 
 
-def _concerns(finding: Finding, since: datetime, until: datetime) -> bool:
+def _concerns(finding: Stretch, since: datetime, until: datetime) -> bool:
     return finding.since < until and since < finding.until

@@ -13,7 +13,7 @@ from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.occupancy import Occupancy
 from wattlease.control.fleet.profiles import Profiles
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.standing import RollCall, Standing
+from wattlease.control.fleet.standing import Muster, Standing
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.fleet.stops import StopCurve
 from wattlease.model import leases
@@ -31,7 +31,7 @@ ENDLESS_S = 1e6
 
 class Estimator:
     envelope_type = Envelope
-    roll_call_type = RollCall
+    muster_type = Muster
 
     def __init__(
         self,
@@ -49,13 +49,13 @@ class Estimator:
         self._grants = grants
         self._site = inventory.site
         self.profiles = Profiles(inventory)
-        self._roll_call = self.roll_call_type(allocations, fleet, self.occupancy)
+        self._muster = self.muster_type(allocations, fleet, self.occupancy)
         self._changes = Changes(inventory)
         self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
 
     def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:
         self._fleet.reconcile(now)
-        standing = self._roll_call.take(now)
+        standing = self._muster.take(now)
         measured = standing.current & (self._fleet.readings["want_w"] > 0)
         job_want_w, low_w, high_w = self._wants(measured, now)
         draws = self._draws(standing, low_w, high_w)

@@ -50,7 +50,7 @@ class Standing:
         return self.heard[servers] + timing.lease_s - timing.spread_s / 2 - timing.relay_s / 2
 
 
-class RollCall:
+class Muster:
     def __init__(self, allocations: Allocations, fleet: Fleet, occupancy: Occupancy) -> None:
         self._allocations, self._fleet, self._occupancy = allocations, fleet, occupancy
         self._inventory = allocations.inventory

@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from wattlease.ledger.records import EventRecord, Evidence, Judgement, Point
+from wattlease.ledger.records import EventRecord, Evidence, Point, Ruling
 from wattlease.ledger.verdicts import LEAST_SHOWN, READING_AGE_S, SAMPLE_S, UNWATCHED_S
-from wattlease.model.findings import Finding, Reason
+from wattlease.model.findings import Reason, Stretch
 from wattlease.model.site import TARGET_SLACK
 
 HALF_S = SAMPLE_S / 2
@@ -52,14 +52,14 @@ class Judge:
         if self._parts and not self._final and not self._has(reason):
             self._find(reason, self._window)
 
-    def weigh(self, points: Iterable[Point], last: bool) -> Judgement:
+    def weigh(self, points: Iterable[Point], last: bool) -> Ruling:
         for point in points if self._parts else ():
             if not self._final:
                 self._take(point)
         if last and not self._final:
             self._conclude()
         event = self._event
-        return Judgement(
+        return Ruling(
             missed=event.missed or self._has("over_limit"),
             fell_short=event.fell_short or self._has("mean_over"),
             unwatched=event.unwatched or self._in_doubt,
@@ -148,7 +148,7 @@ class Judge:
     def _find(self, reason: Reason, part: _Part, low_w: float = 0.0, high_w: float = inf) -> None:
         since, until = (self._event.origin + timedelta(seconds=each_s) for each_s in part[:2])
         high_mw = None if high_w == inf else high_w / 1e6
-        new = Finding(reason, since, until, part.owed_w / 1e6, low_w / 1e6, high_mw)
+        new = Stretch(reason, since, until, part.owed_w / 1e6, low_w / 1e6, high_mw)
         findings = self._findings
         alike = [index for index, each in enumerate(findings) if each.reason == reason]
         if alike and (len(findings) >= MOST_FINDINGS or _goes_on(findings[alike[-1]], new)):
@@ -157,12 +157,12 @@ class Judge:
             findings.append(new)
 
 
-def _goes_on(old: Finding, new: Finding) -> bool:
+def _goes_on(old: Stretch, new: Stretch) -> bool:
     return old.owed_mw == new.owed_mw and (new.since - old.until).total_seconds() < SAMPLE_S
 
 
-def _joined(old: Finding, new: Finding) -> Finding:
-    def excess_mw(each: Finding) -> float:
+def _joined(old: Stretch, new: Stretch) -> Stretch:
+    def excess_mw(each: Stretch) -> float:
         return (each.low_mw if each.reason in MISSES else each.high_mw or 0.0) - each.owed_mw
 
     worst = max(old, new, key=excess_mw)

@@ -18,7 +18,7 @@ from wattlease.control.metering.throughput import JobProgress
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.limits import BASELINE_S, lead_s
 from wattlease.ledger.entries import EventWatched
-from wattlease.ledger.records import EventRecord, Judgement, Point, StartLoad
+from wattlease.ledger.records import EventRecord, Point, Ruling, StartLoad
 from wattlease.ledger.state import Ledger
 from wattlease.ledger.traces import summed
 from wattlease.ledger.verdicts import READING_AGE_S, SAMPLE_S
@@ -243,7 +243,7 @@ class TraceRecorder:
 
     def _judge(
         self, event: EventRecord, points: list[Point], whole: bool, calendar: datetime
-    ) -> Judgement:
+    ) -> Ruling:
         judge = Judge(event)
         if self._recordings[event.request.id].stepped:
             judge.doubt("calendar_stepped")

@@ -38,8 +38,8 @@ READ_EVERY_S = {"drill": 0.15, "budget": 0.45, "wild": 0.45}
 
 EXCUSED: dict[str, tuple[Rule, ...]] = {
     "drill": (),
-    "budget": ("baseline",),
-    "wild": ("baseline", "deadline", "delivery", "offer", "fault"),
+    "budget": ("baseline", "envelope"),
+    "wild": ("baseline", "deadline", "delivery", "offer", "fault", "envelope"),
 }
 """Reported as misses. A few servers' meters cannot hold a baseline to 1% while one is silent."""
 

@@ -10,7 +10,7 @@ from tests.lab.backends.simulated.planted import replica
 from tests.lab.backends.simulated.sites import cut, site
 from wattlease.control.fleet.envelope import Envelope
 from wattlease.control.fleet.estimator import Estimator
-from wattlease.control.fleet.standing import RollCall
+from wattlease.control.fleet.standing import Muster
 from wattlease.control.leader import Leader
 from wattlease.control.metering.history import History
 from wattlease_lab.backends.simulated.draw import finish
@@ -33,7 +33,7 @@ class EarlyLapses(Envelope):
         super().__post_init__()
 
 
-class DeadCountAsOff(RollCall):
+class DeadCountAsOff(Muster):
     def take(self, now):
         standing, dead = super().take(now), self._allocations.dead
         gone = {name: getattr(standing, name) & ~dead for name in ("running", "doubted", "silent")}
@@ -59,14 +59,18 @@ BUGS = {
     ),
     "a lapse counted early": (with_estimator(envelope_type=EarlyLapses), plan((cut(1, 9),))),
     "a dead server counted at zero": (
-        with_estimator(roll_call_type=DeadCountAsOff),
+        with_estimator(muster_type=DeadCountAsOff),
         plan(sim_faults=(SimFault("zombie", 0, 10),), jobs=SAVING),
     ),
 }
 
 
 def rules(plan, parts=PRODUCTION):
-    return {finding.rule for finding in Run(plan, parts).play().violations}
+    return {
+        finding.rule
+        for outcome in [Run(plan, parts).play()]
+        for finding in outcome.violations + [x for x in outcome.misses if x.rule == "envelope"]
+    }
 
 
 @pytest.mark.parametrize("bug", BUGS)
