@@ -22,7 +22,7 @@ MOST_FINDINGS = 20
 MISSES: tuple[Reason, ...] = ("over_limit", "mean_over")
 
 
-class _Part(NamedTuple):
+class _Owed(NamedTuple):
     """Of the window, with one target. Times count from the event's origin."""
 
     since_s: float
@@ -40,7 +40,7 @@ class Judge:
     def __init__(self, event: EventRecord) -> None:
         self._event = event
         self._parts = [
-            _Part(event.offset_s(since), event.offset_s(until), owed_w)
+            _Owed(event.offset_s(since), event.offset_s(until), owed_w)
             for since, until, owed_w in event.spans()
         ]
         self._evidence = replace(event.evidence or Evidence(-inf, last_high_w=inf))
@@ -68,7 +68,7 @@ class Judge:
         )
 
     @property
-    def _window(self) -> _Part:
+    def _window(self) -> _Owed:
         return self._parts[-1]._replace(since_s=self._parts[0].since_s)
 
     @property
@@ -92,8 +92,8 @@ class Judge:
         if at_s > self._window.until_s + READING_AGE_S:
             self._conclude()
 
-    def _weigh(self, part: _Part, at_s: float, low_w: float, power_w: float, high_w: float) -> None:
-        evidence, second = self._evidence, _Part(at_s - HALF_S, at_s + HALF_S, part.owed_w)
+    def _weigh(self, part: _Owed, at_s: float, low_w: float, power_w: float, high_w: float) -> None:
+        evidence, second = self._evidence, _Owed(at_s - HALF_S, at_s + HALF_S, part.owed_w)
         # Near an edge a sample holds readings from outside, which can only cast doubt.
         inside = part.since_s + HALF_S + READING_AGE_S <= at_s <= part.until_s - SAMPLE_S
         if not inside or self._has("calendar_stepped"):
@@ -117,7 +117,7 @@ class Judge:
         if at_s - from_s < NEXT_S:
             return
         for part in self._parts:
-            gap = _Part(max(from_s, part.since_s), min(at_s, part.until_s), part.owed_w)
+            gap = _Owed(max(from_s, part.since_s), min(at_s, part.until_s), part.owed_w)
             length_s = gap.until_s - gap.since_s
             opening = from_s < part.since_s + HALF_S
             confirmed = self._event.confirmed and not self._event.revision
@@ -145,7 +145,7 @@ class Judge:
         if evidence.shown_s <= LEAST_SHOWN * max(length_s - READING_AGE_S, 0.0):
             self._find("unread", window)
 
-    def _find(self, reason: Reason, part: _Part, low_w: float = 0.0, high_w: float = inf) -> None:
+    def _find(self, reason: Reason, part: _Owed, low_w: float = 0.0, high_w: float = inf) -> None:
         since, until = (self._event.origin + timedelta(seconds=each_s) for each_s in part[:2])
         high_mw = None if high_w == inf else high_w / 1e6
         new = Stretch(reason, since, until, part.owed_w / 1e6, low_w / 1e6, high_mw)
