@@ -167,7 +167,6 @@ class Leader:
             inventory,
             allocations,
             fleet,
-            history,
             self.commitments,
             self.arrivals,
             self.schedules,

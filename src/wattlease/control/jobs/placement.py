@@ -12,7 +12,6 @@ from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.jobs.capacity import Capacity
-from wattlease.control.metering.history import History
 from wattlease.control.power.arrivals import Arrivals, ends_at
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.limits import Limit
@@ -70,7 +69,6 @@ class Placement:
     inventory: Inventory
     allocations: Allocations
     fleet: Fleet
-    history: History
     commitments: Commitments
     arrivals: Arrivals
     schedules: ScheduleSource
