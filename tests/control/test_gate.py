@@ -240,7 +240,8 @@ class Sequence:
             require(not (event.request.baseline_mw and event.fallen_mw), "target sank", event.id)
             ended = self.live.status().jobs
             gone_w = 4 * BUSY_W * (ended.get("done", 0) + ended.get("failed", 0))
-            require(event.fallen_mw * 1e6 < gone_w + BUSY_W / 4, "false fall", event.id)
+            true_fall = event.request.hall or event.fallen_mw * 1e6 < gone_w + BUSY_W / 4
+            require(true_fall, "false fall", event.id)  # A hall also loses jobs that move out.
 
     def check_ramp(self):
         t_s, power_w = self.power_w()

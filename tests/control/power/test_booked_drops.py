@@ -108,3 +108,16 @@ def test_jobs_moved_out_for_it_just_before_a_failover_are_no_fall_in_load():
     live.wait(35)
     assert live.status().halls[1].power_mw > 0.09
     assert fallen_mw(live, "e") < 0.001
+
+
+@pytest.mark.parametrize("same_event", [False, True])
+def test_a_hall_is_not_booked_for_load_that_has_moved_out_of_it(same_event):
+    live = LiveSite(40, layout={"halls": 2}, jobs=(JobGroup("work", 20, checkpoint_gb=1),))
+    live.event("e", 10, hold_s=600, notice_s=30, hall="0", drop_mw=0.05)
+    live.wait(15)
+    assert live.status().halls[1].power_mw > 0.09
+    if same_event:
+        answer = live.ask(api.AmendEvent("e", 1, start=live.world.calendar(3000)))
+    else:
+        answer = live.event("later", 10, notice_s=3000, hall="0", drop_mw=0.05)
+    assert 0 < answer.feasible_mw < 0.04

@@ -18,6 +18,7 @@ from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.metering.baselines import baseline_now_w
 from wattlease.control.metering.history import History
+from wattlease.control.metering.leavers import Leavers
 from wattlease.control.power import gate
 from wattlease.control.power.admission import Admission, FirmOffer, harm
 from wattlease.control.power.commitments import LINGER_S, Commitments
@@ -236,8 +237,17 @@ class Events:
         beside = None
         if event.revision or limit.id in self._pending:
             beside = _replaced(schedule, limit.id, self.commitments.parts(event)[:-1])
-        fall_w = self._load(limit.scope).fall_w(event) if limit.floating else 0.0
+        fall_w = self._fall_to_come_w(event, limit, schedule) if limit.floating else 0.0
         return Admission(schedule, limit, fall_w, beside)
+
+    def _fall_to_come_w(self, event: EventRecord, limit: Limit, schedule: Schedule) -> float:
+        """So far, and once its hall is let go, unless it is this event that goes on holding it."""
+        fall_w, snapshot = self._load(limit.scope).fall_w(event), schedule.floor_cache.snapshot
+        logged = self.ledger.open_events.get(limit.id)
+        holds_on = logged and limit.id in self.commitments.acting and event.due <= logged.due
+        if limit.scope == WHOLE_SITE or holds_on:
+            return fall_w
+        return fall_w + Leavers(snapshot.allocations, self.history).lost_w(limit.scope, snapshot)
 
     def _fits(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> bool:
         admission = self.admission(event, limit, self.schedules.current(snapshot))

@@ -12,6 +12,7 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.metering.history import History
+from wattlease.control.metering.leavers import Leavers
 from wattlease.control.metering.sampling import Sampler
 from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.metering.throughput import Throughput
@@ -19,7 +20,6 @@ from wattlease.control.metering.trace_recorder import MAX_RECOVERY_S, TraceRecor
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.limits import Limit
-from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
@@ -73,7 +73,7 @@ class PowerRecorder:
         )
         self.throughput = Throughput(self.inventory, self.ledger, self.allocations, self.fleet)
         self._worked_at = self._demanded_at = LONG_AGO
-        self._waiting: set[int] = set()
+        self._leavers = Leavers(self.allocations, self.history)
         self.recorder = TraceRecorder(
             self.inventory,
             self.ledger,
@@ -112,37 +112,7 @@ class PowerRecorder:
             history.held = limited | (
                 history.held & unsettled & (now - self._limited_at < MAX_RECOVERY_S)
             )
-        return self._note_leavers(begins) or begins
-
-    def _note_leavers(self, afresh: bool) -> bool:
-        """Followers hear of a job that has left a held hall before it is placed in another."""
-        history, interrupted = self.history, self.allocations.interrupted
-        if self.inventory.halls == 1 or not history.held.any():
-            return False
-        known, new = len(history.left), interrupted.keys() - (() if afresh else self._waiting)
-        self._waiting = set(interrupted)
-        for number in new:
-            hall = self._hall_of(interrupted[number])
-            if hall is not None and history.held[hall]:
-                history.left.add((number, hall))
-        return len(history.left) > known
-
-    def _hall_of(self, job: JobRecord) -> int | None:
-        """Where it is, or last was."""
-        server = self.inventory.site.index_of.get(job.servers[0])
-        return None if server is None else int(self.inventory.hall[server])
-
-    def _moved_w(self, snapshot: FleetSnapshot) -> Floats:
-        """By hall. A job that has left a held hall is no fall in its load, until the job ends."""
-        history, moved_w = self.history, np.zeros(self.inventory.halls)
-        for number, hall in list(history.left):
-            job = self.ledger.state.jobs.get(number)
-            if job is None or job.finished or not history.held[hall]:
-                history.left.remove((number, hall))
-            elif self._hall_of(job) not in (hall, None):
-                server = self.inventory.site.index_of[job.servers[0]]
-                moved_w[hall] += snapshot.demand_w(job.spec, server)
-        return moved_w
+        return self._leavers.note(afresh=begins) or begins
 
     def _demand_w(self, snapshot: FleetSnapshot) -> Floats:
         """By hall. A job that is parked or has crashed still counts where it last was."""
@@ -163,7 +133,7 @@ class PowerRecorder:
         history, now = self.history, snapshot.now
         if now - self._demanded_at >= IDLE_WORK_S:
             self._demanded_at = now
-            demand_w, moved_w = self._demand_w(snapshot), self._moved_w(snapshot)
+            demand_w, moved_w = self._demand_w(snapshot), self._leavers.moved_w(snapshot)
             history.note_demand(demand_w, moved_w, snapshot.profiles.understated)
             history.note_withheld(_withheld_w(snapshot))
         if history.held.any() or self.recorder.busy or now - self._worked_at >= IDLE_WORK_S:
