@@ -7,8 +7,10 @@ from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
 
-def preview(live, drop_mw=0.02, notice_s=3600):
-    request = api.EventRequest("p", 10, 600, drop_mw=drop_mw, start=live.world.calendar(notice_s))
+def preview(live, drop_mw=0.02, notice_s=3600, hold_s=600):
+    request = api.EventRequest(
+        "p", 10, hold_s, drop_mw=drop_mw, start=live.world.calendar(notice_s)
+    )
     return live.ask(api.PreviewEvent(request))
 
 
@@ -26,7 +28,8 @@ def test_jobs_on_silent_servers_read_as_capped_and_not_as_starting_under_any_lea
 def test_a_sliced_job_reads_as_sliced_in_the_list_and_in_a_preview():
     live = LiveSite(jobs=(JobGroup("work", 18, pause="default"),))
     live.wait(60)
-    foreseen = preview(live, 0.95 * preview(live, notice_s=0).feasible_mw, 0)
+    # In a long window, parking would take the place of slices.
+    foreseen = preview(live, 0.95 * preview(live, notice_s=0, hold_s=30).feasible_mw, 0, hold_s=30)
     assert foreseen.jobs_sliced > 0 and foreseen.jobs_paused == 0
     live.take_offer("e", 10)
     live.wait(20)
