@@ -3,7 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
-from wattlease.control.fleet.descent import Draws, cap_course
+from wattlease.control.fleet.descent import Draws, cap_course, pause_course
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.standing import Standing
 from wattlease.model.leases import Phase
@@ -30,7 +30,7 @@ class Changes:
         self._running = np.zeros(count, bool)
         self._by_stop = np.zeros(count, bool)
         """Its last change may have been a stop, and not a new cap on a job that was stopped."""
-        self._last_w = np.zeros(count, np.float32)
+        self._last_w: Floats = np.zeros(count, np.float32)
         self._overcount_j = np.zeros(inventory.halls)
         self._error_w = np.zeros(count, np.float32)
         self._error_samples = np.zeros(count, np.float32)
@@ -39,35 +39,39 @@ class Changes:
         """When the last change began."""
         self.was_w = np.zeros(count, np.float32)
         """Its level then."""
-        self._fell_at = np.full(count, LONG_AGO)
-        self._fell_from_w = np.zeros(count, np.float32)
+        self._from_w = np.zeros(count, np.float32)
+        self._capped_at = np.full(count, LONG_AGO)
+        self._by_run, self._rising, self._silent = np.zeros((3, count), bool)
         self.trimmed = np.zeros(count, bool)
         self.proved_cap_w = inventory.peak_w.copy()
         """The highest cap that it has had since its meter last showed one holding it down."""
 
     def note(self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats) -> None:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
-        differs = (cap_w != self._cap_w) | (running != self._running)
-        at = np.flatnonzero(differs & (heard > LONG_AGO))
-        if not len(at):
-            return
-        first, level_w, draw_w = self._cap_w[at] == 0, level_w[at], draw_w[at]
-        falling = draw_w > FAR_ABOVE * np.where(running[at], cap_w[at], level_w)
-        self.was_w[at] = np.where(first, np.where(falling, draw_w, level_w), self._last_w[at])
-        self.at[at] = np.where(first & ~falling, LONG_AGO, heard[at])
-        self._note_ended(standing, at, level_w)
-        self._note_caps(standing, draws, at)
-        # What a cap did before a stop says nothing of it now: the server may have booted.
-        self.proved_cap_w[at] = np.where(
-            running[at] & ~self._running[at],
-            self._inventory.peak_w[at],
-            np.maximum(self.proved_cap_w[at], cap_w[at]),
-        )
-        self._by_stop[at] = first | self._running[at]
-        self._cap_w[at], self._running[at] = cap_w[at], running[at]
-        self.trimmed[at] = trimmed = np.abs(level_w - self.was_w[at]) < TRIM * level_w
-        self._error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
-        self._error_samples[at] //= 2
+        # One that was sent a raise and is now stopped may have run in between.
+        ran = self._running | (self._rising & ~running & ~standing.rising)
+        at = np.flatnonzero(((cap_w != self._cap_w) | (running != ran)) & (heard > LONG_AGO))
+        if len(at):
+            self._note_levels(standing, draws, at, ran, level_w[at], draw_w[at])
+            # What a cap did before a stop says nothing of it now: the server may have booted.
+            self.proved_cap_w[at] = np.where(
+                running[at] & ~ran[at],
+                self._inventory.peak_w[at],
+                np.maximum(self.proved_cap_w[at], cap_w[at]),
+            )
+            self._cap_w[at], self._running[at] = cap_w[at], running[at]
+        self._rising, self._silent, self._last_w = standing.rising, standing.silent, level_w
+
+    def likely_cap_w(self, standing: Standing, draws: Draws) -> Floats:
+        """The cap in force, if none has failed. One that is silent caps itself in the end."""
+        cap_w, now = standing.cap_w.copy(), standing.now
+        moving = np.flatnonzero(self._capped_at > now - self._ratings.cap_settle_s)
+        cap_w[moving] = self._course_w(moving, now)
+        if len(quiet := np.flatnonzero(standing.silent)):
+            left, _ = cap_course(self._ratings, now - standing.likely_lapse_at(quiet, self._timing))
+            to_w = np.minimum(cap_w[quiet], self._inventory.safe_cap_w[quiet])
+            cap_w[quiet] = to_w + (self._start_w(quiet, cap_w[quiet], to_w, draws) - to_w) * left
+        return cap_w
 
     def date_freezes(self, standing: Standing, draws: Draws, stopped_s: Floats) -> None:
         """Its agent knows when a job was frozen, which a new leader would take to be just now."""
@@ -110,26 +114,12 @@ class Changes:
         trusted_w = np.maximum(by_hall(error_w), -TRUSTED_SHORTFALL * by_hall(level_w))
         return trusted_w, by_hall(error_w * ~standing.running)
 
-    def likely_w(self, standing: Standing, draws: Draws, level_w: Floats, metered: Mask) -> Floats:
+    def likely_w(self, standing: Standing, draws: Draws, metered: Mask) -> Floats:
         """Readings are a second old, so a server that is changing is placed by the model."""
-        ratings, now, likely_w = self._ratings, standing.now, level_w.copy()
-        moving = np.flatnonzero(~metered & (self.at > now - ratings.cap_settle_s))
-        if len(moving):
-            stopped_w = np.maximum(draws.stopped_w(self._cap_w), self._inventory.idle_w)[moving]
-            quick = np.minimum(self.was_w[moving], level_w[moving]) < stopped_w + 1
-            settle_s = np.where(quick, ratings.pause_settle_s, ratings.cap_settle_s) + 1e-3
-            left = 1 - np.clip((now - self.at[moving]) / settle_s, 0, 1)
-            likely_w[moving] += (self.was_w[moving] - level_w[moving]) * left
-        self._last_w = np.maximum(likely_w, level_w)
-        if len(quiet := np.flatnonzero(standing.silent)):
-            left, failed = cap_course(ratings, now - standing.likely_lapse_at(quiet, self._timing))
-            inventory, cap_w = self._inventory, standing.cap_w.copy()
-            # The cap starts to fall from the most that the job can want.
-            from_w = np.minimum(cap_w[quiet], draws.high_w[quiet] + inventory.checkpoint_w[quiet])
-            cap_w[quiet] = from_w - np.maximum(from_w - inventory.safe_cap_w[quiet], 0) * (1 - left)
-            lapsed_w = draws.level_w(cap_w, standing.running)[quiet]
-            likely_w[quiet] -= np.maximum(likely_w[quiet] - lapsed_w, 0) * (1 - failed)
-            self._last_w[quiet] = likely_w[quiet]
+        likely_w = draws.level_w(self.likely_cap_w(standing, draws), standing.running).copy()
+        at = np.flatnonzero(~metered & self._by_run)
+        left = pause_course(self._ratings, standing.now - self.at[at])
+        likely_w[at] += (self.was_w[at] - likely_w[at]) * left
         return likely_w
 
     def take_overcount_j(self) -> Floats:
@@ -137,13 +127,52 @@ class Changes:
         overcount_j, self._overcount_j = self._overcount_j, np.zeros(self._inventory.halls)
         return overcount_j
 
-    def _note_caps(self, standing: Standing, draws: Draws, at: Ints) -> None:
-        """A job that starts while its cap is still falling starts above its level."""
-        fell = at[standing.cap_w[at] < self._cap_w[at]]
-        self._fell_at[fell], self._fell_from_w[fell] = standing.heard[fell], self._cap_w[fell]
-        falling = self._fell_at[at] + self._ratings.cap_settle_s > standing.heard[at]
-        if len(early := at[falling & standing.running[at] & ~self._running[at]]):
-            self.was_w[early] = draws.running_w(self._fell_from_w)[early]
+    def _note_levels(
+        self, standing: Standing, draws: Draws, at: Ints, ran: Mask, level_w: Floats, draw_w: Floats
+    ) -> None:
+        running, heard, first = standing.running[at], standing.heard[at], self._cap_w[at] == 0
+        was_w = self._level_before_w(standing, draws, at, ran, draw_w)
+        falling = draw_w > FAR_ABOVE * np.where(running, standing.cap_w[at], level_w)
+        was_w = np.where(first, np.where(falling, draw_w, level_w), was_w)
+        # A reading stands through a trim only if it stood before it.
+        stood = self.trimmed[at] | (heard > self.at[at] + self._ratings.cap_check_s)
+        self.trimmed[at] = trimmed = stood & (np.abs(level_w - was_w) < TRIM * level_w)
+        self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
+        self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
+        self._note_ended(standing, at, level_w)
+        self._error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
+        self._error_samples[at] //= 2
+
+    def _level_before_w(
+        self, standing: Standing, draws: Draws, at: Ints, ran: Mask, draw_w: Floats
+    ) -> Floats:
+        """A change can come before the last one has run its course. This sets the cap's anew."""
+        heard, to_w, cap_w = standing.heard[at], standing.cap_w[at], standing.cap_w.copy()
+        from_w = np.where(self._cap_w[at] > 0, self._course_w(at, heard), to_w)
+        # One that was silent capped itself some time ago, and its meter shows how far it has got.
+        lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
+        cap_w[at] = from_w = np.where(self._silent[at] & ran[at], lapsed_w, from_w)
+        moved = to_w != self._cap_w[at]
+        self._from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
+        self._capped_at[at[moved]] = heard[moved]
+        # A job that starts under a cap that is still falling starts above its level.
+        ran = ran.copy()
+        ran[at] |= standing.running[at] & (from_w > to_w + 1)
+        was_w = draws.level_w(cap_w, ran)[at]
+        # A job that has gone is no longer in `draws`.
+        was_w = np.where(draws.empty[at], self._last_w[at], was_w)
+        left = pause_course(self._ratings, heard - self.at[at] - draws.stop.lag_s[at])
+        stopping_w: Floats = np.maximum(self.was_w[at] - was_w, 0) * left * ~ran[at]
+        return was_w + stopping_w
+
+    def _course_w(self, servers: Ints, at: Floats | float) -> Floats:
+        left, _ = cap_course(self._ratings, at - self._capped_at[servers])
+        return self._cap_w[servers] + (self._from_w[servers] - self._cap_w[servers]) * left
+
+    def _start_w(self, servers: Ints, from_w: Floats, to_w: Floats, draws: Draws) -> Floats:
+        """A cap falls in a straight line, from no higher than the most that its job can want."""
+        most_w = draws.high_w[servers] + self._inventory.checkpoint_w[servers]
+        return np.minimum(from_w, np.maximum(most_w, to_w))
 
     def _note_ended(self, standing: Standing, at: Ints, level_w: Floats) -> None:
         """An agent finds that its job has ended only when it next looks, half a renewal late."""

@@ -63,7 +63,7 @@ class Estimator:
         self._changes.note(standing, draws, level_w, self._fleet.readings["draw_w"])
         self._changes.date_freezes(standing, draws, self._fleet.readings["stopped_s"])
         envelope = self._envelope(standing, draws, level_w, overhead_w)
-        likely_w = self._changes.likely_w(standing, draws, level_w, envelope.metered)
+        likely_w = self._changes.likely_w(standing, draws, envelope.metered)
         estimate_w = np.where(envelope.metered, envelope.mean_w, likely_w)
         return self._snapshot(envelope, job_want_w, measured, estimate_w, meter_fault)
 

@@ -111,11 +111,17 @@ class Grants:
     def up(self, link: RelayLink, now: LeaseTime) -> bool:
         return now - link.heard_at < 3 * self._timing.relay_s
 
+    def _current(self, link: RelayLink, now: LeaseTime) -> bool:
+        """A digest that was held up says nothing of the leases that were renewed since."""
+        return now - (link.stamp + link.offset_s) < 3 * self._timing.relay_s
+
     def quiet_since(self, now: LeaseTime) -> Floats:
         """For each server, the latest time from which a lease that we do not know of can count."""
         unseen = np.array(
             [
-                link.blind_before if self.up(link, now) else max(link.heard_at, link.blind_before)
+                link.blind_before
+                if self._current(link, now)
+                else max(link.heard_at, link.blind_before)
                 for link in self.links
             ]
         )
@@ -178,7 +184,8 @@ class Grants:
         grant = Grant(self._fleet.term)
         if now - link.heard_at < timing.lease_s:
             quoted_at = link.stamp + link.offset_s
-            end = self._vouched_at() + timing.lease_s * (1 - timing.drift)
+            # A relay that hears us and is not heard must not renew leases unseen.
+            end = min(self._vouched_at(), link.heard_at) + timing.lease_s * (1 - timing.drift)
             table = self._table(index, quoted_at) if link.behind_since <= now else None
             grant = Grant(
                 grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
@@ -40,10 +40,6 @@ class Throughput:
     fleet: Fleet
 
     def __post_init__(self) -> None:
-        inventory = self.inventory
-        self._cap_w = np.zeros(inventory.count, np.float32)
-        self._from_w = np.zeros(inventory.count, np.float32)
-        self._capped_at = np.full(inventory.count, LONG_AGO)
         self._placed = np.zeros(0, int)
         self._away = {job.number: job for job in self.allocations.waiting.values() if job.token}
         """Jobs that have run and are waiting to run again."""
@@ -83,7 +79,8 @@ class Throughput:
 
     def _server_speeds(self, snapshot: FleetSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""
-        draws, phase, cap_w = snapshot.draws, snapshot.phase, self._effective_cap_w(snapshot)
+        draws, phase, envelope = snapshot.draws, snapshot.phase, snapshot.envelope
+        cap_w = envelope.changes.likely_cap_w(envelope.standing, draws)
         # A save ends by itself, so a silent server's last word of one is soon out of date.
         saving = (phase == Phase.SAVING) & ~snapshot.silent & saves_stall
         stalled = ~(snapshot.running | draws.sliced) | saving | (phase == Phase.HELD)
@@ -95,31 +92,6 @@ class Throughput:
             for want_w in (draws.low_w, draws.high_w)
         )
         return slowed, np.where(stalled[slowed], 0.0, (low + high) / 2)
-
-    def _effective_cap_w(self, snapshot: FleetSnapshot) -> Floats:
-        """A cap moves to its new value in a straight line. A lapse sets the safe cap."""
-        inventory, standing, now = self.inventory, snapshot.envelope.standing, snapshot.now
-        cap_w, since = standing.cap_w.copy(), standing.heard.copy()
-        silent = np.flatnonzero(snapshot.silent)
-        lapse_at = standing.likely_lapse_at(silent, inventory.site.timing)
-        lapsed = silent[lapse_at < now]
-        cap_w[lapsed] = np.minimum(cap_w[lapsed], inventory.safe_cap_w[lapsed])
-        since[lapsed] = lapse_at[lapse_at < now]
-        changed = np.flatnonzero(cap_w != self._cap_w)
-        at = since[changed]
-        from_w = np.where(self._cap_w[changed] > 0, self._course_w(changed, at), cap_w[changed])
-        # A lower cap has no effect until it is under what the job wants.
-        most_w = np.maximum(snapshot.draws.high_w, cap_w)[changed]
-        self._from_w[changed], self._capped_at[changed] = np.minimum(from_w, most_w), at
-        self._cap_w = cap_w.copy()
-        moving = np.flatnonzero(self._capped_at > now - inventory.site.ratings.cap_settle_s)
-        cap_w[moving] = self._course_w(moving, now)
-        return cap_w
-
-    def _course_w(self, servers: Ints, at: Floats | float) -> Floats:
-        settle_s = max(self.inventory.site.ratings.cap_settle_s, 1e-3)
-        done = np.clip((at - self._capped_at[servers]) / settle_s, 0, 1)
-        return self._from_w[servers] * (1 - done) + self._cap_w[servers] * done
 
     def _not_at_work(self, snapshot: FleetSnapshot, numbers: Ints) -> Mask:
         """The placed jobs that have finished, or have yet to run for the first time."""

@@ -93,6 +93,9 @@ class Floor:
             draws.swing_w(cap_w, running) * inside for cap_w in (inventory.peak_w, least_cap_w)
         )
         swing_w = descent.cut_w(full_swing_w, least_swing_w)
+        cap_w = descent.capped_w(draws.high_w, np.maximum(draws.high_w - least_cap_w, 0))
+        if (sliced := pauses & inside & draws.sliced).any():
+            swing_w[sliced] = draws.swing_w(cap_w, running)[sliced]
         running_w = float(self._reached_w[running].sum(dtype=float))
         rest_w = 0.0
         if scope == WHOLE_SITE and inventory.site_metered:
@@ -110,8 +113,7 @@ class Floor:
             "the rest of the site": rest_w,
         }
         self._mean_w, self._ripple = sum(self._parts.values()), None
-        if (sliced := pauses & inside & draws.sliced).any():
-            cap_w = descent.capped_w(draws.high_w, np.maximum(draws.high_w - least_cap_w, 0))
+        if sliced.any():
             self._ripple = self._ripple_cover(pulses, sliced, cap_w, lost_w)
             self._parts["cover for the slices' ripple"] = self._ripple.over_w(self._mean_w)
         self.power_w = sum(self._parts.values())

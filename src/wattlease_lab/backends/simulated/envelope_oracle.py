@@ -68,6 +68,7 @@ class EnvelopeOracle:
         if not self._rated or self._steps < KEPT_STEPS or snapshot.inventory.names != self._names:
             return
         unknown_w = self._unknown_w(snapshot) + self._just_ended_w(snapshot)
+        unknown_w += self._unreported_w(snapshot)
         bounds = *self._ahead(snapshot, unknown_w), *self._seen(snapshot, unknown_w)
         before, self._look = self._look, _Look(term, self._steps, *bounds)
         self._snapshot, self._t_s = snapshot, t_s
@@ -109,6 +110,16 @@ class EnvelopeOracle:
                 + snapshot.ripple_w(scope)
             )
         return high_w, totals_w
+
+    def _unreported_w(self, snapshot: FleetSnapshot) -> Floats:
+        """What only the next readings can show, and the leader then covers from other jobs."""
+        # A new leader cannot tell that the last one's cap is still falling.
+        young = snapshot.now - snapshot.envelope.fleet.since < snapshot.ratings.cap_settle_s
+        unseen = snapshot.responsive & snapshot.running & young
+        # A job may be given a server whose stray load is too light to keep it off.
+        strays = list(self._plant.unregistered())
+        unseen[strays] |= snapshot.allocations.number[strays] > 0
+        return snapshot.inventory.peak_w * unseen
 
     def _failing(self) -> Mask:
         return self._plant.stuck() | (self._plant.ignored_caps() > 0)
