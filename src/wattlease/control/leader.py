@@ -408,6 +408,7 @@ class Leader:
 
     def _round(self, now: LeaseTime) -> None:
         snapshot = self.look(now)
+        self.power_recorder.note_demand(snapshot)
         self.events.follow_load(snapshot)
         self.events.settle(snapshot)
         self.govern(snapshot)

@@ -14,6 +14,8 @@ from wattlease_lab.record import DrillRecord, InstanceStop
 _LAG_S = 2.0
 """The controller's last whole second of readings can end this long before the true time."""
 _WORK_NOISE = 0.0005
+_MOST_STANDBY_LOSS = 0.02
+"""More is lost in a run's first seconds only while a small site's stops are being measured."""
 
 
 def under(record: DrillRecord, terms: CheckTerms) -> list[Exchange]:
@@ -59,7 +61,8 @@ def _surely_unshed_until_s(record: DrillRecord, event: Exchange) -> float:
     sent = event.sent
     notice = record.meter.between(sent.t_s, sent.start_s)
     off = notice.column("off_servers")
-    working = 1 - notice.work_share <= (record.meter.standby_loss or 0.0) + _WORK_NOISE
+    standby = min(record.meter.standby_loss or 0.0, _MOST_STANDBY_LOSS)
+    working = 1 - notice.work_share <= standby + _WORK_NOISE
     unshed_s = notice.t_s[working & (off <= np.minimum.accumulate(off))]
     moves_s = [
         stop.t_s

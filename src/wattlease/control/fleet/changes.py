@@ -83,10 +83,13 @@ class Changes:
         """The servers whose meters have been read since their last change settled."""
         ratings, running = self._ratings, standing.running
         stop_s = ratings.pause_settle_s + draws.stop.lag_s
-        settle_s = np.where(running, ratings.cap_settle_s, stop_s)
-        # Its cap can be checked only at the top of a slice.
-        settle_s[draws.sliced & ~running] = ratings.cap_settle_s + PERIOD_S
-        return np.greater(standing.heard, self.at + settle_s + ratings.meter_lag_s + 1e-3)
+        settled_at = self.at + np.where(running, ratings.cap_settle_s, stop_s)
+        if len(at := np.flatnonzero(draws.sliced & ~running)):
+            # A new cap can be checked only at the top of a slice. A stop may never take hold.
+            capped_at = self._capped_at[at] + ratings.cap_settle_s + PERIOD_S
+            stop_s = np.where(draws.running_share[at] < 1, stop_s[at], ratings.pause_settle_s)
+            settled_at[at] = np.maximum(capped_at, self.at[at] + stop_s)
+        return np.greater(standing.heard, settled_at + ratings.meter_lag_s + 1e-3)
 
     def unsampled(self, steady: Mask, heard: Floats) -> Ints:
         """Those of these servers that have a new reading."""
@@ -138,6 +141,7 @@ class Changes:
         stood = self.trimmed[at] | (heard > self.at[at] + self._ratings.cap_check_s)
         self.trimmed[at] = trimmed = stood & (np.abs(level_w - was_w) < TRIM * level_w)
         self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
+        self._capped_at[at[first]] = self.at[at[first]]
         self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
         self._note_ended(standing, at, level_w)
         self._error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0

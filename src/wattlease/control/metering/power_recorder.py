@@ -128,14 +128,18 @@ class PowerRecorder:
                 demand_w[inventory.hall[home]] += snapshot.demand_w(job.spec, home)
         return demand_w
 
-    def sample(self, snapshot: FleetSnapshot) -> bool:
-        """True if that completes a second."""
+    def note_demand(self, snapshot: FleetSnapshot) -> None:
+        """A new leader must, before it says how far any load has fallen."""
         history, now = self.history, snapshot.now
         if now - self._demanded_at >= IDLE_WORK_S:
             self._demanded_at = now
             demand_w, moved_w = self._demand_w(snapshot), self._leavers.moved_w(snapshot)
             history.note_demand(demand_w, moved_w, snapshot.profiles.understated)
             history.note_withheld(_withheld_w(snapshot))
+
+    def sample(self, snapshot: FleetSnapshot) -> bool:
+        """True if that completes a second."""
+        history, now = self.history, snapshot.now
         if history.held.any() or self.recorder.busy or now - self._worked_at >= IDLE_WORK_S:
             progress = self.throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now

@@ -156,14 +156,15 @@ class SiteMeterValidator:
             return
         servers = self._servers[-1]
         power_w = sample.power_w[WHOLE_SITE] = servers.power_w + self._beyond_w
-        if self._repeated:
-            # The servers' own bounds stand, with the rest of the site as it was last measured.
-            sample.estimated_w[WHOLE_SITE] = 0.0
+        sample.estimated_w[WHOLE_SITE] = 0.0
+        if not self._repeated:
+            least_w = (power_w - self._moved_w - servers.ripple_w) * (1 - PROOF_ERROR)
+            sample.least_w[WHOLE_SITE] = min(max(least_w, sample.least_w[WHOLE_SITE]), power_w)
+        if self._repeated or servers.ripple_w:
+            # The servers' own bound stands, with the rest of the site as it was last measured.
             sample.most_w[WHOLE_SITE] += max(self._beyond_w, self.overhead_w)
-            return
-        least_w = (power_w - self._moved_w - servers.ripple_w) * (1 - PROOF_ERROR)
-        sample.least_w[WHOLE_SITE] = min(max(least_w, sample.least_w[WHOLE_SITE]), power_w)
-        sample.estimated_w[WHOLE_SITE], sample.most_w[WHOLE_SITE] = 0.0, power_w
+        else:
+            sample.most_w[WHOLE_SITE] = power_w
 
     @property
     def _moving_w(self) -> float:
@@ -194,6 +195,10 @@ class SiteMeterValidator:
         return None
 
     def _believe(self, beyond_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
+        # The meter catches slices at some point of their ripple, which says nothing of the rest.
+        ripple_w = max(each.ripple_w for each in self._servers)
+        if self._believed_at is not None:
+            beyond_w = min(max(self.overhead_w, beyond_w - ripple_w), beyond_w + ripple_w)
         if self.fault(now):
             self.overhead_w, self._load_w, self._averaged = beyond_w, self._servers[-1].power_w, 0
         # Neither a meter that may be frozen nor unregistered load's lagging readings lower it.
