@@ -162,7 +162,7 @@ def run_down_w(
     if (contact := history.contact) is None:
         return capped_w
     # Relays went on renewing leases after the last digest that the predecessor got.
-    lapsed_s = contact.calendar_s + site.timing.relay_s / 2 + site.timing.lease_s
+    lapsed_s = contact.calendar_s + site.timing.relay_s + site.timing.lease_s
     course_s = lapsed_s - site.timing.spread_s, lapsed_s + site.ratings.cap_settle_s
 
     def power_w(at_s: float) -> Floats:
