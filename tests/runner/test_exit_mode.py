@@ -201,3 +201,11 @@ def test_a_link_that_cannot_be_kept_is_refused_by_name_before_the_program_is_tol
     runner.save(1, hold=True)
     assert "'odd' is a link to '../outbox'" in refusal(runner, 1)
     assert not (yard.work() / "state").exists() and scan(runner).exit_code is None
+
+
+def test_files_that_are_written_through_a_link_to_shared_storage_count_as_written(yard):
+    script = f"ln -s {yard.results} out; echo begun; until [ -f stop ]; do sleep 0.02; done"
+    [runner] = yard.launch_gang(scripted(f"{script}; date > out/state", ("out/*",)))
+    eventually(lambda: runner.log(1))
+    runner.save(1, hold=True)
+    assert Path(snapshot(runner, 1).folder, "out").readlink() == yard.results

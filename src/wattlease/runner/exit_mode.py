@@ -19,7 +19,7 @@ from wattlease.runner import procfs
 from wattlease.runner.folders import KEEPER_LOST
 from wattlease.runner.kept_files import KeptFiles, Stamp
 from wattlease.runner.procfs import Process
-from wattlease.runner.unmodified import Program, expects, files_being_written
+from wattlease.runner.unmodified import ProcessTree, expects, files_being_written
 
 HANDLER_PATIENCE_S = 30.0
 """How long an order waits for a starting program to set its handler, before it is answered "no"."""
@@ -59,7 +59,7 @@ class ExitMode:
                 continue
             before = self._files.stamps()
             codes = self._interrupt(program, before)
-            wrote = self._wrote(before)
+            wrote = _changed(before, self._files.stamps())
             if self._is_adrift(program):
                 return KEEPER_LOST
             if code := self._failure(codes, wrote):
@@ -72,13 +72,13 @@ class ExitMode:
             program = self._start(self._rule.resume)
         return code
 
-    def _start(self, command: tuple[str, ...]) -> Program:
+    def _start(self, command: tuple[str, ...]) -> ProcessTree:
         if self._rule.stop_file:
             Path(self._rule.stop_file).unlink(missing_ok=True)
         self._started_s = self._ran_s
-        return Program(command, self._environment)
+        return ProcessTree(command, self._environment)
 
-    def _is_adrift(self, program: Program) -> bool:
+    def _is_adrift(self, program: ProcessTree) -> bool:
         """With its folder replaced it would seem to have finished, or would resume from nothing."""
         with suppress(OSError):
             if os.path.samefile(".", self._member.mailbox.work):
@@ -87,7 +87,7 @@ class ExitMode:
         say("its working folder is gone, so it goes back to its last checkpoint")
         return True
 
-    def _may_interrupt(self, program: Program, proposal: Proposal) -> bool:
+    def _may_interrupt(self, program: ProcessTree, proposal: Proposal) -> bool:
         """Whatever can be known to fail is refused now, while no rank has been stopped."""
         cause = self._obstacle(program)
         if self._member.on_any_rank(bool(cause)):
@@ -95,7 +95,7 @@ class ExitMode:
             return False
         return not self._member.on_any_rank(not self._listens(program))
 
-    def _obstacle(self, program: Program) -> str:
+    def _obstacle(self, program: ProcessTree) -> str:
         if program.poll() is not None:
             return "a rank has ended, so there is no whole gang to resume"
         if not self._listens(program):
@@ -107,11 +107,11 @@ class ExitMode:
             return str(error)
         return ""
 
-    def _listens(self, program: Program) -> bool:
+    def _listens(self, program: ProcessTree) -> bool:
         """Until the program has set its handler, the signal would kill it."""
         return self._signal is None or expects(program.pid, self._signal)
 
-    def _interrupt(self, program: Program, before: dict[Path, Stamp]) -> list[int]:
+    def _interrupt(self, program: ProcessTree, before: dict[str, Stamp]) -> list[int]:
         """Tell the program to checkpoint, and wait for all of it. Gives the codes that matter."""
         if self._rule.stop_file:
             Path(self._rule.stop_file).touch()
@@ -127,13 +127,13 @@ class ExitMode:
         self._kill(program)
         return codes
 
-    def _kill(self, program: Program) -> None:
+    def _kill(self, program: ProcessTree) -> None:
         while not program.gone:
             procfs.send(program.processes(), signal.SIGKILL)
             self._sleep()
             program.poll()
 
-    def _outwait(self, program: Program, before: dict[Path, Stamp]) -> bool:
+    def _outwait(self, program: ProcessTree, before: dict[str, Stamp]) -> bool:
         """A wrapper's `wait` returns at the signal, while its program has yet to write.
 
         False if it gives up on a process that was writing the files, or may never have been told.
@@ -144,7 +144,7 @@ class ExitMode:
                 seen, still_since = stamps, self._ran_s
             left, inodes = program.processes(), {inode for inode, _, _ in stamps.values()}
             writers = [each.name for each in left if inodes & files_being_written(each.pid)]
-            wrote, listens = self._wrote(before), any(map(self._can_be_told, left))
+            wrote, listens = _changed(before, stamps), any(map(self._can_be_told, left))
             idle = wrote and not (writers or listens)
             patience_s = self._helper_patience_s if idle else WRITER_PATIENCE_S
             if self._ran_s - still_since > patience_s:
@@ -153,7 +153,7 @@ class ExitMode:
                 return not writers and (wrote or not listens)
         return True
 
-    def _lingers(self, program: Program) -> bool:
+    def _lingers(self, program: ProcessTree) -> bool:
         until_s = self._ran_s + LOOK_S
         while not program.gone and self._ran_s < until_s:
             self._sleep()
@@ -163,9 +163,6 @@ class ExitMode:
     def _can_be_told(self, process: Process) -> bool:
         signals = (self._signal, *PASSED_ON) if self._signal else ()
         return any(expects(process.pid, number) for number in signals)
-
-    def _wrote(self, before: dict[Path, Stamp]) -> bool:
-        return any(before.get(name) != stamp for name, stamp in self._files.stamps().items())
 
     def _failure(self, codes: list[int], wrote: bool) -> int:
         """The code with which a program that was told to save has failed; 0 if it has not."""
@@ -195,6 +192,10 @@ def checked_rule(spec: JobSpec) -> ExitCheckpoint:
         if PurePath(name).is_absolute() or ".." in PurePath(name).parts:
             raise ValueError(f"{name!r} is outside the job's working folder")
     return rule
+
+
+def _changed(before: dict[str, Stamp], after: dict[str, Stamp]) -> bool:
+    return any(before.get(name) != stamp for name, stamp in after.items())
 
 
 def _signal_named(name: str) -> signal.Signals:

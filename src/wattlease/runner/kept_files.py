@@ -4,6 +4,7 @@ import glob
 import os
 import shutil
 import stat
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,79 +23,104 @@ class KeptFiles:
     def __init__(self, rule: ExitCheckpoint, work: Path) -> None:
         self._rule = rule
         self._work = work
+        self._stop_file = work / (rule.stop_file or "")
 
-    def paths(self) -> list[Path]:
-        """Those that match, with their folders and whatever their links lead to. Parents first."""
-        work, found = self._work, set[Path]()
-        waiting = [
-            work / name
-            for each in self._rule.files
-            for name in glob.glob(each, root_dir=work, recursive=True, include_hidden=True)
-        ]
-        while waiting:
-            path = waiting.pop()
-            links = (x for x in self._folders_above(path) if x.is_symlink())
-            if (path := next(links, path)) in found or not os.path.lexists(path):
-                continue
-            found.add(path)
-            with suppress(FileNotFoundError, ValueError):  # `check` names a bad link.
-                if path.is_symlink():
-                    waiting += filter(None, [inner_target(path, work, work.parent)])
-                elif path.is_dir():
-                    waiting += path.iterdir()
-        found.update(*[self._folders_above(path) for path in found])
-        return sorted(found - {work, work / (self._rule.stop_file or "")})
-
-    def stamps(self) -> dict[Path, Stamp]:
+    def stamps(self) -> dict[str, Stamp]:
         """Links are followed here: a program may write through one to shared storage."""
-        work, stamps = self._work, {}
-        named = (glob.glob(each, root_dir=work, recursive=True) for each in self._rule.files)
-        matches = {work / name for names in named for name in names}
-        beyond = (path.rglob("*") for path in matches if path.is_symlink())
-        for path in matches.union(self.paths(), *beyond) - {work / (self._rule.stop_file or "")}:
+        found = self._found()
+        beyond = [x for x in self._matches() if str(x) not in found or x.is_symlink()]
+        beyond += [file for path in beyond for file in path.rglob("*")]
+        beyond += [Path(path) for path, seen in found.items() if stat.S_ISLNK(seen.st_mode)]
+        for path in set(beyond) - {self._stop_file}:
             with suppress(OSError):  # The running program has just replaced it.
-                if stat.S_ISREG((found := path.stat()).st_mode):
-                    stamps[path] = found.st_ino, found.st_mtime_ns, found.st_size
-        return stamps
+                found[str(path)] = path.stat()
+        files = ((path, seen) for path, seen in found.items() if stat.S_ISREG(seen.st_mode))
+        return {path: (seen.st_ino, seen.st_mtime_ns, seen.st_size) for path, seen in files}
 
     def check(self) -> None:
         """Raise `OSError` or `ValueError` if the files, as they are now, could not be kept."""
-        needed = SPARE_BYTES
-        for path in self.paths():
-            with suppress(FileNotFoundError):
-                needed += path.lstat().st_blocks * BLOCK_BYTES
-                if path.is_symlink():
-                    inner_target(path, self._work, self._work.parent)
-                elif not os.access(path, os.R_OK):
-                    raise ValueError(f"{str(path.relative_to(self._work))!r} cannot be read")
+        found = self._found()
+        for path, seen in found.items():
+            if stat.S_ISLNK(seen.st_mode):
+                with suppress(FileNotFoundError):
+                    inner_target(Path(path), self._work, self._work.parent)
+            else:
+                self._require_readable(path, seen)
+        needed = SPARE_BYTES + BLOCK_BYTES * sum(seen.st_blocks for seen in found.values())
         if (free := shutil.disk_usage(self._work).free) < needed:
             raise OSError(f"the disk has {free} bytes free, and a copy of the files needs {needed}")
 
     def copy(self, folder: Path) -> None:
-        copies = {path: folder / path.relative_to(self._work) for path in self.paths()}
-        first_names: dict[int, Path] = {}
-        for path, copy in copies.items():
-            found = path.lstat()
-            if (first := first_names.setdefault(found.st_ino, copy)) != copy:
+        found = sorted(self._found().items())  # Folders come before what is in them.
+        copies = [(path, f"{folder}{path.removeprefix(str(self._work))}", x) for path, x in found]
+        first_names: dict[int, str] = {}
+        for path, copy, seen in copies:
+            if (first := first_names.setdefault(seen.st_ino, copy)) != copy:
                 os.link(first, copy, follow_symlinks=False)
-            elif stat.S_ISDIR(found.st_mode):
-                copy.mkdir()
-            elif stat.S_ISLNK(found.st_mode):
-                copy.symlink_to(portable_target(path, self._work, self._work.parent))
-            elif stat.S_ISREG(found.st_mode):
-                _copy_content(path, copy, found.st_size)
             else:
-                os.mknod(copy, found.st_mode)
-        for path, copy in reversed(copies.items()):
-            shutil.copystat(path, copy, follow_symlinks=False)
+                self._make(path, copy, seen)
+        for _, copy, seen in reversed(copies):
+            os.utime(copy, ns=(seen.st_atime_ns, seen.st_mtime_ns), follow_symlinks=False)
+            if not stat.S_ISLNK(seen.st_mode):
+                os.chmod(copy, stat.S_IMODE(seen.st_mode))
+
+    def _make(self, path: str, copy: str, seen: os.stat_result) -> None:
+        if stat.S_ISDIR(seen.st_mode):
+            self._require_readable(path, seen)
+            os.mkdir(copy)
+        elif stat.S_ISLNK(seen.st_mode):
+            os.symlink(portable_target(Path(path), self._work, self._work.parent), copy)
+        elif stat.S_ISREG(seen.st_mode):
+            _copy_content(path, copy, seen.st_size)
+        else:
+            os.mknod(copy, seen.st_mode)
+
+    def _require_readable(self, path: str, seen: os.stat_result) -> None:
+        needed = stat.S_IRUSR | stat.S_IXUSR * stat.S_ISDIR(seen.st_mode)
+        if seen.st_mode & needed != needed:
+            raise ValueError(f"{os.path.relpath(path, self._work)!r} cannot be read")
+
+    def _matches(self) -> list[Path]:
+        work, patterns = self._work, self._rule.files
+        named = (glob.glob(x, root_dir=work, recursive=True, include_hidden=True) for x in patterns)
+        return [work / name for names in named for name in names]
+
+    def _found(self) -> dict[str, os.stat_result]:
+        """By full path: what matches, with its folders and whatever its links lead to."""
+        found: dict[str, os.stat_result] = {}
+        waiting, above = self._matches(), set[Path]()
+        while waiting:
+            folders = self._folders_above(path := waiting.pop())
+            path = next((x for x in folders if x not in above and x.is_symlink()), path)
+            above.update(self._folders_above(path))
+            waiting += self._add(str(path), found)
+        for folder in above:
+            with suppress(FileNotFoundError, NotADirectoryError):
+                found[str(folder)] = folder.lstat()
+        for path in (self._work, self._stop_file):
+            found.pop(str(path), None)
+        return found
+
+    def _add(self, path: str, found: dict[str, os.stat_result]) -> Iterator[Path]:
+        """Add it and all that is in it. Gives what its links lead to, inside the working folder."""
+        if path in found:
+            return
+        # The running program may delete anything meanwhile, and `check` names what is unfit.
+        with suppress(FileNotFoundError, NotADirectoryError, ValueError):
+            mode = found.setdefault(path, os.lstat(path)).st_mode
+            if stat.S_ISDIR(mode) and os.access(path, os.R_OK | os.X_OK):
+                for name in os.listdir(path):
+                    yield from self._add(f"{path}/{name}", found)
+            elif stat.S_ISLNK(mode):
+                yield from filter(None, [inner_target(Path(path), self._work, self._work.parent)])
 
     def _folders_above(self, path: Path) -> list[Path]:
         """Inside the working folder, the outermost first."""
         return [self._work / each for each in path.relative_to(self._work).parents[-2::-1]]
 
 
-def _copy_content(path: Path, copy: Path, size: int) -> None:
-    with path.open("rb", buffering=0) as source, copy.open("xb", buffering=0) as target:
+def _copy_content(path: str, copy: str, size: int) -> None:
+    with open(path, "rb", buffering=0) as source, open(copy, "xb", buffering=0) as target:
         for offset, length in data_spans(source.fileno(), size):
             target.seek(offset)
             end = offset + length
@@ -102,6 +128,6 @@ def _copy_content(path: Path, copy: Path, size: int) -> None:
                 if not (
                     sent := os.sendfile(target.fileno(), source.fileno(), offset, end - offset)
                 ):
-                    raise OSError(f"{path.name!r} shrank while it was copied")
+                    raise OSError(f"{os.path.basename(path)!r} shrank while it was copied")
                 offset += sent
         target.truncate(size)

@@ -17,7 +17,7 @@ def shell_code(return_code: int) -> int:
     return return_code if return_code >= 0 else 128 - return_code
 
 
-class Program:
+class ProcessTree:
     def __init__(self, command: tuple[str, ...], environment: dict[str, str]) -> None:
         self._first = subprocess.Popen(command, env=environment)
         self.pid = self._first.pid

@@ -28,7 +28,7 @@ EXPIRY_LOOK_S = 600.0
 
 
 @dataclass
-class Reports:
+class FailureReports:
     """What the agents have said of one instance, by server."""
 
     token: int
@@ -49,7 +49,7 @@ class Failures:
     def __post_init__(self) -> None:
         self._names = self.allocations.inventory.names
         self._blames = Blames(self.allocations, self.decisions, self.clock, self.host)
-        self._reports: dict[int, Reports] = {}
+        self._reports: dict[int, FailureReports] = {}
         self._expired_s = 0.0
 
     def tick(self, snapshot: FleetSnapshot) -> None:
@@ -86,10 +86,10 @@ class Failures:
         if not job.placed:
             self._reports.pop(job.number, None)
 
-    def _reports_of(self, job: JobRecord) -> Reports:
+    def _reports_of(self, job: JobRecord) -> FailureReports:
         reports = self._reports.get(job.number)
         if reports is None or reports.token != job.token:
-            reports = self._reports[job.number] = Reports(job.token)
+            reports = self._reports[job.number] = FailureReports(job.token)
         return reports
 
     def _can_be_read(self, job: JobRecord, server: int, now: LeaseTime) -> bool:
