@@ -85,7 +85,7 @@ STATUS = views.Status(
     stores=[views.PeerView("s0", False)],
     accepted_ids=[NASTY],
     events=[event_view()],
-    refusals=views.Refusals(2, "e", NOON),
+    refusals=views.RefusalsView(2, "e", NOON),
     storage=views.StorageView(40, 50, 2, [views.StoreRoom("s1", 80, 100, False)], ["s0"]),
 )
 TOKEN = TokenView("utility", "grid", NOON, "operator")

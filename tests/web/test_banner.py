@@ -181,7 +181,7 @@ def test_a_dead_leader_is_not_the_first_link(page, cluster, role, links):
 
 def test_full_stores_refusals_and_a_roll_call_are_labelled(page, cluster):
     storage = views.StorageView(0, 5, 0, [views.StoreRoom("s1", 0, 100, full=True)], [])
-    roll_call, refusals = views.RollCallView(1, ["n1"], [], False), views.Refusals(3, "e", NOON)
+    roll_call, refusals = views.RollCallView(1, ["n1"], [], False), views.RefusalsView(3, "e", NOON)
     show(page, cluster, status_with(PEAK, storage=storage, roll_call=roll_call, refusals=refusals))
     for alert in ("1 store full", "3 requests refused", "Restored jobs wait"):
         wait_for(page, "#alerts", alert)

@@ -264,7 +264,7 @@ class SelfCheck(Struct):
     """The first few changes that its site file would make to the inventory in force."""
 
 
-class Refusals(Struct):
+class RefusalsView(Struct):
     """Of events and amendments, in the last hour."""
 
     count: int
@@ -413,7 +413,7 @@ class Status(Struct):
     """What the adapter last said that it cannot do, which soon counts as silence."""
     led_s: float | None = None
     """How long this leader has led. For its first seconds, verdicts lag the time with none."""
-    refusals: Refusals | None = None
+    refusals: RefusalsView | None = None
 
 
 class CheckpointView(Struct):

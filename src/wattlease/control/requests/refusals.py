@@ -4,7 +4,7 @@ from collections import deque
 from datetime import datetime, timedelta
 from itertools import takewhile
 
-from wattlease.model.views import AuditLine, Refusals
+from wattlease.model.views import AuditLine, RefusalsView
 
 RECENT = timedelta(hours=1)
 _ACTIONS = ("event refused", "amendment refused")
@@ -17,7 +17,7 @@ class RecentRefusals:
         self._read: AuditLine | None = None
         self._lines: deque[AuditLine] = deque()
 
-    def view(self, audit: list[AuditLine], at: datetime) -> Refusals | None:
+    def view(self, audit: list[AuditLine], at: datetime) -> RefusalsView | None:
         new = list(takewhile(lambda line: line is not self._read, reversed(audit)))
         self._read = new[0] if new else self._read
         self._lines.extend(line for line in reversed(new) if line.action in _ACTIONS)
@@ -25,4 +25,4 @@ class RecentRefusals:
             self._lines.popleft()
         if not self._lines:
             return None
-        return Refusals(len(self._lines), self._lines[-1].subject, self._lines[-1].at)
+        return RefusalsView(len(self._lines), self._lines[-1].subject, self._lines[-1].at)
