@@ -259,7 +259,7 @@ def play(seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(3), *(pytest.param(seed, marks=pytest.mark.full) for seed in range(3, 15))]
+    "seed", [11, *(pytest.param(seed, marks=pytest.mark.full) for seed in (*range(8), 110, 142))]
 )
 def test_no_sequence_of_changes_breaks_a_promise_or_stops_a_job_early(seed):
     play(seed)

@@ -95,6 +95,7 @@ def extreme_edits(site):
                     yield {name: new if name == "ratings" else (new,)} if name else {key: value}
 
 
+@pytest.mark.full
 @pytest.mark.filterwarnings("error")
 def test_no_number_that_a_site_file_may_hold_makes_the_leader_fail():
     """The simulator raises whatever a leader does."""

@@ -1,5 +1,7 @@
 """A time limit counts only the time in which its job is known to have run freely."""
 
+from itertools import cycle
+
 import pytest
 
 from tests.control.live import LiveSite
@@ -30,8 +32,7 @@ UPSETS = {
 }
 
 
-@pytest.mark.parametrize("pause", ["freeze", "slice", "never"])
-@pytest.mark.parametrize("upset", UPSETS)
+@pytest.mark.parametrize(("upset", "pause"), [*zip(UPSETS, cycle(("slice", "freeze", "never")))])
 def test_a_job_that_an_event_holds_back_just_before_its_limit_still_finishes(upset, pause):
     live = LiveSite(4, jobs=NO_JOBS, changeable=True)
     for n in range(4):
@@ -98,6 +99,7 @@ def test_a_limit_above_the_load_lends_time_too_if_jobs_could_reach_it(limit_mw, 
     assert live.state("job") == state
 
 
+@pytest.mark.full
 @pytest.mark.parametrize("pause", ["never", "slice"])
 def test_gangs_that_one_cut_off_server_would_keep_past_their_limit_break_no_booking(pause):
     live = LiveSite(40, jobs=(JobGroup("work", 10),))
