@@ -191,9 +191,9 @@ class Checkpoints:
             | allocations.leaving
             | allocations.stopping
             | self.resting(now)
-            | (self._routine_after > now)
         )
         heads = np.flatnonzero(wanted & snapshot.has_job)
+        heads = heads[self._routine_after[heads] <= now]
         if not len(heads) or len(self.copy_manager.choose(now)) < 2:
             return
         heads = heads[np.lexsort((-overdue_s[heads], ~requested[heads]))]
