@@ -6,6 +6,7 @@ from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
 from wattlease.control.fleet.descent import Draws, cap_course, pause_course
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.standing import Standing
+from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
 
@@ -17,6 +18,8 @@ TRIM = 0.02
 """After a change smaller than this share, a server's last reading still stands."""
 DATED_S = 0.1
 """An agent's date for a freeze is taken if it is earlier by this much."""
+FAILURE_S = 60.0
+"""An ignored command looks like a stuck cap, so one failure is held against a server this long."""
 FAR_ABOVE = 1.05
 """A server that is first seen this far over its level is carrying out another leader's order."""
 
@@ -41,6 +44,8 @@ class Changes:
         """Its level then."""
         self._from_w = np.zeros(count, np.float32)
         self._capped_at = np.full(count, LONG_AGO)
+        self._failed_at = np.full(count, LONG_AGO)
+        self._tried_s = self._ratings.cap_check_s + self._timing.renew_s
         self._by_run, self._rising, self._silent = np.zeros((3, count), bool)
         self.trimmed = np.zeros(count, bool)
         self.proved_cap_w = inventory.peak_w.copy()
@@ -61,6 +66,20 @@ class Changes:
             )
             self._cap_w[at], self._running[at] = cap_w[at], running[at]
         self._rising, self._silent, self._last_w = standing.rising, standing.silent, level_w
+
+    def failing(self, standing: Standing, low_w: Floats, sliced: Mask) -> Mask:
+        """Its cap has failed, and not been seen to work since. A pause or a raise only hides it."""
+        over = standing.flagged(leases.OVER_CAP | leases.STUCK)
+        self._failed_at[over] = standing.now
+        at = np.flatnonzero((self._failed_at > standing.now - FAILURE_S) & ~over)
+        cap_w, running = standing.cap_w[at], standing.running[at]
+        tried = (cap_w == self._cap_w[at]) & (running == self._running[at]) & (cap_w < low_w[at])
+        tried &= (running | sliced[at]) & (standing.heard[at] > self.at[at] + self._tried_s)
+        # Once no limit holds it, the floors' cover for failed caps stands for it again.
+        tried |= cap_w >= self._inventory.peak_w[at]
+        self._failed_at[at[tried]] = LONG_AGO
+        over[at[~tried]] = True
+        return over
 
     def likely_cap_w(self, standing: Standing, draws: Draws) -> Floats:
         """The cap in force, if none has failed. One that is silent caps itself in the end."""

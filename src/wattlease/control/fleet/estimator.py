@@ -95,7 +95,7 @@ class Estimator:
             rest_w=np.where(dark, inventory.off_w, inventory.idle_w),
             low_w=low_w,
             high_w=high_w,
-            capless=standing.flagged(leases.OVER_CAP | leases.STUCK) | blind,
+            capless=self._changes.failing(standing, low_w, allocations.duty > 0) | blind,
             blind=blind,
             empty=off | ~at_work | ~has_job,
             duty=allocations.duty,

@@ -4,7 +4,9 @@ from collections import deque
 from dataclasses import InitVar, dataclass, field
 from datetime import datetime, timedelta
 
-from wattlease.control.arrays import LONG_AGO
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
@@ -83,6 +85,8 @@ class TraceRecorder:
         self._exits = Exits(self.inventory, self.allocations, self.clock)
         self._departed: list[Departure] = []
         self._progress: JobProgress | None = None
+        self._lost: tuple[LeaseTime, Floats | float] = now, 0.0
+        """Until when it has been added up, and each job's loss since the last tick."""
         self._due: deque[EventRecord] = deque()
         self._ticked_on = self.clock.calendar(now)
         self._ticked_at, self._offset_s = now, self.clock.seconds(0)
@@ -92,7 +96,14 @@ class TraceRecorder:
         return bool(self._recordings)
 
     def note(self, progress: JobProgress, now: LeaseTime) -> None:
-        self._progress = progress
+        """A gang's checkpoint can begin and end between two ticks, so every look counts."""
+        was, (noted_at, lost_s) = self._progress, self._lost
+        if was is None or not np.array_equal(was.numbers, progress.numbers):
+            noted_at, lost_s = self._ticked_at, 0.0
+        self._progress, self._lost = (
+            progress,
+            (now, lost_s + (1 - progress.speeds) * (now - noted_at)),
+        )
         self._departed += self._exits.poll(now)
 
     def tick(self, now: LeaseTime) -> None:
@@ -101,7 +112,7 @@ class TraceRecorder:
         self._recordings = {x.request.id: self._recording(x, calendar, now) for x in traced}
         self._note_steps()
         self._claims.among(traced)
-        self._charge(traced, calendar, now - self._ticked_at)
+        self._charge(traced, calendar, now)
         for event in traced:
             self._note_departures(event, calendar)
         self._departed, self._ticked_at = [], now
@@ -178,11 +189,12 @@ class TraceRecorder:
         from_s = min(calendar, self._begins(event)).timestamp() - SAMPLE_S - BASELINE_S
         return Recording(self.inventory.scope(event.request.hall), from_s, now)
 
-    def _charge(self, traced: list[EventRecord], calendar: datetime, elapsed_s: float) -> None:
+    def _charge(self, traced: list[EventRecord], calendar: datetime, now: LeaseTime) -> None:
         """Each lost second goes to one event: a live one first, and a hall's before the site's."""
         if (progress := self._progress) is None:
             return
-        lost_s = (1 - progress.speeds) * elapsed_s
+        (noted_at, so_far_s), self._lost = self._lost, (now, 0.0)
+        lost_s = so_far_s + (1 - progress.speeds) * (now - noted_at)
         charged: set[int] = set()
         for event in sorted(traced, key=lambda x: (x.end < calendar, x.request.hall is None)):
             recording = self._recordings[event.request.id]
