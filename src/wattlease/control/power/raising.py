@@ -67,9 +67,9 @@ def wanted_raises(
 
     goal_w, from_w, resumes = goal_w[at], snapshot.cap_w[at], ~snapshot.run[at]
     low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], inventory.idle_w[at]
-    most_w = np.minimum(
-        np.where(snapshot.measured[at], high_w * MISJUDGED, np.inf), inventory.peak_w[at]
-    )
+    # A cap also holds back what a checkpoint that is being written would add.
+    peak_w = high_w * MISJUDGED + inventory.checkpoint_w[at] * (snapshot.phase[at] == Phase.SAVING)
+    most_w = np.minimum(np.where(snapshot.measured[at], peak_w, np.inf), inventory.peak_w[at])
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
     above = settled[at] & (from_w >= most_w - 1)
     step_w = np.where(above, goal_w, np.clip(most_w, from_w, np.maximum(goal_w, from_w)))
