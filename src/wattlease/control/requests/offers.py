@@ -32,7 +32,7 @@ class Offers:
         versions = self._leader.commitments.version, self._leader.arrivals.version
         made_at, made_for, offer = self._standing.get(hall, (-NEVER, None, None))
         if offer is None or now - made_at > FRESH_S or made_for != versions:
-            offer = self._offer(hall, self._leader.recent(now))
+            offer = self._offer(hall, self._leader.look(now))
             self._standing[hall] = now, versions, offer
         self._leader.arrivals.offered(now)
         return offer
