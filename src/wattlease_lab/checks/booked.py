@@ -63,7 +63,8 @@ def _surely_unshed_until_s(record: DrillRecord, event: Exchange) -> float:
     off = notice.column("off_servers")
     standby = min(record.meter.standby_loss or 0.0, _MOST_STANDBY_LOSS)
     working = 1 - notice.work_share <= standby + _WORK_NOISE
-    unshed_s = notice.t_s[working & (off <= np.minimum.accumulate(off))]
+    none_went_off = np.logical_and.accumulate(off <= np.minimum.accumulate(off))
+    unshed_s = notice.t_s[working & none_went_off]
     moves_s = [
         stop.t_s
         for stop in record.lines(InstanceStop)
