@@ -7,8 +7,9 @@ from hashlib import blake2s
 import msgspec
 from msgspec import Struct
 
+from wattlease.model.views import Verdict
 from wattlease_lab import record as lines
-from wattlease_lab.backends.simulated import floods, healing
+from wattlease_lab.backends.simulated import floods, healing, windows
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
@@ -55,6 +56,8 @@ class Outcome(Struct):
     simulated_s: float
     fingerprint: str
     """Of the record. A replay of the same seed on the same release has the same one."""
+    verdicts: list[Verdict] = []
+    """Of the windows that were truly kept."""
 
 
 class Run:
@@ -178,4 +181,5 @@ class Run:
             judgement.figures,
             self.world.now,
             fingerprint.hexdigest(),
+            list(windows.verdicts_of_kept(meter, self.commitments)),
         )

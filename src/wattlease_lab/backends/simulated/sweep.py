@@ -21,12 +21,19 @@ class Totals(Struct):
     checkpoints: int = 0
     moved_or_parked: int = 0
     failed_seeds: list[int] = []
+    kept_windows: int = 0
+    """Truly kept, inside the fault budget."""
+    unknown_windows: int = 0
+    """Those of them whose verdict was `unknown`."""
 
     def add(self, outcome: Outcome) -> None:
         self.runs += 1
         self.within_budget += outcome.standard != "wild"
         self.simulated_s += outcome.simulated_s
         self.missed += sum(miss.rule == "deadline" for miss in outcome.misses)
+        if outcome.standard == "budget":
+            self.kept_windows += len(outcome.verdicts)
+            self.unknown_windows += outcome.verdicts.count("unknown")
         if outcome.violations:
             self.failed_seeds.append(outcome.seed)
         if figures := outcome.figures:

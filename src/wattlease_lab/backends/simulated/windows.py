@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wattlease.model.timing import Ratings
-from wattlease.model.views import EventView
+from wattlease.model.views import EventView, Verdict
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.checks import booked
 from wattlease_lab.checks.findings import CheckTerms, Finding
@@ -43,6 +43,14 @@ def check(meter: MeterTrace, commitments: list[Commitment], ratings: Ratings) ->
         if each.revision:
             yield from _check_amended(meter, each)
         yield from _check_last_view(meter, each, error)
+
+
+def verdicts_of_kept(meter: MeterTrace, commitments: list[Commitment]) -> Iterator[Verdict]:
+    """What the cluster said of each window that was truly kept."""
+    for each in commitments:
+        _, share = _loads(meter, each, each.fallen_mw)
+        if each.last_view and len(share) and share.max() <= ALLOWED_FACTOR and share.mean() <= 1:
+            yield each.last_view.verdict
 
 
 def _check_baseline(commitment: Commitment) -> Iterator[Finding]:

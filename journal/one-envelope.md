@@ -1,0 +1,60 @@
+# One envelope, checked at every step
+
+**Problem.** Each sweep of 10,000 fresh seeds found about 20 violations, and never the same ones. The
+leader worked out a worst case in three places and a sample's bounds in a fourth, and a run failed only
+when a disagreement happened to do harm.
+
+**Choice.** One set of bounds (`fleet/envelope.py`), narrowed by readings in `narrowing.py`, with every
+allowance for chance in `allowances.py`. The simulator holds them to the plant's true power. `Floor` still
+sums its own terms, because it starts from a load that does not exist yet; it shares the courses, the
+allowances and the lists of restoring and unaccounted servers.
+
+**What the check found.** In its first 40 runs it fired in 35, and none of the 40 had any other violation.
+
+| found | mended by |
+| --- | --- |
+| A paused job's draw stays at its cap until what it wants has fallen that far | the fall is of what it wants, clipped |
+| A cap starts from the most that the job can want, so it bites up to 550 W late | `late_w`, in verdicts only (below) |
+| A second order restarted from the level that the first was heading for: 4,850 W for a true 6,400 | each cap has its own course, which the estimate and job speeds now share |
+| A raise that the hardware ignored taught the leader that a 1,359 W job wants 925 W | no job is taken to want less than declared in its first 6 s, and the mean cannot be far under the peak |
+| A server put back in service after being declared dead counted as empty | a silent server that last reported a token is wide |
+| A held-up digest counted as proof that no lease had been renewed since, and a relay that heard the leader and was not heard could renew for 4.5 s unseen | lapses count from the digest's stamp, and grants end a lease after the last digest |
+| A sliced gang with a slow, deep swing had no cover for it | it swings by its duty |
+
+**The late cap is left out of promises.** By arithmetic, counting it costs `rated` about 0.5 MW of 18 at a 1 s
+deadline. Floors allow 0.45 s for an order to arrive, and when it takes 0.1 s the two cancel: 5,995 W against
+the model's 6,027. If orders did take 0.45 s, power would be up to 2.7% over at the deadline, inside the slack
+but sharing it with the ripple. I did not build the stricter floor.
+
+**How wide a verdict's `high` should be.**
+
+| option | truly kept windows called `unknown`, inside the budget |
+| --- | --- |
+| readings, plus their noise, plus the ripple | 7 of 78 |
+| the lower of that and the bound by orders, unless readings refute it | 3.0% of 5,356, of which 1.3 points are sites whose meter is wrong |
+
+The governor steers the bound by orders right up to the limit, so any noise on top of it crosses.
+
+**A silent server's `low` is now hard:** idle if its switch reads on, else off. The old rule added 80% of its job
+and called a miss with 70% of servers cut off. It also called a kept window missed when one silent server's job had
+ended. Both cannot be had, and a false `missed` is a false statement, so the first case is now `unknown`.
+
+**Verdicts moved to the leader,** which logs each with its evidence. The ledger keeps the old rule, frozen, for
+entries that carry no ruling. An outage used to make a window `unknown`; relays' tallies now carry an upper bound.
+
+**Baselines.** The drill's check could not fail in the simulator, since it has to guess when earlier events let go and
+so was only a miss. The new one takes the seconds that the report names, and checks their true mean and that none lies in an
+earlier window.
+
+**Wrong guesses.**
+
+- I moved the lapse in a relay outage 0.125 s earlier, to mend a bias of +0.85%. The bias was one server that a stop
+  probe had paused through the outage. The change made it -0.7%, and I put it back.
+- I stopped believing any repeated reading of the site meter. A noiseless meter under a steady load repeats too. A
+  meter is now frozen once the load has moved under one value, and stays so until the value changes.
+- I expected most false verdicts to be the product's. Three were the check's: it took self-capping for a fall in
+  load, a cancel that reached no leader for the end of a window, and stop probes for the usual standby loss.
+
+**Not done.** The allowances are still four standard deviations, not an exact tail. For one silent server whose
+cap may be stuck that covers a third of its drop. An exact one-in-a-million tail would by arithmetic cost a
+20-server site about a tenth of its offer from caps.
