@@ -159,3 +159,9 @@ def test_a_lone_sliced_job_offers_no_less_than_its_cap_would(deadline_s):
     )
     sliced, capped = (live.event("e", deadline_s, drop_mw=99).feasible_mw for live in sites)
     assert sliced >= 0.98 * capped
+
+
+def test_no_phase_makes_up_for_a_gang_that_is_too_large_to_be_sliced():
+    jobs = [(JobSpec("work", servers=40), [0]), *[(JobSpec("work"), [n]) for n in range(40, 140)]]
+    pulses = pulses_of(phases_for(SITE, jobs)[1:], [1] * 100)
+    assert np.ptp(pulses.ripple_w()) < GANG_W

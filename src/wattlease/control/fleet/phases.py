@@ -13,6 +13,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.fleet.ripple import SLOTS, Pulses, clipped_slice
+from wattlease.control.fleet.traits import is_too_large_to_slice
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
 from wattlease.model.slices import SLOT_S, pattern_of
@@ -61,7 +62,9 @@ class Phases:
         self.remove(job)
         if (shapes_w := self._shapes_of(spec)) is not None:
             groups = _groups(spec, self._site.servers[first_server].hall)
-            shape_w = shapes_w[round(phase_s / SLOT_S) % SLOTS]
+            # Others must not fill the gaps of a job that will never be sliced.
+            counts = not (spec.full_speed or is_too_large_to_slice(spec, self._site))
+            shape_w = shapes_w[round(phase_s / SLOT_S) % SLOTS] * counts
             self._placed[job] = groups, shape_w, spec
             if spec.external:
                 self._parts.setdefault(spec.external, {})[job] = phase_s

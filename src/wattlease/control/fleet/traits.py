@@ -49,17 +49,20 @@ class Traits(NamedTuple):
     """The share of the time for which it still runs while paused. 0 unless it is sliced."""
 
 
+def is_too_large_to_slice(spec: JobSpec, site: Site) -> bool:
+    workload = site.workload_named[spec.workload]
+    kind = site.type_named[workload.server_type]
+    pulse_w = spec.servers * (min(kind.min_cap_w, workload.busy_w) - kind.idle_w)
+    return pulse_w > LARGEST_PULSE * site.ramp_mw_per_s * 1e6
+
+
 def traits_of(spec: JobSpec, site: Site) -> Traits:
-    workload, means, pattern = (
-        site.workload_named[spec.workload],
-        MEANS[spec.pause],
-        pattern_of(spec, ratings=site.ratings),
-    )
+    workload, means = site.workload_named[spec.workload], MEANS[spec.pause]
+    pattern = pattern_of(spec, ratings=site.ratings)
     kind = site.type_named[workload.server_type]
     capped_w, busy_w = kind.min_cap_w - kind.idle_w, max(workload.busy_w - kind.idle_w, 1.0)
     save_s = spec.pause_s / min(max(capped_w / busy_w, 0.01), 1.0) ** workload.slowdown
-    pulse_w = spec.servers * min(capped_w, busy_w) if pattern else 0.0
-    gentle = pulse_w <= LARGEST_PULSE * site.ramp_mw_per_s * 1e6
+    gentle = not (pattern and is_too_large_to_slice(spec, site))
     movable = means.leave and spec.checkpoint != "none" and not (spec.external or spec.full_speed)
     return Traits(
         weight=spec.weight,

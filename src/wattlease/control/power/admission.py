@@ -17,6 +17,9 @@ from wattlease.control.power.slots import NEAR_S, Need
 
 QUICKEST_REACH_S = 0.1
 """An urgent event may be tried with this little time for its orders: acknowledgements decide."""
+LEAST_FALL_S = 0.3
+"""The time for power to fall that even the shortest offer counts on. Slices run at their caps, so
+each 0.1 s more gives 0.5% of the site, and leaves that much less for a failover and the orders."""
 OFFER_SLACK = 0.003
 OFFER_FAILOVERS = 3
 """An offer's parking still fits after this many failovers' time."""
@@ -52,7 +55,7 @@ class Admission:
         self._asked = asked
         self._left_s = asked.due - snapshot.now
         timing = self._site.timing
-        self._stop_s = snapshot.allocations.stops.stop_s(asked.due - asked.start)
+        self._stop_s = max(snapshot.allocations.stops.stop_s(asked.due - asked.start), LEAST_FALL_S)
         quickest_s = min(self._left_s, timing.reach_s + self._stop_s)
         self._sure_s = max(self._left_s - timing.failover_s, quickest_s)
         self._fall_w = self._wander_w = 0.0

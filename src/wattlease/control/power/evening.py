@@ -34,7 +34,7 @@ def hold_back(snapshot: FleetSnapshot, shed: Shed, wanted: list[Levels]) -> None
     sliced = ~np.where(snapshot.silent, snapshot.top_run, shed.run)
     ripple_w = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, sliced).ripple_w()
     if (uneven := too_uneven(pulses, ripple_w, snapshot.inventory.site)).any():
-        run = shed.run
+        run, excesses_w = shed.run, [max(shed.excess_w(each), 0.0) for each in wanted]
         shed.run = run | (new & snapshot.gangs.servers(uneven))
-        if any(shed.excess_w(each) > 0 for each in wanted):
+        if any(shed.excess_w(x) > most_w for x, most_w in zip(wanted, excesses_w, strict=True)):
             shed.run = run

@@ -9,6 +9,7 @@ from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
+from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.power.evening import fill_gaps, hold_back
 from wattlease.control.power.limits import Levels, Limit, binding, levels
 from wattlease.control.power.planner import Plan, Planner
@@ -18,6 +19,7 @@ from wattlease.control.power.raising import (
     in_balance,
     ripple_growth_w,
     ripple_peak_change_w,
+    rippling,
     wanted_raises,
 )
 from wattlease.control.power.ramp import Ramp
@@ -96,6 +98,16 @@ def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
         snapshot.draws.high_w - snapshot.draws.low_w + snapshot.inventory.checkpoint_w * waiting
     )
     return snapshot.gangs.size * steps_w[snapshot.gangs.heads] / 2
+
+
+def _unmeasured_ripple_w(snapshot: FleetSnapshot, run: Mask) -> Floats | float:
+    """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
+    draws = snapshot.draws
+    unknown = ~np.where(snapshot.silent, snapshot.top_run, run) & (draws.duty > 0)
+    if not (unknown.any() and (unknown := unknown & ~rippling(draws)).any()):
+        return 0.0
+    rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
+    return rated.pulses(snapshot.gangs, snapshot.loosest_cap_w, unknown).ripple_w()
 
 
 class ParkingNeeds(NamedTuple):
@@ -260,14 +272,15 @@ class Governor:
         """In the ramp, for what jobs do by themselves. Returns the slices' ripple."""
         changed = (shed.run != snapshot.run).any()
         ripple_w = (snapshot.pulses_under(shed.run) if changed else snapshot.pulses).ripple_w()
+        all_w = ripple_w + _unmeasured_ripple_w(snapshot, shed.run)
         self._strays.watch(snapshot, self._fleet.readings["draw_w"])
         swings_w = _full_swings_w(snapshot)
         self._ramp.leave_room(*self._with_strays(swings_w, snapshot))
-        if ripple_w.any():
+        if all_w.any():
             free = snapshot.top_run & (snapshot.loosest_cap_w > snapshot.draws.low_w)
             swings_w *= snapshot.gangs.sum(free | snapshot.draws.capless) / snapshot.gangs.size
         swings = self._with_strays(swings_w, snapshot)
-        self._ramp.leave_room_for_slices(ripple_w, *swings, snapshot.now)
+        self._ramp.leave_room_for_slices(all_w, *swings, snapshot.now)
         return ripple_w
 
     def _with_strays(self, swings_w: Floats, snapshot: FleetSnapshot) -> tuple[Floats, Floats]:

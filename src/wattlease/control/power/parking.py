@@ -80,7 +80,7 @@ class Parking:
         levels_w = other_w - float(emptied_w.sum(dtype=float)) - _totals(self._gain_w[rows])
         levels_w += self._cover_w(rows, able, usual_w)
         if ripple:
-            levels_w += ripple.after_parking_w(rows, levels_w)
+            levels_w += ripple.after_parking_w(rows, levels_w, gangs.size[rows], self._budget)
         self.power_w = np.minimum.accumulate(levels_w)
         self._rising_w = -self.power_w
         # Jobs past the stores' sure room are still parked if a promise needs it, but back none.

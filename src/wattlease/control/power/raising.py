@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.fleet.descent import Draws
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
@@ -35,6 +36,11 @@ class Raises:
 
     def __getitem__(self, chosen: slice | Mask | Ints) -> "Raises":
         return Raises(*(getattr(self, name)[chosen] for name in self.__dataclass_fields__))
+
+
+def rippling(draws: Draws) -> Mask:
+    """The servers whose slices are known to have gaps between them, and so count in the ripple."""
+    return draws.sliced & (draws.duty + draws.stop.overrun_s / PERIOD_S < 1)
 
 
 def wanted_raises(
@@ -84,8 +90,7 @@ def wanted_raises(
     stopped_w = draws.stopped_w(snapshot.cap_w)[at]
     # The ramp charges a resume from the mean of its slices, since their ripple has its own room.
     # A stop is measured for its worst, so here it counts as rated, and as whole if it is unknown.
-    rippling = draws.sliced[at] & (draws.duty[at] + draws.stop.overrun_s[at] / PERIOD_S < 1)
-    lowest_w = idle_w + (level_w(from_w) - idle_w) * draws.duty[at] * rippling
+    lowest_w = idle_w + (level_w(from_w) - idle_w) * draws.duty[at] * rippling(draws)[at]
     rise_w = level_w(cap_w) - np.where(resumes, stopped_w, level_w(from_w))
     quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
     # One reading over its cap does not prove that a raise will have no effect.

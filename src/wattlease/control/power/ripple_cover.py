@@ -7,6 +7,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats, Ints
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.model.site import TARGET_SLACK
+from wattlease.model.slices import PERIOD_S
 
 
 @dataclass(frozen=True)
@@ -23,14 +24,19 @@ class RippleCover:
     def over_w(self, mean_w: float) -> float:
         return float(_beyond_slack_w(self.top_w + self.cut_w, mean_w))
 
-    def after_parking_w(self, rows: Ints, mean_w: Floats) -> Floats:
-        """With the first 0, 1, ... of these jobs gone. Those that are left may be less even."""
+    def after_parking_w(self, rows: Ints, mean_w: Floats, sizes: Floats, cut_off: int) -> Floats:
+        """With the first 0, 1, ... of these jobs gone. Those that are left may be less even.
+
+        Each of `cut_off` silent servers may also keep a gang of these `sizes` from going.
+        """
         gone, whole_w = self.pulses[rows], self.pulses.ripple_w()
         left_w = whole_w - np.cumsum(gone.each_w(), axis=0)
         # A cut-off server's gap is no deeper than its pulse is high.
         heights_w = self.pulses.height_w.sum() - np.cumsum(gone.height_w)
         unsettled_w = self.top_w - whole_w.max()
         peak_w = left_w.max(axis=1) + np.minimum(self.cut_w + unsettled_w, heights_w)
+        kept_w = gone.height_w * (1 - gone.length_s / PERIOD_S) * (1 - 1 / sizes)
+        peak_w += np.minimum(np.cumsum(kept_w), cut_off * np.maximum.accumulate(kept_w))
         over_w = _beyond_slack_w(peak_w, mean_w[1:])
         over_w = np.where(
             np.ptp(left_w, axis=1) > np.maximum(self.most_w, np.ptp(whole_w)), NEVER, over_w
