@@ -24,3 +24,9 @@ the tiers, or the QOS table, and asks as for a job that lands on others' servers
 
 `squeue --array` took 9.6 s for 200,000 tasks, twice a pass, and the adapter counted as silent in 25 of 60 looks. An array is now read as one row,
 and its next 100 tasks are listed here. As many separate jobs would be as slow, so the queue is also read in a thread, and reports and loans go on meanwhile.
+
+## A start that was counted twice
+
+A test on real Slurm failed once in two runs with a booking "at risk". Printing status each second showed that alarm for the 4 s after every granted start: the grant
+counts for 5 s, and the job was registered within one. Retiring a grant when a job appears is unsafe, since short jobs start without one and the two cannot be told apart.
+So admission still counts both, and the alarm leaves grants out.

@@ -62,6 +62,17 @@ def test_a_start_that_may_share_a_server_is_charged_for_the_gang_that_it_would_t
     assert live.ask(api.ReserveStart("work", 1)).granted
 
 
+def test_a_granted_start_raises_no_alarm_once_it_is_seen_too(live):
+    report(live)
+    offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
+    live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw - 0.01)
+    assert all(live.ask(api.ReserveStart("work", 1)).granted for _ in range(2))
+    for _ in range(8):
+        report(live, busy=2)
+        live.wait(1)
+        assert not live.status().at_risk
+
+
 def test_grants_add_up_before_their_jobs_are_seen(live):
     report(live)
     offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw

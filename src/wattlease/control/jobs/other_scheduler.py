@@ -53,6 +53,17 @@ class OtherScheduler:
         self.arrivals.granted(request, now)
         return views.Reservation(True, "start it now")
 
+    def as_seen(self, snapshot: FleetSnapshot) -> Schedule:
+        """The schedule for the alarm. A grant outlasts its job's start, and so counts it twice.
+
+        That is safe for admission. But a grant has passed the gate, so it endangers nothing.
+        """
+        schedule = self.schedules.current(snapshot)
+        if not self.arrivals.has_grants(snapshot.now) or all(x.holds for x in schedule.slots):
+            return schedule
+        placing = self.arrivals.placing_in(snapshot)
+        return schedule.under(replace(schedule.floor_cache, arrivals=lambda _: placing))
+
     def holds(self, snapshot: FleetSnapshot) -> views.Holds:
         calendar = self.clock.calendar
         holds = [views.Hold(*map(calendar, span)) for span in self.spans(snapshot)]

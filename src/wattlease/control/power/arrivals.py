@@ -71,12 +71,19 @@ class Arrivals:
         self._granted.append(Granted(request, now))
         self.version += 1
 
+    def has_grants(self, now: LeaseTime) -> bool:
+        return bool(self._granted) and now < self._granted[-1].at + GRANTED_S
+
+    def placing_in(self, snapshot: FleetSnapshot) -> list[Arrival]:
+        """Our own placements that it does not yet show."""
+        head = snapshot.gangs.head
+        return [each for each in self._placing.values() if head[each.servers[0]] < 0]
+
     def let_in(
         self, snapshot: FleetSnapshot, *more: ReserveStart
     ) -> Callable[[int], Sequence[Arrival]]:
         """For each scope: placements on their way, and other schedulers' starts at their worst."""
-        head = snapshot.gangs.head
-        placing = [each for each in self._placing.values() if head[each.servers[0]] < 0]
+        placing = self.placing_in(snapshot)
         requests = [x.request for x in self._granted if snapshot.now < x.at + GRANTED_S]
         return cache(lambda scope: [*placing, *_at_worst([*requests, *more], snapshot, scope)])
 

@@ -136,7 +136,7 @@ class Reports:
         version = self._leader.commitments.version
         if snapshot.now - self._forecast_at > FRESH_S or version != self._forecast_version:
             self._forecast_at, self._forecast_version = snapshot.now, version
-            slots = self._leader.schedules.current(snapshot).slots
+            slots = self._leader.scheduler.as_seen(snapshot).slots
             self._risks = [
                 self._risk(slot.need.limit, _why_unsure(slot))
                 for slot in slots
