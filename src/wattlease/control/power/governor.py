@@ -273,6 +273,7 @@ class Governor:
         changed = (shed.run != snapshot.run).any()
         ripple_w = (snapshot.pulses_under(shed.run) if changed else snapshot.pulses).ripple_w()
         all_w = ripple_w + _unmeasured_ripple_w(snapshot, shed.run)
+        self._ramp.patient = bool(self.measuring.any() and all_w.any())
         self._strays.watch(snapshot, self._fleet.readings["draw_w"])
         swings_w = _full_swings_w(snapshot)
         self._ramp.leave_room(*self._with_strays(swings_w, snapshot))

@@ -86,6 +86,8 @@ class Ramp:
         self._troughs_w = np.zeros(self._past)
         """The lowest point of the slices' ripple, in each slot that a rise can count from."""
         self._trough_w = 0.0
+        self.patient = False
+        """More room is about to come, so a rise that is over the whole budget waits for it."""
 
     def leave_room(self, swings_w: Floats, period_s: Floats) -> None:
         """Keep clear what the jobs' own swings can add in a second."""
@@ -152,7 +154,7 @@ class Ramp:
             return bool((rise_w(last) + rippled_w[last] > room_w).any())
 
         count = bisect_left(range(len(rippled_w)), True, key=too_much)
-        if count == 0 and len(rippled_w) and not self._booked_w.any():
+        if count == 0 and len(rippled_w) and not (self.patient or self._booked_w.any()):
             count = 1  # One server's rise is over the whole budget, and cannot be split.
         if count:
             self._booked_w += rise_w(count - 1)
