@@ -16,7 +16,7 @@ from tests.daemons.test_installed import WATTLEASE, light
 from tests.runner.harness import eventually, scan
 from wattlease.config import sitefile
 from wattlease.model.jobs import JobSpec
-from wattlease.model.slices import PERIOD_S
+from wattlease.model.slices import PERIOD_S, pattern_of
 from wattlease.model.timing import Ratings
 from wattlease.runner import procfs
 from wattlease.runner.runner import ProcessRunner
@@ -66,8 +66,11 @@ class Servers:
         yard.runners += self.runners
 
     def launch(self, spec: JobSpec) -> None:
+        spec = replace(spec, **DEEPEST)
+        # Tests that run side by side would otherwise all want the cores in the same slice.
+        pattern = pattern_of(spec, random.uniform(0, PERIOD_S))
         for rank, runner in enumerate(self.runners):
-            runner.launch(self._yard.start(replace(spec, **DEEPEST), rank))
+            runner.launch(replace(self._yard.start(spec, rank), pattern=pattern))
 
     @contextmanager
     def agents(self):
