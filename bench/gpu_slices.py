@@ -24,7 +24,7 @@ from wattlease.devices.nvml import open_gpus
 from wattlease.devices.power import ServerPower
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import ServerType
-from wattlease.model.stop_curves import Reading, measure_stop
+from wattlease.model.stop_curves import StopReading, measure_stop
 from wattlease.model.tasks import MeasureStop, Start
 from wattlease.model.timing import Ratings
 from wattlease.runner.runner import ProcessRunner
@@ -114,7 +114,7 @@ def describe(pattern, busy, sliced, after, idle_w):
     for number in range(PERIODS):
         edge = first_end + number * period_s + METER_LAG_S
         inside = [(at - edge, watts) for at, watts in sliced if -READ_S <= at - edge <= period_s]
-        readings = [Reading(at, (watts - idle_w) / (busy_w - idle_w)) for at, watts in inside]
+        readings = [StopReading(at, (watts - idle_w) / (busy_w - idle_w)) for at, watts in inside]
         measures += filter(None, [measure_stop(readings, TOP, SETTLE_S, pattern)])
         drawn += [watts for at, watts in inside if at >= 0]
     lags, lefts, overruns = zip(*(each.values for each in measures), strict=True)

@@ -68,6 +68,13 @@ Running in both the old and the new slices for one period and one slice needs no
 - A slicer first ended when its record was gone, which freed the job if the state folder was lost. It now goes on until it is relieved, and its process name tells
   the next daemon that the job was paused, which the job's own state shows only in a gap.
 
+## Thirty minutes
+
+The four programs of the tests were held at the deepest pattern for 1,802 s, at the same time and in the same phase, on 4 cores that had other work too: a third with agents, a third with them killed, a third
+with them frozen. All ended with the right result. Their CPU shares (4% to 33% of the "free" figure) meant little, because that figure was taken while the others were starting. Run one at a time, they gave 8.5 to 9.6% at a duty of 9.5%.
+
+The longest stall is planned at 1.99 s, and a job with four busy processes a core saw 2.026 s. That includes its own wait for a core, which I did not separate from a late edge.
+
 ## Gangs that pause between steps are not sliced
 
 Such a gang gives nothing but its cap before its step ends. Slicing it until it gets there was built and tested in the runner (commit f5bdddb), and removed. It stretches
