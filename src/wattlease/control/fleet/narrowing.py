@@ -35,9 +35,10 @@ class Narrowed:
         self.servers = self._bounds()
 
     def unmeasured(self) -> Mask:
-        """Too few of its servers have just been read."""
-        inventory = self._inventory
-        return inventory.by_scope(self._fresh | self._envelope.dark) < LEAST_READ * inventory.sizes
+        """Too few of its servers have just been read, or are known to be off or booting."""
+        inventory, snapshot = self._inventory, self._snapshot
+        known = self._fresh | snapshot.off | snapshot.allocations.asleep
+        return inventory.by_scope(known) < LEAST_READ * inventory.sizes
 
     def totals(self, limited: Iterable[int]) -> Bounds:
         """Jobs are sliced only for a limit, so only the `limited` scopes allow for a ripple."""

@@ -19,7 +19,7 @@ MOMENTS_S = np.linspace(-0.45, 0.45, 10)
 """About a sample's time. A window can open or close inside its second."""
 
 
-class _Part(NamedTuple):
+class _ClaimedPart(NamedTuple):
     """Of a window. Times are on the calendar."""
 
     since_s: float
@@ -35,9 +35,9 @@ class Claims:
     history: History
 
     def __post_init__(self) -> None:
-        self._parts_of: dict[Hashable, list[_Part]] = {}
+        self._parts_of: dict[Hashable, list[_ClaimedPart]] = {}
         self._owners: list[EventRecord] = []
-        self._parts: Floats = np.zeros((0, len(_Part._fields)))
+        self._parts: Floats = np.zeros((0, len(_ClaimedPart._fields)))
         self._shared_w: dict[float, dict[str, float]] = {}
 
     def among(self, events: list[EventRecord]) -> None:
@@ -81,10 +81,10 @@ class Claims:
                 moments[request.id] += count
         return {name: sum_w / moments[name] for name, sum_w in sums_w.items() if sum_w}
 
-    def _split(self, event: EventRecord) -> list[_Part]:
+    def _split(self, event: EventRecord) -> list[_ClaimedPart]:
         scope, from_w = self.inventory.scope(event.request.hall), counted_from_w(event)
         return [
-            _Part(since.timestamp(), until.timestamp(), scope, from_w, from_w - owed_w)
+            _ClaimedPart(since.timestamp(), until.timestamp(), scope, from_w, from_w - owed_w)
             for since, until, owed_w in event.spans()
         ]
 
