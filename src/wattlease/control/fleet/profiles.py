@@ -15,7 +15,8 @@ PRIOR_WEIGHT = 0.02
 PEAK_NOISE = 0.03
 """An agent's peak is the highest of many noisy readings."""
 RAISE_RETRIED_S = 6.0
-"""A job is not taken to want less than it declared until it has been watched for this long."""
+"""A job is not taken to want less than it declared until it has been watched for this long,
+nor ever to want just its lowest cap."""
 PROBE_S = 10.0
 PROBE_VALUE_SHARE = 0.05
 MEMORY = 0.9
@@ -75,7 +76,8 @@ class Profiles:
         seen_w = np.where(slow, peak_w / (1 + swing), mean_w)
         # A raise that the hardware ignored holds the first readings down, and so the mean.
         seen_w = np.maximum(seen_w, peak_w / (1 + swing + PEAK_NOISE))
-        early = watched_s < RAISE_RETRIED_S
+        pinned = np.abs(mean_w / self._inventory.min_cap_w[gangs.heads] - 1) < PEAK_NOISE
+        early = pinned | (watched_s < RAISE_RETRIED_S)
         whole = (seen > 0) & ((watched_s >= self.swing_period_s[workload]) | (swing == 0))
         whole &= ~(early & (seen_w < self.declared_w[workload] * (1 - swing - PEAK_NOISE)))
         pool = sum_by(workload, seen * whole, kinds)
