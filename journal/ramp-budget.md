@@ -29,3 +29,16 @@ Otherwise a job's rise would come when its download happened to end.
 - The property test found rises of 1.019 MW in a second: a rise was booked at the start of its 50 ms
   slot. One more slot in the late window mended that, and cost enough throughput to fail the same
   test's floor, so slots are now 25 ms.
+
+## Three more causes
+
+Eight of 20,000 simulated runs broke the limit, by up to 33%.
+
+- **Load of no known job had no swing.** In six runs it was a gang with a slow, deep one. Room for the steps that it has shown is not enough: two broke the limit
+  before time 0, with periods of two minutes, so the first step is the one that matters. Until it has been watched, it is taken to be one gang of any declared workload whose low phase it
+  resembles. Without that test of resemblance every such server would count, and the budget would sit at its floor.
+- **The least pace jumped** from 5% to 20% of the limit as one swing passed 90%, and a meter's error decided which. It now stays at 5% until the swing is plainly over the limit, and rises smoothly.
+- **A resume was booked only at its fastest,** and a boot as if it were a resume. Each window now books the most of a rise that could land in it, whatever its speed.
+  Booking every quick rise as possibly instant failed the test of the pace, so boots and checkpoints have a shape of their own.
+
+Two later ones were the same mistake, of charging the cap that was ordered and not the one in force: a launch, and a resume after a measurement, under a cap that was still falling.
