@@ -6,7 +6,7 @@ A cap clips what the job wants, so a capped slice is wider than its duty: 28.4% 
 ## The ripple and the target
 
 A cut-off server is not sliced. If the 600 that are cut would all have been between slices at one moment, the site is 0.83 MW above its mean
-then. I looked for a statistical allowance, but a cut takes about nine gangs, and two thirds of all gangs are stopped at any moment. It happens in
+then. I looked for a statistical allowance, but a cut takes about nine gangs, and two thirds of all gangs are stopped at any moment. I estimate that it happens in
 several cuts of a hundred, so the floor takes the plain bound.
 
 The ripple has no mean, and the promise allows a peak of 3% over the target. Charging it there, and not to the target, is worth 0.8 MW:

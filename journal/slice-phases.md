@@ -1,6 +1,6 @@
 # Phases, and keeping the ripple small
 
-**Problem.** A sliced job draws a pulse every 2.2 s. At the reference site the pulses add up to 17 MW, and the ramp limit is 1 MW in a
+**Problem.** A sliced job draws a pulse every 2.2 s. At the reference site the pulses add up to 19 MW, and the ramp limit is 1 MW in a
 second. So they have to interleave, and go on doing so when only some jobs are sliced.
 
 ## Choosing phases
