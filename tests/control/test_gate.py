@@ -20,8 +20,8 @@ from wattlease_lab.scenario.schema import JobGroup
 SERVERS, STEPS = 40, 14
 RAMP_W, BUSY_W = 50_000, 4950
 PAUSES = ("freeze", "freeze", "slice", "never")
-SETTLE_S = 8
-"""A cap that fails shows in the schedule until its retry has been seen to work."""
+SETTLE_S = 14
+"""A job's end blurs the load for a baseline's length, and a cap that fails shows for a retry's."""
 LATEST_S = 420
 """No window is made to end later than this, which keeps a run short."""
 

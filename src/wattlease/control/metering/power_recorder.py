@@ -31,13 +31,14 @@ IDLE_WORK_S = 1.0
 
 
 def _withheld_w(snapshot: FleetSnapshot) -> Floats:
-    """By hall: what running jobs lack. Where no event holds them, their leases have lapsed."""
+    """By hall: what jobs lack. With no event, their leases have lapsed or they are yet to rise."""
     inventory, draws = snapshot.inventory, snapshot.draws
-    capped = snapshot.running & (snapshot.silent | (snapshot.cap_w < draws.high_w))
-    if not capped.any():
+    free = snapshot.running & snapshot.verified & (snapshot.cap_w >= draws.high_w)
+    held = snapshot.staying & (snapshot.phase < Phase.DONE) & (snapshot.silent | ~free)
+    if not held.any():
         return np.zeros(inventory.halls)
-    lacking_w = draws.level_w(inventory.peak_w, snapshot.running) - snapshot.estimate_w
-    return inventory.by_hall(lacking_w * capped).clip(0)
+    lacking_w = draws.level_w(inventory.peak_w, held) - snapshot.estimate_w
+    return inventory.by_hall(lacking_w * held).clip(0)
 
 
 @dataclass(eq=False)
