@@ -124,6 +124,11 @@ def test_noise_in_a_few_widths_is_no_overrun_and_many_samples_show_a_small_one()
     assert expected(wider, 1000).overrun_s > 0.015
 
 
+def test_widths_that_a_slow_meter_cut_short_do_not_cancel_the_long_ones():
+    mixed = samples(*(StopMeasure(0, 0, x) for x in (-0.23, 0.2) * 32))
+    assert expected(mixed, 1000).overrun_s > 0.1
+
+
 def test_the_log_keeps_the_newest_samples_and_one_for_each_job():
     kept = {}
     add_samples(kept, {"kind": samples(*[StopMeasure()] * (KEPT_STOPS + 5))}, {})

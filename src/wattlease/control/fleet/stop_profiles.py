@@ -27,7 +27,8 @@ def expected(samples: list[StopSample], jobs: float) -> StopMeasure:
 
     # One that never falls is covered by the slices' mean. The rest must all be down in time.
     falling = [sample.measure for sample in samples if sample.measure != NO_FALL] or [NO_FALL]
-    overruns_s = [sample.measure.overrun_s for sample in samples]
+    # No slice is narrower than its length, so a slow meter's short ones must not hide long ones.
+    overruns_s = [max(sample.measure.overrun_s, -READ_EVERY_S) for sample in samples]
     as_rated = max(overruns_s) < READ_EVERY_S
     as_rated &= bool(np.mean(overruns_s) < SPREADS * WIDTH_NOISE_S / np.sqrt(len(samples)))
     return StopMeasure(
