@@ -23,7 +23,8 @@ a poor one for a sliced gang. The price is that a job which is capped all week d
 ## What the schedule must then assume
 
 - **Every limit lends time,** not only one under its baseline. A limit just over the load binds as soon as jobs start, and a later event was missed by 16%.
-  Only a target above all the servers' peaks lends nothing.
+  I first let off a target above all the servers' peaks. But any limit caps each job at what is thought to be its peak, and in one sequence of 1,532 that was
+  declared 10% low, and the job was killed. Such a cap now counts as harmless only for a job that has been seen uncapped, or that reads well under it.
 - **A job's end slips** with each launch and failover. Passing every second on would push a booking that was taken to the edge out of the schedule at the next failover.
   The schedule already allowed 90 s for a job to end, and ours take a few. So the first 30 s of slip come out of that.
 - **One silent server now keeps its whole gang running,** where before the others were stopped on time. With 5% silent that could be every gang. The cover had the other

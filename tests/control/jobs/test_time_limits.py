@@ -3,8 +3,10 @@
 from itertools import cycle
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import WORK
 from wattlease.control.jobs import time_limits
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
@@ -89,11 +91,21 @@ def test_the_log_never_charges_a_job_more_than_the_leader_does(monkeypatch):
     assert -0.01 < min(gaps_s) <= max(gaps_s) < 3 * time_limits.LOG_EVERY_S
 
 
-@pytest.mark.parametrize(("limit_mw", "state"), [(0.065, "queued"), (1.0, "running")])
-def test_a_limit_above_the_load_lends_time_too_if_jobs_could_reach_it(limit_mw, state):
+def test_a_job_that_a_limit_caps_at_an_understated_peak_is_given_that_time():
+    understated = replace(WORK, busy_w=5500, true_busy_w=6100)
+    live = LiveSite(4, jobs=NO_JOBS, workloads=(understated,))
+    live.event("cap", 5, hold_s=100, limit_mw=0.02)
+    live.wait(6)
+    live.submit("job", work_s=60, time_limit_s=60)
+    live.wait(75)
+    assert live.state("job") == "done"
+
+
+@pytest.mark.parametrize(("hold_s", "state"), [(380, "queued"), (30, "running")])
+def test_a_limit_above_the_load_lends_time_too(hold_s, state):
     live = LiveSite(jobs=(JobGroup("work", 8),))
     live.take_offer("deep", 10, notice_s=400)
-    assert live.event("cap", 5, hold_s=380, limit_mw=limit_mw).result == "accepted"
+    assert live.event("cap", 5, hold_s=hold_s, limit_mw=0.065).result == "accepted"
     live.submit("job", time_limit_s=50)
     live.wait(5)
     assert live.state("job") == state

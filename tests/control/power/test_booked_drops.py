@@ -121,3 +121,11 @@ def test_a_hall_is_not_booked_for_load_that_has_moved_out_of_it(same_event):
     else:
         answer = live.event("later", 10, notice_s=3000, hall="0", drop_mw=0.05)
     assert 0 < answer.feasible_mw < 0.04
+
+
+def test_waiting_jobs_do_not_stand_in_for_load_that_time_limits_will_end():
+    live = LiveSite(jobs=(JobGroup("work", 0),))
+    live.submit("job", servers=20, pause="freeze", time_limit_s=100)
+    live.submit("waiting", servers=20, pause="never")
+    live.wait(25)
+    assert live.event("later", 10, notice_s=300, drop_mw=0.08).result == "refused"

@@ -27,6 +27,8 @@ MOST_ENDED_A_ROUND = 300
 """Each is an entry, and a whole array of jobs can reach its limit at once."""
 FREE_CAP = 0.99
 """A cap at this share of a job's peak holds nothing back: the peak is no better known."""
+CLEAR_OF_CAP = 0.95
+"""A server at its cap reads above this share of it, whatever its meter's error."""
 SLIP_S = 30.0
 """Launches and failovers make a job end a little late. Up to this, `ENDING_S` has room for it."""
 UNLOGGED_S = 30.0
@@ -144,6 +146,9 @@ def _held(snapshot: FleetSnapshot) -> Mask:
     """By job: whether any server of its is, or may be, capped, paused, sliced or not yet going."""
     phase, draws = snapshot.phase, snapshot.draws
     going = snapshot.run & ((phase == Phase.RUNNING) | (phase == Phase.SAVING))
-    going &= (snapshot.cap_w >= FREE_CAP * draws.high_w) | draws.capless
+    # A declared peak may be too low, so a cap there is harmless only if the meter stays under it.
+    known = snapshot.measured | (snapshot.estimate_w < CLEAR_OF_CAP * snapshot.cap_w)
+    wanted_w = np.where(known, draws.high_w, snapshot.inventory.peak_w)
+    going &= (snapshot.cap_w >= FREE_CAP * wanted_w) | draws.capless
     free = (going | (phase == Phase.DONE)) & snapshot.responsive & snapshot.current
     return snapshot.gangs.tally(~free) > 0

@@ -162,9 +162,12 @@ class Admission:
         return schedule, gate.objection(self._schedule, schedule) if changed else None
 
     def _ending_w(self) -> float:
-        """The load that time limits end before the start. Further off, new jobs replace it."""
+        """The load that time limits end before the start. Further off, new jobs replace it.
+
+        Jobs that wait now may not, since this very event may keep them out.
+        """
         snapshot, inventory = self._snapshot, self._snapshot.inventory
-        if snapshot.allocations.waiting or self._left_s >= NEAR_S:
+        if self._left_s >= NEAR_S:
             return 0.0
         ending = (snapshot.allocations.ends_s < NEVER) & (snapshot.ends_at < self._asked.start)
         busy_w = snapshot.draws.occupied_w(inventory.peak_w, ending) - inventory.idle_w

@@ -42,7 +42,6 @@ class FloorCache:
     _ends: dict[tuple[int, bool], tuple[Floats, list[int]]] = field(
         default_factory=dict, init=False
     )
-    _peaks_w: dict[int, float] = field(default_factory=dict, init=False)
 
     @cached_property
     def steady_s(self) -> float:
@@ -81,11 +80,6 @@ class FloorCache:
                 held_w=NEVER if held_w is None else held_w,
             )
         return self._floors[key]
-
-    def peak_w(self, scope: int) -> float:
-        if scope not in self._peaks_w:
-            self._peaks_w[scope] = most_w(self.snapshot, scope)
-        return self._peaks_w[scope]
 
     def floor_after(self, scope: int, near: bool, at: LeaseTime) -> Floor:
         """Without the jobs whose time limits end them before `at`."""

@@ -25,7 +25,6 @@ from wattlease.control.power.slots import (
     SlotFinder,
     merged,
 )
-from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import LeaseTime
 
 RECOVERY_S = 60.0
@@ -181,7 +180,7 @@ class Schedule:
         """For each commitment, the time limit that still ends a job before shedding begins.
 
         Earlier events hold jobs back, and jobs get that time back. Even a limit that is above the
-        present load does so once more jobs have started.
+        load does so: more jobs may start, and each is capped at what is thought to be its peak.
         """
         lent_s, held_until, delay = 0.0, self.now, self._delay
         ending_s = ENDING_S + self._site.power_off_s * self.floor_cache.snapshot.inventory.may_sleep
@@ -189,13 +188,8 @@ class Schedule:
             begin = limit.due - self.lead_s
             if limit is not delay:
                 yield limit, begin - ending_s - lent_s + max(held_until - max(begin, self.now), 0)
-            if limit.target_w < limit.baseline_w or limit.target_w < self._most_w(limit.scope):
-                lent_s += max(limit.end + RECOVERY_S - max(begin, held_until), 0)
-                held_until = max(held_until, limit.end + RECOVERY_S)
-
-    def _most_w(self, scope: int) -> float:
-        """A target above this holds no job back, whatever starts."""
-        return self.floor_cache.peak_w(scope) * (1 + TARGET_SLACK)
+            lent_s += max(limit.end + RECOVERY_S - max(begin, held_until), 0)
+            held_until = max(held_until, limit.end + RECOVERY_S)
 
     def _parked_by(self, limit: Limit) -> LeaseTime:
         return limit.due - self.lead_s - PARK_FINISH_S
