@@ -51,7 +51,7 @@ and checkpoints kept. Laid over ea7616f, the first 120 runs that draw one of the
 | a failed save was never answered | 9 |
 | a healthy job's checkpoint was deleted, after a move to a bad server | 6 |
 | a failed restore was never reported | 5 |
-| a new job failed for good on one bad server | 2 |
+| a job with no checkpoint failed for good while its server was bad | 2 |
 
 The simulated runner had to be told to stay silent on a failed save, as the real one of that release does, so that row shows only that the check
 works. The others come from the release's own agent and leader. Two copies of one token were not found: that fault is in the real runner, which the

@@ -22,7 +22,9 @@ It is read when a daemon starts and when a record vanishes, never in the steady 
 To kill what has no record is simpler, but throws away all work since the last checkpoint, and all of it for a job that has none. The keeper
 carries the record in its environment, so the folder is made again. A program that uses the API goes on and can still checkpoint.
 An unmodified program writes into a folder that is gone. It would exit 0 with no file written, which reads as "finished", so it is failed
-instead. The first version looked for a deleted folder, and missed one that was only moved aside. A rank with neither record nor keeper is killed.
+instead. The first version looked for a deleted folder, and missed one that was only moved aside. It also looked only before a save: the soak
+showed a held program resumed in place from step 0, three times in a quarter of an hour. Its stores were by mistake so slow that each hold lasted half a
+minute, which is why the faults kept landing there. A rank with neither record nor keeper is killed.
 
 ## A rank that has ended
 
