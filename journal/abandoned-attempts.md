@@ -45,10 +45,12 @@ waited for zero, as the manual said, lost 22 checkpoints in a simulated run. A s
 have left every existing script reading zero. So the count itself starts at its worst: a copy counts only
 once its store has shown it.
 
-| `bench/copies.py`: 120,000 shards, on busy cores | before | after |
+| `bench/copies.py`: 120,000 shards, side by side on busy cores, median of three | before | after |
 | --- | --- | --- |
-| a new leader's audit: longest step, share of a core | 16 ms, 2.2% | 11 ms, 2.0% |
-| a store is lost | 17 ms, 4.5% | 22 ms, 5.1% |
+| a new leader's audit: longest step, share of a core | 14 ms, 1.8% | 14 ms, 2.5% |
+| a store is lost | 18 ms, 4.7% | 24 ms, 5.1% |
+
+Indexing 9,000 jobs and shards in a tick, and not 1,500, made the first step 21 ms where the old one was 8.
 
 ## Room in admission
 
@@ -59,3 +61,17 @@ still have worked. Now only the floor stops falling at that point.
 
 Each parked job is counted at its whole size, although its old checkpoint is freed a moment later. That
 errs on the safe side, and matches the manual's "two copies of two checkpoints".
+
+## What the simulator finds by itself
+
+The new faults and checks were put on the code of `ea7616f`, with nothing aimed. A run stops at its first violation.
+
+| found | runs |
+| --- | --- |
+| a store holds a shard that nothing owns | 21 of the 70 with a store fault, in seeds 1 to 400 |
+| a store takes a write before any leader has told it of the job | 13 of those 70 |
+| a controller leads after most disks were lost | 8 of those 70 |
+| after a restore, jobs are "being launched" for ever | 9 of the 45 with a restore, in seeds 1 to 900, with the first check off |
+
+It did not find the repair that insists on a full store, since every fault heals before the copies are counted. Nor does it check
+status's count of single copies, or restore twice. Those have tests of their own.

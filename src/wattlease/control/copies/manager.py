@@ -224,7 +224,7 @@ class CopyManager:
         """A store that the log names and the site file lacks counts as gone at once."""
         if self._first_look.done:
             return
-        for number in self._first_look.page(TICK_BUDGET)[0]:
+        for number in self._first_look.page(MESSAGE_BUDGET)[0]:
             self._census.index(number)
         for name in sorted(self._census.named.keys() - self._links.keys()):
             self._links[name] = StoreLink(name, None, self._facts, now - 2 * GONE_S)
