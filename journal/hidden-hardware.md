@@ -23,3 +23,10 @@ A new leader does not know when a job left, so it starts that time for the last 
 
 **A bound was used the wrong way round.** What a stop leaves is kept as an upper bound, since offers rest on it. The ramp charged a resume from the same figure, so a job that
 was taken to give nothing was resumed for nothing, and a whole site of them at once: three times the limit. A rise must be charged from the lower bound.
+
+**Small sites hid a fault of middling ones.** The draw's gangs have 4 servers, and the reference site has so many of 64 that they balance. Scaled to 1,200 servers, with its gangs
+kept, one gang's slice is twice the ramp limit: 32 of 84 simulated drills broke it, against about 1 random run in 300. Phases had been balanced against gangs that are too large
+ever to be sliced. Twelve of those drills were run again after that was mended, and passed. The random draw still has no site of that size, since one run takes a minute.
+
+**A slow cap looks like a failed one** when it is first checked. A standing offer that was made from the last round's reports was refused 20 ms later, once those checks had come in.
+It is now made from the newest reports. That narrows the gap and does not close it: a check can still fall between an offer and its request.
