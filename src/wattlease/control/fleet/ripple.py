@@ -55,14 +55,14 @@ class Pulses:
 
     def each_w(self) -> Floats:
         """A row for each job, with the ripple that it makes alone."""
-        (slots, bends_w), count = self._corners, len(self.height_w)
-        bend_w = sum_by((slots + SLOTS * np.arange(count)).ravel(), bends_w.ravel(), count * SLOTS)
-        return _from_bends(bend_w.reshape(count, SLOTS))
+        slots, bends_w = self._corners
+        each_w: Floats = np.einsum("kn,knj->nj", bends_w, _BENT[slots])
+        return each_w
 
     def overlap(self, ripple_w: Floats) -> Floats:
         """`each_w() @ ripple_w`, without the rows: positive where a pulse adds to the ripple."""
         slots, bends_w = self._corners
-        overlap: Floats = (_from_bends(ripple_w)[slots] * bends_w).sum(axis=0)
+        overlap: Floats = np.einsum("kn,kn->n", _from_bends(ripple_w)[slots], bends_w)
         return overlap
 
     def squares(self) -> Floats:

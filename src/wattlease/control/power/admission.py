@@ -1,6 +1,7 @@
 """Whether one more commitment fits into the schedule, and the deepest one that does."""
 
 from bisect import bisect_left
+from collections.abc import Iterable
 from dataclasses import replace
 from functools import cached_property
 from typing import NamedTuple
@@ -72,7 +73,10 @@ class Admission:
         target_w = asked.target_w - (self._fall_w + self._wander_w) * drop
         draft = replace(asked, target_w=target_w)
         # More time never hurts, but the cover for a few caps that may fail can grow with it.
+        times_s: Iterable[tuple[float, float]]
         times_s = (left_s, reach_s), (self._sure_s, self._site.timing.reach_s)
+        if left_s <= self._schedule.lead_s:  # Nothing can be parked so soon.
+            times_s = (x for x in times_s if self._floor(*x, held_w).power_w <= target_w)
         ways = (self._asking(draft, *each, held_w) for each in times_s)
         # A year of bookings is not laid out for a target that no schedule could reach.
         proposed = (self._beside.asking(x) for x in ways if not (x.need and x.need.short_w > 0))
