@@ -20,6 +20,7 @@ from wattlease.runner.calendar import TrustedCalendar, kernel_doubts
 from wattlease.runner.groups import SignalledGroup
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
+from wattlease.runner.slicing import SLICING
 from wattlease.runner.timetable import Timetable
 
 QUICK = Pattern(1.0, 0.4, 0.3)
@@ -118,11 +119,12 @@ def test_a_look_by_either_daemon_mends_the_loss_of_both_slicers(yard, cgroups, r
 
 @either_way
 @pytest.mark.parametrize("position_s", [0.1, 0.6], ids=["in_a_slice", "in_a_gap"])
-def test_a_lost_disk_ends_no_pattern_and_the_next_daemon_can(yard, cgroups, position_s):
+def test_a_lost_disk_ends_no_pattern_and_the_next_daemon_can(yard, cgroups, position_s, request):
     job = Ticker(yard, cgroups)
     pause(job.runner)
     shutil.rmtree(yard.folder / "a")
     yard.runners.clear()
+    request.addfinalizer(lambda: yard.runner(cgroups=cgroups))  # Through which the yard stops it.
     assert job.keeps_its_pattern(time.time(), periods=2)
     wait_for(position_s)
     again = yard.runner(cgroups=cgroups)
@@ -131,6 +133,19 @@ def test_a_lost_disk_ends_no_pattern_and_the_next_daemon_can(yard, cgroups, posi
     assert job.keeps_its_pattern(time.time(), periods=2)
     again.resume()
     assert job.runs_freely()
+
+
+def test_a_slicer_does_not_take_its_twin_for_its_relief_while_the_folder_is_being_deleted(yard):
+    job = Ticker(yard, cgroups=False)
+    pause(job.runner)
+    eventually(lambda: [each.name for each in slicers(yard.folder)] == [SLICING] * 2)
+    first, second = slicers(yard.folder)
+    procfs.send([second], signal.SIGSTOP)
+    try:
+        os.unlink(os.readlink(f"/proc/{first.pid}/fd/0"))
+        assert job.keeps_its_pattern(time.time(), periods=2)
+    finally:
+        procfs.send([second], signal.SIGCONT)
 
 
 def test_where_no_slicer_will_start_the_job_is_let_run_and_is_not_called_paused(yard, monkeypatch):

@@ -89,7 +89,8 @@ class Slicing:
         return False
 
     def attended(self) -> bool:
-        return any(self._ring(bell, wake=False) for bell in self._bells)
+        """Whether every bell has a slicer. Half a folder, as it is deleted, has only the twin's."""
+        return all(self._ring(bell, wake=False) for bell in self._bells)
 
     def under_way(self) -> bool:
         """By the processes alone. Only those of our own user are believed."""
