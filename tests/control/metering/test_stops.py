@@ -9,7 +9,7 @@ from wattlease.cli.stop_text import stop_summary
 from wattlease.control.fleet.stop_profiles import expected
 from wattlease.ledger.stops import KEPT_STOPS, StopSample, add_samples
 from wattlease.model import api, views
-from wattlease.model.stop_curves import NO_FALL, StopMeasure
+from wattlease.model.stop_curves import NO_FALL, READ_EVERY_S, StopMeasure
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import JobGroup
@@ -57,7 +57,8 @@ def test_slices_are_held_back_until_they_are_measured():
 def test_a_new_leader_knows_what_was_measured_and_stops_nothing_again():
     run = started(25, queue_s=0.3, paused_w=1650)
     [before] = stops(run)
-    assert (before.lag_s, before.left) == pytest.approx((0.3, 500 / 4950), abs=0.03)
+    assert 0.3 <= before.lag_s <= 0.3 + READ_EVERY_S
+    assert before.left == pytest.approx(500 / 4950, abs=0.01)
     run.cluster.leader().kill()
     seen = len(run.cluster.samples)
     run.world.run_for(15)
@@ -70,7 +71,8 @@ def test_a_new_leader_knows_what_was_measured_and_stops_nothing_again():
 def test_the_whole_offer_is_kept_when_stops_are_worse_than_rated(pause, terms):
     figures = play(scenario(pause, events=(offer("e", 20, 1, 20),), **terms))
     share = accepted(figures).get("e-offer", 0)
-    assert share < 0.02 if terms.get("queue_s") == 3 else share > 0.3
+    # With no stop in time, the offer is what caps take in 0.3 s of their 2.
+    assert share < 0.15 * (1 - 4650 / 6100) if terms.get("queue_s") == 3 else share > 0.3
 
 
 def test_a_workload_that_gives_nothing_is_capped_while_the_other_is_sliced():

@@ -46,12 +46,19 @@ def test_phases_even_out_the_site_and_each_hall_and_each_price(seed):
         assert np.ptp(pulses.ripple_w(share)) < 2 * GANG_W
 
 
-def test_a_new_job_takes_the_place_of_one_that_has_ended():
+@pytest.mark.parametrize("ended", range(14))
+def test_a_new_job_fills_the_gap_of_one_that_has_ended(ended):
     phases, spec = Phases(SITE), JobSpec("work")
-    chosen = [phases.choose(job, spec, 0) for job in range(14)]
-    phases.remove(5)
-    apart_s = abs(phases.choose(99, spec, 0) - chosen[5])
-    assert min(apart_s, PERIOD_S - apart_s) <= 6 * SLOT_S
+
+    def unevenness():
+        return (phases._ripples_w[()] ** 2).sum()
+
+    for job in range(14):
+        phases.choose(job, spec, 0)
+    whole = unevenness()
+    phases.remove(ended)
+    phases.choose(99, spec, 0)
+    assert unevenness() <= whole * (1 + 1e-6)
 
 
 def test_the_parts_of_another_schedulers_job_share_a_phase():

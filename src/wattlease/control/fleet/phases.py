@@ -52,7 +52,9 @@ class Phases:
             return 0.0
         groups = _groups(spec, self._site.servers[first_server].hall)
         ripple_w = np.sum([self._ripples_w[group] for group in groups], axis=0)
-        phase_s = round(int(np.argmin((shapes_w * ripple_w).sum(axis=1))) * SLOT_S, 6)
+        # Rounded, so that the first of two equal slots is taken whatever the arithmetic's last bit.
+        overlaps = (shapes_w * ripple_w).sum(axis=1).round(1)
+        phase_s = round(int(np.argmin(overlaps)) * SLOT_S, 6)
         # Another scheduler's job has a part in each hall, and its ranks must run together.
         phase_s = next(iter(self._parts.get(spec.external, {}).values()), phase_s)
         self.add(job, spec, first_server, phase_s)
