@@ -44,6 +44,19 @@ On the new code it found what no input had. A server whose job has just ended re
 unregistered. A gang that was placed there counted as sharing it, was split into single servers, and so escaped the cover for gangs that outstay
 their limit. Our own placements now take their servers over, as they do once logged.
 
+Then 56 of 1,532 fresh sequences failed, one with a job stopped early, one on the ramp, and the rest with a commitment missed or out of the schedule.
+Every one of those that I traced was a booked drop whose load fell further than admission had counted:
+
+| the fall that was not counted | now |
+| --- | --- |
+| Jobs that time limits end, whenever other jobs were waiting to replace them. The booking itself kept those out. | always counted |
+| Jobs that had ended under a frozen baseline, in a new leader's first second | it counts them before it answers |
+| Jobs that an earlier event had moved out of the hall, and that stay away (found in the first 50) | counted, unless the event goes on holding the hall |
+| None at all: a move was logged just before a failover, and the successor took it for a job's end (also in the first 50) | followers hear which jobs have left, before they are placed |
+
+One kind stays open. A hall's booked drop can still lose load to jobs that are parked there and come back in another hall, or that leave after the event is put off.
+The gate compares floors with targets, and does not yet forecast a hall's load.
+
 ## Wrong guesses
 
 - **That easing is never refused once parts are compared.** The part that has just ended lingers for 0.25 s. It got a slot of its own, which made

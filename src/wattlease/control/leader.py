@@ -333,6 +333,7 @@ class Leader:
 
     def _answer(self, judge: Callable[[FleetSnapshot], None], now: LeaseTime) -> None:
         snapshot = self.look(now)
+        self.power_recorder.note_demand(snapshot)
         if self.settled:
             self.sample(snapshot)
         judge(snapshot)

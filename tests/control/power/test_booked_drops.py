@@ -129,3 +129,16 @@ def test_waiting_jobs_do_not_stand_in_for_load_that_time_limits_will_end():
     live.submit("waiting", servers=20, pause="never")
     live.wait(25)
     assert live.event("later", 10, notice_s=300, drop_mw=0.08).result == "refused"
+
+
+def test_a_leader_that_has_just_been_elected_offers_no_load_that_has_ended():
+    live = LiveSite()
+    live.event("now", 5, hold_s=100, drop_mw=0.01)
+    live.wait(6)
+    live.end_jobs(8)
+    live.wait(5)
+    before_mw = live.event("before", 10, notice_s=3000, drop_mw=99).feasible_mw
+    live.cluster.leader().kill()
+    after_mw = live.event("after", 10, notice_s=3000, drop_mw=99).feasible_mw
+    assert not live.leader.settled
+    assert after_mw < before_mw + JOB_MW
