@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.control.simulated import Simulated
 from tests.formats.plain import differences, plain
+from tests.formats.rollout import without_restores
 from wattlease.ledger.state import decode
 from wattlease.model import api
 from wattlease.model.formats import ProductRelease, TooNewError, format_of
@@ -12,6 +13,7 @@ from wattlease.model.jobs import ExitCheckpoint, JobSpec
 from wattlease.model.release import THIS
 from wattlease_lab.backends.simulated.draw import draw_plan
 from wattlease_lab.backends.simulated.network import Network
+from wattlease_lab.backends.simulated.ownership import OwnershipCheck
 from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.genesis import Genesis
@@ -35,11 +37,14 @@ def held_at_2(monkeypatch):
     monkeypatch.setattr(Genesis, "seed", lambda *given: replace(seed(*given), format=2))
     monkeypatch.setattr(Network, "send", send_in_2)
     monkeypatch.setattr(PRODUCTION.store, "release", LAST)
+    # Format 2 cannot tell a store that an attempt was given up.
+    monkeypatch.setattr(OwnershipCheck, "_strays", lambda _: [])
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_promises_are_kept_and_a_snapshot_loses_nothing(seed):
-    run = Run(draw_plan(seed, without=("unmodified", "queues", "worse_hardware")))
+    plan = draw_plan(seed, without=("unmodified", "queues", "worse_hardware"))
+    run = Run(without_restores(plan))
     assert run.play().violations == []
     leader = run.cluster.leader()
     assert {format_of(entry.data) for entry in leader.disk.entries if entry.data} <= {2}

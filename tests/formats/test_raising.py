@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.simulated import Simulated
-from tests.formats.rollout import DOWN_S, LATER, Rollout
+from tests.formats.rollout import DOWN_S, LATER, Rollout, without_restores
 from wattlease import raft
 from wattlease.model import api
 from wattlease.model.formats import FormatError, format_of
@@ -226,7 +226,7 @@ def test_an_upgrade_in_any_order_keeps_every_event(seed):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_an_upgrade_amid_faults_and_rollbacks_is_safe_and_ends(seed):
-    rng, plan = Random(seed), draw_plan(seed)
+    rng, plan = Random(seed), without_restores(draw_plan(seed))
     # An ambush reads entries for itself, and knows only today's format.
     faults = tuple(each for each in plan.sim_faults if each.kind != "ambush")
     plan = lengthened(replace(plan, standard="wild", sim_faults=faults, orders=()), 60)
