@@ -128,7 +128,9 @@ class SiteMeterValidator:
         self._period_s = min(np.diff(self._read_at).tolist(), default=self._period_s)
         at, _, servers_w, *_ = zip(*self._servers, strict=True)
         then_w = float(np.interp(now - self._ratings.meter_lag_s, at, servers_w))
-        self._repeated = repeated = self._unchanged[0] == power_w
+        repeated = self._unchanged[0] == power_w
+        # The last leader may have had the value that this one reads first.
+        self._repeated = repeated or self._unchanged[0] == NEVER
         if not repeated:
             self._unchanged, self._frozen = (power_w, then_w), False
         self._frozen |= repeated and all(map(self._ignores, servers_w))

@@ -113,9 +113,9 @@ class EnvelopeOracle:
 
     def _unreported_w(self, snapshot: FleetSnapshot) -> Floats:
         """What only the next readings can show, and the leader then covers from other jobs."""
-        # A new leader cannot tell that the last one's cap is still falling.
+        # A new leader cannot tell that the last one's order is still taking hold.
         young = snapshot.now - snapshot.envelope.fleet.since < snapshot.ratings.cap_settle_s
-        unseen = snapshot.responsive & snapshot.running & young
+        unseen = snapshot.responsive & young
         # A job may be given a server whose stray load is too light to keep it off.
         strays = list(self._plant.unregistered())
         unseen[strays] |= snapshot.allocations.number[strays] > 0

@@ -39,8 +39,8 @@ READ_EVERY_S = {"drill": 0.15, "budget": 0.45, "wild": 0.45}
 
 EXCUSED: dict[str, tuple[Rule, ...]] = {
     "drill": (),
-    "budget": ("baseline", "envelope"),
-    "wild": ("baseline", "deadline", "delivery", "offer", "fault", "envelope"),
+    "budget": ("baseline",),
+    "wild": ("baseline", "deadline", "delivery", "offer", "fault"),
 }
 """Reported as misses. A few servers' meters cannot hold a baseline to 1% while one is silent."""
 

@@ -66,11 +66,7 @@ BUGS = {
 
 
 def rules(plan, parts=PRODUCTION):
-    return {
-        finding.rule
-        for outcome in [Run(plan, parts).play()]
-        for finding in outcome.violations + [x for x in outcome.misses if x.rule == "envelope"]
-    }
+    return {finding.rule for finding in Run(plan, parts).play().violations}
 
 
 @pytest.mark.parametrize("bug", BUGS)

@@ -7,7 +7,6 @@ from wattlease_lab.backends.simulated.run import Run
 
 QUICK = {60597, 66862, 65903, 905699, 908280}
 """One for each of: a boot, a dead server, a restore, a silent job's end and a late cancel."""
-STILL_FAILING = {67532, 902628}
 
 
 @pytest.mark.parametrize(
@@ -15,7 +14,6 @@ STILL_FAILING = {67532, 902628}
     [
         pytest.param(seed, marks=() if seed in QUICK else pytest.mark.full)
         for seed in stored_plans()
-        if seed not in STILL_FAILING
     ],
 )
 def test_a_stored_plan_passes(seed):
