@@ -267,6 +267,8 @@ def test_a_reading_that_was_taken_as_the_load_fell_proves_no_more_as_it_ages():
     validator = SiteMeterValidator(leader.inventory, History(halls=1))
     for at_s, power_w in enumerate([150e3] * 3 + [100e3] * 5):
         validator.compare_with(Servers(now + at_s, power_w, power_w, power_w, unread_w=0))
+        if at_s == 2:
+            validator.read(150.1e3, leader.look(now), now + at_s)
         if at_s == 5:
             validator.read(150e3, leader.look(now), now + at_s)
     sample = Second(0.0, [100e3] * 2, [0.0] * 2, 1.0, [99e3] * 2, [100e3] * 2)
