@@ -145,7 +145,12 @@ class FleetSnapshot:
     def pulses_under(self, run: Mask) -> Pulses:
         """The same under these orders, which silent servers do not get."""
         paused = ~np.where(self.silent, self.top_run, run)
-        return self.draws.pulses(self.gangs, self.loosest_cap_w, paused)
+        return self.draws.pulses(self.gangs, self._pulse_cap_w, paused)
+
+    @cached_property
+    def _pulse_cap_w(self) -> Floats:
+        settling = self.changed_at + self.ratings.cap_settle_s > self.now
+        return np.where(settling, self.inventory.peak_w, self.top_cap_w)
 
     def ripple_w(self, scope: int) -> float:
         """How far slices take the scope above the sum of its levels."""
