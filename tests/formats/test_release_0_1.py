@@ -17,7 +17,6 @@ from tests.formats.plain import differences, plain
 from wattlease import raft
 from wattlease.cli.setup import load_site
 from wattlease.daemons.controller import ControllerDaemon as Controller
-from wattlease.ledger.restoring import doubt_servers
 from wattlease.ledger.state import decode, encode
 from wattlease.model import api
 from wattlease.model.copies import Fence
@@ -78,7 +77,11 @@ def test_the_backup_restores(old):
     assert backup.cluster_id == "test-only"
     whole, restored = backups.replay(backup.stored), decode(stored.snapshot.data)
     assert lost_from(old, whole) == []
-    doubt_servers(whole, stored.hard_state.term, (), (now - backup.taken_at).total_seconds())
+    # Written out, so that a restore which forgets anything more is caught.
+    whole.asleep = dict.fromkeys(whole.asleep, "waking")
+    whole.service |= {name: "drained" for name, x in whole.service.items() if x == "dead"}
+    for job in (job for job in whole.jobs.values() if job.placed):
+        job.sessions, job.lent_s = (), job.lent_s + (now - backup.taken_at).total_seconds()
     jumped = {
         name: getattr(restored, name) for name in ("format", "history", "last_job", "last_token")
     }
