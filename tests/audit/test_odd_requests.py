@@ -2,6 +2,7 @@
 
 import socket
 from datetime import UTC, datetime, timedelta
+from itertools import chain
 from random import Random
 
 import msgspec
@@ -31,11 +32,13 @@ SCENARIO = Scenario(
     ),
     jobs=(JobGroup("work", 1, nodes=2), JobGroup("work", 3, checkpoint_every_s=5)),
 )
-REQUESTS = 300
+REQUESTS, SPARE = 300, 100
+"""The spare ones are sent only while too few are answered, since a draw may be mostly refused."""
+ANSWERS = REQUESTS // 4 + 1
 
 
 def check_answers(answers):
-    assert len(answers) > REQUESTS / 4
+    assert len(answers) >= ANSWERS
     # A NaN is sent as null, which no client can decode as a number.
     for kind, answer in answers:
         msgspec.json.decode(answer, type=ROUTE_OF[kind].view if kind in ROUTED else object)
@@ -47,13 +50,18 @@ def check_answers(answers):
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 def test_odd_requests_are_answered_and_crash_nothing(seed):
     run, rng = Run(SimPlan(msgspec.structs.replace(SCENARIO, seed=seed))), Random(seed)
-    requests = Oddities(run.cluster.site, run.world.calendar, "simulated:1", rng).requests(REQUESTS)
+    oddities = Oddities(run.cluster.site, run.world.calendar, "simulated:1", rng)
+    requests = chain.from_iterable(map(oddities.requests, (REQUESTS, SPARE)))
     outcomes, sent, killed = [], set(), []
 
+    def answers():
+        return [(kind, outcome) for kind, outcome in outcomes if isinstance(outcome, bytes)]
+
     def ask(left):
-        if left:
+        more = left > (0 if len(answers()) >= ANSWERS else -SPARE)
+        if more:
             run.world.after(0.1, ask, left - bool(run.world.zero))
-        if left and run.world.zero:
+        if more and run.world.zero:
             controller, request = rng.choice(run.cluster.controllers), next(requests)
             sent.add(type(request))
             controller.call(
@@ -76,7 +84,7 @@ def test_odd_requests_are_answered_and_crash_nothing(seed):
     assert run.world.t_s >= SCENARIO.duration_s, violations[0]
     assert [each.message for each in violations if each.rule in ("process", "instances")] == []
     assert killed and sent == set(KINDS)
-    check_answers([(kind, outcome) for kind, outcome in outcomes if isinstance(outcome, bytes)])
+    check_answers(answers())
 
 
 def calendar(ahead_s):
