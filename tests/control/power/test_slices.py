@@ -53,12 +53,14 @@ def test_a_new_job_fills_the_gap_of_one_that_has_ended(ended):
     def unevenness():
         return (phases._ripples_w[()] ** 2).sum()
 
-    for job in range(14):
-        phases.choose(job, spec, 0)
-    whole = unevenness()
+    chosen = [phases.choose(job, spec, 0) for job in range(14)]
+    whole, never_ran = unevenness(), Phases(SITE)
+    for job in (job for job in range(14) if job != ended):
+        never_ran.add(job, spec, 0, chosen[job])
     phases.remove(ended)
-    phases.choose(99, spec, 0)
+    assert phases.choose(99, spec, 0) == never_ran.choose(99, spec, 0)
     assert unevenness() <= whole * (1 + 1e-6)
+    assert np.ptp(pulses_of(chosen, [1] * 14).ripple_w(1.0)) < 2 * PULSE_W
 
 
 def test_the_parts_of_another_schedulers_job_share_a_phase():
