@@ -332,6 +332,8 @@ class Governor:
             spare_w = each.ceiling_w - each.band_w - bound_w
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
             room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
+            # A cap that is found to have failed counts in full, and the cover for the rest stays.
+            room_w = min(room_w, each.ceiling_w - bound_w - snapshot.held(each.at, scope)[1])
             inside = self._inventory.within(scope)[raises.servers]
             safe_w = each.top_w - bound_w - hidden_w(snapshot, raises, scope)
             # A job that is released takes its slices' share of the ripple's peak with it.
