@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
+from wattlease.control.fleet.allowances import SIGMAS
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
@@ -32,7 +33,7 @@ REPLANS = 3
 
 
 def hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
-    """After each raise: the most that one cap, which no meter has checked yet, could let through.
+    """After each raise: the most that caps which no meter has checked yet could let through.
 
     A paused server does not show that its cap failed. On a small site one is more than the slack.
     """
@@ -41,7 +42,11 @@ def hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
     gap_w = np.maximum(most_w - snapshot.cap_w, 0) * (inside & snapshot.has_job & ~draws.capless)
     unchecked = snapshot.top_run & ~(snapshot.running & snapshot.verified)
     resumed_w = gap_w[raises.servers] * ~snapshot.run[raises.servers]
-    worst_w: Floats = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
+    one_w = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
+    all_w, squares = (np.cumsum(resumed_w**n) + (gap_w[unchecked] ** n).sum() for n in (1, 2))
+    failed = min(snapshot.ratings.cap_stuck_share + snapshot.ratings.cap_fail_rate**2, 1.0)
+    likely_w = failed * all_w + SIGMAS * np.sqrt(failed * (1 - failed) * squares)
+    worst_w: Floats = np.maximum(one_w, np.minimum(likely_w, all_w))
     return worst_w
 
 
