@@ -15,3 +15,11 @@ seeds fail where 2 had. Only a printout of the leader's view beside the true pow
 nothing was ever being verified. The first and third causes were traced by the independent check.
 
 All 20 runs of `tests/control/test_readback.py` now hold the limit and deliver in full.
+
+## Failed caps during a handover
+
+Raises used to fill all the room under the ceiling. A cap that is then found to have failed counts in full, while the cover for the other unchecked ones stays, so the bound jumped over the
+ceiling, and jobs were paused for nothing: in 3 of 6 seeds on 60 servers. Raises now leave that cover free a second time, and it is 1 of 12.
+
+That changed the timing of another test, in which a fifth of the caps are stuck, and it missed its limit by 6%. Resumes had room for only one unchecked cap to fail.
+They now have room for the rated share, to four deviations.
