@@ -67,6 +67,7 @@ Running in both the old and the new slices for one period and one slice needs no
 - `srun` printed "got SIGCONT" into the user's output twice a period, and `mpirun` "Forwarding signal 18 to job". Launchers only pass output on, so slices leave them awake.
 - A slicer first ended when its record was gone, which freed the job if the state folder was lost. It now goes on until it is relieved, and its process name tells
   the next daemon that the job was paused, which the job's own state shows only in a gap.
+  Its first sign of relief was that any slicer held a FIFO in the folder. Halfway through a deletion that is its own twin, and one test run freed the job so. It now needs both.
 
 ## Thirty minutes
 
