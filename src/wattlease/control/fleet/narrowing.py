@@ -38,7 +38,11 @@ class Narrowed:
         """Too few of its servers have just been read, or are known to be off or booting."""
         inventory, snapshot = self._inventory, self._snapshot
         known = self._fresh | snapshot.off | snapshot.allocations.asleep
-        return inventory.by_scope(known) < LEAST_READ * inventory.sizes
+        unmeasured = inventory.by_scope(known) < LEAST_READ * inventory.sizes
+        if not self._envelope.fleet.switches.any_read:
+            # One that the last leader kept off may have booted during the failover.
+            unmeasured |= inventory.by_scope(self._envelope.dark) > 0
+        return unmeasured
 
     def totals(self, limited: Iterable[int]) -> Bounds:
         """Jobs are sliced only for a limit, so only the `limited` scopes allow for a ripple."""

@@ -20,6 +20,7 @@ class SwitchStates:
         """When it last read off. Nothing runs there until the server reports again."""
         self.on_at = np.full(inventory.count, LONG_AGO)
         """When it last read on."""
+        self.any_read = False
         self.dark = np.zeros(inventory.count, bool)
         """It read off when last asked."""
         self.unreachable = np.zeros(inventory.count, bool)
@@ -30,7 +31,7 @@ class SwitchStates:
         self.unreachable[server] = not reachable
 
     def read(self, server: int, on: bool, now: LeaseTime) -> None:
-        self.dark[server] = not on
+        self.dark[server], self.any_read = not on, True
         (self.on_at if on else self.off_at)[server] = now
 
     def lately_on(self, servers: Ints, now: LeaseTime) -> Mask:
