@@ -210,6 +210,9 @@ class SiteMeterValidator:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
             # A guess that is too high would hide overhead, which returns once the guess is mended.
             most_w = beyond_w + max(each.unread_w for each in self._servers)
+            # So would a lag, while the load moves or this leader has not watched it for long.
+            if self._moving_w > MOVED * self._servers[-1].power_w:
+                most_w += self._moving_w
             seen_w = min(max(self.overhead_w, beyond_w), most_w)
             self.overhead_w += (seen_w - self.overhead_w) / self._averaged
             self._load_w += (self._servers[-1].power_w - self._load_w) / self._averaged
