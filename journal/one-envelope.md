@@ -55,6 +55,13 @@ earlier window.
 - I expected most false verdicts to be the product's. Three were the check's: it took self-capping for a fall in
   load, a cancel that reached no leader for the end of a window, and stop probes for the usual standby loss.
 
-**Not done.** The allowances are still four standard deviations, not an exact tail. For one silent server whose
+**Result.** Of 9,999 fresh runs, 24 broke a promise, against about 20 before on a narrower draw with no slices. False verdicts
+fell from 8 in a sweep to 1. None of the 24 had left the envelope first, so what remains is in the ramp, the offers and short
+windows' means, which the check does not reach. It fired alone in 88 more, which I have not traced.
+
+Counting a slice's ripple under the peak cap until the meter had checked the new one was a further wrong guess. It held
+confirmations past the first reports of ignored caps, and two of that sweep's six refused offers pass without it.
+
+**Not done.** The load at a booked drop's start has an estimate and no bounds, which is the one false `kept`. The allowances are still four standard deviations, not an exact tail. For one silent server whose
 cap may be stuck that covers a third of its drop. An exact one-in-a-million tail would by arithmetic cost a
 20-server site about a tenth of its offer from caps.
