@@ -54,7 +54,8 @@ Every one of those that I traced was a booked drop whose load fell further than 
 | Jobs that an earlier event had moved out of the hall, and that stay away (found in the first 50) | counted, unless the event goes on holding the hall |
 | None at all: a move was logged just before a failover, and the successor took it for a job's end (also in the first 50) | followers hear which jobs have left, before they are placed |
 
-One kind stays open. A hall's booked drop can still lose load to jobs that are parked there and come back in another hall, or that leave after the event is put off.
+With those mended, 48 of the 56 pass. Two still miss, by 1.4% and 23%, and in six a commitment leaves the schedule, by up to 9 kW. No fresh sweep has followed.
+The four of the eight that I read are of one kind, which stays open. A hall's booked drop can still lose load to jobs that are parked there and come back in another hall, or that leave after the event is put off.
 The gate compares floors with targets, and does not yet forecast a hall's load.
 
 ## Wrong guesses
