@@ -56,7 +56,7 @@ earlier window.
   load, a cancel that reached no leader for the end of a window, and stop probes for the usual standby loss.
 
 **Result.** Of 9,999 fresh runs, 24 broke a promise, against about 20 before on a narrower draw with no slices. False verdicts
-fell from 8 in a sweep to 1. None of the 24 had left the envelope first, so what remains is in the ramp, the offers and short
+fell from 8 in a sweep to 1. The envelope's check fired in none of the 24 (it is off in 10, on worse hardware), so what remains is in the ramp, the offers and short
 windows' means, which the check does not reach. It fired alone in 88 more, which I have not traced.
 
 Counting a slice's ripple under the peak cap until the meter had checked the new one was a further wrong guess. It held
