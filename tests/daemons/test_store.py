@@ -95,8 +95,8 @@ def test_a_wiped_store_is_made_good_and_a_fence_outlives_a_kill(cluster, tmp_pat
     (tmp_path / "job" / "state").write_text("step 7")
     shipper = StoreShipper(cluster.site, cluster.key.issue(cluster.site, "agent", "gpu"))
 
-    async def upload(number):
-        transfer = shipper.upload(ShardKey(1, number, 0), 1, str(tmp_path / "job"), ("a", "b"))
+    async def upload(number, stores=("a", "b")):
+        transfer = shipper.upload(ShardKey(1, number, 0), 1, str(tmp_path / "job"), stores)
         await asyncio.to_thread(transfer.wait, 60)
         return transfer
 
@@ -122,7 +122,7 @@ def test_a_wiped_store_is_made_good_and_a_fence_outlives_a_kill(cluster, tmp_pat
         cluster.kill("a")
         cluster.start("a")
         await cluster.until(lambda: listening(cluster.site.stores[0].address))
-        assert (await upload(NUMBER + 1)).fenced
+        assert (await upload(NUMBER + 1, ("a",))).fenced
 
     asyncio.run(story())
     cluster.processes["a"].terminate()
