@@ -11,6 +11,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [ledger-format-2](ledger-format-2.md): why an old entry keeps its old effect.
 - [live-inventory](live-inventory.md): servers and relays in the log, changed while the site runs.
 - [site-file](site-file.md): line numbers, units and spreadsheets. That a row decides a server's relays is **superseded** by [live-inventory](live-inventory.md).
+- [format-3](format-3.md): how one codec holds everything new back from 0.2.0, and how `never` survived a new default.
+- [leader-failures](leader-failures.md): the log outlives the leader's bugs; long steps; site changes.
 
 ## Promising and shedding
 
@@ -22,6 +24,11 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [readback](readback.md): holding a target when many caps fail.
 - [ramp-budget](ramp-budget.md): a forecast in place of a token bucket.
 - [calendar](calendar.md): windows that one stepped clock cannot move.
+- [slice-phases](slice-phases.md): phases for several groups at once, and repairing a subset's ripple.
+- [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` gives 12 MW.
+- [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
+- [one-gate](one-gate.md): one test for every change; booked drops; powering off.
+- [one-envelope](one-envelope.md): one pair of bounds on each server, checked at every step.
 
 ## Leases and relays
 
@@ -29,6 +36,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [grants](grants.md): whole tables to relays, and who pushes an order.
 - [plan-in-relays](plan-in-relays.md): planning when the event arrives, against a plan held ready.
 - [links](links.md): connections that come back as soon as a partition heals.
+- [sliced-readings](sliced-readings.md): checking a cap, and dating a reading, on a server that is mostly stopped.
+- [release](release.md): letting a server go, with no cluster.
 
 ## The log
 
@@ -37,6 +46,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [failover](failover.md): standing at once when the leader's connection closes.
 - [slow-disk-elections](slow-disk-elections.md): letting one election finish before the next.
 - [override](override.md): starting again from a log that may be behind.
+- [new-history](new-history.md): a restore names a new history, calls the roll, and salvages checkpoints. It **supersedes** the numbering in [override](override.md).
 
 ## Jobs and checkpoints
 
@@ -46,6 +56,12 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [archive-format](archive-format.md): why checkpoints are not packed by a library.
 - [store-deletes](store-deletes.md): the leader never tells a store to delete.
 - [store-repairs](store-repairs.md): every store shares a repair.
+- [slicers](slicers.md): two processes that each make every edge; the freezer against a CPU quota; clocks that step.
+- [job-failures](job-failures.md): whose fault a failure is.
+- [rank-marks](rank-marks.md): finding a rank without trusting the disk.
+- [exact-checkpoints](exact-checkpoints.md): wrappers, times, links, holds and shared memory.
+- [abandoned-attempts](abandoned-attempts.md): freeing what a failed checkpoint wrote. It **supersedes** that price in [store-deletes](store-deletes.md).
+- [time-limits](time-limits.md): a limit counts only known time.
 
 ## Baselines and proof
 
@@ -54,6 +70,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [event-report](event-report.md): one arithmetic for reports, and its accuracy.
 - [site-meter-trust](site-meter-trust.md): when the site meter is believed.
 - [web-page](web-page.md): the page polls its own controller; what it said that was untrue.
+- [proof-of-terms](proof-of-terms.md): what to call an event that was cut back; never overwriting a fuller report.
 
 ## Clients and security
 
@@ -63,6 +80,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [keys](keys.md): one root, and a key for every pair. That nothing is encrypted is **superseded** by [encryption](encryption.md).
 - [encryption](encryption.md): TLS 1.3 under the pair keys, and AES-GCM-SIV for datagrams.
 - [access](access.md): API tokens in the log, and enrolment.
+- [upkeep-alerts](upkeep-alerts.md): a dead site among several, certificates, ignored site files, and what a read token sees.
 
 ## Devices, the grid and Slurm
 
@@ -74,6 +92,9 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [slurm-hold](slurm-hold.md): starts are held by reservations.
 - [slurm-limits](slurm-limits.md): time is lent against every limit that ends a job.
 - [slurm-processes](slurm-processes.md): finding a job's processes as Slurm does.
+- [device-faults](device-faults.md): one boundary for drivers' faults, hung chips, and relays' names.
+- [slurm-releases](slurm-releases.md): what had changed by 26.05; preemption; large queues.
+- [openadr-servers](openadr-servers.md): when silence cancels an event; registration on other servers.
 
 ## Testing
 
@@ -87,6 +108,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [wider-draw](wider-draw.md): a draw that finds events accepted and then missed.
 - [long-run-faults](long-run-faults.md): what short runs do not show. Two of its open cases are **superseded** by [one-schedule](one-schedule.md) and [slow-disk-elections](slow-disk-elections.md).
 - [independent-check](independent-check.md): checkers that share nothing with the project's own.
+- [hidden-hardware](hidden-hardware.md): what the simulator found once it drew queues, and hardware that is worse than rated.
 
 ## Speed
 
