@@ -35,6 +35,7 @@ from wattlease.model.timing import LeaseTime, Ratings, Timing
 POLL_S = 0.05
 REMEMBERED_REQUESTS = 12
 NEVER = float("inf")
+_RUNNING = Phase.RUNNING
 
 
 class Ports(Struct, frozen=True):
@@ -47,6 +48,47 @@ class Ports(Struct, frozen=True):
 
 
 class Agent:
+    # Past 30 attributes CPython gives each instance a table of its own, and every call slows down.
+    __slots__ = (
+        "_answered_by",
+        "_capper",
+        "_checksum",
+        "_clock_in_doubt",
+        "_counter",
+        "_history",
+        "_kind",
+        "_lapses",
+        "_lease_end",
+        "_lifecycle",
+        "_ports",
+        "_profiler",
+        "_ratings",
+        "_relays",
+        "_renew_at",
+        "_retry_at",
+        "_round_trip_s",
+        "_seen",
+        "_send",
+        "_sent_at",
+        "_sequence",
+        "_session",
+        "_slices_shown_until",
+        "_stagger_s",
+        "_stamps",
+        "_steady_at",
+        "_stop_meter",
+        "_stopped_s",
+        "_term",
+        "_timing",
+        "_told",
+        "_turn",
+        "_version",
+        "_watch",
+        "assignment",
+        "release_terms",
+        "wake_at",
+    )
+
     release = THIS
 
     def __init__(
@@ -150,10 +192,15 @@ class Agent:
     def _read_meter(self, now: LeaseTime) -> None:
         watch = self._watch
         watch.follow(rank := self._lifecycle.rank, now)
-        at_top = now >= self._slices_shown_until and watch.shows_top(self._ratings, now)
-        self._capper.check(now, at_top, sliced=watch.pattern is not None)
-        stopping = rank is not None and rank.pausing
-        self._stopped_s = NO_EDGE if stopping or self._capper.unmetered else watch.stopped_s(now)
+        sliced = watch.pattern is not None
+        at_top = now >= self._slices_shown_until
+        self._capper.check(
+            now, at_top and (not sliced or watch.shows_top(self._ratings, now)), sliced
+        )
+        stopped = rank is not None and rank.paused and not rank.pausing
+        self._stopped_s = (
+            watch.stopped_s(now) if stopped and not self._capper.unmetered else NO_EDGE
+        )
         if (meter := self._stop_meter) and meter.wants_reading(self._lifecycle.token, now):
             meter.read(self._capper.draw_w, self._stopped_s, watch, now)
             if meter.answer:
@@ -230,7 +277,9 @@ class Agent:
             self._retry_at = NEVER
 
     def _apply(self, cap_w: float, run: bool, may_rise: bool, now: LeaseTime) -> None:
-        cap_w = min(max(cap_w, self._kind.min_cap_w), self._kind.peak_w)
+        kind = self._kind
+        if not kind.min_cap_w <= cap_w <= kind.peak_w:
+            cap_w = min(max(cap_w, kind.min_cap_w), kind.peak_w)
         if not run:
             self._pause(now)
         step_w = cap_w - self._capper.cap_w
@@ -294,9 +343,9 @@ class Agent:
 
     def _measure(self, now: LeaseTime) -> None:
         rank, capper = self._lifecycle.rank, self._capper
-        if self._lifecycle.phase != Phase.RUNNING:
+        if self._lifecycle.phase != _RUNNING:
             self._steady_at = now + self._timing.renew_s + self._ratings.meter_lag_s
-        if rank is None or rank.paused or now < max(self._steady_at, capper.settled_at):
+        if rank is None or rank.paused or now < self._steady_at or now < capper.settled_at:
             self._profiler.disturb(self._lifecycle.token)
             return
         free = capper.cap_w >= self._kind.peak_w - 0.5 and not capper.unmetered
@@ -311,13 +360,13 @@ class Agent:
     def _flags(self) -> int:
         capper, rank = self._capper, self._lifecycle.rank
         return (
-            leases.RUN * self._lifecycle.running
-            | leases.LEASED * (self._lease_end is not None)
-            | leases.OVER_CAP * capper.over
-            | leases.STUCK * capper.stuck
-            | leases.BLIND * (capper.unmetered or capper.uncappable)
-            | leases.PAUSING * (rank is not None and rank.pausing)
-            | leases.CLOCK_DOUBT * self._clock_in_doubt
+            (leases.RUN if self._lifecycle.running else 0)
+            + (leases.LEASED if self._lease_end is not None else 0)
+            + (leases.OVER_CAP if capper.over else 0)
+            + (leases.STUCK if capper.stuck else 0)
+            + (leases.BLIND if capper.unmetered or capper.uncappable else 0)
+            + (leases.PAUSING if rank is not None and rank.pausing else 0)
+            + (leases.CLOCK_DOUBT if self._clock_in_doubt else 0)
         )
 
     def _news(self) -> tuple[int, int, int, int, int]:
@@ -328,25 +377,27 @@ class Agent:
         self._counter += 1
         self._sent_at[self._counter % REMEMBERED_REQUESTS] = now
         self._told = term, sequence, version, phase, flags = self._news()
-        replies = self._lifecycle.take_replies()
+        replies, profiler = self._lifecycle.take_replies(), self._profiler
+        relay_boot, relay_stamp = self._stamps[relay]
         report = Report(
             self._session,
             self._counter,
-            *self._stamps[relay],
+            relay_boot,
+            relay_stamp,
             term,
             sequence,
             version,
             self._capper.cap_w,
             self._capper.draw_w,
-            self._profiler.want_w,
-            self._profiler.speed,
+            profiler.want_w,
+            profiler.speed,
             self._lifecycle.token,
             int(phase),
             flags | extra_flags,
             self._lapses & 0xFFFF,
             replies,
-            self._profiler.peak_w,
-            self._profiler.watched_s,
+            profiler.peak_w,
+            profiler.watched_s,
             self.release.build,
             self._checksum,
             self._stopped_s,
@@ -355,7 +406,9 @@ class Agent:
         self._send(relay, report)
 
     def _schedule(self, now: LeaseTime) -> None:
-        wake_at = min(self._renew_at, self._retry_at, self._lease_end or NEVER)
+        wake_at = self._retry_at if self._retry_at < self._renew_at else self._renew_at
+        if self._lease_end and self._lease_end < wake_at:
+            wake_at = self._lease_end
         if now < self._capper.settled_at < wake_at:
             wake_at = self._capper.settled_at
         if self._capper.unproven and self._watch.pattern is not None:

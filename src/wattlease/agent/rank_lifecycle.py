@@ -17,6 +17,8 @@ from wattlease.model.tasks import (
 )
 
 NOT_HELD = "the job has gone on from this checkpoint"
+_RUNNING = Phase.RUNNING
+"""Looking an enum's member up costs more than the rest of `phase`."""
 
 
 class RankLifecycle:
@@ -62,8 +64,9 @@ class RankLifecycle:
     @property
     def busy(self) -> bool:
         """Whether something is under way that should be looked at again soon."""
-        pausing = self.rank is not None and self.rank.pausing
-        return pausing or bool(self._fetch or self._save or self._stop)
+        if self._fetch or self._save or self._stop:
+            return True
+        return self.rank is not None and self.rank.pausing
 
     @property
     def phase(self) -> Phase:
@@ -76,7 +79,7 @@ class RankLifecycle:
             return Phase.FAILED if rank.exit_code else Phase.DONE
         if self._save:
             return Phase.SAVING
-        return Phase.HELD if rank.held else Phase.RUNNING
+        return Phase.HELD if rank.held else _RUNNING
 
     def take_replies(self) -> tuple[Reply, ...]:
         """For one report. Any report may be lost, so each one tells of a rank that has failed."""

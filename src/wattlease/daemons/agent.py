@@ -111,17 +111,19 @@ class _Hosted:
 
     def _read(self) -> None:
         # There is seldom a second one, and epoll will say so for less than a failed read costs.
-        self.endpoint.drain(self._on_lease, most=1)
+        self.endpoint.drain(self._on_lease, 1)
 
     def _on_lease(self, relay: str, lease: Lease, source: SocketAddress) -> None:
         self._routes[relay].answered_from(source)
-        known, terms = self._core.assignment, self._core.release_terms
-        self._core.receive(relay, lease, clock.now())
-        if (assignment := self._core.assignment) is not known and assignment is not None:
+        core = self._core
+        known, terms, wake_at = core.assignment, core.release_terms, core.wake_at
+        core.receive(relay, lease, clock.now())
+        if (assignment := core.assignment) is not known and assignment is not None:
             self._follow(assignment)
-        if self._file is not None and (told := self._core.release_terms) and told != terms:
+        if self._file is not None and (told := core.release_terms) and told != terms:
             self._file.write_terms(*told)
-        self._alarm.ring_at(self._core.wake_at)
+        if core.wake_at != wake_at:
+            self._alarm.ring_at(core.wake_at)
 
     def _tick(self) -> None:
         now = clock.now()

@@ -177,8 +177,12 @@ class RelayCore:
 
     def _record(self, slot: int, server: int, report: Report, now: LeaseTime) -> bool:
         """Keep a report, unless its numbers could not have come from a working agent."""
-        sizes = report.cap_w, report.draw_w, report.want_w, report.peak_w, report.watched_s
-        if min(sizes) < 0 or not sum(sizes) + abs(report.speed) + abs(report.stopped_s) < 1e9:
+        cap_w, draw_w, want_w = report.cap_w, report.draw_w, report.want_w
+        peak_w, watched_s = report.peak_w, report.watched_s
+        if cap_w < 0.0 or draw_w < 0.0 or want_w < 0.0 or peak_w < 0.0 or watched_s < 0.0:
+            return False
+        size = cap_w + draw_w + want_w + peak_w + watched_s
+        if not size + abs(report.speed) + abs(report.stopped_s) < 1e9:
             return False
         try:
             row = _PACK_READING(
@@ -189,7 +193,11 @@ class RelayCore:
                 report.term,
                 report.sequence,
                 report.version,
-                *sizes,
+                cap_w,
+                draw_w,
+                want_w,
+                peak_w,
+                watched_s,
                 report.speed,
                 report.token,
                 report.phase,
@@ -226,14 +234,16 @@ class RelayCore:
             return
         if answer:
             self.expecting_until = now + ANSWER_S
-        lease = Lease(session, counter, self._boot, now, format=self._format, history=self._history)
+        lease = Lease(session, counter, self._boot, now)
+        lease.format, lease.history = self._format, self._history
         lease.committed, lease.release_s = self._release_terms
         row = self.roster.rows[slot]
         if self._orders:
             order = _UNPACK_ORDER(self._orders, slot * ORDER.itemsize)
             lease.sequence, lease.cap_w, raise_from, raise_s, lease.run, _ = order
             lease.term, lease.answer, lease.tasks = self._table_term, answer, tasks
-            lease.lease_s = max(0.0, min(self._grant_end - heard, self._timing.lease_s))
+            left_s, most_s = self._grant_end - heard, self._timing.lease_s
+            lease.lease_s = most_s if left_s > most_s else left_s if left_s > 0.0 else 0.0
             if raise_from and now < self._table_stamp + raise_s:
                 lease.raise_from, lease.raise_s = raise_from, self._table_stamp + raise_s - heard
             if self._quoted[slot] != self._checksums[row.assignment]:

@@ -134,9 +134,9 @@ class Alarm:
         self._among: dict[Alarm, None] = {}
 
     def ring_at(self, when: float) -> None:
-        self.cancel()
-        self._among = self._loop.alarms_at(when)
-        self._among[self] = None
+        self._among.pop(self, None)
+        self._among = among = self._loop.alarms_at(when)
+        among[self] = None
 
     def cancel(self) -> None:
         self._among.pop(self, None)

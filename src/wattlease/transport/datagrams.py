@@ -17,6 +17,7 @@ import socket
 import struct
 from collections import Counter
 from collections.abc import Callable
+from functools import cache
 from typing import Any, Generic, TypeVar
 
 from cryptography.exceptions import InvalidTag
@@ -51,31 +52,35 @@ def _cipher(pair: bytes, sender: Role) -> AESGCMSIV:
     return AESGCMSIV(derive(pair, "datagram", sender))
 
 
+@cache
+def _decoders(release: ProductRelease, kind: type) -> dict[int, Callable[[bytes], Any]]:
+    return {each: release.decoder(each, kind) for each in release.formats}
+
+
+class _Peer:
+    """All that is kept of one peer, in one place: a look-up that misses the cache is dear."""
+
+    __slots__ = ("build", "format", "name", "sealer", "unanswered")
+
+    def __init__(self, name: str, first_format: int) -> None:
+        self.name, self.format = name, first_format
+        self.build = self.unanswered = 0
+        self.sealer: AESGCMSIV | None = None
+
+
 class DatagramCodec(Generic[Inbound]):
     """Seals datagrams for a fixed set of peers, and opens theirs."""
 
-    __slots__ = (
-        "_builds",
-        "_by_name",
-        "_by_sender",
-        "_format_of",
-        "_keys",
-        "_kind",
-        "_peers",
-        "_release",
-        "_sender",
-        "_unanswered",
-    )
+    __slots__ = ("_by_sender", "_decoders", "_headers", "_keys", "_kind", "_peers", "_release")
 
     def __init__(
         self, keys: Keyring, peers: list[str], kind: type[Inbound], release: ProductRelease
     ) -> None:
-        self._keys, self._peers = keys, peers
+        self._keys = keys
+        self._peers = {name: _Peer(name, release.formats[0]) for name in peers}
         self._kind: type[Inbound] = kind
         self._release = release
-        self._format_of: dict[str, int] = {}
-        self._builds: dict[str, int] = {}
-        self._unanswered: dict[str, int] = {}
+        self._decoders = _decoders(release, kind)
         self.rekey()
 
     @property
@@ -85,29 +90,33 @@ class DatagramCodec(Generic[Inbound]):
     def rekey(self) -> None:
         keys = self._keys
         role: Role = "relay" if keys.role == "agent" else "agent"
-        self._sender = _sender(keys.current, keys.name)
-        self._by_sender: dict[bytes, tuple[str, AESGCMSIV]] = {}
-        self._by_name: dict[str, AESGCMSIV] = {}
-        for peer in self._peers:
+        sender = _sender(keys.current, keys.name)
+        self._headers = {each: bytes([each]) + sender for each in self._release.formats}
+        self._by_sender: dict[bytes, tuple[_Peer, AESGCMSIV]] = {}
+        for name, peer in self._peers.items():
+            peer.sealer = None
             for generation in keys.generations:
-                if pair := keys.pair(role, peer, generation):
-                    self._by_sender[_sender(generation, peer)] = (peer, _cipher(pair, role))
+                if pair := keys.pair(role, name, generation):
+                    self._by_sender[_sender(generation, name)] = (peer, _cipher(pair, role))
                     if generation == keys.current:
-                        self._by_name[peer] = _cipher(pair, keys.role)
+                        peer.sealer = _cipher(pair, keys.role)
 
     def seal(self, peer: str, message: Report | Lease) -> bytes | None:
         """None if no key is shared with that peer."""
-        cipher = self._by_name.get(peer)
-        if cipher is None:
+        known = self._peers.get(peer)
+        if known is None or known.sealer is None:
             return None
-        chosen = self._format_for(peer)
+        chosen = known.format
+        if self._kind is Lease:
+            known.unanswered += 1
+            if known.unanswered > MOST_UNANSWERED:
+                formats = self._release.formats
+                chosen = formats[known.unanswered % len(formats)]
         if isinstance(message, Lease) and message.format > chosen:
-            chosen = max(
-                chosen, min(message.format, Build.unpack(self._builds.get(peer, 0)).newest)
-            )
-        header, nonce = bytes([chosen]) + self._sender, os.urandom(NONCE_BYTES)
+            chosen = max(chosen, min(message.format, Build.unpack(known.build).newest))
         body = self._release.codecs[chosen].encode(message)
-        return header + nonce + cipher.encrypt(nonce, body, header)
+        header, nonce = self._headers[chosen], os.urandom(NONCE_BYTES)
+        return header + nonce + known.sealer.encrypt(nonce, body, header)
 
     def open(self, datagram: bytes) -> tuple[str, Inbound] | str:
         """The sender and its message, or one word for why the datagram is dropped."""
@@ -116,7 +125,8 @@ class DatagramCodec(Generic[Inbound]):
         nonce_at = _NAME_AT + datagram[_NAME_AT - 1]
         header, sealed_at = datagram[:nonce_at], nonce_at + NONCE_BYTES
         found, known = datagram[0], self._by_sender.get(header[1:])
-        if found not in self._release.formats:
+        decode = self._decoders.get(found)
+        if decode is None:
             return "other_version" if known else "garbled"
         if len(datagram) <= sealed_at + TAG_BYTES:
             return "garbled"
@@ -125,27 +135,17 @@ class DatagramCodec(Generic[Inbound]):
         peer, cipher = known
         nonce, sealed = datagram[nonce_at:sealed_at], datagram[sealed_at:]
         try:
-            body = cipher.decrypt(nonce, sealed, header)
-            message: Inbound = self._release.decoder(found, self._kind)(body)
+            message: Inbound = decode(cipher.decrypt(nonce, sealed, header))
         except InvalidTag:
             return "bad_mac"
         except (ValueError, RecursionError):
             return "garbled"
         if isinstance(message, Lease):
-            in_use = message.format
+            peer.format = message.format if message.format in self._decoders else found
         else:
-            in_use, self._builds[peer] = found, message.build
-        self._format_of[peer] = in_use if in_use in self._release.formats else found
-        self._unanswered.pop(peer, None)
-        return peer, message
-
-    def _format_for(self, peer: str) -> int:
-        formats = self._release.formats
-        if self._kind is Lease:
-            count = self._unanswered[peer] = self._unanswered.get(peer, 0) + 1
-            if count > MOST_UNANSWERED:
-                return formats[count % len(formats)]
-        return self._format_of.get(peer, formats[0])
+            peer.format, peer.build = found, message.build
+        peer.unanswered = 0
+        return peer.name, message
 
 
 def agent_codec(
@@ -185,18 +185,21 @@ class Endpoint(Generic[Inbound]):
 
     def drain(self, handle: Callable[[str, Inbound, SocketAddress], None], most: int) -> int:
         """Read up to `most` datagrams, lest a flood starve the timers, and say how many."""
-        receive, open_ = self.socket.recvfrom, self.codec.open
         for count in range(most):
             try:
-                datagram, source = receive(MAX_DATAGRAM_BYTES)
+                datagram, source = self.socket.recvfrom(MAX_DATAGRAM_BYTES)
             except BlockingIOError:
                 return count
-            opened = open_(datagram)
+            opened = self.codec.open(datagram)
             if isinstance(opened, str):
                 self.drops[opened] += 1
-            else:
+            elif self._lets_in(opened[0]):
                 handle(opened[0], opened[1], source)
         return most
+
+    def _lets_in(self, peer: str) -> bool:
+        """A subclass may turn an authentic message away."""
+        return True
 
     def _transmit(self, datagram: bytes, address: SocketAddress) -> None:
         try:

@@ -50,16 +50,12 @@ class GatedEndpoint(Endpoint[Any]):
     def send(self, peer: str, address: SocketAddress, message: Report | Lease) -> None:
         delay_s = self._gate.send(self._name, peer)
         if delay_s == 0:
-            super().send(peer, address, message)
+            Endpoint.send(self, peer, address, message)
         elif delay_s is not None and (datagram := self.codec.seal(peer, message)):
             self._later(delay_s, partial(self._transmit, datagram, address))
 
-    def drain(self, handle: Callable[[str, Any, SocketAddress], None], most: int) -> int:
-        def let_in(peer: str, message: object, source: SocketAddress) -> None:
-            if self._gate.receive(self._name, peer):
-                handle(peer, message, source)
-
-        return super().drain(let_in, most)
+    def _lets_in(self, peer: str) -> bool:
+        return self._gate.receive(self._name, peer)
 
 
 class GatedLinks(Links):

@@ -75,6 +75,8 @@ class Panel:
         self._header[_TROUBLED] = self._cuts or self._header[_LOSSY]
 
     def send(self, node: str, peer: str) -> float | None:
+        if not self._header[_TROUBLED]:
+            return 0.0
         if not self.receive(node, peer):
             return None
         if not self._header[_LOSSY]:
