@@ -85,9 +85,13 @@ async def wind_up(cluster, wire, faults):
 
 
 async def record_run(seed, minutes, out, scale=1):
-    scenario, draws, problems = scenario_of(seed, scale), [], []
+    await record_with(exercise, scenario_of(seed, scale), minutes, out)
+
+
+async def record_with(exercise, scenario, minutes, out, real_jobs=False):
+    seed, draws, problems = scenario.seed, [], []
     async with (
-        open_steady(scenario, out / "logs", Options()) as cluster,
+        open_steady(scenario, out / "logs", Options(real_jobs=real_jobs)) as cluster,
         aiohttp.ClientSession() as session,
     ):
         wire = changers.ChangeWire(cluster, session, Random(f"{seed} wire"))
@@ -104,6 +108,11 @@ async def record_run(seed, minutes, out, scale=1):
             problems.append("the cluster did not repair itself")
         problems += [f"{it.name} exited by itself" for it in cluster.exits]
         site["lost"], _ = await cluster.end_record()
+    problems += [
+        f"{log.name} has a traceback"
+        for log in (out / "logs").rglob("*.log")
+        if b"Traceback" in log.read_bytes()
+    ]
     site |= {name: getattr(faults, name) for name in ("controllers", "relays", "servers")}
     site |= {"ramp_mw_per_s": scenario.site.ramp_mw_per_s, "changes": wire.changes}
     fields = {"site": site, "calls": wire.calls, "spells": faults.spells, "draws": draws}

@@ -145,7 +145,7 @@ def _terms(rng, view):
     )
 
 
-async def _amend(wire, rng, name):
+async def amend(wire, rng, name):
     for number in count():
         await asyncio.sleep(rng.choice((0, rng.uniform(0, 8))))
         view = (await wire.decide("read", name, f"GET /v1/events/{name}"))["reply"]
@@ -169,7 +169,7 @@ async def amender(wire, rng):
         body = {"id": name, "deadline_s": rng.choice((2, 4, 10)), "hold_s": 20, "drop_mw": 0.01}
         body |= {"start": start.isoformat(), "hall": rng.choice((None, None, "2"))}
         if (await wire.decide("book", name, "POST /v1/events", body))["status"] == 200:
-            await asyncio.gather(_amend(wire, rng, name), _amend(wire, rng, name))
+            await asyncio.gather(amend(wire, rng, name), amend(wire, rng, name))
 
 
 async def _apply(wire, rng, whole, edit):

@@ -121,14 +121,18 @@ async def reader(wire, controller):
         await wire.call("status", "read", "/v1/status", controller=controller)
 
 
-async def operator(wire, rng, running):
+def _frozen(rng):
+    return {"pause": "freeze"}
+
+
+async def operator(wire, rng, running, terms=_frozen):
     while True:
         await asyncio.sleep(rng.uniform(0, 0.6))
         role = rng.choice(("operator",) * 6 + ("read", "grid"))
         new = f"new-{int(wire.now_s() / 6) - rng.choice((0, 0, 1, 3))}"
         name = rng.choice((new, rng.choice(running[:8]), rng.choice(running)))
         spec = {"workload": rng.choice(WORKLOADS), "servers": rng.choice((1, 2))}
-        spec |= {"pause": "freeze", "checkpoint": "api", "checkpoint_every_s": 10}
+        spec |= {"checkpoint": "api", "checkpoint_every_s": 10} | terms(rng)
         choices = [
             ("job submit", "/v1/jobs", {"id": new, "spec": spec}, new),
             ("job cancel", "/v1/jobs/{}/cancel", {}, rng.choice((new, name))),

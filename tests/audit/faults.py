@@ -27,7 +27,7 @@ class Faults:
         await self._cluster.end_fault(kind, names)
         self.spells.append(spell)
 
-    async def _strike(self, kind, names, after_s, for_s, wild=False):
+    async def strike(self, kind, names, after_s, for_s, wild=False):
         await asyncio.sleep(after_s)
         async with self._fault(kind, names, wild):
             await asyncio.sleep(for_s)
@@ -63,7 +63,7 @@ class Faults:
             (rng.choice((*DAEMON_FAULTS[:4], "crash")), share, rng.uniform(0.2, 16)),
         ]
         await asyncio.gather(
-            *(self._strike(kind, names, rng.uniform(0, 4), for_s) for kind, names, for_s in strikes)
+            *(self.strike(kind, names, rng.uniform(0, 4), for_s) for kind, names, for_s in strikes)
         )
 
     async def past_budget(self):
@@ -78,7 +78,7 @@ class Faults:
                 rng.sample(self.servers, len(self.servers) // 2),
             )
         )
-        await self._strike(rng.choice(DAEMON_FAULTS[:3]), names, 0, rng.choice((2, 5, 16)), True)
+        await self.strike(rng.choice(DAEMON_FAULTS[:3]), names, 0, rng.choice((2, 5, 16)), True)
 
     async def until(self, end_s):
         while self._cluster.now_s() < end_s:

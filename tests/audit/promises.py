@@ -17,7 +17,8 @@ MAY = {
     "grid": {"status", "show", "submit", "cancel"},
     "stranger": set(),
 }
-FINISHED = ("done", "failed", "cancelled")
+FINISHED = ("done", "cancelled")
+"""A failed job keeps its checkpoint, and can be restarted."""
 ANSWER = ("request", "result", "baseline_mw", "target_mw", "feasible_mw", "reason", "start", "due")
 
 

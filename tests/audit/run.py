@@ -42,7 +42,12 @@ def scenario_of(seed):
 
 
 async def watch_draws(cluster, draws):
-    safe_w = {kind.name: kind.min_cap_w for kind in cluster.genesis.scenario.server_types}
+    scenario = cluster.genesis.scenario
+    fans = scenario.physics.true_tail_share  # No cap holds them.
+    safe_w = {
+        kind.name: kind.min_cap_w + fans * (kind.peak_w - kind.min_cap_w)
+        for kind in scenario.server_types
+    }
     while True:
         t_s = cluster.now_s()
         pairs = zip(cluster.site.servers, await cluster.draws_w(), strict=True)
@@ -120,6 +125,16 @@ def summary(record):
     }
 
 
+def report(figures, findings, out):
+    for name, value in figures.items():
+        print(f"{name}: {value}")
+    for rule in dict.fromkeys(rule for rule, _ in findings):
+        messages = [message for each, message in findings if each == rule]
+        print(f"BROKEN {rule}, {len(messages)} times:", *messages[:5], sep="\n  ")
+    print(f"{len(findings)} findings; the record is in {out}")
+    return 1 if findings else 0
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
@@ -131,14 +146,7 @@ def main():
     if not arguments.check:
         asyncio.run(record_run(arguments.seed, arguments.minutes, out))
     record = promises.Record.read(out)
-    findings = promises.check(record)
-    for name, value in summary(record).items():
-        print(f"{name}: {value}")
-    for rule in dict.fromkeys(rule for rule, _ in findings):
-        messages = [message for each, message in findings if each == rule]
-        print(f"BROKEN {rule}, {len(messages)} times:", *messages[:5], sep="\n  ")
-    print(f"{len(findings)} findings; the record is in {out}")
-    return 1 if findings else 0
+    return report(summary(record), promises.check(record), out)
 
 
 if __name__ == "__main__":

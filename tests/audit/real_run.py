@@ -1,0 +1,128 @@
+"""The audit of slices on real programs, with the real keeper and slicers under each agent.
+
+    python -m tests.audit.real_run --seed N --minutes M --out DIR
+
+The programs' own diaries are the truth here, since the plant only mirrors them.
+"""
+
+import argparse
+import asyncio
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from msgspec.structs import replace
+
+import wattlease
+from tests.audit import change_promises, change_run, clients, real_promises, run, witness
+from tests.audit.episodes import Episodes
+from tests.audit.faults import DAEMON_FAULTS
+from tests.runner.harness import job_python
+
+SERVERS = 24
+GANGS = (1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3)
+BASELINE_S = 12
+
+
+def scenario_of(seed):
+    small = run.scenario_of(seed)
+    return replace(
+        small,
+        site=replace(small.site, halls=2, ramp_mw_per_s=0.02),
+        server_types=tuple(
+            replace(x, count=SERVERS) for x in small.server_types if x.name == "cpu"
+        ),
+        workloads=tuple(x for x in small.workloads if x.name == "dense-solver"),
+        jobs=(),
+    )
+
+
+class RealEpisodes(Episodes):
+    """In each, a third of the agents are hit too, while their jobs are sliced."""
+
+    PAST_BUDGET_SHARE = 1
+    AILING = 0
+
+    async def _provoke_probe(self, number):
+        return []
+
+    async def _past_budget(self, end_s):
+        rng, faults = self._rng, self._faults
+        await asyncio.gather(
+            *(
+                faults.strike(
+                    rng.choice(DAEMON_FAULTS), [name], rng.uniform(0.6, 1) * end_s, for_s, True
+                )
+                for name in rng.sample(faults.servers, SERVERS // 3)
+                for for_s in [rng.uniform(0.2, 12)]
+            )
+        )
+
+
+async def mover(wire, rng, names):
+    while True:
+        await asyncio.sleep(rng.uniform(0, 0.4))
+        name = rng.choice(names)
+        await wire.call("job show", "read", "/v1/jobs/{}", None, name)
+        if rng.random() < 0.1:
+            verb = rng.choice(("move", "checkpoint"))
+            await wire.call(f"job {verb}", "operator", "/v1/jobs/{}/" + verb, {}, name)
+
+
+async def exercise(shared, cluster, wire, faults, draws, seed, end_s):
+    command = [job_python(), shutil.copy(witness.__file__, shared), str(shared / "diaries")]
+    names = [f"real{number}" for number in range(len(GANGS))]
+    for name, servers in zip(names, GANGS, strict=True):
+        spec = {"workload": "dense-solver", "servers": servers, "command": command}
+        spec |= {"checkpoint": "api", "checkpoint_every_s": 10}
+        await wire.insist("job submit", "operator", "/v1/jobs", {"id": name, "spec": spec}, name)
+    while not any(each["samples"] for each in (await faults.status())["stops"]):
+        await asyncio.sleep(0.5)
+    await cluster.keep_disks(faults.servers)
+    await asyncio.sleep(BASELINE_S)
+    episodes = RealEpisodes(cluster, wire, faults, Random(f"{seed} episodes"))
+    users = [mover(wire, Random(f"{seed} mover"), names)]
+    users += [clients.reader(wire, name) for name in faults.controllers]
+    await episodes.beside(users, end_s)
+
+
+async def record_run(seed, minutes, out):
+    with tempfile.TemporaryDirectory(prefix="audit-") as name:
+        shared = Path(name)
+        (shared / "diaries").mkdir()
+        shutil.copytree(Path(wattlease.__file__).parent, shared / "wattlease")
+        shared.chmod(0o755)  # Jobs run as another user.
+        (shared / "diaries").chmod(0o777)
+        work = partial(exercise, shared)
+        await change_run.record_with(work, scenario_of(seed), minutes, out, real_jobs=True)
+        shutil.copytree(shared / "diaries", out / "diaries")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--minutes", type=float, default=4)
+    parser.add_argument("--out", type=Path, required=True)
+    parser.add_argument("--check", action="store_true")
+    given = parser.parse_args()
+    if not given.check:
+        asyncio.run(record_run(given.seed, given.minutes, given.out))
+    record = change_promises.Record.read(given.out)
+    diaries = real_promises.read_diaries(given.out / "diaries", record.site["zero"])
+    stalls = [end - begin for diary in diaries for begin, end in diary.stalls]
+    figures = {
+        "calls": len(record.calls) + len(record.changes),
+        "events": dict(Counter(call["reply"]["verdict"] for call in record.of("outcome"))),
+        "faults": dict(Counter(spell["kind"] for spell in record.spells)),
+        "ranks started": len(diaries),
+        "stalls, and the longest": (len(stalls), max(stalls, default=0)),
+    }
+    return run.report(figures, real_promises.check(record, diaries), given.out)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
