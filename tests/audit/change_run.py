@@ -44,7 +44,7 @@ class AgeingFaults(Faults):
     def __init__(self, cluster, wire, rng):
         super().__init__(cluster, wire, rng)
         self.servers = [name for name in self.servers if not name.startswith(changers.SPARE)]
-        self.power_off = partial(self._fault, "crash", wild=False)
+        self.power_off = partial(self.fault, "crash", wild=False)
 
     async def repaired(self):
         await super().repaired()
@@ -129,22 +129,24 @@ def summary(record):
     }
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def from_command_line(description, record_run, scale=None):
+    """Make the record that is asked for. Gives it, and its folder."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=3)
-    parser.add_argument("--scale", type=int, default=1)
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--check", action="store_true")
-    given = parser.parse_args()
-    if not given.check:
-        asyncio.run(record_run(given.seed, given.minutes, given.out, given.scale))
-    record = change_promises.Record.read(given.out)
-    findings = change_promises.check(record)
-    print(*(f"{name}: {value}" for name, value in summary(record).items()), sep="\n")
-    print(*(f"BROKEN {rule}: {message}" for rule, message in findings[:20]), sep="\n")
-    print(len(findings), "findings")
-    return 1 if findings else 0
+    if scale:
+        parser.add_argument("--scale", type=int, default=scale)
+    given = vars(parser.parse_args())
+    if not given.pop("check"):
+        asyncio.run(record_run(**given))
+    return change_promises.Record.read(given["out"]), given["out"]
+
+
+def main():
+    record, out = from_command_line(__doc__, record_run, scale=1)
+    return run.report(summary(record), change_promises.check(record), out)
 
 
 if __name__ == "__main__":

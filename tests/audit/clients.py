@@ -9,6 +9,7 @@ from urllib.parse import quote
 import aiohttp
 
 PATIENCE_S = 2.5
+HURRY_S = 0.1
 UNDECIDED = (0, 500, 503)
 """0 stands for no answer."""
 WORKLOADS = ("training", "finetune", "dense-solver", "analytics")
@@ -54,6 +55,20 @@ class Wire:
         while (line := await self.call(*arguments))["status"] in UNDECIDED:
             await asyncio.sleep(0.02)
         return line
+
+
+async def hurry(ask):
+    """As a grid's client does, it asks again whenever a try is slow, and takes the first answer."""
+    tries = set()
+    while True:
+        tries.add(asyncio.create_task(ask()))
+        done, tries = await asyncio.wait(tries, timeout=HURRY_S, return_when="FIRST_COMPLETED")
+        for line in (task.result() for task in done):
+            if line["status"] not in (*UNDECIDED, 429):
+                for task in tries:
+                    task.cancel()
+                return line
+        await asyncio.sleep(0.02)
 
 
 def _start(ahead_s):
@@ -142,3 +157,13 @@ async def operator(wire, rng, running, terms=_frozen):
         ]
         what, *rest = rng.choices(choices, (3, 0.6, 2, 3, 10))[0]
         await wire.call(what, role, *rest)
+
+
+async def mover(wire, rng, names):
+    while True:
+        await asyncio.sleep(rng.uniform(0, 0.4))
+        name = rng.choice(names)
+        await wire.call("job show", "read", "/v1/jobs/{}", None, name)
+        if rng.random() < 0.1:
+            verb = rng.choice(("move", "checkpoint"))
+            await wire.call(f"job {verb}", "operator", "/v1/jobs/{}/" + verb, {}, name)

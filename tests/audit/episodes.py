@@ -2,21 +2,24 @@
 
 import asyncio
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from itertools import count
 
-from tests.audit import changers
-from tests.audit.faults import DAEMON_FAULTS
+from tests.audit import changers, clients
+from tests.audit.faults import AILMENTS, DAEMON_FAULTS
 
 LATE_WORKLOADS = tuple(f"late-{number}" for number in range(20))
 """None has a job at first, so the first jobs of each are probed."""
 PROBE_WAIT_S = 14
-AILMENTS = ("failed_save", "full_disk", "bad_server")
 TOO_MUCH_MW = 100
 VERDICT_S = 8
+SPOILED_NOTICE_S = 16
+"""Long enough that shedding has not begun when the fault comes."""
 
 
 class Episodes:
     PAST_BUDGET_SHARE = 0.3
+    SPOILED_EVERY = 3
     AILING = 2
 
     def __init__(self, cluster, wire, faults, rng):
@@ -38,6 +41,9 @@ class Episodes:
             fresh = await self._provoke_probe(number) if number % 2 == 0 else []
             await self._episode(number, fresh)
             await self._faults.repaired()
+            if number % self.SPOILED_EVERY == 1:
+                await self._spoil(f"grid-{number}-spoiled")
+                await self._faults.repaired()
             for name in fresh:
                 await self._job("cancel", name)
 
@@ -106,6 +112,15 @@ class Episodes:
         name = f"amended-{number}" if rng.random() < 0.3 else f"grid-{number}"
         await asyncio.gather(self._event(name, body, notice_s), *work)
 
+    async def _spoil(self, name):
+        """Too much falls silent between a booking and its deadline, so some are truly missed."""
+        rng, faults = self._rng, self._faults
+        body = {"deadline_s": 1, "hold_s": rng.uniform(4, 12), "drop_mw": TOO_MUCH_MW}
+        some = rng.sample(faults.servers, int(len(faults.servers) * rng.choice((0.15, 0.25, 0.5))))
+        names = rng.choice((some, some, some, faults.relays, faults.controllers))
+        strike = faults.strike(rng.choice(DAEMON_FAULTS[:3]), names, 1, rng.uniform(15, 30), True)
+        await asyncio.gather(self._event(name, body, SPOILED_NOTICE_S), strike)
+
     async def _past_budget(self, end_s):
         await asyncio.sleep(self._rng.choice((0.1, end_s / 2)))
         await self._faults.past_budget()
@@ -128,5 +143,7 @@ class Episodes:
         start = datetime.now(UTC) + timedelta(seconds=notice_s)
         body = body | {"id": name, "start": start.isoformat()}
         if name.startswith("amended"):
-            return (await self._wire.decide("book", name, "POST /v1/events", body))["reply"]
-        return (await self._wire.insist("submit", "grid", "/v1/events", body, name))["reply"]
+            ask = partial(self._wire.send, "book", name, "POST /v1/events", body)
+        else:
+            ask = partial(self._wire.call, "submit", "grid", "/v1/events", body, name)
+        return (await clients.hurry(ask))["reply"]

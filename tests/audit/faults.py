@@ -5,6 +5,8 @@ from contextlib import asynccontextmanager
 
 DISK_FAULTS = ("wipe", "rollback")
 DAEMON_FAULTS = ("kill", "pause", "cut", *DISK_FAULTS)
+AILMENTS = ("failed_save", "full_disk", "bad_server")
+"""These spoil what a server does with jobs, and leave its lease alone."""
 
 
 class Faults:
@@ -18,7 +20,7 @@ class Faults:
         self.spells = []
 
     @asynccontextmanager
-    async def _fault(self, kind, names, wild):
+    async def fault(self, kind, names, wild):
         spell = {"kind": kind, "names": names, "wild": wild, "asked_s": self._cluster.now_s()}
         await self._cluster.begin_fault(kind, names)
         spell["begin_s"] = self._cluster.now_s()
@@ -29,7 +31,7 @@ class Faults:
 
     async def strike(self, kind, names, after_s, for_s, wild=False):
         await asyncio.sleep(after_s)
-        async with self._fault(kind, names, wild):
+        async with self.fault(kind, names, wild):
             await asyncio.sleep(for_s)
 
     async def status(self):

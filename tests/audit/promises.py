@@ -9,6 +9,7 @@ from itertools import accumulate
 from math import inf
 
 from tests.audit import plant
+from tests.audit.faults import AILMENTS
 
 SELF_CAP_S = 9.25
 RETRY_S = 2.5
@@ -199,8 +200,9 @@ def leaseless(record, t_s, for_s):
     span_s, site = (t_s - for_s, t_s), record.site
     if _no_quorum(record, *span_s) or all(_down(record, it, *span_s) for it in site["relays"]):
         return set(site["servers"])
-    named = {name for spell in record.spells for name in spell["names"]} & set(site["servers"])
-    return {name for name in named if _down(record, name, *span_s)}
+    throughout = (it for it in record.spells if it["begin_s"] <= span_s[0] and t_s <= it["end_s"])
+    down = {name for it in throughout if it["kind"] not in AILMENTS for name in it["names"]}
+    return down.intersection(site["servers"])
 
 
 def self_capping(record):

@@ -9,7 +9,7 @@ from tests.audit.witness import STEP_S
 LONGEST_STALL_S = 2.0
 SHARE_WINDOW_S = 20.0
 LEAST_RUN = 0.2
-"""The most that a drill's program may need. The product's quarter leaves room for a busy machine."""
+"""The most that a drill's program may need. The promised quarter leaves some room."""
 TIMEOUT_S = 3.0
 """The shortest that a drill's program may have."""
 STOPPED_S = 0.3
@@ -56,7 +56,7 @@ def slices(diary):
 
 
 def steps(diary):
-    """A step needs every rank to run at once. One that saves may be held for as long as it takes."""
+    """A step needs every rank to run at once. One that saves may be held for any time."""
     for (begin_s, first, _), (end_s, second, _) in pairwise(diary.of("step", "save")):
         if first == second == "step" and end_s - begin_s > TIMEOUT_S:
             yield "timeout", f"{diary} made no step from {begin_s:.2f} to {end_s:.2f} s"

@@ -5,9 +5,9 @@
 The programs' own diaries are the truth here, since the plant only mirrors them.
 """
 
-import argparse
 import asyncio
 import shutil
+import subprocess
 import sys
 import tempfile
 from collections import Counter
@@ -18,7 +18,7 @@ from random import Random
 from msgspec.structs import replace
 
 import wattlease
-from tests.audit import change_promises, change_run, clients, real_promises, run, witness
+from tests.audit import change_run, clients, real_promises, run, witness
 from tests.audit.episodes import Episodes
 from tests.audit.faults import DAEMON_FAULTS
 from tests.runner.harness import job_python
@@ -51,26 +51,25 @@ class RealEpisodes(Episodes):
         return []
 
     async def _past_budget(self, end_s):
-        rng, faults = self._rng, self._faults
-        await asyncio.gather(
-            *(
-                faults.strike(
-                    rng.choice(DAEMON_FAULTS), [name], rng.uniform(0.6, 1) * end_s, for_s, True
-                )
-                for name in rng.sample(faults.servers, SERVERS // 3)
-                for for_s in [rng.uniform(0.2, 12)]
-            )
-        )
+        names = self._rng.sample(self._faults.servers, SERVERS // 3)
+        await asyncio.gather(*(self._hit(name, end_s) for name in names))
 
-
-async def mover(wire, rng, names):
-    while True:
-        await asyncio.sleep(rng.uniform(0, 0.4))
-        name = rng.choice(names)
-        await wire.call("job show", "read", "/v1/jobs/{}", None, name)
-        if rng.random() < 0.1:
-            verb = rng.choice(("move", "checkpoint"))
-            await wire.call(f"job {verb}", "operator", "/v1/jobs/{}/" + verb, {}, name)
+    async def _hit(self, name, end_s):
+        kind, for_s = self._rng.choice(DAEMON_FAULTS), self._rng.uniform(0.2, 12)
+        after_s = self._rng.uniform(0.6, 1) * end_s
+        if kind != "rollback":
+            await self._faults.strike(kind, [name], after_s, for_s, wild=True)
+            return
+        # The cluster's own rollback keeps no pipes or owners, which a real job's folder has.
+        disk = self._cluster.folders.disk(name)
+        old = disk.with_name(f"{name}.old")
+        await asyncio.to_thread(subprocess.run, ["cp", "-a", disk, old], capture_output=True)
+        await asyncio.sleep(after_s)
+        async with self._faults.fault("kill", [name], wild=True):
+            await asyncio.sleep(for_s)
+            shutil.rmtree(disk, ignore_errors=True)
+            await asyncio.to_thread(subprocess.run, ["cp", "-aT", old, disk], check=True)
+        shutil.rmtree(old)
 
 
 async def exercise(shared, cluster, wire, faults, draws, seed, end_s):
@@ -82,10 +81,9 @@ async def exercise(shared, cluster, wire, faults, draws, seed, end_s):
         await wire.insist("job submit", "operator", "/v1/jobs", {"id": name, "spec": spec}, name)
     while not any(each["samples"] for each in (await faults.status())["stops"]):
         await asyncio.sleep(0.5)
-    await cluster.keep_disks(faults.servers)
     await asyncio.sleep(BASELINE_S)
     episodes = RealEpisodes(cluster, wire, faults, Random(f"{seed} episodes"))
-    users = [mover(wire, Random(f"{seed} mover"), names)]
+    users = [clients.mover(wire, Random(f"{seed} mover"), names)]
     users += [clients.reader(wire, name) for name in faults.controllers]
     await episodes.beside(users, end_s)
 
@@ -103,16 +101,8 @@ async def record_run(seed, minutes, out):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--minutes", type=float, default=4)
-    parser.add_argument("--out", type=Path, required=True)
-    parser.add_argument("--check", action="store_true")
-    given = parser.parse_args()
-    if not given.check:
-        asyncio.run(record_run(given.seed, given.minutes, given.out))
-    record = change_promises.Record.read(given.out)
-    diaries = real_promises.read_diaries(given.out / "diaries", record.site["zero"])
+    record, out = change_run.from_command_line(__doc__, record_run)
+    diaries = real_promises.read_diaries(out / "diaries", record.site["zero"])
     stalls = [end - begin for diary in diaries for begin, end in diary.stalls]
     figures = {
         "calls": len(record.calls) + len(record.changes),
@@ -121,7 +111,7 @@ def main():
         "ranks started": len(diaries),
         "stalls, and the longest": (len(stalls), max(stalls, default=0)),
     }
-    return run.report(figures, real_promises.check(record, diaries), given.out)
+    return run.report(figures, real_promises.check(record, diaries), out)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ from math import inf
 from tests.audit import change_promises, plant
 
 FINAL = ("kept", "missed", "unknown")
-PERIOD_S = 2.2
 FREE_SPEED = 0.9
 """A job that runs freely still loses a little to its checkpoints and to a cap at its usual peak."""
 
@@ -24,7 +23,7 @@ def timeouts(record):
             yield "timeout", f"{line}"
 
 
-def _truth(record, view):
+def truth(record, view):
     """Whether any sample was over the limit, and whether the mean was over what was owed."""
     hall, over, excess_w = view["request"]["hall"], False, 0.0
     for part in view["targets"]:
@@ -39,7 +38,7 @@ def _truth(record, view):
 def verdicts(record):
     last = last_views(record)
     for name, view in last.items():
-        over, short = _truth(record, view)
+        over, short = truth(record, view)
         if view["verdict"] not in FINAL:
             yield "verdict", f"{name} is still {view['verdict']}"
         elif view["verdict"] == ("kept" if over or short else "missed"):
@@ -105,6 +104,8 @@ def governed(record):
             yield "errors", f"the leader could not govern at {call['t_s']:.2f} s: {fault}"
 
 
+RULES = (timeouts, verdicts, failed_jobs, shown_checkpoints, released, governed)
+
+
 def check(record):
-    rules = (timeouts, verdicts, failed_jobs, shown_checkpoints, released, governed)
-    return [*change_promises.check(record), *(found for rule in rules for found in rule(record))]
+    return [*change_promises.check(record), *(found for rule in RULES for found in rule(record))]

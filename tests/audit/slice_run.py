@@ -5,17 +5,15 @@
 The seed also picks the hardware: as rated, worse, or with work queued on its GPUs.
 """
 
-import argparse
 import asyncio
 import sys
 from collections import Counter
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 from random import Random
 
 from msgspec.structs import replace
 
-from tests.audit import change_promises, change_run, clients, run, slice_promises
+from tests.audit import change_run, clients, run, slice_promises
 from tests.audit.episodes import LATE_WORKLOADS, Episodes
 
 TIMEOUTS_S = {"training": 15, "finetune": 5, "dense-solver": 10, "fluid": 5, "analytics": 3}
@@ -84,7 +82,9 @@ async def record_run(seed, minutes, out, scale):
 def summary(record):
     events = slice_promises.last_views(record).values()
     return run.summary(record) | {
-        "verdicts": dict(Counter(view["verdict"] for view in events)),
+        "verdicts, and if truly missed": dict(
+            Counter((it["verdict"], any(slice_promises.truth(record, it))) for it in events)
+        ),
         "drops": [round(1 - it["target_mw"] / it["baseline_mw"], 2) for it in events],
         "amendments": dict(
             Counter(it["reply"]["accepted"] for it in record.of("amend", status=200))
@@ -97,17 +97,8 @@ def summary(record):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--minutes", type=float, default=4)
-    parser.add_argument("--scale", type=int, default=8)
-    parser.add_argument("--out", type=Path, required=True)
-    parser.add_argument("--check", action="store_true")
-    given = parser.parse_args()
-    if not given.check:
-        asyncio.run(record_run(given.seed, given.minutes, given.out, given.scale))
-    record = change_promises.Record.read(given.out)
-    return run.report(summary(record), slice_promises.check(record), given.out)
+    record, out = change_run.from_command_line(__doc__, record_run, scale=8)
+    return run.report(summary(record), slice_promises.check(record), out)
 
 
 if __name__ == "__main__":
