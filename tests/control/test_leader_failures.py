@@ -218,3 +218,15 @@ def test_a_job_that_no_controller_can_lay_out_stops_none_and_can_be_cancelled(mo
     assert live.ask(api.CancelJob("bad")).state == "cancelled"
     live.wait(SOUND_S + 5)
     assert live.status().leader_fault is None
+
+
+def test_a_job_still_shows_its_checkpoint_while_the_leader_cannot_govern():
+    bug = Bug()
+    live = bug.site()
+    before = live.ask(api.ListJobs()).items[0]
+    bug.in_rounds = lambda leader: True
+    live.wait(EVERY_CONTROLLER_HAS_TRIED_S)
+    after = live.ask(api.ListJobs()).items[0]
+    assert "cannot govern" in after.why
+    assert after.checkpoint is not None
+    assert after.checkpoint.number >= before.checkpoint.number

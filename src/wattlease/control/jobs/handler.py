@@ -171,36 +171,11 @@ class JobRequestHandler:
         return sorted(names[server] for server in self.instances.unproved(job) if silent[server])
 
     def view(self, job: JobRecord) -> views.JobView:
-        saved = job.checkpoint
-        view = views.JobView(
-            id=job.id,
-            spec=job.spec,
-            state=job.state,
-            token=job.token,
-            servers=list(job.servers) if job.placed else [],
-            hall=None,
-            action="none",
-            why=job.note,
-            cap_w=None,
-            draw_kw=0.0,
-            speed=0.0,
-            checkpoint=None,
-            restarts=job.restarts,
-            submitted_by=job.submitted_by,
-        )
-        if saved is not None:
-            size, copies = (
-                sum(shard.size for shard in saved.shards),
-                self.copy_manager.copies(job),
-            )
-            view.checkpoint = views.CheckpointView(saved.number, saved.progress_s, size, copies)
-        if job.failed_on:
-            view.exit_code, view.cause = job.failed_on[-1].exit_code, job.failed_on[-1].cause
+        view = logged_view(job, self.copy_manager.copies(job))
         if job.placed:
             self._describe(job, view)
             self._add_trouble(job, view)
         elif job.kept_until is not None:
-            view.kept_until = job.kept_until
             view.why += ". `wattlease job restart` goes on from its checkpoint"
         elif not job.finished and self.ledger.state.awaits_roll_call(job):
             view.why = "the log was restored, and it may be on a server that has not reported"
@@ -274,6 +249,34 @@ class JobRequestHandler:
             raise ProblemError(
                 "conflict", f"job {job.id!r} was submitted with no way to checkpoint"
             )
+
+
+def logged_view(job: JobRecord, copies: int) -> views.JobView:
+    """What the ledger alone says of a job."""
+    saved = job.checkpoint
+    view = views.JobView(
+        id=job.id,
+        spec=job.spec,
+        state=job.state,
+        token=job.token,
+        servers=list(job.servers) if job.placed else [],
+        hall=None,
+        action="none",
+        why=job.note,
+        cap_w=None,
+        draw_kw=0.0,
+        speed=0.0,
+        checkpoint=None,
+        restarts=job.restarts,
+        submitted_by=job.submitted_by,
+        kept_until=job.kept_until,
+    )
+    if saved is not None:
+        size = sum(shard.size for shard in saved.shards)
+        view.checkpoint = views.CheckpointView(saved.number, saved.progress_s, size, copies)
+    if job.failed_on:
+        view.exit_code, view.cause = job.failed_on[-1].exit_code, job.failed_on[-1].cause
+    return view
 
 
 def _launched(snapshot: FleetSnapshot, servers: Ints) -> bool:

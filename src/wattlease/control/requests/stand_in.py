@@ -6,6 +6,7 @@ It reads only the ledger, since whatever the leader builds from that may be what
 from itertools import islice
 
 from wattlease.control.events.views import event_view_at
+from wattlease.control.jobs.handler import logged_view
 from wattlease.control.requests.ledger_handler import LedgerHandler, Step
 from wattlease.control.requests.site_changes import change_site
 from wattlease.control.requests.site_refusals import ledger_refusals
@@ -99,11 +100,9 @@ class StandIn(LedgerHandler):
         return event_view_at(event, self._office.clock.calendar(now), acting=False)
 
     def _job_view(self, job: JobRecord) -> views.JobView:
-        servers, why = list(job.servers) if job.placed else [], job.note or UNGOVERNED
-        known = job.id, job.spec, job.state, job.token, servers, None
-        return views.JobView(
-            *known, "none", why, None, 0.0, 0.0, None, job.restarts, job.submitted_by
-        )
+        view = logged_view(job, copies=1)  # As under a new leader, which has heard no store.
+        view.why = job.note or UNGOVERNED
+        return view
 
     def _node_view(self, name: str) -> views.NodeView:
         ledger, server = self._office.ledger, self._office.site.servers[self._server(name)]
