@@ -36,7 +36,7 @@ class Episodes:
 
     async def _until(self, end_s):
         for number in count():
-            if self._wire.now_s() > end_s:
+            if self._wire.now_s() > end_s and self._events:  # Else nothing was checked.
                 return
             fresh = await self._provoke_probe(number) if number % 2 == 0 else []
             await self._episode(number, fresh)
