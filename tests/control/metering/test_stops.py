@@ -66,6 +66,17 @@ def test_a_new_leader_knows_what_was_measured_and_stops_nothing_again():
     assert not any(sample.paused_servers for sample in run.cluster.samples[seen:])
 
 
+def test_a_failover_in_the_first_probe_only_delays_the_sample(monkeypatch):
+    monkeypatch.setitem(LAYOUT, "ramp_mw_per_s", 1.0)  # So the successor resumes them all at once.
+    run = started(1)
+    while not run.cluster.samples[-1].paused_servers:
+        run.world.run_for(0.1)
+    run.world.run_for(0.2)
+    run.cluster.leader().kill()
+    run.world.run_for(40)
+    assert firm_mw(run) > 0.1
+
+
 @pytest.mark.parametrize("pause", ["default", "freeze"])
 @pytest.mark.parametrize("terms", [{"queue_s": 0.3}, {"queue_s": 3}, {"paused_w": 2200}])
 def test_the_whole_offer_is_kept_when_stops_are_worse_than_rated(pause, terms):

@@ -105,11 +105,19 @@ class StopProber:
         self._looked_at = now
         for server, question in list(self._open.items()):
             if now > question.until or self._allocations.token[server] != question.task.token:
-                self._failures[self._open.pop(server).kind] += 1
+                self._drop(server)
         if not self._open and self not in self._decisions:
             self._choose(snapshot)
         for server, question in self._open.items():
             self._grants.give(server, question.task)
+
+    def _drop(self, server: int) -> None:
+        """Slices that ended before they were read, as a last leader's probe does, tell nothing."""
+        question = self._open.pop(server)
+        if len(question.paused):
+            self._failures[question.kind] += 1
+        else:
+            self._tried_at[self._allocations.head[server]] = LONG_AGO
 
     def answered(self, server: int, reply: StopMeasured) -> None:
         question = self._open.get(server)
