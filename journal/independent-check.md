@@ -142,3 +142,34 @@ Scripted cases, which are not in the repository, aimed at single moments. They f
 
 Not checked: that an enrolled node's keys work, adding or moving a relay, tokens added through a file, and bookings
 more than 15 minutes before a change to the inventory.
+
+## Slices, probes, verdicts, time limits and restores
+
+Jobs are now sliced unless they say otherwise, so a third check gives them true timeouts, and aims its faults at
+the moments that slices add. One command runs all of it, in about 6 minutes on 12 cores:
+
+    python -m tests.audit.everything --seed N
+
+| audit | what it does | what it requires, beside the rules above |
+| --- | --- | --- |
+| `slice_run` | 192 to 2,400 servers, on rated, worse or queueing hardware. It takes a refusal's offer, often while a new workload is being probed. The leader, a relay, a store and 5% of servers are hit as the event begins or ends, and two servers fail their saves or launches. After every third event it spoils a booking, by silencing far more than the budget. | No job times out. `kept` means that no true sample was over the limit, nor the mean over the target, and `missed` that one was. A verdict never changes. A job fails only after it has worked for 90% of its time limit. None starts behind a checkpoint that a client was shown. No daemon logs a traceback. |
+| `real_run` | 14 real programs on 24 servers, with real slicers. In each event a third of the agents are also killed, frozen, cut off, or restarted on an empty or old folder. | By the programs' own diaries: no stall over 2 s, a fifth of any 20 s, a step of the whole gang every 3 s, one instance, and no start behind a checkpoint. |
+| `restore_run` | Every log is lost in an event, with a store dead and 5% cut off. A backup from before some moves and starts takes their place. | One instance, no progress lost, no timeout, no job ended for being missing from the backup, and no checkpoint reported lost. |
+
+`test_slices.py` plants 8 breaks in a record and 6 in the diaries, and each is caught. The two rules that only `restore_run` has were not tried with a planted break.
+
+The 27 runs had about 295,000 calls, 900 faults, 29 probes caught in the act and 24 restores. The machine's load was 25 to 90, on 32 cores.
+Of 124 verdicts, 102 were `kept`, 19 `unknown` and 3 `missed`, and none was wrong. At least nine events were truly missed, all past the budget: three
+were called `missed` and six `unknown`. No job timed out or lost work. The longest of 2,117 real stalls was 1.69 s.
+
+| finding | cause | now |
+| --- | --- | --- |
+| A workload was never measured, and was offered 0.005 MW where 0.137 was there. | The leader changed during its first probe. The next found the jobs sliced, began to watch them, and resumed them. Eight unanswered watches made the kind hopeless for ten minutes. A first test passed on the old code, since a tight ramp resumes slowly enough for some watches to finish. | fixed; `test_stops.py` |
+| While the leader could not govern, every job was shown with no checkpoint. | The stand-in built a view of its own. Found by planting exceptions in real controllers in six events, all of which were kept. That script is not in the repository. | fixed; `test_leader_failures.py` |
+| For a second or two after a restore, status reported up to 40 lost checkpoints (seed 9104). None was. | The stores had dropped the backup's checkpoints for later ones, which the roll call had yet to log. | fixed; `test_roll_call.py` |
+
+The audit had faults of its own. Two audits at once gave their gangs the same ports, since a port comes from the job's id. A short one could end with no event
+accepted, and so checked nothing. It now goes on until one is.
+
+Not checked: upgrades and format 2, overrides, Slurm, `--checkpoint exit`, clocks that step or are in doubt, stuck caps, baselines, the bounds in a verdict's evidence,
+routine probes, full stores, and programs of one workload that differ. No gang is over 8 servers, and no window over a minute.

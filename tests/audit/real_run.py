@@ -6,6 +6,7 @@ The programs' own diaries are the truth here, since the plant only mirrors them.
 """
 
 import asyncio
+import os
 import shutil
 import subprocess
 import sys
@@ -74,7 +75,8 @@ class RealEpisodes(Episodes):
 
 async def exercise(shared, cluster, wire, faults, draws, seed, end_s):
     command = [job_python(), shutil.copy(witness.__file__, shared), str(shared / "diaries")]
-    names = [f"real{number}" for number in range(len(GANGS))]
+    # A gang's port comes from its id, and other audits may be running on this machine.
+    names = [f"real{os.getpid()}x{number}" for number in range(len(GANGS))]
     for name, servers in zip(names, GANGS, strict=True):
         spec = {"workload": "dense-solver", "servers": servers, "command": command}
         spec |= {"checkpoint": "api", "checkpoint_every_s": 10}

@@ -71,18 +71,17 @@ BREAKS = (
 
 
 def uncaught(folder):
-    for rule, spoil in BREAKS:
-        record = change_promises.Record.read(folder)
-        spoil(record)
-        found = (finding for check in slice_promises.RULES for finding in check(record))
-        if rule not in {each for each, _ in found}:
-            yield rule, spoil.__name__
+    def found_after(spoil):
+        spoil(record := change_promises.Record.read(folder))
+        return {rule for check in slice_promises.RULES for rule, _ in check(record)}
+
+    return [spoil.__name__ for rule, spoil in BREAKS if rule not in found_after(spoil)]
 
 
 def test_sliced_jobs_under_aimed_faults_break_no_promise(tmp_path):
     asyncio.run(slice_run.record_run(1, 0.5, tmp_path, scale=4))
     assert slice_promises.check(change_promises.Record.read(tmp_path)) == []
-    assert list(uncaught(tmp_path)) == []
+    assert uncaught(tmp_path) == []
 
 
 def _longest(diaries):

@@ -111,6 +111,17 @@ def test_no_restored_job_starts_until_every_server_has_reported(site):
     assert (site.place(site.old), site.ranks(), site.status()["roll_call"]) == (place, ranks, None)
 
 
+def test_no_checkpoint_is_called_lost_while_a_later_one_may_be_found(site):
+    assert site.saves(site.old)
+    site.restore(0.1)
+    lost = []
+    for _ in range(100):
+        site.world.run_for(0.05)
+        if site.cluster.leader() and isinstance(status := site.ask(api.GetStatus()), dict):
+            lost.append(status["lost_copies"])
+    assert (set(lost), site.status()["roll_call"]) == ({0}, None)
+
+
 def test_a_new_job_does_not_wait_for_the_roll_call(site):
     site.cluster.network.cut[site.job(site.old)["servers"][0]] += 1
     site.restore()

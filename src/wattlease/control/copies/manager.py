@@ -191,6 +191,8 @@ class CopyManager:
         """
         doubted = set[int]().union(*(self._doubted(link) for link in self._links.values()))
         single, lost = self._census.counts(doubted)
+        if self._state.roll_call:  # A later checkpoint, yet to be found, may have replaced it.
+            single, lost = single + lost, 0
         return single + len(self._first_look), lost
 
     def copies(self, job: JobRecord) -> int:
