@@ -114,6 +114,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 - [baseline](baseline.md): the first commit that passed, timed against a later one.
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.
+- [renewal-cost](renewal-cost.md): what a renewal costs an agent and a relay, and what each saving gave.
 - [daemon-cost](daemon-cost.md): what relays, agents and guards cost. Its two waits are **superseded** by [campus-speed](campus-speed.md).
 - [etcd-comparison](etcd-comparison.md): orders and failover, against etcd.
 - [simpler-policies](simpler-policies.md): work lost, against three simpler policies and a bound.
