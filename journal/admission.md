@@ -44,3 +44,9 @@ which can only do better than the set that was promised.
 
 **Not counted.** Jobs paused by another event cannot checkpoint, so the time for parking starts only
 after earlier windows end, and a new event is refused if it would take that time from an old one.
+
+## Three refused offers, traced and left
+
+- **1001432.** A server's meter error is learned while it runs, and counts in floors once it runs nothing. One that was parked between the offer and the request brought 835 W with it.
+- **1000385.** An event had been cancelled 0.15 s before. Ten empty servers counted as able to sleep in the offer, and 7 ms later did not, probably because their waking had begun.
+- **1009399,** on hardware slower than rated. The request was shed for and waited a second to be confirmed. By then seven servers' caps counted as failed, and the floor was 1 kW higher.

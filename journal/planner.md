@@ -34,3 +34,7 @@ one gang too many, so a job much larger than what is still missing is now passed
 ignored raise from a job that wants no more. With 3% ignored, 86% of gangs of 64 would have a slow
 server after each raise. Lowerings are sent once and checked, and admission counts their failures
 at the rated share.
+
+**A pause that waits for a step is not yet room.** In seed 1009592 a window's mean was 0.16% over its target. Eight servers had been told to pause, and ran on to the end of a step
+some 20 s away. The settled level counted them as paused, so a resume was paid for from the energy account. That account is repaid by lowering the settled level, which
+already lay 26 kW under the aim, so nothing was lowered and the debt grew to the end. A pause that takes longer than the account's 3 s now gives room only once it has landed.

@@ -42,3 +42,22 @@ Eight of 20,000 simulated runs broke the limit, by up to 33%.
   Booking every quick rise as possibly instant failed the test of the pace, so boots and checkpoints have a shape of their own.
 
 Two later ones were the same mistake, of charging the cap that was ordered and not the one in force: a launch, and a resume after a measurement, under a cap that was still falling.
+
+## A swing on top of the slices
+
+Eleven of 10,000 later runs broke the limit, on sites of 14 to 44 servers. I traced each to the servers that rose in that second. In none had the forecast been overspent by a batch:
+the budget stood at or near its floor, because what the leader does not order (a gang's swing, the slices' ripple) had already filled the limit.
+
+| what rose together | seeds | |
+| --- | --- | --- |
+| a gang's swing of 80 to 90% of the limit, the ripple, and one resume, after an event | 1003464, 1009406, 1000673, 1002085 | mended where the gang had been capped |
+| the ripple of slices that an event or a measurement began, mostly beside a gang's swing | 1005814, 1005873, 1006704, 1008492, 1008630, 1003953 | open |
+| one resume that is over the whole budget, and four ranks reaching the safe point of a checkpoint | 1007064 | open |
+
+**Freeing a swing is a rise too.** Raises go in order of value, so the gang's caps were lifted first, while the slow release of the slices had many seconds to go. The caps had been all
+that held its swing down. Releases may take the ripple to half of the limit, so a gang whose step is over the other half now keeps its cap until no server that can be reached is sliced.
+Recovery in 1003464 went from 17 s to 28 s. Comparing with the ripple of the moment would be quicker, but the ripple grows as jobs are released, and a freed swing is not taken back.
+
+**Left open.** The ripple that is tolerated is a fixed share of the limit, whatever the swings. Taking them off it would lower the offers of any site with a wide swing, and needs a sweep of its own.
+A measurement's room counts swings, but is never under the budget's floor, and ignores the slices that the last measurement left.
+A resume that is over the whole budget could wait for checkpoints, but on such a site one is nearly always pending, and holding them back instead would slow parking below what was promised.

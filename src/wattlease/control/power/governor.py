@@ -11,8 +11,9 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.fleet.stops import StopCurve
+from wattlease.control.power import balance
 from wattlease.control.power.evening import fill_gaps, hold_back
-from wattlease.control.power.limits import Levels, Limit, binding, levels
+from wattlease.control.power.limits import REPAY_S, Levels, Limit, binding, levels
 from wattlease.control.power.planner import Plan, Planner
 from wattlease.control.power.raising import (
     MISJUDGED,
@@ -48,6 +49,15 @@ def hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
     likely_w = failed * all_w + SIGMAS * np.sqrt(failed * (1 - failed) * squares)
     worst_w: Floats = np.maximum(one_w, np.minimum(likely_w, all_w))
     return worst_w
+
+
+def _awaited_w(snapshot: FleetSnapshot, shed: Shed, these: Levels) -> float:
+    """What pauses that wait for a long step have yet to give. No rise may borrow against it."""
+    slow = ~shed.run & snapshot.top_run & (snapshot.allocations.pause_s > REPAY_S)
+    if not (slow := slow & ~snapshot.silent).any():
+        return 0.0
+    left_w = np.maximum(snapshot.envelope.high(these.at).level_w - shed.level_w(), 0)
+    return snapshot.inventory.total(left_w * slow, these.limit.scope)
 
 
 def aims_w(wanted: list[Levels], halls: int) -> tuple[Floats, float]:
@@ -103,6 +113,17 @@ def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
         snapshot.draws.high_w - snapshot.draws.low_w + snapshot.inventory.checkpoint_w * waiting
     )
     return snapshot.gangs.size * steps_w[snapshot.gangs.heads] / 2
+
+
+def _crowding(raises: Raises, snapshot: FleetSnapshot, shed: Shed) -> Mask:
+    """The raises that would free a swing which has no room in the ramp until the slices end."""
+    draws, gangs, site, at = snapshot.draws, snapshot.gangs, snapshot.inventory.site, raises.servers
+    if not (len(at) and (draws.sliced & ~shed.run & snapshot.responsive).any()):
+        return np.zeros(len(at), bool)
+    steps_w = gangs.sum(draws.high_w - draws.low_w)
+    wide = gangs.servers(steps_w > site.ramp_mw_per_s * 1e6 - balance.most_w(site))
+    crowding: Mask = wide[at] & snapshot.run[at] & (raises.cap_w > draws.low_w[at])
+    return crowding
 
 
 def _unmeasured_ripple_w(snapshot: FleetSnapshot, run: Mask) -> Floats | float:
@@ -190,7 +211,7 @@ class Governor:
         self.waiting_w[raises.servers] = raises.level_w
         self.waiting = bool(len(raises.servers))
         ripple_w = self._leave_room(snapshot, shed)
-        raises = in_balance(raises, snapshot, ripple_w)
+        raises = in_balance(raises[~_crowding(raises, snapshot, shed)], snapshot, ripple_w)
         raises = self._within_limits(raises, snapshot, shed, wanted)
         resuming = (parking.next_up & ~snapshot.run)[raises.servers]
         if parking.starved or resuming.any():
@@ -336,7 +357,8 @@ class Governor:
                 self.over.add(limit.id)
             spare_w = each.ceiling_w - each.band_w - bound_w
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
-            room_w = min(each.aim_w + each.band_w - shed.settled_w(each), each.rise_w - bound_w)
+            lasting_w = shed.settled_w(each) + _awaited_w(snapshot, shed, each)
+            room_w = min(each.aim_w + each.band_w - lasting_w, each.rise_w - bound_w)
             # A cap that is found to have failed counts in full, and the cover for the rest stays.
             room_w = min(room_w, each.ceiling_w - bound_w - snapshot.held(each.at, scope)[1])
             inside = self._inventory.within(scope)[raises.servers]
