@@ -418,7 +418,7 @@ class Leader:
         self._time_limits.tick(snapshot)
         self.prober.tick(snapshot)
         limited = bool(self.commitments.begun(now))
-        self._checkpoints.tick(snapshot, limited, self.evacuation.parking)
+        self._checkpoints.tick(snapshot, limited, self.evacuation.parking, bool(self.commitments))
         if now - self._evacuated_at >= EVACUATE_S:
             self._evacuated_at = now
             self.evacuation.tick(snapshot, self._checkpoints.resting(now))

@@ -111,8 +111,11 @@ class Checkpoints:
         """The servers whose job's last attempt failed a moment ago."""
         return self._not_before > now
 
-    def tick(self, snapshot: FleetSnapshot, limited: bool, parking: bool) -> None:
-        """While `parking`, the storage belongs to the jobs that are leaving."""
+    def tick(self, snapshot: FleetSnapshot, limited: bool, parking: bool, owing: bool) -> None:
+        """While `parking`, the storage belongs to the jobs that are leaving.
+
+        Unless some event is still `owing`, no save is begun in order to park a job.
+        """
         now = snapshot.now
         able = snapshot.responsive & snapshot.current & snapshot.running & snapshot.run
         able &= (snapshot.phase >= Phase.RUNNING) & (snapshot.phase <= Phase.HELD)
@@ -124,7 +127,7 @@ class Checkpoints:
                 self._give_up(attempt, "a job that is leaving goes first", now, rest_s=0.0)
             else:
                 self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
-        self._begin_for_leaving(snapshot, unfit)
+        self._begin_for_leaving(snapshot, unfit, owing)
         if not (parking or self.urgent(now)):
             restoring = bool((snapshot.phase == Phase.FETCHING).any())
             self._begin_routine(snapshot, unfit, limited or restoring)
@@ -161,7 +164,7 @@ class Checkpoints:
         self.attempts[job.number] = Attempt(job, job.token, self._number, hold, now, servers)
         self._attempting[servers] = True
 
-    def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask) -> None:
+    def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask, owing: bool) -> None:
         now = snapshot.now
         leaving = [job for job in self.allocations.departing.values() if job.state == "leaving"]
         since = self._leaving_since
@@ -170,7 +173,9 @@ class Checkpoints:
             if job.number in self.attempts or job.number in self.decisions:
                 continue
             servers = self.allocations.servers_of[job.number]
-            if not unfit[servers[0]] and self._not_before[servers[0]] <= now:
+            if job.why == "parked" and not owing:
+                self.decisions.decide(job.number, JobStaying(job.number, job.token))
+            elif not unfit[servers[0]] and self._not_before[servers[0]] <= now:
                 self._begin(job, now)
             elif now - self._leaving_since[job.number] > RESUME_PATIENCE_S or (
                 job.why == "parked" and snapshot.silent[servers].any()
