@@ -3,7 +3,8 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 LOWEST := $(VENV)/lowest
 CORES_PER_WORKER = 1
-WORKERS ?= $(shell $(PYTHON) -c "import os; print(min(8, len(os.sched_getaffinity(0)) // $(CORES_PER_WORKER)))")
+MOST_WORKERS = 16
+WORKERS ?= $(shell $(PYTHON) -c "import os; print(min($(MOST_WORKERS), len(os.sched_getaffinity(0)) // $(CORES_PER_WORKER)))")
 PYTEST = pytest -q -n $(WORKERS) --dist worksteal
 
 .PHONY: demo test test-lowest test-all lint clean
@@ -19,6 +20,7 @@ test-lowest: $(LOWEST)/installed
 
 # The full tests start whole clusters.
 test-all: CORES_PER_WORKER = 2
+test-all: MOST_WORKERS = 8
 test-all: $(VENV)/installed-all
 	$(BIN)/$(PYTEST) -m "$(ONLY)"
 

@@ -116,5 +116,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.
 - [renewal-cost](renewal-cost.md): what a renewal costs an agent and a relay, and what each saving gave.
 - [daemon-cost](daemon-cost.md): what relays, agents and guards cost. Its two waits are **superseded** by [campus-speed](campus-speed.md).
+- [renewal-cost](renewal-cost.md): what each part of a renewal costs an agent and a relay.
+- [answer-cost](answer-cost.md): what slices added to the time to answer an event.
 - [etcd-comparison](etcd-comparison.md): orders and failover, against etcd.
 - [simpler-policies](simpler-policies.md): work lost, against three simpler policies and a bound.
