@@ -46,15 +46,21 @@ class Changes:
         self._capped_at = np.full(count, LONG_AGO)
         self._failed_at = np.full(count, LONG_AGO)
         self._tried_s = self._ratings.cap_check_s + self._timing.renew_s
+        self._misread = self._ratings.meter_bias + 2 * self._ratings.meter_noise + 1e-3
         self._by_run, self._rising, self._silent = np.zeros((3, count), bool)
         self.trimmed = np.zeros(count, bool)
         self.proved_cap_w = inventory.peak_w.copy()
         """The highest cap that it has had since its meter last showed one holding it down."""
 
+    def note_raises(self, rise_cap_w: Floats) -> None:
+        """One that was sent since the last look may be acknowledged, and over, by this one."""
+        self._rising = rise_cap_w > 0
+        self._last_w = np.maximum(self._last_w, rise_cap_w)
+
     def note(self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats) -> None:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
         # One that was sent a raise and is now stopped may have run in between.
-        ran = self._running | (self._rising & ~running & ~standing.rising)
+        ran = self._running | (self._rising & ~running & ~standing.rising & ~standing.off)
         at = np.flatnonzero(((cap_w != self._cap_w) | (running != ran)) & (heard > LONG_AGO))
         if len(at):
             self._note_levels(standing, draws, at, ran, level_w[at], draw_w[at])
@@ -65,9 +71,9 @@ class Changes:
                 np.maximum(self.proved_cap_w[at], cap_w[at]),
             )
             self._cap_w[at], self._running[at] = cap_w[at], running[at]
-        self._rising, self._silent, self._last_w = standing.rising, standing.silent, level_w
+        self._silent, self._last_w = standing.silent, level_w
 
-    def failing(self, standing: Standing, low_w: Floats, sliced: Mask) -> Mask:
+    def failing(self, standing: Standing, low_w: Floats, sliced: Mask, draw_w: Floats) -> Mask:
         """Its cap has failed, and not been seen to work since. A pause or a raise only hides it."""
         over = standing.flagged(leases.OVER_CAP | leases.STUCK)
         self._failed_at[over] = standing.now
@@ -75,6 +81,8 @@ class Changes:
         cap_w, running = standing.cap_w[at], standing.running[at]
         tried = (cap_w == self._cap_w[at]) & (running == self._running[at]) & (cap_w < low_w[at])
         tried &= (running | sliced[at]) & (standing.heard[at] > self.at[at] + self._tried_s)
+        # An agent that has restarted reports no failure, whatever its meter shows.
+        tried &= draw_w[at] <= cap_w * (1 + self._misread)
         # Once no limit holds it, the floors' cover for failed caps stands for it again.
         tried |= cap_w >= self._inventory.peak_w[at]
         self._failed_at[at[tried]] = LONG_AGO
@@ -85,7 +93,7 @@ class Changes:
         """The cap in force, if none has failed. One that is silent caps itself in the end."""
         cap_w, now = standing.cap_w.copy(), standing.now
         moving = np.flatnonzero(self._capped_at > now - self._ratings.cap_settle_s)
-        cap_w[moving] = self._course_w(moving, now)
+        cap_w[moving] = self.falling_cap_w(moving, now)
         if len(quiet := np.flatnonzero(standing.silent)):
             left, _ = cap_course(self._ratings, now - standing.likely_lapse_at(quiet, self._timing))
             to_w = np.minimum(cap_w[quiet], self._inventory.safe_cap_w[quiet])
@@ -118,8 +126,8 @@ class Changes:
 
     def prove_caps(self, servers: Ints, draw_w: Floats) -> None:
         """A draw under the cap shows only that the job wants no more at the moment."""
-        cap_w, ratings = self._cap_w[servers], self._ratings
-        pinned = draw_w >= cap_w * (1 - ratings.meter_bias - 2 * ratings.meter_noise - 1e-3)
+        cap_w = self._cap_w[servers]
+        pinned = np.abs(draw_w - cap_w) <= cap_w * self._misread
         self.proved_cap_w[servers[pinned]] = cap_w[pinned]
 
     def learn_errors(self, servers: Ints, seen_w: Floats, capless: Mask) -> None:
@@ -171,7 +179,7 @@ class Changes:
     ) -> Floats:
         """A change can come before the last one has run its course. This sets the cap's anew."""
         heard, to_w, cap_w = standing.heard[at], standing.cap_w[at], standing.cap_w.copy()
-        from_w = np.where(self._cap_w[at] > 0, self._course_w(at, heard), to_w)
+        from_w = np.where(self._cap_w[at] > 0, self.falling_cap_w(at, heard), to_w)
         # One that was silent capped itself some time ago, and its meter shows how far it has got.
         lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
         cap_w[at] = from_w = np.where(self._silent[at] & ran[at], lapsed_w, from_w)
@@ -188,7 +196,8 @@ class Changes:
         stopping_w: Floats = np.maximum(self.was_w[at] - was_w, 0) * left * ~ran[at]
         return was_w + stopping_w
 
-    def _course_w(self, servers: Ints, at: Floats | float) -> Floats:
+    def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
+        """How far each one's last reported cap has got by then."""
         left, _ = cap_course(self._ratings, at - self._capped_at[servers])
         return self._cap_w[servers] + (self._from_w[servers] - self._cap_w[servers]) * left
 

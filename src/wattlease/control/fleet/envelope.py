@@ -98,6 +98,20 @@ class Envelope:
         late_w[unsure] = np.minimum(above_w * left, fall_w * (1 - left))
         return late_w
 
+    @cached_property
+    def swing_w(self) -> Floats:
+        """How far it may be from its level just now: a cap or a stop ends a swing as it bites."""
+        standing, draws, ratings = self.standing, self.draws, self.inventory.site.ratings
+        cap_w, run = self.top_cap_w.copy(), self.top_run.copy()
+        if len(at := self._unsure):
+            cap_w[at] = np.maximum(cap_w[at], self.changes.falling_cap_w(at, standing.now))
+            lapsed = at[self.lapse_at[at] + ratings.cap_settle_s < standing.now]
+            lapsed = lapsed[standing.silent[lapsed]]
+            cap_w[lapsed] = np.minimum(cap_w[lapsed], self.inventory.safe_cap_w[lapsed])
+            elapsed_s = standing.now - self.changes.at[at] - draws.stop.lag_s[at]
+            run[at] |= self._falls_w[0] * pause_course(ratings, elapsed_s) > 0
+        return draws.swing_w(cap_w, run)
+
     def offset_w(self, scope: int) -> float:
         if scope == WHOLE_SITE:
             return float(self.error_w.sum()) + self.overhead_w
@@ -128,10 +142,11 @@ class Envelope:
         return np.where(self.verified, self.top_cap_w, self.inventory.peak_w)
 
     def _may_copy(self) -> Mask:
-        """It reads or writes a checkpoint, or may have been told to read one."""
+        """It reads or writes a checkpoint, or may have been told to."""
         standing, phase = self.standing, self.standing.phase
         unstarted = (phase == Phase.EMPTY) & (self.gangs.row < self.gangs.count) & ~standing.running
-        return (unstarted | (phase == Phase.FETCHING) | (phase == Phase.SAVING)) & ~standing.off
+        told = unstarted | standing.doubted
+        return (told | (phase == Phase.FETCHING) | (phase == Phase.SAVING)) & ~standing.off
 
     def _most_w(self, cap_w: Floats) -> Floats:
         inventory, at = self.inventory, self.copying
@@ -153,7 +168,10 @@ class Envelope:
         by_stop_w, by_cap_w, failed_w = self._falls_w
         # What the job wants falls in a straight line, and a cap hides the first part of that.
         wanted_w = (self.draws.high_w[unsure] - level_w[unsure]) * stop_left
+        unhidden_w = level_w[unsure] + wanted_w * (by_stop_w > 0)
         took_w = level_w[unsure] + np.clip(wanted_w, 0, by_stop_w)
+        took_w = np.where(self.draws.capless[unsure], np.maximum(took_w, unhidden_w), took_w)
+        failed_w = np.maximum(failed_w, np.minimum(unhidden_w, changes.proved_cap_w[unsure]))
         worst_w = np.maximum(took_w + by_cap_w, failed_w)
         took_w += by_cap_w * left
         if (silent := self.standing.silent[unsure]).any():
@@ -176,10 +194,18 @@ class Envelope:
         return self._most_w(np.maximum(self.changes.proved_cap_w, self.top_cap_w))
 
     @cached_property
+    def _was_w(self) -> Floats:
+        """Its level when its last change began, with any checkpoint that it may be copying."""
+        was_w, at = self.changes.was_w.copy(), self.copying
+        room_w = self.changes.proved_cap_w[at] - was_w[at]
+        was_w[at] += np.clip(room_w, 0, self.inventory.checkpoint_w[at])
+        return was_w
+
+    @cached_property
     def _unsure(self) -> Ints:
         """The servers that may be above `top_w`, or will fall below it with no further order."""
         standing = self.standing
-        falling = ~self.verified & (self.changes.was_w > self.top_w)
+        falling = ~self.verified & (self._was_w > self.top_w)
         unproved = self._failed_w > self.top_w
         return np.flatnonzero(falling | unproved | standing.silent | standing.pausing)
 
@@ -187,7 +213,7 @@ class Envelope:
     def _falls_w(self) -> tuple[Floats, Floats, Floats]:
         """For the unsure: the fall that a stop gives, then what a cap adds, and `_failed_w`."""
         at = self._unsure
-        was_w = self.changes.was_w[at]
+        was_w = self._was_w[at]
         fall_w = np.maximum(was_w - self.top_w[at], 0) * ~self.verified[at]
         by_stop_w = np.zeros_like(fall_w)
         if (stopped := ~self.standing.running[at] & (fall_w > 0)).any():

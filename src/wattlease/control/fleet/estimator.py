@@ -54,6 +54,7 @@ class Estimator:
         self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
 
     def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:
+        self._changes.note_raises(self._fleet.rise_cap_w)
         self._fleet.reconcile(now)
         standing = self._muster.take(now)
         measured = standing.current & (self._fleet.readings["want_w"] > 0)
@@ -91,11 +92,12 @@ class Estimator:
         launched = standing.current & (phase > Phase.READY) & (phase < Phase.DONE)
         at_work = launched | standing.doubted | standing.rising | standing.running
         dark = (off & self._fleet.switches.dark) | standing.kept_off
+        draw_w = self._fleet.readings["draw_w"]
         return Draws(
             rest_w=np.where(dark, inventory.off_w, inventory.idle_w),
             low_w=low_w,
             high_w=high_w,
-            capless=self._changes.failing(standing, low_w, allocations.duty > 0) | blind,
+            capless=self._changes.failing(standing, low_w, allocations.duty > 0, draw_w) | blind,
             blind=blind,
             empty=off | ~at_work | ~has_job,
             duty=allocations.duty,

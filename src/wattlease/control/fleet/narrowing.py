@@ -1,6 +1,7 @@
 """The envelope at the moment of a snapshot, as readings narrow it. Verdicts rest on this."""
 
 from collections.abc import Iterable
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -84,10 +85,14 @@ class Narrowed:
             envelope.total_w(outlook, scope)
             - envelope.overhead_w * (scope == WHOLE_SITE)
             + self._inventory.total(envelope.late_w, scope)
-            + snapshot.swing_margin_w(snapshot.job_swing_w, scope)
+            + snapshot.swing_margin_w(self._job_swing_w, scope)
             + snapshot.meter_margin_w(outlook.level_w, scope)
             + snapshot.ripple_w(scope)
         )
+
+    @cached_property
+    def _job_swing_w(self) -> Floats:
+        return self._snapshot.gangs.sum(self._envelope.swing_w)
 
     def _noise_w(self) -> tuple[Floats, Floats]:
         """Under the readings' sum, and over it. One can prove a miss, but `kept` takes many."""
@@ -109,7 +114,7 @@ class Narrowed:
         if not len(self._unread):
             return 0.0
         snapshot, inventory, unread = self._snapshot, self._inventory, ~self._read
-        swings_w = snapshot.job_swing_w * snapshot.gangs.tally(unread) / snapshot.gangs.size
+        swings_w = snapshot.gangs.sum(self._envelope.swing_w * unread)
         risks = self._envelope.high(snapshot.now).risks.among(unread)
         swing_w = swing_margins_w(swings_w, snapshot.job_hall, inventory.halls)
         return swing_w + risks.margins_w(inventory)
