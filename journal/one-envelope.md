@@ -57,10 +57,40 @@ earlier window.
 
 **Result.** Of 9,999 fresh runs, 24 broke a promise, against about 20 before on a narrower draw with no slices. False verdicts
 fell from 8 in a sweep to 1. The envelope's check fired in none of the 24 (it is off in 10, on worse hardware), so what remains is in the ramp, the offers and short
-windows' means, which the check does not reach. It fired alone in 88 more, which I have not traced.
+windows' means, which the check does not reach. It fired alone in 88 more; see below.
 
 Counting a slice's ripple under the peak cap until the meter had checked the new one was a further wrong guess. It held
 confirmations past the first reports of ignored caps, and two of that sweep's six refused offers pass without it.
+
+**The 88, traced.** On later code 65 still fired. For each I printed the worst server's last few looks, and grouped
+them by eye. The check was not changed. Nearly all lie in the second or two while an order takes hold: the bound took
+one term from the state before the order and another from the state after it.
+
+| runs | cause | now | stored plan |
+| --- | --- | --- | --- |
+| 18 | A verdict's cover for swings was that under the new cap or stop, which had not yet bitten. One sum was 11% low | `Envelope.swing_w` follows the cap's course and the stop's | 1005913, 1007145 |
+| 8 | A cap on a server that was writing a checkpoint fell from a level with no checkpoint | it falls from the level with one | 1001179 |
+| 6 | A stuck cap counted as proved once its flag was clear, as after an agent's restart: any reading at or *over* a cap proved it | only a reading at the cap proves it, and none over it clears a failure | 1001530, 1008606 |
+| 5 | A raise was sent, taken and over between two looks | raises are noted before acknowledgements erase them | 1001915 |
+| 3 | A stop fell from a cap that had failed | its risk starts from the last proved cap | 1001329 |
+| 1 | A new leader allowed no checkpoint on a server that it had not heard | a doubted server may be copying | 1000580 |
+
+I took the last out again, as 2 W in one run seemed not worth a wider bound at each failover. It was also the
+cause in seed 52 of the test suite, so it went back.
+
+Twenty-four still fire, five of them inside the budget. These causes are read from the traces, and not proved by a fix:
+
+| runs | likely cause | seeds |
+| --- | --- | --- |
+| 7 | Slices' tops under a cap that is falling or was ignored, where the cover is for their mean | 1002739, 1002793, 1004217, 1004572, 1004672, 1005299, 1007445 |
+| 3 | Stray load is capped from its reading, with nothing for the cap's late bite | 1001935, 1003889, 1008622 |
+| 3 | A restored ledger takes a running job to want less than it does | 1000013, 1004879, 1007534 |
+| 2 | A stop at a safe point is dated too early | 1002270, 1006226 |
+| 2 | One job resumes while another stops, between two looks | 1000731, 1004057 |
+| 2 | A job resumes under an ignored cap, which four deviations do not cover in a small hall | 1008019, 1009326 |
+| 5 | One each, not grouped | 1000737, 1003034, 1004825, 1008305, 1009133 |
+
+The fixes were made on these same seeds, so they give no new rate. That takes a fresh sweep.
 
 **Not done.** The load at a booked drop's start has an estimate and no bounds, which is the one false `kept`. The allowances are still four standard deviations, not an exact tail. For one silent server whose
 cap may be stuck that covers a third of its drop. An exact one-in-a-million tail would by arithmetic cost a
