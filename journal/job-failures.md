@@ -56,3 +56,15 @@ and checkpoints kept. Laid over ea7616f, the first 120 runs that draw one of the
 The simulated runner had to be told to stay silent on a failed save, as the real one of that release does, so that row shows only that the check
 works. The others come from the release's own agent and leader. Two copies of one token were not found: that fault is in the real runner, which the
 simulator does not run.
+
+## What an hour of real faults found
+
+`bench/job_faults.py --minutes 60 --seed 4` ran 123,031 steps on 87e4389, and had one finding. An unmodified program was told to save, wrote its files and exited. Its server had
+gone bad two seconds before, so the resume failed at once. The agent gives up the upload of a rank that has ended, so a whole checkpoint was thrown away, and the job went back 248 steps.
+Nothing had been acknowledged, but the program would have run on if we had left it alone.
+
+The agent could have kept the failure from the leader until the upload ended. It has no word that the leader has logged the answer, though, and the leader gives up on a rank that is not running.
+So the process that resumes the program waits instead, until the order is lifted. If a failover makes the leader forget the order, the failure is reported at the next save, or after ten minutes at most.
+The hour was not run again.
+
+In the same hour, 20 unmodified programs went back to their last checkpoint because their server's disk was emptied or rolled back. Their files were on it.

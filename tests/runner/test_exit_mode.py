@@ -71,6 +71,20 @@ def test_an_abandoned_hold_resumes_but_not_while_paused(yard):
     assert advances(runner)
 
 
+def test_a_resume_that_fails_does_not_cost_the_checkpoint_just_taken(yard):
+    rule = ExitCheckpoint(("state",), ("sh", "-c", "echo unfit; exit 3"), stop_file="stop")
+    script = "echo begun; until [ -f stop ]; do sleep 0.02; done; echo work > state"
+    [runner] = yard.launch_gang(shell(script, checkpoint="exit", on_exit=rule))
+    eventually(lambda: runner.log(1))
+    runner.save(1, hold=False)
+    eventually(lambda: "unfit" in runner.log(1))
+    # The agent gives up the upload of a rank that has ended.
+    assert stands_still(runner) and scan(runner).exit_code is None
+    assert Path(snapshot(runner, 1).folder, "state").read_text() == "work\n"
+    runner.release()
+    assert exit_code(runner) == 3
+
+
 def test_one_ranks_order_checkpoints_the_whole_gang(yard):
     gang = yard.launch_gang(counter(yard, {"stop_file": "stop"}, servers=2))
     assert advances(gang[0])

@@ -70,7 +70,16 @@ class ExitMode:
             if self._is_adrift(program):
                 return KEEPER_LOST
             program = self._start(self._rule.resume)
+        self._await_upload()
         return code
+
+    def _await_upload(self) -> None:
+        """A rank's end ends its upload. Yet it may have failed only because we resumed it."""
+        while self._ran_s < self._started_s + WRITER_PATIENCE_S:
+            orders = self._member.mailbox.read_orders()
+            if not orders.acknowledged < orders.save == self._member.status.saved:
+                return
+            self._sleep()
 
     def _start(self, command: tuple[str, ...]) -> ProcessTree:
         if self._rule.stop_file:
