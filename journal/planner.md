@@ -38,3 +38,6 @@ at the rated share.
 **A pause that waits for a step is not yet room.** In seed 1009592 a window's mean was 0.16% over its target. Eight servers had been told to pause, and ran on to the end of a step
 some 20 s away. The settled level counted them as paused, so a resume was paid for from the energy account. That account is repaid by lowering the settled level, which
 already lay 26 kW under the aim, so nothing was lowered and the debt grew to the end. A pause that takes longer than the account's 3 s now gives room only once it has landed.
+
+**Load of no known job can draw more than its cap.** In seeds 1000337 and 1009601 every server was busy with no job, and fans that wind down slowly kept each about 0.9% over its cap.
+The meters showed it, but such servers' errors were not learned, since a reading under the cap says nothing of one. They are now learned from readings at the cap, and a hall's sum of them can only raise its bound.

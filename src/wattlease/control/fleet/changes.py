@@ -138,10 +138,13 @@ class Changes:
         # Its level is unknown until its cap is seen to work, so there is no error to learn.
         self._error_w[capless] = self._error_samples[capless] = 0
 
-    def errors_w(self, standing: Standing, level_w: Floats) -> tuple[Floats, Floats]:
+    def errors_w(self, standing: Standing, level_w: Floats, stray: Mask) -> tuple[Floats, Floats]:
         """By hall: what meters show beyond the levels, and the part of it on stopped servers."""
         by_hall, error_w = self._inventory.by_hall, self._error_w * standing.responsive
-        trusted_w = np.maximum(by_hall(error_w), -TRUSTED_SHORTFALL * by_hall(level_w))
+        all_w = by_hall(error_w)
+        if stray.any():  # Unknown load may be at its cap at any time, so it lends nothing.
+            all_w = all_w - np.minimum(by_hall(error_w * stray), 0)
+        trusted_w = np.maximum(all_w, -TRUSTED_SHORTFALL * by_hall(level_w))
         return trusted_w, by_hall(error_w * ~standing.running)
 
     def likely_w(self, standing: Standing, draws: Draws, metered: Mask) -> Floats:

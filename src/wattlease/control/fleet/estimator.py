@@ -140,7 +140,7 @@ class Estimator:
             metered,
             mean_w,
             self._grants.quiet_since(standing.now) + timing.lease_s + timing.guard_s,
-            *changes.errors_w(standing, level_w),
+            *changes.errors_w(standing, level_w, self._allocations.unregistered),
             overhead_w,
         )
 
@@ -162,7 +162,9 @@ class Estimator:
         steady = steady & ~draws.capless & (standing.phase != Phase.SAVING)
         at = changes.unsampled(steady, standing.heard)
         changes.prove_caps(at, self._fleet.readings["draw_w"][at])
-        at = at[~self._allocations.unregistered[at]]
+        # Load of no known job counts at its cap, so only a reading at the cap shows an error.
+        at_cap = seen_w[at] > -JUST_RAISED * standing.cap_w[at]
+        at = at[~self._allocations.unregistered[at] | at_cap]
         # Swings have their own cover, so a reading is held against the nearer of the two phases.
         swing_w = draws.swing_w(standing.cap_w, standing.running)[at]
         changes.learn_errors(at, seen_w[at] - np.sign(seen_w[at]) * swing_w, draws.capless)
