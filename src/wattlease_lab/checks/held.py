@@ -10,6 +10,7 @@ from math import inf
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wattlease_lab.checks.windows import Exchange
 from wattlease_lab.record import RECOVERED_SHARE, DrillRecord, FaultLine, Floats, MeterTrace
@@ -45,11 +46,17 @@ def held_by(record: DrillRecord, event: Exchange) -> Held:
     earliest_s = min(power_back_s, work_back_s, last_s)
     back_s = max(power_back_s if power_back_s < inf else 0, work_back_s, _all_on_s(record, event))
     latest_s = min(back_s + _SETTLE_S, last_s)
-    return Held(_shedding_began_s(lived, event, half_w), (earliest_s, latest_s))
+    return Held(_shedding_began_s(record, event, half_w), (earliest_s, latest_s))
 
 
 def _all_on_s(record: DrillRecord, event: Exchange) -> float:
     """When the servers that it switched off are on again. Empty ones cost no work meanwhile."""
+    t_s, off = _switched_off(record, event)
+    return float(t_s[(t_s >= event.end_s) & ~off].min(initial=inf))
+
+
+def _switched_off(record: DrillRecord, event: Exchange) -> tuple[Floats, NDArray[np.bool_]]:
+    """Each time from its request on, and whether more servers are then off, crashes apart."""
     since = record.meter.between(event.sent.t_s, inf)
     crashed: Counter[str] = Counter()
     unpowered = np.zeros(len(since))
@@ -58,16 +65,18 @@ def _all_on_s(record: DrillRecord, event: Exchange) -> float:
             (crashed.update if fault.phase == "begin" else crashed.subtract)(fault.names)
             unpowered[since.t_s >= fault.t_s] = len(+crashed)
     switched_off = since.column("off_servers") - unpowered
-    back = (since.t_s >= event.end_s) & (switched_off <= switched_off[:1].clip(0))
-    return float(since.t_s[back].min(initial=inf))
+    return since.t_s, switched_off > switched_off[:1].clip(0)
 
 
-def _shedding_began_s(lived: MeterTrace, event: Exchange, half_w: float) -> tuple[float, float]:
-    """Shortly before power last passed half way down, or any time from the event's start."""
-    sent_s, before_due = event.sent.t_s, lived.between(-inf, event.due_s)
+def _shedding_began_s(record: DrillRecord, event: Exchange, half_w: float) -> tuple[float, float]:
+    """Shortly before power last passed half way down or a server went off, or from its start."""
+    sent_s = event.sent.t_s
+    before_due = record.meter.between(sent_s, min(event.end_s, event.due_s))
     high = np.flatnonzero(before_due.power_w(event.sent.hall) >= half_w)
     half_way_s = float(before_due.t_s[high[-1]]) if len(high) else sent_s
-    earliest_s = min(event.sent.start_s, half_way_s - _DESCENT_S)
+    t_s, off = _switched_off(record, event)
+    first_sign_s = float(t_s[off].min(initial=half_way_s))
+    earliest_s = min(event.sent.start_s, first_sign_s - _DESCENT_S)
     return max(sent_s, earliest_s), max(sent_s, half_way_s - _HALF_DESCENT_S)
 
 

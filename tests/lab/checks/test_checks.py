@@ -406,6 +406,16 @@ def test_a_booked_event_holds_the_site_from_when_it_sheds():
     assert run.figures(2).true_baseline_mw == pytest.approx(10, abs=0.01)
 
 
+@pytest.mark.parametrize("switched_off", [True, False])
+def test_servers_switched_off_ahead_of_a_booked_start_hold_the_site(switched_off):
+    run = Run()
+    run.ask("booked", 60, drop_mw=2, baseline_mw=10, notice_s=20, hold_s=5)
+    run.add_mw(-0.3, 63, 95)
+    run.off[(run.t_s >= 63) & (run.t_s < 95)] = 100 * switched_off
+    run.shed(2.04, 82, 95)
+    assert ("baseline" in with_baseline(10, 92, run)) != switched_off
+
+
 def booked(fall_mw: float, shed_mw: float, shed_s: float = 85) -> Run:
     """A drop of 2 MW is booked at 62 s from 85 s. Jobs finish at 66 s."""
     run = Run()
