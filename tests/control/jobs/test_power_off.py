@@ -95,3 +95,17 @@ def test_a_shutdown_that_fails_says_so_and_is_tried_again(cause):
     live.wait(10)
     status = live.status()
     assert (status.failed_shutdowns, status.servers.off) == ([], 5)
+
+
+def test_a_server_drained_while_off_stays_off_while_a_booking_is_near():
+    live = half_empty()
+    in_repair = empty_servers(live)[0]
+    live.event("now", 10, hold_s=600, drop_mw=0.005)
+    live.wait(20)
+    assert live.ask(api.DrainNode(in_repair)).service == "drained"
+    live.event("later", 10, hold_s=20, notice_s=300, limit_mw=1)
+    live.ask(api.CancelEvent("now"))
+    live.wait(60)
+    assert [x.name for x in live.ask(api.ListNodes(state="off")).items] == [in_repair]
+    live.wait(330)
+    assert live.status().servers.off == 0

@@ -91,8 +91,12 @@ class SleepManager:
         stopping = allocations.asleep & ~allocations.confirmed_off & ~allocations.waking
         sleepy = sleepy & ~allocations.drained
         needed = sleepy.copy()
-        for scope in self.schedules.current(snapshot).kept_down:
+        schedule = self.schedules.current(snapshot)
+        for scope in schedule.kept_down:
             needed |= self.inventory.within(scope)
+        # A near commitment counts on what is off, and a drained one could not be put off again.
+        for scope in {limit.scope for limit in schedule.near}:
+            needed |= self.inventory.within(scope) & allocations.drained
         needed &= ~allocations.drained | allocations.confirmed_off
         self.fleet.switches.note_waking(allocations.waking, now)
         self._watch_shutdowns(snapshot, stopping)
