@@ -1,6 +1,7 @@
 """A booked drop is owed from the load at its start, whatever else goes on until then."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from wattlease.model import api
@@ -142,3 +143,40 @@ def test_a_leader_that_has_just_been_elected_offers_no_load_that_has_ended():
     after_mw = live.event("after", 10, notice_s=3000, drop_mw=99).feasible_mw
     assert not live.leader.settled
     assert after_mw < before_mw + JOB_MW
+
+
+def emptied_hall(**site):
+    jobs = (JobGroup("work", 20, checkpoint_gb=1),)
+    live = LiveSite(40, layout={"halls": 2}, jobs=jobs, **site)
+    live.event("e", 10, hold_s=20, notice_s=100, hall="0", drop_mw=0.02)
+    live.wait(20)
+    assert live.status().halls[1].power_mw > 0.08
+    return live
+
+
+def test_a_new_leader_goes_on_holding_a_hall_whose_jobs_have_left_for_its_drop():
+    live = emptied_hall()
+    assert live.status().servers.off == 0
+    live.cluster.leader().kill()
+    live.wait(85)
+    assert fallen_mw(live, "e") < 0.001
+
+
+def test_a_corrected_rating_of_jobs_that_have_moved_out_is_no_fall_in_load():
+    live = emptied_hall(changeable=True)
+    [workload] = live.site_in_force().workloads
+    assert live.apply(workloads=(replace(workload, busy_w=5000.0),)).applied
+    live.wait(85)
+    assert fallen_mw(live, "e") < 0.001
+
+
+@pytest.mark.parametrize("after_s", [0, 0.5])
+def test_jobs_that_have_moved_out_of_a_hall_that_is_let_go_count_once(after_s):
+    live = emptied_hall()
+    live.wait(after_s)
+    live.ask(api.CancelEvent("e"))
+    history = live.leader.power_recorder.history
+    while history.held[0]:
+        live.wait(0.1)
+    live.wait(2)
+    assert history.load_w(0) / 1e6 == pytest.approx(live.status().halls[0].power_mw, rel=0.01)

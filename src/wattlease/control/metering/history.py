@@ -73,6 +73,7 @@ class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     withheld: list[list[tuple[float, float]]] = []
     left: list[tuple[int, int]] = []
     inherited_w: list[float] = []
+    acting: list[tuple[str, int]] = []
 
 
 class History:
@@ -92,6 +93,8 @@ class History:
         """By scope: from each calendar time, what servers that had capped themselves lacked."""
         self.left: set[tuple[int, int]] = set()
         """Jobs, and the halls that they left while those were held."""
+        self.acting: list[tuple[str, int]] = []
+        """The booked drops, each with its revision, that are holding such a hall."""
         self._inherited_w = np.zeros(halls + 1)
         """What a leader of format 2 had moved, with no word of which jobs."""
         self._last: tuple[float, Floats] | None = None
@@ -210,7 +213,7 @@ class History:
         seconds = self.recent(REPEATED_SECONDS)
         held, moved_w = self.held.tolist(), self._moved_w.tolist()
         withheld = [list(each) for each in self._withheld]
-        moves = moved_w, withheld, sorted(self.left), self._inherited_w.tolist()
+        moves = moved_w, withheld, sorted(self.left), self._inherited_w.tolist(), self.acting
         return BaselineSync(term, seconds, free, held, self.meter, self.contact, *moves)
 
     def follow(self, baseline_sync: BaselineSync) -> None:
@@ -226,6 +229,7 @@ class History:
         withheld = baseline_sync.withheld or [[] for _ in self._free]
         self._withheld = [deque(each, KEPT_CHANGES) for each in withheld]
         self._moved_w[:], self.left = baseline_sync.moved_w or 0.0, set(baseline_sync.left)
+        self.acting = baseline_sync.acting
         self._inherited_w[:] = baseline_sync.inherited_w or self._moved_w
         self._demand_w[:] = [spans[-1][-1] if spans else 0.0 for spans in baseline_sync.free]
         for second in baseline_sync.seconds:

@@ -88,6 +88,10 @@ class PowerRecorder:
         )
         self.work_share = self.history.work_share
         self._untraced = False
+        # To let such a hall go would turn the jobs moved for a drop into a fall in its load.
+        for name, revision in self.history.acting:
+            if any(limit.revision == revision for limit in self.commitments.of(name)):
+                self.commitments.act_for(name)
 
     def hold(self, acting: list[Limit], snapshot: FleetSnapshot) -> bool:
         """Mark the halls that are held down or coming back. True if followers need to know."""
@@ -110,10 +114,20 @@ class PowerRecorder:
             self._limited_at[limited] = now
             self._busy_at[limited | rising | away | (self.ledger.job_counts["parked"] > 0)] = now
             unsettled = now - self._busy_at <= self._settle_s
+            was_held = history.held
             history.held = limited | (
-                history.held & unsettled & (now - self._limited_at < MAX_RECOVERY_S)
+                was_held & unsettled & (now - self._limited_at < MAX_RECOVERY_S)
             )
-        return self._leavers.note(afresh=begins) or begins
+            if any(was_held[hall] and not history.held[hall] for _, hall in history.left):
+                # A free reading lacks the moved jobs' power, so it must lack their demand too.
+                self._demanded_at = LONG_AGO
+                self.note_demand(snapshot)
+        news = self._leavers.note(afresh=begins) or begins
+        emptied, was = {hall for _, hall in history.left}, history.acting
+        history.acting = sorted(
+            {(x.id, x.revision) for x in acting if x.floating and x.scope in emptied}
+        )
+        return news or history.acting != was
 
     def _demand_w(self, snapshot: FleetSnapshot) -> Floats:
         """By hall. A job that is parked or has crashed still counts where it last was."""

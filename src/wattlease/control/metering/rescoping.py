@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from wattlease.control.arrays import Floats
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.metering.history import History, Second, Span, with_site
+from wattlease.ledger.records import JobRecord
 from wattlease.model.site import Site
 
 _BY_SCOPE = ("power_w", "estimated_w", "least_w", "most_w")
@@ -16,7 +17,7 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
     was_at = [*(old.inventory.hall_index.get(hall) for hall in site.halls), -1]
     told = history.baseline_sync(0)
     gone_w = _gone_w(old, site) * ~np.append(history.held, history.held.any())
-    rerated_w = with_site(_rerated_w(old, site))
+    rerated_w = _rerated_w(old, site, told.left)
 
     def moved(values: list[float]) -> list[float]:
         return [0.0 if at is None else values[at] for at in was_at] if values else []
@@ -48,17 +49,29 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
     return carried
 
 
-def _rerated_w(old: Allocations, site: Site) -> Floats:
-    """By hall: how much more the same jobs are now declared to draw, which is no change in load."""
+def _rerated_w(old: Allocations, site: Site, left: list[tuple[int, int]]) -> Floats:
+    """By scope: how much more the same jobs are now declared to draw, which is no change in load.
+
+    A job that has left a held hall counts there too.
+    """
     inventory, was = old.inventory, old.inventory.site
     more_w = [_declared_w(site, x.name) - _declared_w(was, x.name) for x in was.workloads]
     by_hall_w = inventory.by_hall(np.array([*more_w, 0.0])[old.workload] * (old.number > 0))
-    for job in old.interrupted.values():
+
+    def add(to_w: Floats, job: JobRecord, left_hall: int | None = None) -> None:
         home, workload = was.index_of.get(job.servers[0]), job.spec.workload
         if home is not None and workload in inventory.workload_index:
-            each_w = more_w[inventory.workload_index[workload]]
-            by_hall_w[inventory.hall[home]] += job.spec.servers * each_w
-    return by_hall_w
+            hall = int(inventory.hall[home])
+            job_w = job.spec.servers * more_w[inventory.workload_index[workload]]
+            to_w[hall if left_hall is None else left_hall] += job_w * (hall != left_hall)
+
+    for job in old.interrupted.values():
+        add(by_hall_w, job)
+    by_scope_w = with_site(by_hall_w)
+    for number, hall in left:
+        if (leaver := old.ledger.state.jobs.get(number)) and not leaver.finished:
+            add(by_scope_w, leaver, hall)
+    return by_scope_w
 
 
 def _declared_w(site: Site, name: str) -> float:
