@@ -258,8 +258,11 @@ def play(seed):
         raise
 
 
+FULL_SEEDS = *range(8), 110, 142, 20115, 21200, 22106, 27318
+
+
 @pytest.mark.parametrize(
-    "seed", [11, *(pytest.param(seed, marks=pytest.mark.full) for seed in (*range(8), 110, 142))]
+    "seed", [11, *(pytest.param(seed, marks=pytest.mark.full) for seed in FULL_SEEDS)]
 )
 def test_no_sequence_of_changes_breaks_a_promise_or_stops_a_job_early(seed):
     play(seed)
