@@ -54,9 +54,19 @@ Every one of those that I traced was a booked drop whose load fell further than 
 | Jobs that an earlier event had moved out of the hall, and that stay away (found in the first 50) | counted, unless the event goes on holding the hall |
 | None at all: a move was logged just before a failover, and the successor took it for a job's end (also in the first 50) | followers hear which jobs have left, before they are placed |
 
-With those mended, 48 of the 56 pass. Two still miss, by 1.4% and 23%, and in six a commitment leaves the schedule, by up to 9 kW. No fresh sweep has followed.
-The four of the eight that I read are of one kind, which stays open. A hall's booked drop can still lose load to jobs that are parked there and come back in another hall, or that leave after the event is put off.
-The gate compares floors with targets, and does not yet forecast a hall's load.
+With those mended, 48 of the 56 passed. Two still missed, by 1.4% and 23%, and in six a commitment left the schedule. They looked like one kind,
+a hall that loses more load than was admitted. Printing each hall's load, demand and moved demand every 4 s showed five causes:
+
+| seeds | cause | now |
+| --- | --- | --- |
+| 22106 (23%) | Servers were drained while off. The floor counted them as off, but they were woken, and a drained one is never switched off. | They stay off while a commitment is near. |
+| 21200 (1.4%) | A new leader did not know that a booking had moved jobs out, and let the hall go. The moves became a fall of 26 kW. | Followers hear which bookings hold such a hall. |
+| 22000 | For up to 1 s after a hall was let go, readings lacked the moved jobs' power and kept their demand, so they fell twice. | Demand is taken afresh as it is let go. |
+| 19421, 19715 | A corrected rating shifted the stored demand for every job but those that had moved out. | It covers them too. |
+| 20115, 27318 | Admission counted the load that would not come back, and the schedule did not. So parked jobs returned, and it was then too late to park them. | Both read the same figure. |
+
+All eight pass, 18508 with no tracing. No fresh sweep of that size has followed. The gate still does not forecast a hall's load: jobs that are
+parked there and come back in another hall are counted only once they have left.
 
 ## Wrong guesses
 
@@ -64,6 +74,7 @@ The gate compares floors with targets, and does not yet forecast a hall's load.
   the other one later. Parts that are over are now left out.
 - **That my first test of self-capping tested anything.** It passed before the fix. Its window was long enough to be worth switching a server off, and
   that froze the baseline before any server was cut off.
+- **That the 2 kW too much in 22000 was the factor for understated ratings.** Pricing moved jobs by it changed the shortfall by 30 W, and was taken out.
 
 ## Booked drops
 
@@ -74,6 +85,13 @@ scope's free seconds, and followers get it too. The event keeps the figure from 
 Jobs that end while a baseline is frozen are counted by their declared draw, so a corrected rating read as jobs ending: 28 kW of 122.
 A site change now shifts the stored demand by the same jobs' new ratings. Taking the first demand after the change as the new zero would have been
 shorter, and would have missed a gang that ended in that second.
+
+The sweep's one false `kept` (1002008) is this rule, and not a bad estimate. The leader had the load at 36.84 kW against a true 36.78, and 1.919 kW withheld against
+a true 1.924. The check counts those watts as a fall, since the cap cost that job almost no work. Bounds on the load would not have changed the verdict.
+The two still disagree, and the check is left as the stricter.
+
+A real drill (`--random 9011`) failed its baseline by 3.9%, and there the check was wrong. A booked event switched servers off 13 s before its start, and the check
+looked for the start of shedding only from that start, or near the half-way point of the descent. It now also looks from the first server that went off.
 
 ## Power-off
 
