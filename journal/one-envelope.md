@@ -92,6 +92,6 @@ Twenty-four still fire, five of them inside the budget. These causes are read fr
 
 The fixes were made on these same seeds, so they give no new rate. That takes a fresh sweep.
 
-**Not done.** The load at a booked drop's start has an estimate and no bounds, which is the one false `kept`. The allowances are still four standard deviations, not an exact tail. For one silent server whose
+**Not done.** The load at a booked drop's start has an estimate and no bounds. I took that for the cause of the one false `kept`, [wrongly](one-gate.md#booked-drops). The allowances are still four standard deviations, not an exact tail. For one silent server whose
 cap may be stuck that covers a third of its drop. An exact one-in-a-million tail would by arithmetic cost a
 20-server site about a tenth of its offer from caps.

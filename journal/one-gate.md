@@ -63,9 +63,10 @@ a hall that loses more load than was admitted. Printing each hall's load, demand
 | 21200 (1.4%) | A new leader did not know that a booking had moved jobs out, and let the hall go. The moves became a fall of 26 kW. | Followers hear which bookings hold such a hall. |
 | 22000 | For up to 1 s after a hall was let go, readings lacked the moved jobs' power and kept their demand, so they fell twice. | Demand is taken afresh as it is let go. |
 | 19421, 19715 | A corrected rating shifted the stored demand for every job but those that had moved out. | It covers them too. |
-| 20115, 27318 | Admission counted the load that would not come back, and the schedule did not. So parked jobs returned, and it was then too late to park them. | Both read the same figure. |
+| 20115, 27318 | Admission counted the load that would not come back, and the schedule did not. So parked jobs returned, and it was then too late to park them. | Open. |
 
-All eight pass, 18508 with no tracing. No fresh sweep of that size has followed. The gate still does not forecast a hall's load: jobs that are
+Six of the eight pass, 18508 with no tracing. For the last row I lowered the schedule's target by the load to be lost (the commit "Plan a hall's booked drop for the load
+that will not come back"). Its two seeds passed, but 22106 and 18508 then left the schedule, by 34 and 5 kW, so it was taken out untraced. No fresh sweep of that size has followed. The gate still does not forecast a hall's load: jobs that are
 parked there and come back in another hall are counted only once they have left.
 
 ## Wrong guesses

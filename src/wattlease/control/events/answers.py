@@ -101,24 +101,15 @@ class Events:
         """A booked drop is owed from the load at its start, which the log is then told."""
         now = snapshot.now
         load_at, logged = cache(self._load), 0
-        lost_w = cache(lambda scope: self._lost_w(scope, snapshot))
         for event, limit in self.commitments.unstarted(now):
             fall_w = load_at(limit.scope, self.clock.seconds(min(limit.start, now))).fall_w(event)
-            # The schedule plans for the fall that admission counted, or it would act too late.
-            to_come = now < limit.start and limit.id not in self.commitments.acting
-            planned_w = fall_w + lost_w(limit.scope) if to_come else fall_w
-            self.commitments.follow_fall(event, limit, planned_w)
+            self.commitments.follow_fall(event, limit, fall_w)
             if limit.start <= now and limit.id not in self._pending and logged < MOST_REBASED:
                 logged += 1
                 self.decisions.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
 
     def _load(self, scope: int, at_s: float = NEVER) -> ScopeLoad:
         return ScopeLoad(self.history.load_w(scope, at_s), self.history.withheld_w(scope, at_s))
-
-    def _lost_w(self, scope: int, snapshot: FleetSnapshot) -> float:
-        if scope == WHOLE_SITE:
-            return 0.0
-        return Leavers(snapshot.allocations, self.history).lost_w(scope, snapshot)
 
     def answer_again(self, request: EventRequest, reply: Reply, now: LeaseTime) -> bool:
         """Deal with an id that is already known. False if it is new."""
@@ -254,7 +245,9 @@ class Events:
         fall_w, snapshot = self._load(limit.scope).fall_w(event), schedule.floor_cache.snapshot
         logged = self.ledger.open_events.get(limit.id)
         holds_on = logged and limit.id in self.commitments.acting and event.due <= logged.due
-        return fall_w if holds_on else fall_w + self._lost_w(limit.scope, snapshot)
+        if limit.scope == WHOLE_SITE or holds_on:
+            return fall_w
+        return fall_w + Leavers(snapshot.allocations, self.history).lost_w(limit.scope, snapshot)
 
     def _fits(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> bool:
         admission = self.admission(event, limit, self.schedules.current(snapshot))
