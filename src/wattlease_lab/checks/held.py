@@ -12,11 +12,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from wattlease_lab.checks.windows import Exchange
+from wattlease_lab.checks.windows import Exchange, exchanges
 from wattlease_lab.record import RECOVERED_SHARE, DrillRecord, FaultLine, Floats, MeterTrace
 
 _DESCENT_S = 3.0
 _HALF_DESCENT_S = 0.5
+_CRASH_LOGGED_S = 0.5
+"""How far a crash's line may be from the sample that first shows it."""
 _PLATEAU_S = 3
 _SETTLE_S = 3.0
 _WORK_RISE = 0.0005
@@ -74,10 +76,30 @@ def _shedding_began_s(record: DrillRecord, event: Exchange, half_w: float) -> tu
     before_due = record.meter.between(sent_s, min(event.end_s, event.due_s))
     high = np.flatnonzero(before_due.power_w(event.sent.hall) >= half_w)
     half_way_s = float(before_due.t_s[high[-1]]) if len(high) else sent_s
-    t_s, off = _switched_off(record, event)
-    first_sign_s = float(t_s[off].min(initial=half_way_s))
-    earliest_s = min(event.sent.start_s, first_sign_s - _DESCENT_S)
+    earliest_s = min(event.sent.start_s, _first_off_s(record, event, half_way_s) - _DESCENT_S)
     return max(sent_s, earliest_s), max(sent_s, half_way_s - _HALF_DESCENT_S)
+
+
+def _first_off_s(record: DrillRecord, event: Exchange, half_way_s: float) -> float:
+    """When the first server that can be its own went off, or else `half_way_s`.
+
+    The meter does not say why one is off. While another event runs, or as a crash begins, those
+    that are on again by `half_way_s` do not count. Nor, while another hall has an event, do
+    those that leave this hall's power no lower.
+    """
+    t_s, off = _switched_off(record, event)
+    since, hall = record.meter.between(event.sent.t_s, inf), event.sent.hall
+    signs = off & (np.diff(since.column("off_servers"), prepend=inf) > 0)
+    lasting = t_s > t_s[~off & (t_s <= half_way_s)].max(initial=-inf)
+    lowers = np.diff(since.power_w(hall), prepend=-inf) < 0
+    for other in exchanges(record.history):
+        if other.accepted and other.sent.id != event.sent.id:
+            own = lasting if other.shares_scope(hall) else lasting & lowers
+            signs &= own | (t_s < other.sent.t_s) | (t_s > other.end_s)
+    for fault in record.lines(FaultLine):
+        if fault.kind == "crash" and fault.phase == "begin":
+            signs &= lasting | (abs(t_s - fault.t_s) > _CRASH_LOGGED_S)
+    return float(t_s[signs].min(initial=half_way_s))
 
 
 def _plateau_s(

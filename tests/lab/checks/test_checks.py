@@ -416,6 +416,38 @@ def test_servers_switched_off_ahead_of_a_booked_start_hold_the_site(switched_off
     assert ("baseline" in with_baseline(10, 92, run)) != switched_off
 
 
+@pytest.mark.parametrize("cause", ["itself", "event", "crash"])
+def test_servers_that_were_off_for_another_cause_hold_nothing_for_a_booked_event(cause):
+    run = Run()
+    run.ask("booked", 60, drop_mw=2, baseline_mw=10, notice_s=20, hold_s=5)
+    run.add_mw(-0.3, 70, 95)
+    run.off[(run.t_s >= 63) & (run.t_s < 65)] = 1
+    run.shed(2.04, 82, 95)
+    if cause == "event":
+        run.ask("brief", 62, drop_mw=0.1, baseline_mw=10)
+        run.lines.append(EventCancelSent(64, "brief"))
+    if cause == "crash":
+        run.lines += [
+            FaultLine(at_s, "crash", "agent", ["s"], phase)
+            for at_s, phase in [(63.1, "begin"), (64.9, "end")]
+        ]
+    assert ("baseline" in with_baseline(10, 92, run)) == (cause != "itself")
+
+
+@pytest.mark.parametrize("own", [True, False])
+def test_servers_switched_off_for_another_hall_do_not_hold_this_one(own):
+    run = Run()
+    run.ask("there", 59, drop_mw=0.3, baseline_mw=5, hall=1, notice_s=4)
+    run.add_mw(-0.31, 63, 95, hall=1)
+    run.off[(run.t_s >= 63) & (run.t_s < 95)] = 100
+    run.ask("here", 60, drop_mw=1, baseline_mw=5, hall=0, notice_s=20, hold_s=5)
+    run.add_mw(-0.15, 65, 95)
+    run.off[(run.t_s >= 65) & (run.t_s < 95)] += 50 * own
+    run.shed(1.02, 82, 95, halls=[0])
+    run.ask("next", 92, drop_mw=0.1, baseline_mw=5, hall=0)
+    assert ("baseline" in run.rules()) != own
+
+
 def booked(fall_mw: float, shed_mw: float, shed_s: float = 85) -> Run:
     """A drop of 2 MW is booked at 62 s from 85 s. Jobs finish at 66 s."""
     run = Run()
