@@ -19,7 +19,7 @@ MAY = {
     "stranger": set(),
 }
 FINISHED = ("done", "cancelled")
-"""A failed job keeps its checkpoint, and can be restarted."""
+"""A failed job keeps its checkpoint, and is final until a client restarts it."""
 ANSWER = ("request", "result", "baseline_mw", "target_mw", "feasible_mw", "reason", "start", "due")
 
 
@@ -110,6 +110,7 @@ def same_answer(record):
 def _sightings(record):
     """Each is a key, a level that may only grow, and the call that showed it."""
     accepted = {view["id"] for _, view in record.views() if view["result"] == "accepted"}
+    restarted_s = record.first_sent_s("job restart")
     for call, view in record.views():
         yield ("event", view["id"]), 1, call
         yield ("cancelled", view["id"]), view["state"] == "cancelled", call
@@ -125,6 +126,8 @@ def _sightings(record):
             job, name = call["reply"], call["id"]
             yield ("job", name), 1, call
             yield ("finished", name), job["state"] in FINISHED, call
+            if call["t_s"] < restarted_s[name]:
+                yield ("over", name), job["state"] in (*FINISHED, "failed"), call
             yield ("token", name), job["token"], call
             if job["state"] not in FINISHED:
                 saved = job["checkpoint"] or {"number": 0, "progress_s": 0}
