@@ -151,7 +151,12 @@ class Changes:
         """Readings are a second old, so a server that is changing is placed by the model."""
         likely_w = draws.level_w(self.likely_cap_w(standing, draws), standing.running).copy()
         at = np.flatnonzero(~metered & self._by_run)
-        left = pause_course(self._ratings, standing.now - self.at[at])
+        elapsed_s = standing.now - self.at[at]
+        # One that runs, and was first seen above its level, is falling by a cap and not by a stop.
+        capped = standing.running[at] & (self.was_w[at] > likely_w[at])
+        left = np.where(
+            capped, cap_course(self._ratings, elapsed_s)[0], pause_course(self._ratings, elapsed_s)
+        )
         likely_w[at] += (self.was_w[at] - likely_w[at]) * left
         return likely_w
 
