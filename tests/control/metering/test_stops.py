@@ -9,6 +9,7 @@ from wattlease.cli.stop_text import stop_summary
 from wattlease.control.fleet.stop_profiles import expected
 from wattlease.ledger.stops import KEPT_STOPS, StopSample, add_samples
 from wattlease.model import api, views
+from wattlease.model.jobs import JobSpec
 from wattlease.model.stop_curves import NO_FALL, READ_EVERY_S, StopMeasure
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
@@ -147,3 +148,15 @@ def test_the_log_keeps_the_newest_samples_and_one_for_each_job():
     add_samples(kept, {"kind": samples(*[StopMeasure()] * (KEPT_STOPS + 5))}, {})
     add_samples(kept, {"kind": [StopSample(10, NO_FALL)]}, {})
     assert [each.job for each in kept["kind"]] == [*range(5, 10), *range(11, KEPT_STOPS + 5), 10]
+
+
+def test_a_site_is_not_steady_between_a_jobs_start_and_its_first_probe():
+    run = started(8, jobs=())
+    ask(run, api.SubmitJob("new", JobSpec("work", pause="freeze")), views.JobView)
+    run.world.run_for(1)
+    for _ in range(150):
+        run.world.run_for(0.1)
+        if run.cluster.samples[-1].paused_servers:
+            return
+        assert not ask(run, api.GetStatus(), views.Status).steady
+    pytest.fail("it was never tried")

@@ -148,7 +148,10 @@ class StopProber:
             able &= _steady(snapshot) & ~_lone(snapshot, steps_w)
             able &= snapshot.gangs.tally(~snapshot.run) == 0
             unfinished = {x for x in kinds[able & new].tolist() if not self._has_enough(x)}
-            self._due = bool(unfinished)
+            # A job that has just started will be tried as soon as its own draw is known.
+            unread = snapshot.gangs.tally(~(snapshot.controlled & snapshot.measured)) > 0
+            starting = now < self._governor.raised_at + ANSWER_S and (new & unread).any()
+            self._due = bool(unfinished or starting)
             # Raises in flight have spent the ramp that the slices would need.
             if now > self._governor.raised_at + snapshot.ratings.cap_settle_s:
                 if unfinished:
