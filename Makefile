@@ -20,7 +20,7 @@ test-lowest: $(LOWEST)/installed
 
 # The full tests start whole clusters.
 test-all: CORES_PER_WORKER = 2
-test-all: MOST_WORKERS = 8
+test-all: MOST_WORKERS = 12
 test-all: $(VENV)/installed-all
 	$(BIN)/$(PYTEST) -m "$(ONLY)"
 
