@@ -59,3 +59,10 @@ they were then never tried, and seed 201217 missed its deadline by 2 s.
 
 A longer warm-up changed the luck of `test_a_successor_counts_on_what_was_already_shed`, and it failed. It fails on 4 of 24 seeds on 0.2.0 too: a new leader took a freeze
 to have begun when it first heard of it. Agents now say how long ago it was, and none of the 24 fails.
+
+## A probe in the baseline
+
+A test with real Slurm waits for `steady`, lets the baseline fill, and asks for a drop that three pauses of four just meet. It failed once: the fourth job was paused and resumed every few seconds,
+and queued jobs were let in meanwhile. Its logs were gone before I had read them all, so the cause is inferred from a second run. There, `steady` was true for a second between a job's start and its first probe,
+so the probe's dip fell inside the baseline, and lowered the target to about what three pauses give. `steady` now waits for a new kind's jobs to be read. I did not trace why the governor
+goes to and fro at such a target.

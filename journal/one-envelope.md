@@ -95,3 +95,17 @@ The fixes were made on these same seeds, so they give no new rate. That takes a 
 **Not done.** The load at a booked drop's start has an estimate and no bounds. I took that for the cause of the one false `kept`, [wrongly](one-gate.md#booked-drops). The allowances are still four standard deviations, not an exact tail. For one silent server whose
 cap may be stuck that covers a third of its drop. An exact one-in-a-million tail would by arithmetic cost a
 20-server site about a tenth of its offer from caps.
+
+## One failed cap is no rarity
+
+Two of CI's seeds failed a hall's bound once the warm-up's timing changed. In each, one cap was ignored, which happens to 3.5% of orders. Four deviations of one such chance
+come to less than the failure itself. On a sliced server the risk was also counted at its mean, a fifth of what it adds at the top of a slice.
+
+| the bound for the present moment covers | seed 10 of the upgrade test | seed 208, against a true 25,403 W |
+| --- | --- | --- |
+| four deviations | fails | 24,180 W |
+| or any one cap with a chance of 1% or more | passes | 24,180 W |
+| with its mean divided by the duty | passes | 25,262 W |
+| with its whole gap at the top of a slice | passes | passes |
+
+Floors and later times keep the four deviations, since a cap is tried again. No sweep has run since, so I do not know how many of the last one's breaches this cures.

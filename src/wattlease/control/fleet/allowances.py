@@ -15,6 +15,8 @@ AVERAGED_READINGS = 9
 """A server's level rests on about this many readings, which thins its meter's noise."""
 OVERHEAD_ERROR = 0.01
 """The overhead is a difference of two large readings, so it is off by this share of the load."""
+COMMON = 0.01
+"""A failure this likely is no rarity, though four deviations of it alone come to less than it."""
 
 
 class Risks(NamedTuple):
@@ -52,6 +54,12 @@ class Risks(NamedTuple):
     def margin_w(self, inside: Mask) -> float:
         """Cover for more of them failing than their rated share, which matters on a small site."""
         return float(_failures_w(*(each.sum() for each in self.among(inside)._moments())))
+
+    def one_common_w(self, inside: Mask, in_slice_w: Floats) -> float:
+        """The most that one cap that commonly fails would add, at the top of a slice too."""
+        common = inside[self.servers] & (self.chance >= COMMON)
+        most_w = np.maximum(self.extra_w, in_slice_w[self.servers] * (self.extra_w > 0))
+        return float((most_w - self.expected_w)[common].max(initial=0))
 
     def margins_w(self, inventory: Inventory) -> Floats:
         """The same for each hall, and then for the site."""

@@ -72,7 +72,11 @@ class Envelope:
     def total_w(self, outlook: Outlook, scope: int) -> float:
         """The most that a scope's mean over its swings and slices can be."""
         inventory = self.inventory
-        margin_w = outlook.risks.margin_w(inventory.within(scope))
+        inside = inventory.within(scope)
+        margin_w = outlook.risks.margin_w(inside)
+        if outlook is self._outlooks.get(self.standing.now):  # Later, there is time to try again.
+            in_slice_w = (self.draws.high_w - self.top_cap_w) * self.draws.sliced
+            margin_w = max(margin_w, outlook.risks.one_common_w(inside, in_slice_w))
         return inventory.total(outlook.level_w, scope) + margin_w + self.offset_w(scope)
 
     @cached_property
