@@ -1,5 +1,6 @@
 """A small real cluster whose caps save so little that an event has to pause jobs."""
 
+import os
 import subprocess
 import sys
 import time
@@ -39,6 +40,9 @@ slowdown = 0.5
 
 
 def real_cluster(logs: Path, **sections: dict) -> Sandbox:
+    """A gang's ports come from its id, and other workers' jobs on this machine have the same."""
+    first = 20_000 + 400 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    sections["jobs"] = {"first_port": first, "last_port": first + 399} | sections.get("jobs", {})
     return Sandbox(parse(SCENARIO), logs, Options(real_jobs=True, sections=sections))
 
 
