@@ -13,6 +13,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [site-file](site-file.md): line numbers, units and spreadsheets. That a row decides a server's relays is **superseded** by [live-inventory](live-inventory.md).
 - [format-3](format-3.md): how one codec holds everything new back from 0.2.0, and how `never` survived a new default.
 - [leader-failures](leader-failures.md): the log outlives the leader's bugs; long steps; site changes.
+- [shadow-mode](shadow-mode.md): a server with no cap under its peak, and why switching on takes two entries.
+- [maintenance](maintenance.md): agents renew their own leases, and nothing is promised until all have heard the end.
 
 ## Promising and shedding
 
@@ -25,10 +27,20 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [ramp-budget](ramp-budget.md): a forecast in place of a token bucket.
 - [calendar](calendar.md): windows that one stepped clock cannot move.
 - [slice-phases](slice-phases.md): phases for several groups at once, and repairing a subset's ripple.
-- [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` gives 12 MW.
+- [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` misses 14 MW.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.
 - [one-envelope](one-envelope.md): one pair of bounds on each server, checked at every step.
+- [envelope-breaches](envelope-breaches.md): the envelope's last breaches, the cover for failed caps, and the check's excuses.
+- [lent-shortfalls](lent-shortfalls.md): five means over their targets, and their two causes.
+- [refused-offers](refused-offers.md): five runs that refused their own offer.
+- [shared-nodes](shared-nodes.md): slicing shared Slurm nodes in units, and part of a large gang.
+
+## Reserves
+
+- [reserve-ladder](reserve-ladder.md): where the rungs are kept, pauses before caps, and why `blink` overshoots.
+- [reserve-firings](reserve-firings.md): a firing is an event; latches; a reserve's claim; what random runs found.
+- [frequency](frequency.md): who reads the frequency, and how a crossing is told from noise.
 
 ## Leases and relays
 
@@ -47,6 +59,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [slow-disk-elections](slow-disk-elections.md): letting one election finish before the next.
 - [override](override.md): starting again from a log that may be behind.
 - [new-history](new-history.md): a restore names a new history, calls the roll, and salvages checkpoints. It **supersedes** the numbering in [override](override.md).
+- [pulses](pulses.md): telling a busy leader from a dead one, and the two bounds on a failover.
 
 ## Jobs and checkpoints
 
@@ -62,6 +75,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [exact-checkpoints](exact-checkpoints.md): wrappers, times, links, holds and shared memory.
 - [abandoned-attempts](abandoned-attempts.md): freeing what a failed checkpoint wrote. It **supersedes** that price in [store-deletes](store-deletes.md).
 - [time-limits](time-limits.md): a limit counts only known time.
+- [small-checkpoints](small-checkpoints.md): why many small checkpoints overwhelmed the stores.
 
 ## Baselines and proof
 
@@ -71,6 +85,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [site-meter-trust](site-meter-trust.md): when the site meter is believed.
 - [web-page](web-page.md): the page polls its own controller; what it said that was untrue.
 - [proof-of-terms](proof-of-terms.md): what to call an event that was cut back; never overwriting a fuller report.
+- [hourly-history](hourly-history.md): a row an hour in the ledger.
 
 ## Clients and security
 
@@ -81,6 +96,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [encryption](encryption.md): TLS 1.3 under the pair keys, and AES-GCM-SIV for datagrams.
 - [access](access.md): API tokens in the log, and enrolment.
 - [upkeep-alerts](upkeep-alerts.md): a dead site among several, certificates, ignored site files, and what a read token sees.
+- [users](users.md): jobs belong to accounts; the memory limit.
+- [online-rotation](online-rotation.md): the cluster carries sealed keys.
 
 ## Devices, the grid and Slurm
 
@@ -112,11 +129,14 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## Speed
 
-- [baseline](baseline.md): the first commit that passed, timed against a later one.
+- [baseline](baseline.md): the first commit that passed, timed against a later one. Its gain in acceptance was an effect of overload.
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.
 - [renewal-cost](renewal-cost.md): what a renewal costs an agent and a relay, and what each saving gave.
 - [daemon-cost](daemon-cost.md): what relays, agents and guards cost. Its two waits are **superseded** by [campus-speed](campus-speed.md).
-- [renewal-cost](renewal-cost.md): what each part of a renewal costs an agent and a relay.
+- [relay-and-pack-cost](relay-and-pack-cost.md): what each change to relays and packs gave, and why the relay's loop is not in C.
+- [fan-out](fan-out.md): from an order to its confirmation, and an overload that fed itself.
+- [leader-at-scale](leader-at-scale.md): the leader's steps up to 500,000 servers, and the next limits.
+- [command-start](command-start.md): how soon a command starts.
 - [answer-cost](answer-cost.md): what slices added to the time to answer an event.
 - [etcd-comparison](etcd-comparison.md): orders and failover, against etcd.
 - [simpler-policies](simpler-policies.md): work lost, against three simpler policies and a bound.

@@ -57,8 +57,27 @@ its restore for ever, which after a day-old backup is much of the site. The roll
 they hold, and not by the census, since repairs may have moved a shard to stores that the backup does not name. If a store is silent,
 the job keeps its manifest, and can be restarted.
 
-**Not saved:** a job that was submitted after the backup and is not running. Nothing but the lost log had its description.
-Keeping it beside the shards would put commands and secrets on every store.
+**Jobs that were submitted after the backup and are not running** were at first given up: the audit after the roll call deleted their
+acknowledged checkpoints, as those of jobs that had ended. After a backup from before a long event, that is every job that the event parked.
+
+| option | trouble |
+| --- | --- |
+| keep the whole description beside the shards | commands and secrets on every store |
+| the same, sealed with a key that only controllers have | the key would have to outlive both a rotation and the log, and shards from 0.3.0 would need the next option anyway |
+| list the shards under their job's number | nobody can match 500 numbers to 500 scripts |
+| a label with no secret in it: id, submitter, workload and gang size (chosen) | the owner has to submit the job again |
+
+The label rides on the fence, which a store must have before it takes a write, and is saved in the same transaction. It outlives a change of history.
+In a survey each store names the jobs for which it holds copies and has no fence. Once no server can be running them, the leader logs each as a job, and the
+fence that follows takes it off the list. So the list needs no cursor, and the roll call ends only when every list is empty. The salvage above then finds the checkpoint.
+Submitting the same id claims it, which is what an owner's script does anyway.
+
+**What no surviving machine can know:** such a job's command, environment and options, and how far its checkpoint had got; a job that had neither an instance nor a shard;
+whether the newest whole attempt was acknowledged; and whether a job was cancelled while its stores were out of reach. A checkpoint with a shard whose only copy
+is on the one store that is away is not found. That takes two faults of stores.
+
+**Lost copies.** No checkpoint counted as lost during a roll call, since a later one might turn up. But one silent server makes a roll call last for ever, and
+status then called a checkpoint with no copy `single`. Now it is excused only once a later one has been seen whole.
 
 ## Wrong guesses
 

@@ -24,7 +24,8 @@ pytestmark = pytest.mark.full
 
 RELEASE_0_1 = "53c26d28179f316f713412383d1f06147108543c"
 RELEASE_0_2 = "ea7616f987b9dfbbfbf25dbd4be0e4b9953e7b24"
-NO_HISTORY = "the upgrade from 0.2.0 was not tested: it needs git, and a clone with its history"
+RELEASE_0_3 = "5d29478431af1dcb16803f9568231ed6a6c0edde"
+NO_HISTORY = "the rolling upgrades were not tested: it needs git, and a clone with its history"
 LATER = successor(THIS)
 BASELINE_S = 12
 
@@ -169,7 +170,7 @@ def test_a_rolling_upgrade_to_a_new_format_keeps_an_event(folder):
 
 
 @pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
-def test_a_rolling_upgrade_from_the_last_release_keeps_an_event_and_every_jobs_meaning(folder):
+def test_a_rolling_upgrade_from_0_2_keeps_an_event_and_every_jobs_meaning(folder):
     old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
     with closing(Site(folder, servers=6)) as site:
 
@@ -187,9 +188,18 @@ def test_a_rolling_upgrade_from_the_last_release_keeps_an_event_and_every_jobs_m
         assert (submit(old, "old-client"), submit(new, "new-client")) == ("never", "slice")
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
-def test_the_last_release_opens_what_this_one_wrote_before_the_raise(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
+@pytest.mark.skipif(not in_history(RELEASE_0_3), reason=NO_HISTORY)
+def test_a_rolling_upgrade_from_the_last_release_keeps_an_event(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_3), Install(folder / "new").put_this()
+    last = ProductRelease((0, 3, 0), {number: THIS.codecs[number] for number in (2, 3)})
+    with closing(Site(folder, servers=6)) as site:
+        roll(site, (old, last), (new, THIS), lambda: site.do(old, "job", "show", "on-n0"))
+
+
+@pytest.mark.skipif(not in_history(RELEASE_0_3), reason=NO_HISTORY)
+@pytest.mark.parametrize(("version", "commit"), [("0.2.0", RELEASE_0_2), ("0.3.0", RELEASE_0_3)])
+def test_an_earlier_release_opens_what_this_one_wrote_before_the_raise(folder, version, commit):
+    old, new = Install(folder / "old").put_commit(commit), Install(folder / "new").put_this()
     with closing(Site(folder, servers=3)) as site:
         site.do(old, "init", "site.toml")
         tried = [name for name in site.daemons if name != "r1"]
@@ -206,7 +216,7 @@ def test_the_last_release_opens_what_this_one_wrote_before_the_raise(folder):
 
         site.stop(*tried)
         site.start(old, *tried)
-        status = site.until("status", lambda it: all_heard(it) and releases(it) == {"0.2.0"})
+        status = site.until("status", lambda it: all_heard(it) and releases(it) == {version})
         assert (status["single_copies"], status["lost_copies"]) == (0, 0)
         assert site.until("jobs/adopted", running)["restarts"] == 0
         step = last_step(site, "adopted")

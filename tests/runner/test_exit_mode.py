@@ -81,6 +81,8 @@ def test_a_resume_that_fails_does_not_cost_the_checkpoint_just_taken(yard):
     # The agent gives up the upload of a rank that has ended.
     assert stands_still(runner) and scan(runner).exit_code is None
     assert Path(snapshot(runner, 1).folder, "state").read_text() == "work\n"
+    # A leader ends an attempt that it does not know, as after a failover, only for a held rank.
+    assert scan(runner).held == 1
     runner.release()
     assert exit_code(runner) == 3
 
@@ -167,6 +169,13 @@ def test_a_program_that_fails_after_its_wrapper_has_left_gives_no_checkpoint(yar
     eventually(lambda: runner.log(1))
     runner.save(1, hold=True)
     assert exit_code(runner) == 3 and runner.snapshot(1) is None
+
+
+def test_a_failure_does_not_wait_for_what_the_program_left_behind(yard):
+    [runner] = yard.launch_gang(wrapped(yard, code=3, also="(trap : TERM; sleep 1000; :) &"))
+    eventually(lambda: runner.log(1))
+    runner.save(1, hold=True)
+    assert exit_code(runner) == 3
 
 
 def test_another_exit_code_means_saved_only_if_the_owner_says_so(yard):

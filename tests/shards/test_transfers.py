@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from blake3 import blake3
 
-from wattlease.model.copies import Fence, FetchShard, Sync
+from wattlease.model.copies import Fence, FetchShard, JobLabel, Sync
 from wattlease.model.jobs import ShardKey
 from wattlease.model.site import Relay, Server, Site, Store
 from wattlease.security.keys import ClusterKey
@@ -445,6 +445,17 @@ def test_a_folder_keeps_fences_and_drops_drafts_across_a_restart(tmp_path):
     disk.close()
     disk = ShardDisk(tmp_path, "one", Log("a"))
     assert (disk.fences(), disk.history()) == ([Fence(4, 1, 0)], 1 << 60)
+    disk.close()
+
+
+def test_a_label_outlives_a_restart_and_its_history_but_not_its_job(tmp_path):
+    label = JobLabel("train", "ada", "work", 8)
+    disk = ShardDisk(tmp_path, "one", Log("a"))
+    assert disk.save_fences([Fence(1, 2, 3, label=label), Fence(2, 1, 1, label=label)], [], 0)
+    assert disk.save_fences([], [2], 1 << 60)
+    disk.close()
+    disk = ShardDisk(tmp_path, "one", Log("a"))
+    assert (disk.fences(), disk.labels()) == ([], {1: label})
     disk.close()
 
 

@@ -1,6 +1,7 @@
 """The guard caps its server when the lease has run out and the agent does nothing about it."""
 
 from wattlease.agent.capping import Capper
+from wattlease.agent.shadow import is_hands_off
 from wattlease.model.ports import Power, Runner, Watchdog
 from wattlease.model.site import ServerType
 from wattlease.model.timing import LeaseTime, Ratings, Timing
@@ -15,6 +16,7 @@ class Guard:
         "_power",
         "_ratings",
         "_runner",
+        "_shadow",
         "_timing",
         "_watchdog",
         "wake_at",
@@ -28,6 +30,7 @@ class Guard:
         power: Power,
         runner: Runner,
         watchdog: Watchdog,
+        shadow: bool = False,
     ) -> None:
         self._kind = kind
         self._ratings = ratings
@@ -35,15 +38,19 @@ class Guard:
         self._power = power
         self._runner = runner
         self._watchdog = watchdog
+        self._shadow = shadow
         self._capper: Capper | None = None
         self.wake_at: LeaseTime = 0.0
 
-    def follow(self, kind: ServerType, ratings: Ratings) -> None:
+    def follow(self, kind: ServerType, ratings: Ratings, shadow: bool = False) -> None:
         """These count from the next time that it acts."""
-        self._kind, self._ratings = kind, ratings
+        self._kind, self._ratings, self._shadow = kind, ratings, shadow
 
     def tick(self, now: LeaseTime) -> None:
         attended_until = self._watchdog.read()
+        if is_hands_off(attended_until, self._shadow):
+            self._capper, self.wake_at = None, now + WATCH_S
+            return
         act_at = attended_until + self._timing.guard_s
         # A time beyond any lease is left over from another boot.
         if attended_until > 0 and now < act_at <= now + 2 * self._timing.lease_s:

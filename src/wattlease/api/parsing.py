@@ -40,7 +40,7 @@ _PATTERNS: dict[tuple[type, str], str] = {
     (api.CreateEnrolment, "`$.sha256`"): _HASH,
 }
 _STATES: dict[type, Any] = {
-    api.ListJobs: JobState | Literal["stranded"] | None,
+    api.ListJobs: JobState | Literal["stranded", "unclaimed"] | None,
     api.ListNodes: ServerState | None,
 }
 

@@ -21,18 +21,22 @@ Id = Annotated[str, typer.Argument(help="The job's id.")]
 @app.command("list")
 def list_all(
     state: Annotated[
-        str | None, typer.Option(help="Such as queued, running, failed or stranded.")
+        str | None, typer.Option(help="Such as queued, running, failed, stranded or unclaimed.")
     ] = None,
     affected: Annotated[
         bool, typer.Option("--affected", help="Only those held back, the costliest first.")
     ] = False,
+    search: Annotated[str, typer.Option(help="Part of an id or workload, or a server.")] = "",
+    user: Annotated[str | None, typer.Option(help="Only those that run as this.")] = None,
     count: paging.CountOption = paging.COUNT,
     output: FormatOption = Format.TEXT,
     config: ConfigOption = None,
 ) -> None:
     """List jobs."""
     with connect(config) as client:
-        page = paging.collect(partial(client.jobs, state=state, affected=affected), count)
+        page = paging.collect(
+            partial(client.jobs, state=state, affected=affected, user=user, search=search), count
+        )
     paging.show_page(page, output, HEADINGS, job_row)
 
 

@@ -5,6 +5,7 @@ import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from uuid import UUID
 
@@ -12,11 +13,14 @@ import msgspec
 
 from wattlease.cli import places
 from wattlease.daemons.assignments import AssignmentFile
-from wattlease.daemons.release import holding
+from wattlease.daemons.narration import NarratedPower, NarratedRunner
+from wattlease.daemons.release import holding, restore_limits
 from wattlease.daemons.watchdog import FileWatchdog
-from wattlease.devices.factory import open_power
+from wattlease.devices.factory import Drivers, open_power
 from wattlease.devices.found_limits import FoundLimits
-from wattlease.model.ports import DeviceError, Power
+from wattlease.devices.power import ServerPower
+from wattlease.devices.simulated import SimulatedControl
+from wattlease.model.ports import DeviceError
 from wattlease.model.site import Site
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import job_settings
@@ -32,6 +36,7 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
     from wattlease.agent.core import Ports
     from wattlease.daemons.agent import Agents
     from wattlease.runner.procfs import boot_id
+    from wattlease.security import parcels
     from wattlease.shards.shipper import StoreShipper
 
     keys = load_node_keys(keys_folder, "agent")
@@ -47,7 +52,22 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
 
     server = _server(site, state, log, launched=watchdog.with_name(f"{watchdog.name}.launched"))
     with server as (power, runner), closing(StoreShipper(site, keys)) as shipper:
-        ports = Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int)
+        restore = partial(
+            restore_limits,
+            found=FoundLimits(state),
+            peak_w=site.type_named[site.servers[0].type].peak_w,
+            say=lambda text: log("shadow", limits=text),
+        )
+        boot, give_back = UUID(boot_id()).int, partial(power.send_errand, restore)
+        ports = Ports(
+            NarratedPower(power, log),
+            runner,
+            shipper,
+            FileWatchdog(watchdog),
+            boot,
+            give_back,
+            partial(parcels.take, keys=keys),
+        )
         agents.add(keys, ports, file=AssignmentFile(state))
         log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
         log.tally(agents.drops, loop.call_later)
@@ -63,7 +83,9 @@ def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
     log, loop = Log(name), Loop()
     log.capture_logging()
     with _server(site, state, log) as (power, runner):
-        Guards(loop, site).add(name, power, runner, FileWatchdog(watchdog), AssignmentFile(state))
+        Guards(loop, site).add(
+            name, NarratedPower(power, log), runner, FileWatchdog(watchdog), AssignmentFile(state)
+        )
         log("started", role="guard")
         loop.run()
     log("stopped")
@@ -139,21 +161,21 @@ def _require_relay_keys(site: Site, keys: Keyring) -> None:
 @contextmanager
 def _server(
     site: Site, state: Path, log: Log, launched: Path | None = None
-) -> Iterator[tuple[Power, ProcessRunner]]:
+) -> Iterator[tuple[ServerPower, ProcessRunner]]:
     with holding(state, alone=False):
         found = FoundLimits(state)
         if not (state / "jobs").exists():  # No daemon of any release has run here.
             with suppress(OSError):
                 found.mark_untouched()
-        runner = open_runner(site, state, launched)
-        with _power(site, found, log) as power:
+        runner = NarratedRunner(site, state, launched, log)
+        with _power(site, drivers(site, state), found, log) as power:
             yield power, runner
 
 
 @contextmanager
-def _power(site: Site, found: FoundLimits, log: Log) -> Iterator[Power]:
+def _power(site: Site, machine: Drivers, found: FoundLimits, log: Log) -> Iterator[ServerPower]:
     (server,) = site.servers
-    power = open_power(site.sections, site.type_named[server.type], server.name, found=found)
+    power = open_power(site.sections, site.type_named[server.type], server.name, machine, found)
     try:
         yield power
     finally:
@@ -163,8 +185,12 @@ def _power(site: Site, found: FoundLimits, log: Log) -> Iterator[Power]:
             log("last_cap_failed", why=str(error))
 
 
-def open_runner(site: Site, state: Path, launched: Path | None = None) -> ProcessRunner:
+def drivers(site: Site, state: Path) -> Drivers:
+    return Drivers(simulated=partial(SimulatedControl, site, state))
+
+
+def open_runner(site: Site, state: Path) -> ProcessRunner:
     settings = job_settings(site.sections)
     return ProcessRunner(
-        state / "jobs", site.servers[0].name, settings, launched, site.ratings.clock_error_s
+        state / "jobs", site.servers[0].name, settings, None, site.ratings.clock_error_s
     )

@@ -16,6 +16,11 @@ def room(storage: "StorageView | None") -> str | None:
 
 def storage_alarms(status: "Status") -> Iterator[str]:
     if storage := status.storage:
+        if storage.unclaimed_jobs:
+            yield (
+                f"Jobs that the restored log lacks, with checkpoints: {storage.unclaimed_jobs}. "
+                "See `wattlease job list --state unclaimed`, and submit each again with its id."
+            )
         if storage.unchecked:
             names = ", ".join(storage.unchecked)
             yield f"Copies on {names} are not counted until they have been seen again."

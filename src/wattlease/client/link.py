@@ -1,17 +1,19 @@
 """One request to one controller, over kept-alive connections."""
 
+import asyncio
 import ssl
+from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any, NamedTuple, Protocol
 from urllib.parse import quote, urlencode
 
-import aiohttp
+import h11
 import msgspec
 from msgspec import structs
-from yarl import URL
 
 from wattlease.api.errors import ApiError, Error
 from wattlease.api.routes import LEADER_HEADER, Route
+from wattlease.client.connection import HttpConnection
 from wattlease.model.api import Request, SubmitJob
 
 KEEP_ALIVE_S = 600.0
@@ -80,50 +82,56 @@ class Trust(Protocol):
 class HttpLink:
     def __init__(self, profile: Trust) -> None:
         self._server_name = profile.server_name
-        self._headers = {"Content-Type": "application/json"}
+        self._headers = [("Content-Type", "application/json")]
         if secret := profile.secret():
-            self._headers["Authorization"] = f"Bearer {secret}"
+            self._headers.append(("Authorization", f"Bearer {secret}"))
         self._tls = profile.tls()
-        self._session: aiohttp.ClientSession | None = None
+        self._idle: defaultdict[str, list[HttpConnection]] = defaultdict(list)
+        self._open: set[HttpConnection] = set()
 
     async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
-            self._session = None
+        self._idle.clear()
+        for connection in list(self._open):
+            self._drop(connection)
+        await asyncio.sleep(0)  # A transport closes its socket in the loop's next turn.
 
     async def send(self, address: str, message: Message) -> HttpAnswer:
         try:
-            async with self._open().request(
-                message.method,
-                URL(f"https://{address}{message.target}", encoded=True),
-                data=message.body,
-                server_hostname=self._server_name,
-                allow_redirects=False,
-            ) as response:
-                body = await response.read()
-        except aiohttp.ClientConnectorCertificateError as error:
-            reason = f"its certificate is not trusted: {error.certificate_error}"
+            connection = await self._connect(address)
+        except ssl.SSLCertVerificationError as error:
+            reason = f"its certificate is not trusted: {error}"
             return HttpAnswer(NotConnectedError("unavailable", reason), None)
-        except aiohttp.ClientConnectorError as error:
-            reason = f"cannot connect ({type(error.os_error).__name__})"
+        except (OSError, ValueError) as error:
+            reason = f"cannot connect ({type(error).__name__})"
             return HttpAnswer(NotConnectedError("unavailable", reason), None)
-        except (aiohttp.ClientError, OSError) as error:
+        method, target, body = message
+        headers = ("Host", address), *self._headers
+        try:
+            response, body = await connection.exchange(method, target, headers, body or b"")
+        except (OSError, h11.ProtocolError) as error:
             return HttpAnswer(ApiError("unavailable", f"the connection broke: {error}"), None)
-        outcome = body if response.status == 200 else _error(response.status, body)
-        return HttpAnswer(outcome, response.headers.get(LEADER_HEADER))
+        finally:
+            if connection.is_reusable(KEEP_ALIVE_S):
+                self._idle[address].append(connection)
+            else:
+                self._drop(connection)
+        outcome = body if response.status_code == 200 else _error(response.status_code, body)
+        leader = dict(response.headers).get(LEADER_HEADER.lower().encode())
+        return HttpAnswer(outcome, leader.decode(errors="replace") if leader else None)
 
-    def _open(self) -> aiohttp.ClientSession:
-        # A session binds to the running loop, so the constructor cannot make it.
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    ssl=self._tls, limit=0, keepalive_timeout=KEEP_ALIVE_S
-                ),
-                headers=self._headers,
-                timeout=aiohttp.ClientTimeout(total=None),
-                cookie_jar=aiohttp.DummyCookieJar(),
-            )
-        return self._session
+    async def _connect(self, address: str) -> HttpConnection:
+        while self._idle[address]:
+            if (connection := self._idle[address].pop()).is_reusable(KEEP_ALIVE_S):
+                return connection
+            self._drop(connection)
+        self._open.add(
+            connection := await HttpConnection.open(address, self._tls, self._server_name)
+        )
+        return connection
+
+    def _drop(self, connection: HttpConnection) -> None:
+        self._open.discard(connection)
+        connection.close()
 
 
 def _error(status: int, body: bytes) -> ApiError:

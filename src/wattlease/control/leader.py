@@ -1,17 +1,26 @@
 """The leader's round: look at the fleet, govern power, then see to jobs and the record."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from random import Random
+
+import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Append, Decisions, Reply
+from wattlease.control.events.alarms import AlarmLog
 from wattlease.control.events.answers import Events
+from wattlease.control.events.arming import Armourer
+from wattlease.control.events.reserves import Reserves
+from wattlease.control.events.standing import ReserveDesk
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.estimator import Estimator
 from wattlease.control.fleet.grants import Grants
+from wattlease.control.fleet.maintenance import Maintainer
+from wattlease.control.fleet.pace import Pace
+from wattlease.control.fleet.shadow import Takeover
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.fleet.upgrades import Upgrades
@@ -45,21 +54,18 @@ from wattlease.model.tasks import (
     Described,
     Failed,
     LogText,
+    ParcelTaken,
     Saved,
     ShutDownFailed,
+    Spared,
     StopMeasured,
     Stopped,
 )
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import Node
 
-ROUND_S = 0.2
 CHASE_S = 0.05
-LOOK_S = 0.01
-"""While an acceptance waits for acknowledgements."""
-S_PER_SERVER = 3e-6
-"""Rounds are spaced by at least this, so that a large site does not saturate the leader."""
-EVACUATE_S = 0.5
+EVACUATE_ROUNDS = 2.5
 ROLL_CALL_S = 1.0
 RELAYS_LOST_S = 1.25
 LEAST_TERM_S = 5.0
@@ -102,7 +108,7 @@ class Leader:
         )
         self.site_meter = SiteMeterValidator(inventory, history)
         self.commitments = Commitments(inventory, ledger, clock, now)
-        self.grants.committed = lambda: not self.ready or len(self.commitments) > 0
+        self.grants.committed = lambda: not self.ready or self.commitments.any_open
         self.arrivals = Arrivals(allocations, now)
         self.schedules = ScheduleSource(
             self.commitments, self.arrivals, self.copy_manager, self.governor
@@ -119,6 +125,7 @@ class Leader:
             clock,
             host,
         )
+        self.desk = self._make_desk(rng)
         self.power_recorder = PowerRecorder(
             inventory,
             ledger,
@@ -214,9 +221,16 @@ class Leader:
             self._instances,
             self._checkpoints,
             self.seen,
+            self._placement,
         )
-        self._round_s = max(ROUND_S, S_PER_SERVER * inventory.count)
-        self._round_at = self._chase_at = self._look_at = now
+        self._pace, self._chase_at = Pace(inventory, fleet, now), now
+        self.takeover = Takeover(fleet, self.decisions, self.is_calm)
+        self.maintainer = Maintainer(fleet, self.grants, self.decisions, clock)
+        self._alarms = AlarmLog(self.commitments, self.governor, self.scheduler.as_seen, host)
+        self.receipts: dict[int, bytes] = {}
+        """By server: for the last parcel of keys that it took."""
+        self.chronicle: Callable[[FleetSnapshot], None] = lambda _: None
+        """Set from outside, and called at the end of each round."""
         self._evacuated_at = self._governed_at = LONG_AGO
         self._answered = 0, now
         self._snapshot: FleetSnapshot | None = None
@@ -228,13 +242,26 @@ class Leader:
         self.settled = False
         """Those that have not answered by now are silent."""
 
+    def _make_desk(self, rng: Random) -> ReserveDesk:
+        ledger, history, clock, commitments = (
+            self.ledger,
+            self.history,
+            self.clock,
+            self.commitments,
+        )
+        reserves = Reserves(
+            ledger, history, commitments, self.schedules, self.decisions, clock, rng
+        )
+        armourer = Armourer(self.fleet, self.grants, reserves, self.governor, self.host.send)
+        return ReserveDesk(reserves, armourer, self._has_quorum)
+
     def make_ramp(self, allocations: Allocations, now: LeaseTime) -> Ramp:
         return Ramp(allocations.inventory.site, now)
 
     @property
     def wake_at(self) -> LeaseTime:
-        wake_at = min(self._round_at, self._chase_at)
-        return min(wake_at, self._look_at) if self._hurried else wake_at
+        wake_at = min(self._pace.round_at, self._chase_at)
+        return min(wake_at, self._pace.look_at) if self._hurried else wake_at
 
     @property
     def _hurried(self) -> bool:
@@ -242,14 +269,25 @@ class Leader:
 
     def may_raise(self, now: LeaseTime) -> bool:
         """Only just after a quorum has answered: a successor assumes no raise later than that."""
-        return self.settled and now - self._node.quorum_sent_at < self._timing.election_s
+        return self.settled and self._has_quorum(now) and not self.desk.firings.unenforced
+
+    def _has_quorum(self, now: LeaseTime) -> bool:
+        return now - self._node.quorum_sent_at < self._timing.election_s
 
     def _vouched_at(self) -> LeaseTime:
         """A lease says that the commitments are being enforced, so a stalled round renews none."""
         quorum_at = self._node.quorum_sent_at
         if not self.commitments.any_begun(quorum_at):
             return quorum_at
-        return min(quorum_at, self._governed_at + 2 * self._round_s)
+        return min(quorum_at, self._governed_at + 2 * self._pace.round_s)
+
+    def is_calm(self, now: LeaseTime, without: Collection[str] = ()) -> bool:
+        """Whether a new term would take no time from shedding, or restart no parking."""
+        schedule = self.schedules.current(self.recent(now))
+        parking = (x.limit for x in schedule.needs if x.count and schedule.is_near(x.limit))
+        limits = (*self.commitments.begun(now), *parking)
+        busy = any(now < limit.due and limit.id not in without for limit in limits)
+        return not (busy or self.events.awaiting_servers)
 
     def cut_off(self, now: LeaseTime) -> bool:
         """Whether it has lost most relays, so that another controller might do better."""
@@ -259,8 +297,8 @@ class Leader:
         return 2 * sum(now - link.heard_at < RELAYS_LOST_S for link in links) < len(links)
 
     def tick(self, now: LeaseTime) -> None:
-        if now >= self._round_at:
-            self._round_at = now + self._round_s
+        if now >= self._pace.round_at:
+            self._pace.begin_round(now)
             self.commitments.advance(now)
             self.copy_manager.tick(
                 now, yielding=self.evacuation.parking or self._checkpoints.urgent(now)
@@ -268,23 +306,25 @@ class Leader:
             if self.settled:
                 self._round(now)
             elif self.ready and self.fleet.since + ROLL_CALL_S <= now:
-                self.settled, self._round_at = True, now
+                self.settled, self._pace.round_at = True, now
             elif self.ready and self.commitments.begun(now):
                 self.govern(self.look(now))
-        elif self._hurried and now >= self._look_at:
-            self._look_at = now + LOOK_S + self._round_s * self.inventory.count / 1e6
-            if self.ready:
-                self.events.settle(self.look(now))
-            else:
+        elif self._hurried and now >= self._pace.look_at:
+            if not self.ready:
+                self._pace.looked(now)
                 self._call_roll(now)
+            elif not self._pace.skips_look(now):
+                self._pace.looked(now)
+                self.events.settle(self.look(now, hurried=True))
         if now >= self._chase_at:
             self._chase_at = now + CHASE_S
             self.grants.flush(now)
             self.grants.chase(now)
 
-    def look(self, now: LeaseTime) -> FleetSnapshot:
+    def look(self, now: LeaseTime, hurried: bool = False) -> FleetSnapshot:
+        """A `hurried` one leaves what can be learned from the newest readings to the next."""
         meter = self.site_meter
-        self._snapshot = self._estimator.look(now, meter.most_overhead_w, meter.fault(now))
+        self._snapshot = self._estimator.look(now, meter.most_overhead_w, meter.fault(now), hurried)
         return self._snapshot
 
     @property
@@ -296,7 +336,7 @@ class Leader:
         snapshot = self._snapshot
         if snapshot is None or snapshot.gangs is not self.allocations.gangs:
             return self.look(now)
-        return snapshot if now - snapshot.now < 2 * self._round_s else self.look(now)
+        return snapshot if now - snapshot.now < 2 * self._pace.round_s else self.look(now)
 
     def seen(self) -> tuple[FleetSnapshot, Floats]:
         """The latest snapshot, and each job's speed in it."""
@@ -319,7 +359,7 @@ class Leader:
         self._governed_at = now
         self.grants.flush(now)
         acting = [limit for name in commitments.acting for limit in commitments.of(name)]
-        if self.power_recorder.hold(acting, snapshot):
+        if self.power_recorder.hold([*acting, *self.desk.unlogged()], snapshot):
             self._tell_followers()
         if self.governor.doing.split()[0] != doing.split()[0]:
             self.host.log("governing", doing=self.governor.doing)
@@ -332,13 +372,29 @@ class Leader:
         self._answer(partial(self.events.amend, request, actor, reply), now)
 
     def _answer(self, judge: Callable[[FleetSnapshot], None], now: LeaseTime) -> None:
-        snapshot = self.look(now)
+        snapshot = self.look(now, hurried=self.settled)
         self.power_recorder.note_demand(snapshot)
         if self.settled:
             self.sample(snapshot)
+        self.desk.reserves.follow(snapshot)
         judge(snapshot)
         self.evacuation.promised.spare(self.schedules.current(snapshot))
+        if self.events.awaiting_servers:
+            limits, spared = self.commitments.governed(now), self.evacuation.promised.spared
+            self.governor.strike(snapshot, limits, spared)
+            self.grants.flush(now)
         self.govern(snapshot)
+        if self.events.awaiting_servers:
+            self._pace.await_orders(now)
+
+    def book(self, request: api.BookReserve, actor: str, reply: Reply, now: LeaseTime) -> None:
+        self.desk.reserves.book(request.reserve, actor, reply, self.look_at_reserves(now))
+
+    def look_at_reserves(self, now: LeaseTime) -> FleetSnapshot:
+        if not self.settled:
+            raise api.ProblemError("unavailable", "the leader is still hearing from the servers")
+        self.desk.reserves.follow(snapshot := self.look(now))
+        return snapshot
 
     def reserve(self, request: api.ReserveStart, now: LeaseTime) -> views.Reservation:
         return self.scheduler.reserve(request, self.recent(now), self.may_raise(now))
@@ -350,6 +406,8 @@ class Leader:
     def on_digest(self, relay: str, digest: Digest, now: LeaseTime) -> None:
         if not self.grants.receive(relay, digest, now):
             return
+        if digest.readings:
+            self._pace.heard()
         if not self.ready:
             self._outage.hear(relay, digest.tallies, self.grants.offset_s(relay))
         for server, reply in digest.replies:
@@ -366,6 +424,10 @@ class Leader:
                     self.sleep.shutdown_failed(server, reply.cause)
                 case StopMeasured():
                     self.prober.answered(server, reply)
+                case Spared():
+                    self.maintainer.confirmed(server, reply)
+                case ParcelTaken():
+                    self.receipts[server] = reply.receipt
                 case LogText():
                     self.jobs.log_read(reply)
 
@@ -379,12 +441,23 @@ class Leader:
                 self._instances.forget(job)
         self.roll_call.applied(change, jobs, now)
         match change:
+            case entries.MaintenanceSet() | entries.MaintenanceOver():
+                self.news += 1
+                self.commitments.version += 1
+            case entries.EventWatched() if event := self.ledger.state.events.get(change.id):
+                self._alarms.watched(event, now)
             case entries.JobPlaced():
                 self.arrivals.applied(change.job)
             case entries.EventAnswered():
                 self._event_changed(change.event.request.id, now)
             case entries.EventAmended() | entries.EventRebased() | entries.EventCancelled():
                 self._event_changed(change.id, now)
+            case _ if isinstance(change, entries.ReserveChange):
+                self.news += 1
+                self._pace.round_at = min(
+                    self._pace.round_at, now
+                )  # So that the relays are armed at once.
+                self.desk.applied(change, now)
 
     def _event_changed(self, name: str, now: LeaseTime) -> None:
         self.news += 1
@@ -397,36 +470,42 @@ class Leader:
     def _call_roll(self, now: LeaseTime) -> None:
         fleet = self.fleet
         awake = ~self.allocations.asleep
-        answered = int((fleet.readings["term"] == self.term).sum())
+        answered = int(np.count_nonzero(fleet.readings["term"] == self.term))
         if answered > self._answered[0]:
             self._answered = answered, now
-        share = answered / max(int(awake.sum()), 1)
+        share = answered / max(int(np.count_nonzero(awake)), 1)
         lull = now - self._answered[1] > LULL_S and share > 0.5
         self.ready = share >= 0.99 - SILENT_SHARE or lull or now > fleet.since + 2 * ROLL_CALL_S
         if self.ready:
             self._outage.fill(self.site_meter.overhead_w, now)
-            self._round_at = now
+            self._pace.round_at = now
 
     def _round(self, now: LeaseTime) -> None:
         snapshot = self.look(now)
         self.power_recorder.note_demand(snapshot)
         self.events.follow_load(snapshot)
         self.events.settle(snapshot)
+        self.desk.before_governing(snapshot)
         self.govern(snapshot)
+        self.desk.armourer.tick(snapshot)
         self.roll_call.tick(snapshot)
         self._instances.tick(snapshot, self.evacuation.sleepy)
         self._time_limits.tick(snapshot)
+        self.takeover.tick(snapshot)
+        self.maintainer.tick(snapshot)
         self.prober.tick(snapshot)
         limited = bool(self.commitments.begun(now))
-        self._checkpoints.tick(snapshot, limited, self.evacuation.parking, bool(self.commitments))
-        if now - self._evacuated_at >= EVACUATE_S:
+        self._checkpoints.tick(snapshot, limited, self.evacuation.parking, self.evacuation.needs)
+        if now - self._evacuated_at >= EVACUATE_ROUNDS * self._pace.round_s:
             self._evacuated_at = now
             self.evacuation.tick(snapshot, self._checkpoints.resting(now))
+            self._alarms.tick(snapshot)
         self._placement.tick(snapshot, self.evacuation.parking, self.evacuation.staying_parked)
         self.sleep.tick(snapshot, self.evacuation.sleepy, self.may_raise(now))
         self.sample(snapshot)
         self.grants.flush(now)
         self.power_recorder.trace(now)
+        self.chronicle(snapshot)
 
     def sample(self, snapshot: FleetSnapshot) -> None:
         self.history.correct(self._estimator.take_overcount_j())

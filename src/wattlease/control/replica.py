@@ -16,10 +16,11 @@ from wattlease.control.failures import LEADER_FAILED, LeaderFailures, Remedy
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.host import Health, Host
-from wattlease.control.leader import Leader
+from wattlease.control.leader import RELAYS_LOST_S, Leader
 from wattlease.control.metering.history import BaselineSync, History
 from wattlease.control.metering.rescoping import rescoped
 from wattlease.control.proposals import RAISER, Proposals
+from wattlease.control.requests.calls import Calls
 from wattlease.control.requests.handler import RequestHandler
 from wattlease.control.requests.ledger_handler import Office
 from wattlease.control.requests.router import LeaderTerm, RequestRouter
@@ -27,7 +28,7 @@ from wattlease.control.requests.stand_in import StandIn
 from wattlease.ledger import entries, state
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model import packing
-from wattlease.model.api import Caller, Problem, Request, Role
+from wattlease.model.api import Caller, CallReserve, Problem, Request, Role
 from wattlease.model.copies import Fetched, Synced
 from wattlease.model.formats import FormatError, TooNewError
 from wattlease.model.lanes import Lane
@@ -35,15 +36,21 @@ from wattlease.model.leases import Digest
 from wattlease.model.release import THIS
 from wattlease.model.site import Site
 from wattlease.model.site_diff import SiteDiff
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import LeaseTime, Timing
+from wattlease.model.triggers import Armed
 from wattlease.model.views import SelfCheck
 
 COMPACT_BYTES = 4 << 20
 UNFIT_DELAY_S = 2.0
 """A controller that cannot lead stands this much later: it may hold entries that others need."""
-_SITE_CHANGES = entries.InventoryChanged, entries.SiteChangeRefused
+_SITE_CHANGES = entries.InventoryChanged, entries.SiteChangeRefused, entries.MaintenanceSet
 
 Given = ParamSpec("Given")
+
+
+def patience(timing: Timing) -> raft.Patience:
+    quiet_s = timing.quiet_s
+    return raft.Patience(quiet_s, timing.stagger_s, timing.stall_s, quiet_s / 2, timing.pulse_s)
 
 
 class Replica:
@@ -63,8 +70,9 @@ class Replica:
         self._now = now
         peers = tuple(raft.Member(each.name, each.address) for each in site.controllers)
         timing = site.timing
+        periods = timing.heartbeat_s, timing.election_s
         self.node = self.node_type(
-            name, stored, peers, timing.heartbeat_s, timing.election_s, rng, now
+            name, stored, peers, *periods, rng, now, raft.RaftLimits(), patience(timing)
         )
         self._filed, self._filed_packed = site, packing.pack(site)
         """Packed now, so that adopting a large site does not hold up the heartbeats."""
@@ -79,7 +87,7 @@ class Replica:
         """An error has left the inventory or the allocations behind the ledger."""
         self._history = History(self._inventory.halls)
         self._clock = CalendarClock(host.calendar(), now)
-        self._clock_sample_at = now
+        self._clock_sample_at = self._lacked_relays_at = now
         self.checks: dict[str, SelfCheck] = {}
         """By controller. The host keeps them up to date."""
         self.leader: Leader | None = None
@@ -93,11 +101,15 @@ class Replica:
             self.node, self._clock, host, self.release, lambda: self.ledger.state.format
         )
         self._requests = RequestRouter(self.node, self._clock, host.send, rng.getrandbits(62))
+        self._calls = Calls(self._clock, host.send)
         self._served: Lane | None = None
         self._served_at = LONG_AGO
+        self._awaited = 0, 0
         self._fault: str | None = None
         self._snapshot_bytes = self._logged_bytes = 0
-        # A snapshot holds up the loop, so no two controllers make theirs at the same entry.
+        self._compacting: tuple[state.Ledger, int] | None = None
+        """The ledger of which a snapshot is being made, and its last entry."""
+        # A snapshot keeps a disk busy, so no two controllers make theirs at the same entry.
         self._stagger = 1 + sum(peer.name < name for peer in peers) / (2 * len(peers))
         self._announced = "", 0
         self._advance(now)
@@ -114,10 +126,11 @@ class Replica:
     @property
     def wake_at(self) -> LeaseTime:
         wake_at = min(self._node_wake_at, self._clock_sample_at, self._requests.wake_at)
+        wake_at = min(wake_at, self._calls.wake_at)
         if self._stand_in is None:
             return wake_at
         serve_at = NEVER if self._changing else self._requests.backlog.wake_at
-        return min(wake_at, self._due_at, serve_at)
+        return min(wake_at, max(min(self._due_at, serve_at), self._requests.hushed_until))
 
     @property
     def _due_at(self) -> LeaseTime:
@@ -146,6 +159,7 @@ class Replica:
         self._advance(now)
         if now >= self._clock_sample_at:
             self._clock_sample(now)
+        self._calls.tick(now)
         self._requests.tick(now)
         self._work(now)
         self._advance(now)
@@ -164,6 +178,10 @@ class Replica:
             case Digest():
                 if self.leader:
                     self._contain(self.leader.on_digest, sender, message, now)
+            case Armed():
+                self._calls.hear(sender, message)
+                if self.leader:
+                    self._contain(self.leader.desk.hear, sender, message, now)
             case Synced() | Fetched():
                 if self.leader:
                     self._contain(self.leader.copy_manager.receive, sender, message, now)
@@ -171,11 +189,14 @@ class Replica:
                 self._requests.receive(sender, message, now)
             case wire.ClockSample():
                 self._clock.hear(sender, message.calendar_s, now)
+                if self.leader and message.has_relays:
+                    self._contain(self._make_way, self.leader, now)
             case BaselineSync():
                 if not self.leader:
                     self._history.follow(message)
             case _:
                 self.node.receive(sender, message, now)
+        self.node.beat(now)
         self._advance(now)
 
     def request(
@@ -186,9 +207,15 @@ class Replica:
 
     def take(self, request: Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         self._now = now
-        if self._in_format(request, reply) is not None:
+        if self._in_format(request, reply) is not None and not self._called(request, reply, now):
             self._requests.take(request, caller, reply, now)
         self._advance(now)
+
+    def _called(self, request: Request, reply: Reply, now: LeaseTime) -> bool:
+        """A call only lowers, so it waits for no leader."""
+        return isinstance(request, CallReserve) and self._calls.take(
+            request, reply, self.ledger.state, self.site, now
+        )
 
     def _in_format(self, request: Request, reply: Reply) -> Request | None:
         """During an upgrade a request means what it would to the old release, or is turned away."""
@@ -201,6 +228,8 @@ class Replica:
 
     def _handle(self, request: Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         handler = self._stand_in if self._failures.lasting else self._handler
+        if self._called(request, reply, now):
+            return
         if handler and (held := self._in_format(request, reply)) is not None:
             handler.handle(held, caller, reply, now)
 
@@ -209,8 +238,24 @@ class Replica:
         self.node.written(write_id, now)
         self._advance(now)
 
+    def snapshot_made(self, snapshot: bytes | None, now: LeaseTime) -> None:
+        """None if it could not be made. The log then grows by as much again before the next try."""
+        self._now, compacting, self._compacting = now, self._compacting, None
+        # Another member's snapshot, or another history, may have replaced the log meanwhile.
+        if snapshot and compacting and compacting[0] is self.ledger:
+            if compacting[1] <= self.node.commit_index:
+                self.node.compact(compacting[1], snapshot)
+            self._snapshot_bytes = len(snapshot)
+        self._advance(now)
+
+    def pulse(self, now: LeaseTime) -> None:
+        self.node.pulse(now)
+
     def link_closed(self, peer: str, now: LeaseTime) -> None:
         self.node.suspect(peer, now)
+        self._count_relays(now)
+        if self.leader:
+            self.leader.grants.link_closed(peer)
 
     def switch_read(self, server: str, on: bool | None, now: LeaseTime) -> None:
         if self.leader and (index := self.site.index_of.get(server)) is not None:
@@ -224,7 +269,9 @@ class Replica:
         self._clock_sample_at = now + CLOCK_SAMPLE_S
         calendar = self._host.calendar()
         self._clock.adjust(calendar, {member.name for member in self.node.members}, now)
-        self._tell_peers(wire.ClockSample(calendar.timestamp(), self.release.build))
+        self._count_relays(now)
+        has_relays = now - self._lacked_relays_at > RELAYS_LOST_S
+        self._tell_peers(wire.ClockSample(calendar.timestamp(), self.release.build, has_relays))
         self._failures.tick(now)
         if self.leader is None:
             self._check_site()
@@ -232,11 +279,18 @@ class Replica:
             self._contain(self._review, self.leader, now)
             self._advance(now)
 
-    def _review(self, leader: Leader, now: LeaseTime) -> None:
+    def _count_relays(self, now: LeaseTime) -> None:
+        relays = self.site.relays
+        if 2 * sum(self._host.connected(relay.name) for relay in relays) < len(relays):
+            self._lacked_relays_at = now
+
+    def _make_way(self, leader: Leader, now: LeaseTime) -> None:
+        """For a member that reaches the relays. If none does, an election would only cost time."""
         if leader.cut_off(now):
             self._host.log("resigning: most relays are out of reach")
             self.node.resign(now)
-            return
+
+    def _review(self, leader: Leader, now: LeaseTime) -> None:
         self._proposals.raise_format(leader.upgrades.tick(self.release.build, now), now)
         if self.ledger.state.inventory is None and not self._changing:
             self._adopt(leader, now)
@@ -275,7 +329,7 @@ class Replica:
 
     def _work(self, now: LeaseTime) -> None:
         """One piece of work, so that the log and the links get a turn before the next."""
-        if self._stand_in is None:
+        if self._stand_in is None or now < self._requests.hushed_until:
             return
         backlog, due_at = self._requests.backlog, self._due_at
         if now < due_at:
@@ -317,14 +371,23 @@ class Replica:
             for entry in effects.committed:
                 self._apply(entry, now)
             compact_bytes = max(self.compact_bytes, self._snapshot_bytes) * self._stagger
-            if effects.committed and self._logged_bytes > compact_bytes:
+            if effects.committed and self._logged_bytes > compact_bytes and not self._compacting:
                 self._compact(effects.committed[-1].index)
             rerouted = self._follow_role(now)
             for number in effects.reads if self._stand_in else ():
                 self._requests.confirmed(number, now)
             if not (effects.committed or rerouted):
                 self._requests.backlog.log_full = self._proposals.full
+                self._requests.backlog.give_way(self._is_confirming(), now)
                 return
+
+    def _is_confirming(self) -> bool:
+        """Whether an acceptance waits for the servers, or after that for the log."""
+        if (leader := self.leader) is None:
+            return False
+        if leader.events.awaiting_servers:
+            self._awaited = leader.term, leader.news
+        return self._awaited == (leader.term, leader.news)
 
     def _leave_office(self) -> None:
         self.leader = self._handler = self._stand_in = self._remedy = None
@@ -339,7 +402,7 @@ class Replica:
         if packed == self._followed:
             return False
         site = packing.unpack(packed, self._filed)
-        same_rows = (site.index_of, site.relays) == (self.site.index_of, self.site.relays)
+        same_rows = (site.column("name"), site.relays) == (self._inventory.names, self.site.relays)
         if changed := not same_rows or bool(SiteDiff(self.site, site).lines):
             inventory = Inventory(site, self._host.has_switches)
             self._history = rescoped(self._history, self._allocations, site)
@@ -348,11 +411,11 @@ class Replica:
         self._followed = packed
         return changed
 
-    def _rebuild(self) -> None:
-        """Make afresh all that every controller derives from the ledger."""
+    def _rebuild(self, was: Allocations | None = None) -> None:
+        """Make all that every controller derives from the ledger, afresh or from what it `was`."""
         self._stale = True
         self._follow_inventory()
-        self._allocations, self._stale = Allocations(self._inventory, self.ledger), False
+        self._allocations, self._stale = Allocations(self._inventory, self.ledger, was), False
 
     def _follow(self, change: entries.Change, jobs: list[JobRecord]) -> None:
         """Keep that up to date. Once it is stale, it waits until this controller is to lead."""
@@ -362,7 +425,7 @@ class Replica:
                 # A leader's arrays are all made anew in each term, and a new term lapses no lease.
                 self._remedy = "start afresh" if self._stand_in else None
                 self.leader = self._handler = None
-                self._rebuild()
+                self._rebuild(None if was_stale else self._allocations)
         elif was_stale:
             return
         for job in jobs:
@@ -379,9 +442,8 @@ class Replica:
         self._snapshot_bytes, self._logged_bytes = len(snapshot), 0
 
     def _compact(self, index: int) -> None:
-        snapshot = self.release.encode(self.ledger.state)
-        self.node.compact(index, snapshot)
-        self._snapshot_bytes, self._logged_bytes = len(snapshot), 0
+        self._compacting, self._logged_bytes = (self.ledger, index), 0
+        self._host.make_snapshot(lambda: self.release.encode(self.ledger.state))
 
     def _apply(self, entry: raft.Entry, now: LeaseTime) -> None:
         self._logged_bytes += len(entry.data) + 64
@@ -445,7 +507,7 @@ class Replica:
         node = self.node
         if self._stale:
             self._rebuild()
-        self.leader = self.leader_type(
+        self.leader = leader = self.leader_type(
             node,
             self._allocations,
             self._history,
@@ -456,4 +518,8 @@ class Replica:
             lambda: self._tell_peers(self._history.baseline_sync(node.term)),
             now,
         )
-        self._handler = RequestHandler(self.leader, self._office())
+        for relay in self.site.relays:
+            if not self._host.connected(relay.name):
+                leader.grants.link_closed(relay.name)
+        leader.copy_manager.may_audit = lambda: leader.settled
+        self._handler = RequestHandler(leader, self._office())

@@ -7,6 +7,7 @@ from wattlease.control.metering.history import BaselineSync
 from wattlease.model.api import Problem, Request, Role
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
+from wattlease.model.triggers import Armed
 
 
 class ForwardedRequest(Struct, frozen=True, array_like=True, tag="c.ask"):
@@ -45,7 +46,9 @@ class ClockSample(Struct, frozen=True, array_like=True, tag="c.chime"):
 
     calendar_s: float
     build: int = 0
+    has_relays: bool = True
+    """It has had links to most relays for as long as a leader may go without them."""
 
 
 Forwarding = ForwardedRequest | ForwardedAnswer | AnswerChunk
-ToController = raft.Message | Forwarding | ClockSample | BaselineSync | Digest | FromStore
+ToController = raft.Message | Forwarding | ClockSample | BaselineSync | Digest | Armed | FromStore

@@ -29,12 +29,12 @@ class Guards:
             raise ValueError(f"{name} already has a guard")
         site = self._site
         known = best_known(site, name, file)
-        guard = Guard(known.kind, known.ratings, site.timing, power, runner, watchdog)
+        guard = Guard(known.kind, known.ratings, site.timing, power, runner, watchdog, known.shadow)
 
         def tick() -> None:
             if file is not None:
                 known = best_known(site, name, file)
-                guard.follow(known.kind, known.ratings)
+                guard.follow(known.kind, known.ratings, known.shadow)
             guard.tick(clock.now())
             alarm.ring_at(guard.wake_at)
 

@@ -103,6 +103,15 @@ class GangMember:
         self._due = self.status
         self._publish()
 
+    def outstay(self) -> None:
+        """Do no more work, but stay while the newest checkpoint is on its way to the stores."""
+        self.status = replace(self.status, ended=True)
+        while (orders := self.mailbox.read_orders()).acknowledged < orders.save:
+            if orders.save != self.status.saved:
+                return
+            self.report(waiting=True)
+            time.sleep(POLL_S)
+
     def _publish(self) -> None:
         if self._speaks and self._due != self._published:
             with suppress(OSError):  # A full disk must not kill the job. The next step tries again.

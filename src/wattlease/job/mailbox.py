@@ -43,6 +43,8 @@ class RankStatus:
     """The newest checkpoint that the gang could not write."""
     cause: str = ""
     """Why not; nothing if the fault was in another process."""
+    ended: bool = False
+    """Its program has failed, and it stays only until `saved` has been stored or given up."""
 
     def __post_init__(self) -> None:
         if max(abs(self.progress_s), abs(self.saved_progress_s)) > MAX_PROGRESS_S:

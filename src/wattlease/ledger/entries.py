@@ -5,10 +5,21 @@ from datetime import datetime
 from msgspec import Struct
 
 from wattlease.ledger.access import AccessChange
-from wattlease.ledger.records import EventRecord, Point, Ruling, Service, Sleep, StartLoad, Step
+from wattlease.ledger.chronicle import Hour
+from wattlease.ledger.records import (
+    EventRecord,
+    MaintenanceRecord,
+    Point,
+    Ruling,
+    Service,
+    Sleep,
+    StartLoad,
+    Step,
+)
+from wattlease.ledger.reserves import FiringRecord, ReserveRecord
 from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
-from wattlease.model.copies import Relocation
+from wattlease.model.copies import JobLabel, Relocation
 from wattlease.model.failures import Blame, Failure
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.views import Departures, JobState
@@ -43,6 +54,8 @@ class EventRebased(_Entry, frozen=True):
 
     id: str
     fallen_w: float
+    unsure_w: float = 0.0
+    """How much further a meter saw it fall, which servers that capped themselves may explain."""
 
 
 class EventCancelled(_Entry, frozen=True):
@@ -67,6 +80,41 @@ class EventWatched(_Entry, frozen=True):
     """Up to the last of the points. Without one, the ledger judges them as format 2 did."""
     traces: int = 1
     """How many are being kept at this time."""
+    readings: list[tuple[float, float]] = []
+    """More of the event's own."""
+
+
+class ReserveAnswered(_Entry, frozen=True):
+    reserve: ReserveRecord
+
+
+class ReserveCancelled(_Entry, frozen=True):
+    id: str
+
+
+class ReserveFired(_Entry, frozen=True):
+    """A no-op unless it is the reserve's next firing, so each is logged once."""
+
+    id: str
+    firing: FiringRecord
+    event: EventRecord
+
+
+class FiringChanged(_Entry, frozen=True):
+    """It owes another amount, or for longer."""
+
+    id: str
+    firing: FiringRecord
+    amended: EventAmended
+
+
+class FiringReleased(_Entry, frozen=True):
+    id: str
+    firing: FiringRecord
+
+
+FiringChange = ReserveFired | FiringChanged | FiringReleased
+ReserveChange = ReserveAnswered | ReserveCancelled | FiringChange
 
 
 class JobSubmitted(_Entry, frozen=True):
@@ -215,6 +263,20 @@ class InstanceFound(_Entry, frozen=True):
     phase_s: float
 
 
+class JobFound(_Entry, frozen=True):
+    """The stores hold shards of this job of a replaced history, and no server runs it."""
+
+    job: int
+    label: JobLabel
+
+
+class JobClaimed(_Entry, frozen=True):
+    """A job that was found has been submitted again, and goes on from its checkpoint."""
+
+    job: int
+    spec: JobSpec
+
+
 class CheckpointFound(_Entry, frozen=True):
     """The stores hold all of this checkpoint, which a replaced history took."""
 
@@ -223,7 +285,10 @@ class CheckpointFound(_Entry, frozen=True):
 
 
 class JobWrittenOff(_Entry, frozen=True):
-    """The roll call has found neither an instance of it nor any shard of its checkpoint."""
+    """The roll call has found neither an instance of it nor any shard of its checkpoint.
+
+    Or else nothing but its shards, and so it cannot start until it is claimed.
+    """
 
     job: int
     token: int
@@ -233,6 +298,20 @@ class JobWrittenOff(_Entry, frozen=True):
 
 class RollCalled(_Entry, frozen=True):
     """Every server and store is accounted for, so the restored jobs may start."""
+
+
+class MaintenanceSet(_Entry, frozen=True):
+    record: MaintenanceRecord
+
+
+class MaintenanceOver(_Entry, frozen=True):
+    """Every server is sure to cap itself again."""
+
+    record: MaintenanceRecord
+
+
+class HourNoted(_Entry, frozen=True):
+    part: Hour
 
 
 class Noted(_Entry, frozen=True):
@@ -249,6 +328,7 @@ Change = (
     | EventRebased
     | EventCancelled
     | EventWatched
+    | ReserveChange
     | JobSubmitted
     | JobPlaced
     | JobLeaving
@@ -268,9 +348,14 @@ Change = (
     | TimeCounted
     | StopsMeasured
     | InstanceFound
+    | JobFound
+    | JobClaimed
     | CheckpointFound
     | JobWrittenOff
     | RollCalled
+    | MaintenanceSet
+    | MaintenanceOver
+    | HourNoted
     | Noted
     | AccessChange
 )

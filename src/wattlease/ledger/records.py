@@ -6,6 +6,8 @@ from typing import Literal
 from msgspec import Struct, field
 
 from wattlease.ledger.access import Access
+from wattlease.ledger.chronicle import Hour
+from wattlease.ledger.reserves import ReserveRecord
 from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
 from wattlease.model.failures import Blame, Failure
@@ -14,10 +16,13 @@ from wattlease.model.jobs import JobSpec, Manifest, StopReason
 from wattlease.model.release import THIS
 from wattlease.model.site_changes import SiteRevision
 from wattlease.model.stop_curves import StopMeasure
-from wattlease.model.views import AuditLine, Departures, Figures, JobState, Period
+from wattlease.model.views import AuditLine, Departures, Figures, Foresight, JobState, Period
 
 FORMAT = THIS.newest
 """That of a new cluster."""
+
+AT_ONCE_S = 1.0
+"""A drop that starts this soon after its answer is owed from the stated baseline."""
 
 Sleep = Literal["stopping", "off", "waking"]
 Service = Literal["drained", "dead", "faulty"]
@@ -51,6 +56,8 @@ class Evidence(Struct):
     """As the window opened, nothing was being read and the estimate was still too high."""
     last_high_w: float = 0.0
     """From format 3: the upper bound of the last sample that had one, at `shown_until_s`."""
+    unseen_fall_w: float = 0.0
+    """Jobs that were found ended after the start, and may have ended before it."""
 
 
 class Ruling(Struct, frozen=True):
@@ -67,6 +74,10 @@ class Ruling(Struct, frozen=True):
 class StartLoad(Struct, frozen=True):
     start: datetime
     periods: list[Period]
+    unsure_w: float = 0.0
+    """By how much the load may have been higher than it was taken to be."""
+    unread: bool = False
+    """It may also have been lower, by any amount."""
 
 
 class Step(Struct, frozen=True, array_like=True):
@@ -141,11 +152,27 @@ class EventRecord(Struct, gc=False):
     """The evidence for its verdict."""
     confirmed: bool = False
     """Servers acknowledged orders that met its first target, before it was accepted."""
+    unsure_w: float = 0.0
+    """With `fallen_w`: a further fall that is not owed, and is shed all the same."""
+    reserve: str | None = None
+    """Set if it is a firing of that reserve."""
+    slack_w: float | None = None
+    """How far an instant may be over its target, if not by the usual share of that."""
+    rehearsal: Foresight | None = None
+    readings: list[tuple[float, float]] = []
+    """A quick site meter's, around a firing: each one's offset from `origin`, and its watts."""
 
     @property
     def floats(self) -> bool:
         """Whether a drop in it would still follow the load. The grid's own baseline is fixed."""
         return self.fallen_w is None and not self.request.baseline_mw
+
+    @property
+    def follows_load(self) -> bool:
+        """Whether it is a drop that is owed from the load at a start that came after its answer."""
+        asked_at = self.asked_at or self.start
+        booked = self.start - asked_at > timedelta(seconds=AT_ONCE_S)
+        return booked and bool(self.request.drop_mw) and not self.request.baseline_mw
 
     @property
     def origin(self) -> datetime:
@@ -226,6 +253,8 @@ class JobRecord(Struct, gc=False):
     """The newest failures since its last checkpoint. From format 3 on."""
     kept_until: datetime | None = None
     """Once it has failed for good: when its checkpoint is to be deleted."""
+    unclaimed: bool = False
+    """A restored log knows it only by its shards, so it has no command until it is resubmitted."""
 
     @property
     def placed(self) -> bool:
@@ -249,6 +278,13 @@ class RollCall(Struct):
     """Jobs up to this number are from a replaced history, which may have moved them."""
     unlisted: int = 0
     """Servers that the site file had and the restored inventory lacks, until it next changes."""
+
+
+class MaintenanceRecord(Struct, frozen=True):
+    until: datetime
+    by: str
+    ended: bool = False
+    """It was called off. A server that has not heard so goes by `until`."""
 
 
 class State(Struct):
@@ -278,10 +314,15 @@ class State(Struct):
 
     def awaits_roll_call(self, job: JobRecord) -> bool:
         """Whether it may be running on a server that has yet to report."""
-        roll_call = self.roll_call
-        return roll_call is not None and job.number <= roll_call.last_job and not job.spec.external
+        if (roll_call := self.roll_call) is None:
+            return False
+        return job.unclaimed or (job.number <= roll_call.last_job and not job.spec.external)
 
     counted_s: float = 0.0
     """The time for which leaders have watched jobs that have time limits. Only that counts."""
     refused_site_attempts: list[str] = []
     """The newest attempts at the inventory's next revision."""
+    reserves: dict[str, ReserveRecord] = {}
+    maintenance: MaintenanceRecord | None = None
+    hours: list[Hour] = []
+    """The history, in order."""

@@ -9,9 +9,10 @@ from math import inf
 
 import msgspec
 
-from wattlease.ledger import entries
+from wattlease.ledger import chronicle, entries
 from wattlease.ledger.access import AccessEntry
 from wattlease.ledger.records import EventRecord, JobRecord, State
+from wattlease.ledger.reserves import KEPT_FIRINGS, ReserveRecord, too_old
 from wattlease.ledger.stops import add_samples
 from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.ledger.traces import add_points, drop_trace
@@ -19,6 +20,7 @@ from wattlease.model import packing
 from wattlease.model.copies import Relocation
 from wattlease.model.failures import KEPT_FOR, MOST_FAILURES
 from wattlease.model.formats import FIRST_ROLLING_FORMAT, ProductRelease
+from wattlease.model.jobs import JobSpec
 from wattlease.model.release import THIS
 from wattlease.model.site_changes import SiteRevision
 from wattlease.model.views import AuditLine, JobState
@@ -35,7 +37,9 @@ KEPT_AUDIT_LINES = 20_000
 MAX_FAILURES = 3
 """Before format 3 the ledger itself failed a job, at this many. Now the leader decides."""
 ADOPTER = "wattlease"
-"""Who adopts a job after a restore, in the audit record."""
+"""Who fires a reserve, or adopts a job after a restore, in the audit record."""
+LEFT_NOTHING = "its checkpoint is gone, so it probably ended before the log was restored"
+UNCLAIMED = "it was submitted after the backup, so its command was lost when the log was restored"
 
 encode = msgspec.msgpack.Encoder().encode
 
@@ -82,7 +86,9 @@ class Ledger:
         self.spec_bytes = sum(_spec_bytes(job) for job in jobs if not job.over)
         """The size of the unfinished jobs' descriptions."""
         self._finished_spec_bytes = sum(_spec_bytes(job) for job in jobs if job.over)
+        self.unclaimed = {job.number for job in jobs if job.unclaimed and not job.over}
         self.open_events = {name: event for name, event in state.events.items() if not event.closed}
+        self.reserve_numbered = {reserve.number: reserve for reserve in state.reserves.values()}
         self._accepted: list[EventRecord] = []
         self._refused: defaultdict[str, deque[str]] = defaultdict(deque)
         for event in list(state.events.values()):
@@ -101,10 +107,14 @@ class Ledger:
         """Refused events and those that are over, the latest answer first."""
         return _first_closed(reversed(self.state.events.values()), count)
 
+    def last_ended(self, count: int) -> list[EventRecord]:
+        """The latest first, however long ago each was booked."""
+        return self._traced[: -count - 1 : -1]
+
     def accepted_ids(self, closed: int) -> list[str]:
         """Of every open event, then of this many that are over, the latest answer first."""
         over = _first_closed(reversed(self._accepted), closed)
-        return [*self.open_events, *(event.request.id for event in over)]
+        return [x.request.id for x in (*self.open_events.values(), *over) if x.reserve is None]
 
     def apply(
         self, data: bytes, release: ProductRelease = THIS
@@ -125,11 +135,17 @@ class Ledger:
                 self._refuse_amendment(change, record)
             case entries.EventRebased():
                 if (event := self.open_events.get(change.id)) and event.fallen_w is None:
-                    event.fallen_w = change.fallen_w
+                    event.fallen_w, event.unsure_w = change.fallen_w, change.unsure_w
             case entries.EventCancelled():
                 self._cancel_event(change.id, record)
             case entries.EventWatched():
                 changed = self._watch(change)
+            case entries.ReserveAnswered():
+                self._answer_reserve(change.reserve, record)
+            case entries.ReserveCancelled():
+                self._cancel_reserve(change.id, record)
+            case entries.ReserveFired() | entries.FiringChanged() | entries.FiringReleased():
+                self._follow_firing(change, record)
             case entries.JobSubmitted():
                 changed = self._submit(change, record)
             case entries.CopiesMoved():
@@ -149,8 +165,19 @@ class Ledger:
                 self.stops_version += 1
             case entries.InstanceFound():
                 changed = self._adopt(change, record)
+            case entries.JobFound():
+                changed = self._find(change, record)
             case entries.RollCalled():
                 self.state.roll_call = None
+            case entries.MaintenanceSet(record=planned):
+                self.state.maintenance = planned
+                action = "maintenance ended" if planned.ended else "maintenance started"
+                self._audit(record, action, f"until {planned.until.isoformat(timespec='seconds')}")
+            case entries.MaintenanceOver():
+                if change.record == self.state.maintenance:
+                    self.state.maintenance = None
+            case entries.HourNoted():
+                chronicle.note(self.state.hours, change.part)
             case entries.Noted():
                 self._audit(record, change.action, change.subject)
             case AccessEntry():
@@ -226,6 +253,38 @@ class Ledger:
             event.cancelled_at, event.cancelled_by = record.at, record.actor
             self._audit(record, "event cancelled", name)
 
+    def _answer_reserve(self, reserve: ReserveRecord, record: entries.Record) -> None:
+        reserves, name = self.state.reserves, reserve.request.id
+        if name in reserves:
+            return
+        for old in too_old(reserves, record.at):
+            del reserves[old.request.id], self.reserve_numbered[old.number]
+        reserves[name] = self.reserve_numbered[reserve.number] = reserve
+        self._audit(record, "reserve accepted" if reserve.accepted else "reserve refused", name)
+
+    def _cancel_reserve(self, name: str, record: entries.Record) -> None:
+        if (reserve := self.state.reserves.get(name)) and reserve.periods_after(record.at):
+            reserve.cancelled_at, reserve.cancelled_by = record.at, record.actor
+            self._audit(record, "reserve cancelled", name)
+
+    def _follow_firing(self, change: entries.FiringChange, record: entries.Record) -> None:
+        reserve, firing = self.state.reserves.get(change.id), change.firing
+        if reserve is None or firing.number != reserve.armed_firing:
+            return
+        match change, reserve.firing:
+            case entries.ReserveFired(event=event), None if firing.event not in self.state.events:
+                reserve.firings = [*reserve.firings, firing][-KEPT_FIRINGS:]
+                self._answer(event, record)
+                self._audit(
+                    msgspec.structs.replace(record, actor=ADOPTER), "reserve fired", change.id
+                )
+            case entries.FiringChanged(amended=amended), under_way if under_way:
+                reserve.firings[-1] = firing
+                self._amend(amended, record)
+            case entries.FiringReleased(), under_way if under_way:
+                under_way.released_at = record.at
+                self._cancel_event(firing.event, record)
+
     def _watch(self, watched: entries.EventWatched) -> list[JobRecord]:
         event = self.open_events.get(watched.id)
         if event is None:
@@ -273,9 +332,34 @@ class Ledger:
         self.job_counts[job.state] += 1
         self.spec_bytes += _spec_bytes(job)
 
+    def _free_id(self, name: str, number: int) -> str:
+        return f"{name}.{number}" if name in self.job_named else name
+
+    def _find(self, found: entries.JobFound, record: entries.Record) -> list[JobRecord]:
+        state, label = self.state, found.label
+        if state.roll_call is None or found.job in state.jobs:
+            return []
+        state.last_job = max(state.last_job, found.job)
+        spec = JobSpec(label.workload, servers=label.servers, checkpoint="api")
+        job = JobRecord(self._free_id(label.id, found.job), found.job, spec, label.submitted_by)
+        job.unclaimed, job.note = True, UNCLAIMED
+        self._add(job)
+        self.unclaimed.add(job.number)
+        self._audit(msgspec.structs.replace(record, actor=ADOPTER), "job found", job.id)
+        return [job]
+
+    def _claim(self, job: JobRecord, spec: JobSpec, record: entries.Record) -> None:
+        self.spec_bytes -= _spec_bytes(job)
+        job.spec, job.submitted_by, job.unclaimed = spec, record.actor, False
+        self.spec_bytes += _spec_bytes(job)
+        self.unclaimed.discard(job.number)
+        job.kept_until, job.note, job.why = None, "", "crashed"
+        self._enter(job, "queued")
+        self._audit(record, "job submitted", job.id)
+
     def _adopt(self, found: entries.InstanceFound, record: entries.Record) -> list[JobRecord]:
         state = self.state
-        name = f"{found.id}.{found.job}" if found.id in self.job_named else found.id
+        name = self._free_id(found.id, found.job)
         job = state.jobs.get(found.job) or JobRecord(name, found.job, found.spec)
         waits = job.state in ("queued", "parked") and job.token < found.token
         if not (state.roll_call and waits and self._can_place(job, found.servers)):
@@ -320,11 +404,11 @@ class Ledger:
                 self._enter(job, job.then)
             case entries.JobWrittenOff(token=job.token) as written_off, "queued" | "parked":
                 job.kept_until = None if written_off.sure else record.at + KEPT_FOR
-                job.note = (
-                    "its checkpoint is gone, so it probably ended before the log was restored"
-                )
+                job.note = UNCLAIMED if job.unclaimed else LEFT_NOTHING
                 self._enter(job, "failed")
-            case entries.JobRestarted(token=job.token), "failed" if not job.over:
+            case entries.JobClaimed(spec=spec), _ if job.number in self.unclaimed:
+                self._claim(job, spec, record)
+            case entries.JobRestarted(token=job.token), "failed" if not (job.over or job.unclaimed):
                 job.failures, job.failed_on, job.kept_until, job.note = 0, (), None, ""
                 job.why, job.restarts = "crashed", job.restarts + 1
                 self._enter(job, "queued")
@@ -365,6 +449,7 @@ class Ledger:
     def _retire(self, job: JobRecord, record: entries.Record) -> None:
         finished, size = self.state.finished_jobs, _spec_bytes(job)
         self.spec_bytes -= size
+        self.unclaimed.discard(job.number)
         self._finished_spec_bytes += size
         if record.format == 1:
             # Forget what its writer forgot, since its later entries may use those ids again.

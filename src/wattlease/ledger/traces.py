@@ -41,6 +41,7 @@ def add_points(event: EventRecord, watched: EventWatched) -> None:
     event.start_load = watched.start_load or event.start_load
     if event.recovery_s is None:
         event.recovery_s = watched.recovery_s
+    event.readings = [*event.readings, *watched.readings]
     event.site_meter |= watched.site_meter
     event.closed = watched.closed
 
@@ -54,7 +55,7 @@ def _store(event: EventRecord, judgement: Ruling) -> None:
 def drop_trace(event: EventRecord) -> None:
     """Keep an old event's figures in place of its samples and its jobs' costs."""
     event.figures = figures_of(event, event.points, still_open=False)
-    event.points, event.lost_s = [], {}
+    event.points, event.readings, event.lost_s = [], [], {}
 
 
 def summed(departures: list[Departures]) -> list[Departures]:

@@ -17,6 +17,15 @@ def first_number(term: int) -> int:
     return term << 31
 
 
+class JobLabel(Struct, frozen=True, array_like=True, gc=False):
+    """Whose shards these are, for a restored log that lacks the job. It holds no secret."""
+
+    id: str
+    submitted_by: str
+    workload: str
+    servers: int
+
+
 class Fence(Struct, frozen=True, array_like=True, gc=False):
     """What the log says of one job that has not ended. Its token and its number only grow."""
 
@@ -28,6 +37,8 @@ class Fence(Struct, frozen=True, array_like=True, gc=False):
     """The rank and digest of each of that checkpoint's shards that the receiver should hold."""
     void: tuple[int, int] = (0, 0)
     """No attempt from the first number to just under the second will ever be acknowledged."""
+    label: JobLabel | None = None
+    """Given with each token that the receiver has yet to confirm."""
 
 
 class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):
@@ -43,7 +54,7 @@ class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):
     """The one in use."""
     history: int = 0
     survey: bool = False
-    """Asks for `Synced.held`."""
+    """Asks for `Synced.held` and `Synced.strays`."""
 
 
 class FetchShard(Struct, frozen=True, array_like=True, tag="s.fetch"):
@@ -59,6 +70,15 @@ class HeldCopy(Struct, frozen=True, array_like=True, gc=False):
     key: ShardKey
     size: int
     digest: bytes
+
+
+class Stray(Struct, frozen=True, array_like=True, gc=False):
+    """A job of which a store holds copies, and of which this history has told it nothing."""
+
+    job: int
+    ranks: int
+    """The least that it can have."""
+    label: JobLabel | None
 
 
 class Room(Struct, frozen=True, array_like=True, gc=False):
@@ -81,6 +101,8 @@ class Synced(Struct, frozen=True, array_like=True, tag="s.synced"):
     """None if it does not say."""
     held: tuple[HeldCopy, ...] = ()
     """For each fence of a survey: its copies of that checkpoint, and of later attempts."""
+    strays: tuple[Stray, ...] = ()
+    """In a survey: the first of them. Each is named until a fence or its end is sent."""
 
 
 class Fetched(Struct, frozen=True, array_like=True, tag="s.fetched"):

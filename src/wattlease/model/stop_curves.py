@@ -35,6 +35,8 @@ class StopMeasure(Struct, frozen=True, array_like=True, gc=False):
     """The share of its draw above idle, with no cap, that was still there after the fall."""
     overrun_s: float = 0.0
     """How much longer than its length a slice drew. Noise can make it negative."""
+    left_w: float = 0.0
+    """`left` in watts, which stay the same when the job turns out to draw less than was thought."""
 
     @property
     def values(self) -> tuple[float, float, float]:

@@ -70,16 +70,9 @@ class ExitMode:
             if self._is_adrift(program):
                 return KEEPER_LOST
             program = self._start(self._rule.resume)
-        self._await_upload()
+        # A rank's end ends its upload. Yet it may have failed only because we resumed it.
+        self._member.outstay()
         return code
-
-    def _await_upload(self) -> None:
-        """A rank's end ends its upload. Yet it may have failed only because we resumed it."""
-        while self._ran_s < self._started_s + WRITER_PATIENCE_S:
-            orders = self._member.mailbox.read_orders()
-            if not orders.acknowledged < orders.save == self._member.status.saved:
-                return
-            self._sleep()
 
     def _start(self, command: tuple[str, ...]) -> ProcessTree:
         if self._rule.stop_file:
@@ -148,7 +141,7 @@ class ExitMode:
         False if it gives up on a process that was writing the files, or may never have been told.
         """
         seen, still_since = before, self._ran_s
-        while self._lingers(program):
+        while self._lingers(program) and self._saved_codes.issuperset(program.watched_codes):
             if (stamps := self._files.stamps()) != seen:
                 seen, still_since = stamps, self._ran_s
             left, inodes = program.processes(), {inode for inode, _, _ in stamps.values()}

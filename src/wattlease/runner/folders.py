@@ -32,6 +32,7 @@ class Launch(Struct, frozen=True):
     port: int
     cgroup: str | None
     private_memory: bool = False
+    least_uid: int = 1000
 
 
 class InstanceRecord(Struct, frozen=True):

@@ -69,6 +69,7 @@ class Instance:
         paused = folder.paused.exists()
         live = exit_code is None and not stopping
         waiting = record.pause == "step" and status.waiting
+        held = (orders.hold and status.held == orders.save) or (live and status.ended)
         return Rank(
             token=record.token,
             job=record.job,
@@ -76,7 +77,7 @@ class Instance:
             pausable=self.pausable,
             paused=paused,
             pausing=live and not self._keep(paused) and paused and not waiting,
-            held=orders.save if orders.hold and status.held == orders.save else 0,
+            held=orders.save if held else 0,
             progress_s=status.progress_s,
             exit_code=exit_code,
             pattern=self._slices.pattern if self._slices else None,

@@ -16,11 +16,12 @@ from typing import NoReturn
 
 import msgspec
 
-from wattlease.runner import procfs, shared_memory
+from wattlease.runner import memory, procfs, shared_memory
 from wattlease.runner.environment import job_environment
 from wattlease.runner.exit_mode import ExitMode
 from wattlease.runner.folders import CANNOT_START, GRACE_SIGNAL, Launch, RankFolder, hand_over
 from wattlease.runner.groups import Cgroup
+from wattlease.runner.settings import owner_account
 from wattlease.runner.unmodified import shell_code
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -30,6 +31,8 @@ READ_BYTES = 1 << 16
 
 def keep(folder: RankFolder) -> int:
     launch = msgspec.json.decode(folder.launch.read_bytes(), type=Launch)
+    if user := launch.start.spec.user:
+        launch = msgspec.structs.replace(launch, account=owner_account(user, launch.least_uid))
     _prctl(PR_SET_CHILD_SUBREAPER)
     _furnish(folder, launch)
     output, job_output = os.pipe()
@@ -37,7 +40,7 @@ def keep(folder: RankFolder) -> int:
     if child == 0:
         _become_job(folder, launch, job_output)
     # The keeper's own copy of `job_output` stays open, so the pipe never reads as ended.
-    return _watch(folder, child, output)
+    return _watch(folder, child, output, launch.start.spec.memory_gb)
 
 
 def _furnish(folder: RankFolder, launch: Launch) -> None:
@@ -100,7 +103,7 @@ def _shed_inheritance() -> None:
         signal.signal(number, signal.SIG_DFL)
 
 
-def _watch(folder: RankFolder, child: int, output: int) -> int:
+def _watch(folder: RankFolder, child: int, output: int, memory_gb: float | None) -> int:
     """Log until the first process ends, then kill what it left behind, unless that has grace."""
     woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
@@ -108,16 +111,21 @@ def _watch(folder: RankFolder, child: int, output: int) -> int:
     grace: list[object] = []
     signal.signal(GRACE_SIGNAL, lambda *heard: grace.append(heard))
     codes: dict[int, int] = {}
+    used_gb, look_at, patience_s = None, 0.0, memory.LOOK_S if memory_gb else None
     while _reap(child, codes):
-        if codes and not grace:
+        if memory_gb and used_gb is None and time.monotonic() >= look_at:
+            used_gb, look_at = memory.excess_gb(memory_gb), time.monotonic() + memory.LOOK_S
+        if used_gb or (codes and not grace):
             procfs.send(procfs.descendants([os.getpid()], procfs.everything()), signal.SIGKILL)
-        for ready in select.select([output, woken], [], [], 0.1 if codes else None)[0]:
+        for ready in select.select([output, woken], [], [], 0.1 if codes else patience_s)[0]:
             text = os.read(ready, READ_BYTES)
             if ready == output:
                 folder.append_log(text)
     while select.select([output], [], [], 0)[0]:
         folder.append_log(os.read(output, READ_BYTES))
-    return codes[child]
+    if used_gb:
+        folder.note(f"killed for using {used_gb:.3g} GB of memory, over its limit of {memory_gb:g}")
+    return 128 + signal.SIGKILL if used_gb else codes[child]
 
 
 def _reap(child: int, codes: dict[int, int]) -> bool:
@@ -143,7 +151,7 @@ def main() -> None:
         return
     try:
         code = keep(folder)
-    except OSError as error:
+    except (OSError, ValueError) as error:
         folder.note(f"cannot start the job: {error}")
         code = CANNOT_START
     folder.write_exit_code(code)

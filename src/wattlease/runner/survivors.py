@@ -37,6 +37,15 @@ def origin_of(processes: list[Process]) -> Origin | None:
     return None
 
 
+def account_of(processes: list[Process]) -> Account | None:
+    """That of the job's own processes, if it is not the agent's."""
+    for process in processes:
+        status = procfs.status(process.pid)
+        if status and (uid := int(status["Uid"][0])) != os.geteuid():
+            return Account("", uid, int(status["Gid"][0]), ())
+    return None
+
+
 def rebuild(folder: RankFolder, origin: Origin, account: Account) -> None:
     folder.prepare()
     folder.furnish(account)

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from wattlease.model.copies import Fence, Room
+from wattlease.model.copies import Fence, JobLabel, Room
 from wattlease.model.jobs import ShardKey
 from wattlease.shards import layout
 from wattlease.store.core import Copy
@@ -81,6 +81,9 @@ class ShardDisk:
         rows = self._database.execute("SELECT * FROM fences WHERE job != ?", (HISTORY_ROW,))
         return [Fence(*row) for row in rows]
 
+    def labels(self) -> dict[int, JobLabel]:
+        return {job: JobLabel(*row) for job, *row in self._database.execute("SELECT * FROM labels")}
+
     def copies(self) -> Iterator[Copy]:
         for index in range(layout.BUCKETS):
             yield from layout.copies_in(layout.bucket(self.folder, index))
@@ -93,13 +96,17 @@ class ShardDisk:
 
     def save_fences(self, fences: list[Fence], ended: list[int], history: int) -> bool:
         rows = [(fence.job, fence.token, fence.number) for fence in fences]
+        labels = [(x.job, *msgspec.structs.astuple(x.label)) for x in fences if x.label]
+        gone = [(job,) for job in ended]
         try:
             with self._database as database:
                 if history != self.history():
                     database.execute("DELETE FROM fences")
                     rows.append((HISTORY_ROW, history, 0))
                 database.executemany("REPLACE INTO fences VALUES (?, ?, ?)", rows)
-                database.executemany("DELETE FROM fences WHERE job = ?", [(job,) for job in ended])
+                database.executemany("REPLACE INTO labels VALUES (?, ?, ?, ?, ?)", labels)
+                database.executemany("DELETE FROM fences WHERE job = ?", gone)
+                database.executemany("DELETE FROM labels WHERE job = ?", gone)
         except sqlite3.Error as error:
             self._log.rarely("fences_not_saved", error=str(error))
             return False
@@ -200,7 +207,9 @@ def _connect(path: Path) -> sqlite3.Connection:
         database.executescript(
             "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
             "CREATE TABLE IF NOT EXISTS fences (job INTEGER PRIMARY KEY, token, number);"
-            "SELECT max(token) FROM fences;"
+            "CREATE TABLE IF NOT EXISTS labels"
+            " (job INTEGER PRIMARY KEY, id, submitted_by, workload, servers);"
+            "SELECT max(token) FROM fences; SELECT max(servers) FROM labels;"
         )
     except sqlite3.Error:
         database.close()

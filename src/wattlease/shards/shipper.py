@@ -131,7 +131,8 @@ class _Upload(StoreTransfer):
             channels = list(islice(willing, COPIES - len(boots)))
             if len(boots) + len(channels) < COPIES:
                 raise _GivenUpError("fewer than two stores would take the shard")
-            digest, channels = self._send(pack.pack(folder, extent), channels)
+            send = self._send if extent.size > pack.CHUNK_BYTES else self._send_small
+            digest, channels = send(pack.pack(folder, extent), channels)
             for channel in channels:
                 with self._trying(channel.peer):
                     boots[channel.peer] = channel.expect(Receipt).boot
@@ -148,6 +149,19 @@ class _Upload(StoreTransfer):
                 channel = self._ask(store, put)
             if channel is not None:
                 yield channel
+
+    def _send_small(
+        self, chunks: Iterator[bytes], channels: list[Channel]
+    ) -> tuple[bytes, list[Channel]]:
+        """As `_send`, whose threads would cost more than these bytes do."""
+        data, working = b"".join(chunks), []
+        end = ShardDigest(blake3(data).digest())
+        for channel in channels:
+            with self._trying(channel.peer):
+                channel.write(data)
+                channel.send(end)
+                working.append(channel)
+        return end.digest, working
 
     def _send(
         self, chunks: Iterator[bytes], channels: list[Channel]

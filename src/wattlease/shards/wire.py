@@ -22,6 +22,16 @@ HANDSHAKE_S = 3.0
 CLIENT_PATIENCE_S = 10.0
 STORE_PATIENCE_S = 30.0
 """Longer than the client's, which may be held up by its other store."""
+SMALL_BYTES = 32 << 10
+
+_TURN = threading.Lock()
+"""Every call into OpenSSL gives the interpreter up, and each thread that wants it back wakes 200
+times a second. Hundreds of handshakes at once would do little else, so small work queues here."""
+
+
+def _turn(size: int) -> contextlib.AbstractContextManager[object]:
+    """Large frames are encrypted side by side."""
+    return _TURN if size <= SMALL_BYTES else contextlib.nullcontext()
 
 
 _Size = Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
@@ -133,7 +143,9 @@ class Channel:
     def write(self, data: bytes) -> None:
         with self._busy:
             for at in range(0, len(data), FRAME_BYTES):
-                self._transmit(self._session.seal(data[at : at + FRAME_BYTES]))
+                with _turn(len(data)):
+                    sealed = self._session.seal(data[at : at + FRAME_BYTES])
+                self._transmit(sealed)
 
     def read(self, count: int) -> bytes:
         return b"".join(self.stream(count))
@@ -166,7 +178,9 @@ class Channel:
     def _shake_hands(self) -> Node:
         deadline, session = clock.now() + HANDSHAKE_S, self._session
         while not (session.proven and session.peer):
-            if outgoing := session.handshake_bytes():
+            with _TURN:
+                outgoing = session.handshake_bytes()
+            if outgoing:
                 self._transmit(outgoing)
             self._feed(deadline)
         return session.peer
@@ -179,8 +193,9 @@ class Channel:
         return self._frames.popleft()
 
     def _feed(self, deadline: float) -> None:
-        bodies = self._session.feed(self._receive(deadline))
-        self._frames.extend(memoryview(body) for body in bodies if body)
+        data = self._receive(deadline)
+        with _turn(len(data)):
+            self._frames.extend(memoryview(body) for body in self._session.feed(data) if body)
         if self._session.peer is not None:
             _, self.peer = self._session.peer
 

@@ -4,13 +4,17 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import Literal, Protocol
 
+from msgspec.structs import replace
+
 from wattlease.model.copies import (
     Fence,
     Fetched,
     FetchShard,
     FromStore,
     HeldCopy,
+    JobLabel,
     Room,
+    Stray,
     Sync,
     Synced,
     ToStore,
@@ -21,6 +25,7 @@ from wattlease.model.release import THIS
 ENDED_KEPT = 100_000
 """A write for a job that ended longer ago is refused as unfenced, not as stale."""
 SPOILED_PER_ANSWER = 64
+STRAYS_PER_ANSWER = 300
 MAX_FETCHES = 16
 
 Copy = tuple[ShardKey, bytes]
@@ -34,6 +39,9 @@ class Disk(Protocol):
 
     def fences(self) -> Iterable[Fence]: ...
 
+    def labels(self) -> dict[int, JobLabel]:
+        """By job, from every history."""
+
     def copies(self) -> Iterable[Copy]: ...
 
     def size(self, key: ShardKey, digest: bytes) -> int | None:
@@ -42,7 +50,7 @@ class Disk(Protocol):
     def save_fences(self, fences: list[Fence], ended: list[int], history: int) -> bool:
         """Durably set some fences and forget others, with any of another history.
 
-        False if the disk failed.
+        A fence's label is kept until its job ends. False if the disk failed.
         """
 
     def remove(self, key: ShardKey, digest: bytes) -> None: ...
@@ -76,6 +84,7 @@ class StoreCore:
         self._fetch = fetch
         self.history = self._saved_history = disk.history()
         self._fences = {fence.job: fence for fence in disk.fences()}
+        self._labels = disk.labels()
         self._void: dict[int, tuple[int, int]] = {}
         """For each job that a leader has told of in this boot: its newest `Fence.void`."""
         self._unsaved: set[int] = set()
@@ -193,6 +202,7 @@ class StoreCore:
             self.history,
             self._disk.room(),
             tuple(self._survey(sync.fences)) if sync.survey else (),
+            tuple(islice(self._strays(), STRAYS_PER_ANSWER)) if sync.survey else (),
         )
 
     def _begin_history(self, history: int) -> None:
@@ -207,6 +217,11 @@ class StoreCore:
                 if self.holds(key, digest) and (size := self._disk.size(key, digest)) is not None:
                     yield HeldCopy(key, size, digest)
 
+    def _strays(self) -> Iterator[Stray]:
+        for job, held in self._held.items():
+            if job not in self._fences:
+                yield Stray(job, 1 + max(key.rank for key, _ in held), self._labels.get(job))
+
     def _raise_fence(self, news: Fence) -> None:
         job = news.job
         if job in self._ended:
@@ -216,6 +231,9 @@ class StoreCore:
         # Only a token is worth an fsync: an old number just leaves garbage for the audit.
         if news.token > old.token:
             self._unsaved.add(job)
+        if news.label and news.label != self._labels.get(job):
+            self._labels[job] = news.label
+            self._unsaved.add(job)
         self._void[job] = max(self._void.get(job, (0, 0)), news.void, key=_reach)
         self._sweep(job)
 
@@ -223,13 +241,14 @@ class StoreCore:
         if sync.span is None:
             return []
         first, last = sync.span
-        known = {job for jobs in (self._fences, self._held) for job in jobs if first <= job <= last}
+        every = self._fences, self._held, self._labels
+        known = {job for jobs in every for job in jobs if first <= job <= last}
         return sorted(known - {fence.job for fence in sync.fences})
 
     def _end(self, job: int) -> None:
         self._ended[job] = None
         self._void.pop(job, None)
-        if self._fences.pop(job, None) is not None:
+        if any((self._fences.pop(job, None), self._labels.pop(job, None))):
             self._unsaved.add(job)
         self._sweep(job)
         if len(self._ended) > ENDED_KEPT:
@@ -249,7 +268,11 @@ class StoreCore:
 
         Waiting for the disk instead would let one full store stop every job from starting.
         """
-        fences = [self._fences[job] for job in self._unsaved if job in self._fences]
+        fences = [
+            replace(self._fences[job], label=self._labels.get(job))
+            for job in self._unsaved
+            if job in self._fences
+        ]
         ended = [job for job in self._unsaved if job not in self._fences]
         due = self._unsaved or self._saved_history != self.history
         if due and self._disk.save_fences(fences, ended, self.history):

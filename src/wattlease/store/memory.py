@@ -2,7 +2,7 @@
 
 from msgspec import Struct, structs
 
-from wattlease.model.copies import Fence, Room
+from wattlease.model.copies import Fence, JobLabel, Room
 from wattlease.model.jobs import ShardKey
 from wattlease.store.core import Copy
 
@@ -15,15 +15,21 @@ class MemoryDisk(Struct):
     saved_history: int = 0
     capacity_bytes: int | None = None
     bytes_per_gb: float = 1e9
+    labelled: dict[int, JobLabel] = {}
 
     def clone(self) -> "MemoryDisk":
-        return structs.replace(self, blobs=dict(self.blobs), saved=dict(self.saved))
+        return structs.replace(
+            self, blobs=dict(self.blobs), saved=dict(self.saved), labelled=dict(self.labelled)
+        )
 
     def history(self) -> int:
         return self.saved_history
 
     def fences(self) -> list[Fence]:
         return list(self.saved.values())
+
+    def labels(self) -> dict[int, JobLabel]:
+        return dict(self.labelled)
 
     def copies(self) -> list[Copy]:
         return list(self.blobs)
@@ -38,7 +44,9 @@ class MemoryDisk(Struct):
         if history != self.saved_history:
             self.saved, self.saved_history = {}, history
         self.saved.update((fence.job, fence) for fence in fences)
+        self.labelled.update((fence.job, fence.label) for fence in fences if fence.label)
         for job in ended:
+            self.labelled.pop(job, None)
             self.saved.pop(job, None)
         return True
 

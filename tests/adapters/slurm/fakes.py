@@ -177,7 +177,7 @@ class FakeCluster:
         self.down = False
         self.lose_answers = False
         self.fault = None
-        self.format = 3
+        self.format = 4
         self.shown_as = "running"
 
     def begin_event(self, for_s: float) -> None:

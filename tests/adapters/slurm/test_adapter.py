@@ -59,7 +59,8 @@ def test_jobs_that_share_a_node_are_sliced_and_not_frozen_until_one_is_alone(wor
     world.run()
     world.slurm.add(2, "g1", "g2")
     world.run()
-    assert world.registered() == [("slurm:1,2", "g1", "g2", "slice")]
+    assert world.registered() == [("slurm:2", "g1", "g2", "slice")]
+    assert world.cluster.live[0].spec.tenants == (1,)
     del world.slurm.jobs["1"]
     world.run()
     assert world.registered() == [("slurm:2", "g1", "g2", "freeze")]

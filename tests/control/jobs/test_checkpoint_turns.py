@@ -46,6 +46,18 @@ def test_checkpoints_that_each_take_long_do_not_pile_up():
     assert len(cluster.leader().core.leader._checkpoints.attempts) <= 2
 
 
+def test_small_checkpoints_do_not_all_go_to_the_stores_at_once(monkeypatch):
+    monkeypatch.setattr("wattlease.control.jobs.checkpoints.ROUTINE_SHARDS", 2)
+    jobs = JobGroup("work", 10, nodes=2, checkpoint_gb=0.01, checkpoint_every_s=1)
+    world, cluster, _ = site(20, jobs, 200)
+    before, most = checkpoints(cluster), 0
+    for _ in range(300):
+        world.run_for(0.01)
+        most = max(most, len(cluster.leader().core.leader._checkpoints.attempts))
+    assert most == len(cluster.stores)
+    assert all(number > before[job] for job, number in checkpoints(cluster).items())
+
+
 def test_a_leaving_job_that_reaches_no_safe_point_holds_up_no_other():
     world, cluster, clients = site(5, JobGroup("work", 4, checkpoint_every_s=10), 200)
     hung = cluster.genesis.running[0]

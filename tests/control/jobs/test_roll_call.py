@@ -8,14 +8,16 @@ from tests.control.live import LiveSite
 from tests.control.simulated import SCENARIO, Simulated
 from wattlease.ledger.entries import JobStopping
 from wattlease.model import api
-from wattlease.model.jobs import JobSpec
+from wattlease.model.jobs import JobSpec, ShardKey
 from wattlease.model.views import RollCallView, Status
+from wattlease.store.core import STRAYS_PER_ANSWER
 from wattlease_lab import checks
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.ownership import OwnershipCheck
 from wattlease_lab.backends.simulated.restores import Restorer
+from wattlease_lab.backends.simulated.storage import CORRUPT
 from wattlease_lab.scenario.schema import JobGroup
 
 LAYOUT = replace(SCENARIO.site, byte_scale=1e-8)
@@ -122,6 +124,81 @@ def test_no_checkpoint_is_called_lost_while_a_later_one_may_be_found(site):
     assert (set(lost), site.status()["roll_call"]) == ({0}, None)
 
 
+def test_a_checkpoint_with_no_copy_is_called_lost_however_long_the_roll_call_lasts(site):
+    site.cluster.network.cut[site.job(site.bystander)["servers"][0]] += 1
+    site.restore(0.1)
+    for store in site.cluster.stores:
+        store.kill()
+        store.disk.blobs = {copy: it for copy, it in store.disk.blobs.items() if copy[0].job != 1}
+        store.revive()
+    site.world.run_for(20)
+    assert site.status()["roll_call"] and site.status()["lost_copies"] == 1
+
+
+def set_aside(site, name, spec):
+    """Submit a job, and stop it at a checkpoint. Returns that checkpoint's number."""
+    site.do(api.SubmitJob(name, spec))
+    assert site.saves(name)
+    leader, job = site.leader.core.leader, site.leader.core.ledger.job_named[name]
+    leader.decisions.decide(job.number, JobStopping(job.number, job.token, "crashed", "failed"))
+    site.world.run_for(3)
+    return site.place(name)[3]
+
+
+@pytest.mark.parametrize("store_away", [False, True])
+def test_a_job_that_the_backup_lacks_goes_on_from_its_checkpoint_when_resubmitted(site, store_away):
+    specs = {"one": SPEC, "gang": replace(SPEC, servers=3)}
+    numbers = {name: set_aside(site, name, spec) for name, spec in specs.items()}
+    site.cluster.network.cut.update(["store-0"] * store_away)
+    for _ in range(2):
+        site.restore(25)
+        listed = site.ask(api.ListJobs(state="unclaimed"))["items"]
+        assert {job["id"]: job["checkpoint"]["number"] for job in listed} == numbers
+        status = site.status()
+        assert (status["roll_call"], status["storage"]["unclaimed_jobs"]) == (None, 2)
+        assert site.audit().count("job found") == 2
+    for wrong in (api.RestartJob("gang"), api.SubmitJob("gang", SPEC)):
+        assert site.ask(wrong).code == "conflict"
+    for name, spec in specs.items():
+        site.do(api.SubmitJob(name, spec))
+        assert (site.place(name)[0], site.place(name)[3]) == ("running", numbers[name])
+        assert site.saves(name)
+    assert site.status()["storage"]["unclaimed_jobs"] == 0
+
+
+def test_shards_with_no_label_are_listed_by_number_and_go_when_cancelled(site):
+    number = set_aside(site, "gang", replace(SPEC, servers=2))
+    site.restore(0.1)
+    for store in site.cluster.stores:
+        store.kill()
+        store.disk.labelled.clear()
+        store.revive()
+    site.world.run_for(20)
+    (job,) = site.ask(api.ListJobs(state="unclaimed"))["items"]
+    assert (job["id"], job["spec"]["servers"], job["checkpoint"]["number"]) == (
+        "found-3",
+        2,
+        number,
+    )
+    site.do(api.CancelJob("found-3"), 2)
+    disks = [store.disk for store in site.cluster.stores]
+    assert not any(key.job == 3 for disk in disks for key, _ in disk.blobs)
+    assert not any(3 in disk.labelled for disk in disks)
+
+
+def test_more_unknown_jobs_than_one_answer_holds_are_all_found(site):
+    count = 2 * STRAYS_PER_ANSWER + 1
+    site.restore(0.1)
+    for store in site.cluster.stores[:2]:
+        store.kill()
+        store.disk.blobs |= {(ShardKey(100 + job, 5, 0), b"d"): b"x" for job in range(count)}
+        store.revive()
+    site.world.run_for(20)
+    status = site.status()
+    assert (status["roll_call"], status["storage"]["unclaimed_jobs"]) == (None, count)
+    assert (status["single_copies"], status["lost_copies"]) == (0, 0)
+
+
 def test_a_new_job_does_not_wait_for_the_roll_call(site):
     site.cluster.network.cut[site.job(site.old)["servers"][0]] += 1
     site.restore()
@@ -173,6 +250,19 @@ def test_a_single_copy_is_salvaged_only_if_there_is_nothing_safer(site, acknowle
         site.do(api.CheckpointJob(site.old), 0)
         while all(key.number <= logged[3] for key, _ in stores[0].disk.blobs):
             site.world.run_for(0.01)
+    site.restore(0.1)
+    site.world.run_for(20)
+    assert (site.place(site.old), site.job(site.old)["checkpoint"]["copies"]) == (logged, 2)
+
+
+@pytest.mark.parametrize("damaged", [0, 1])
+def test_a_copy_that_was_cut_short_does_not_hide_its_intact_twin(site, damaged):
+    assert site.saves(site.old)
+    logged = site.place(site.old)
+    disks = (store.disk for store in site.cluster.stores)
+    copies = [(x, copy) for x in disks for copy in x.blobs if copy[0].number == logged[3]]
+    disk, copy = copies[damaged]
+    disk.blobs[copy] = CORRUPT
     site.restore(0.1)
     site.world.run_for(20)
     assert (site.place(site.old), site.job(site.old)["checkpoint"]["copies"]) == (logged, 2)

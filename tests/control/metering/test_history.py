@@ -37,6 +37,17 @@ def test_a_baseline_says_which_seconds_it_is_from():
     assert np.array(found) == pytest.approx(np.array([(14, 19.8, 100), (59.8, 64, 110)]), rel=0.02)
 
 
+def test_load_is_unpriced_only_in_the_seconds_before_any_demand_was_noted():
+    history = History(2)
+    assert history.unpriced_w(0, 20.0, 0) == 0
+    feed(history, 0, 14, 100.0, 20.0)
+    history.note_demand(np.array([80.0, 0.0]), np.zeros(2), np.zeros(2))
+    feed(history, 14, 30, 100.0, 70.0)
+    assert history.unpriced_w(0, 20.0, 19.8) == pytest.approx(0.4 * 80)
+    assert history.unpriced_w(1, 20.0, 19.8) == 0
+    assert history.unpriced_w(0, 20.0, 29) == history.unpriced_w(1, 20.0, 29) == 0
+
+
 def test_a_successor_has_the_baseline_and_ignores_a_deposed_leader():
     leader, deposed, follower = History(2), History(2), History(2)
     feed(leader, 0, 20, 100.0, 100.0)

@@ -99,3 +99,21 @@ def test_the_ledger_stores_a_verdict_and_does_not_work_it_out():
     ledger = apply(Ledger(State()), accepted())
     judgement = Judge(ledger.state.events["e"]).weigh(read(range(33), 99), last=True)
     assert verdict(apply(ledger, watched(read(range(33), 150), judgement=judgement))) == "kept"
+
+
+def firing_reasons(power_w, doubt_w=0.0, steps=()):
+    event = accepted().event
+    event.reserve, event.slack_w, event.steps = "r", 3.0, list(steps)
+    judge = Judge(event)
+    judge.allow_for_doubt(doubt_w)
+    return {x.reason for x in judge.weigh(read(range(33), power_w), last=True).findings}
+
+
+def test_a_firing_has_not_missed_for_lack_of_what_only_covers_its_baselines_error():
+    assert firing_reasons(105) >= {"over_limit", "mean_over"}
+    assert firing_reasons(105, doubt_w=6) == {"limit_in_doubt", "mean_in_doubt"}
+
+
+def test_a_firings_mean_is_not_proved_short_by_leaving_out_a_step_that_has_no_sample():
+    assert "mean_over" in firing_reasons(101)
+    assert firing_reasons(101, steps=[Step(at(10.4), 200.0)]) == {"under_limit", "mean_in_doubt"}

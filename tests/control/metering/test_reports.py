@@ -18,6 +18,8 @@ from wattlease_lab.scenario.schema import JobGroup, ScenarioEvent, ScenarioFault
 
 EVENT = ScenarioEvent("e", at_s=10, deadline_s=10, hold_s=20, drop_mw=0.04, expect="accept")
 ROUND_S = 0.25
+SWING_S = 0.2
+"""The phase of the jobs' swings alone moves the plant's recovery by this much, either way."""
 JOBS = (
     JobGroup("work", 4, nodes=4, weight=5, checkpoint_gb=40, checkpoint_every_s=120),
     JobGroup("work", 24, checkpoint_gb=20, checkpoint_every_s=120),
@@ -75,7 +77,20 @@ def test_the_figures_are_the_plants(kind, seed):
     assert own.trace.event.verdict == "kept"
     assert own.figures.delivered_mwh == pytest.approx(true_mwh, rel=0.02)
     assert own.figures.work_lost == pytest.approx(true.work_lost, rel=0.1)
-    assert own.figures.recovery_s == pytest.approx(true.recovery_s, rel=0.1, abs=ROUND_S)
+    assert own.figures.recovery_s <= true.recovery_s + max(0.1 * true.recovery_s, ROUND_S)
+    assert own.figures.recovery_s >= true.recovery_s - max(0.1 * true.recovery_s, ROUND_S + SWING_S)
+
+
+@pytest.mark.parametrize("seed", [1, *(pytest.param(x, marks=pytest.mark.full) for x in (2, 3))])
+@pytest.mark.parametrize("kind", KINDS)
+def test_no_recovery_is_reported_early(kind, seed):
+    """Without swings. The leader takes a job's mean speed, and the plant that of the moment."""
+    event, faults = KINDS[kind]
+    tables = {"layout": {"ramp_mw_per_s": 0.03}, "workloads": (WORK,)}
+    run, outcome = play(event, faults=faults, seed=seed, duration_s=60, **tables)
+    true = outcome.figures.events[-1]
+    own_s = report(run, true.id).figures.recovery_s
+    assert own_s >= true.recovery_s - max(0.1 * true.recovery_s, ROUND_S)
 
 
 @pytest.mark.parametrize(("kind", "verdict"), [("pause", "missed"), ("cut", "unknown")])
@@ -99,9 +114,9 @@ def test_the_relays_tallies_show_a_window_kept_with_every_controller_dead(cut_of
 
 def test_a_miss_with_every_controller_dead_is_called_one():
     booked = replace(EVENT, notice_s=20, hold_s=5, drop_mw=0.12)
-    run, _ = play(
-        booked, faults=(ScenarioFault("kill", "controller", at_s=15, share=1.0, for_s=32),)
-    )
+    dead = ScenarioFault("kill", "controller", at_s=15, share=1.0, for_s=32)
+    # Relays that restart meanwhile have lost the booking, which they would otherwise meet.
+    run, _ = play(booked, faults=(dead, replace(dead, target="relay", at_s=16, for_s=0.5)))
     assert report(run).trace.event.verdict == "missed"
 
 
@@ -134,7 +149,9 @@ def test_that_baseline_is_unbiased_on_a_site_so_small_that_chance_moves_it_by_a_
 @pytest.mark.parametrize("hall", [None, 0])
 def test_overlapping_events_claim_each_watt_hour_once(hall):
     second = ScenarioEvent("f", 15, 10.4, 10, drop_mw=0.06 if hall is None else 0.02, hall=hall)
-    run, _ = play(EVENT, second, layout={"halls": 2})
+    # The plant counts a routine checkpoint's stall as lost work, and no event is charged for that.
+    jobs = tuple(replace(each, checkpoint_every_s=1e6) for each in JOBS)
+    run, _ = play(EVENT, second, layout={"halls": 2}, jobs=jobs)
     reports = report(run), report(run, "f")
     true_mwh = (reports[0].figures.baseline_mw - mean_mw(run, 20, 40)) * 20 / 3600
     assert sum(each.figures.delivered_mwh for each in reports) == pytest.approx(true_mwh, rel=0.02)
@@ -142,7 +159,8 @@ def test_overlapping_events_claim_each_watt_hour_once(hall):
     meter = run.record.meter.between(10, 55)
     true_lost = 45 * (meter.column("work_full") - meter.column("work_rate")).mean()
     costs = [cost for each in reports for cost in each.costs]
-    assert sum(x.lost_s * x.weight * x.servers for x in costs) == pytest.approx(true_lost, rel=0.1)
+    charged = sum(x.lost_s * x.weight * x.servers for x in costs)
+    assert charged == pytest.approx(true_lost, rel=0.03)
 
 
 def test_an_outsider_can_check_the_baseline_of_a_hall_that_jobs_left_first():

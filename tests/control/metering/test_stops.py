@@ -13,7 +13,7 @@ from wattlease.model.jobs import JobSpec
 from wattlease.model.stop_curves import NO_FALL, READ_EVERY_S, StopMeasure
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.scenario.schema import JobGroup
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 SERVERS = 40
 LAYOUT = {"ramp_mw_per_s": 0.1}
@@ -85,6 +85,25 @@ def test_the_whole_offer_is_kept_when_stops_are_worse_than_rated(pause, terms):
     share = accepted(figures).get("e-offer", 0)
     # With no stop in time, the offer is what caps take in 0.3 s of their 2.
     assert share < 0.15 * (1 - 4650 / 6100) if terms.get("queue_s") == 3 else share > 0.3
+
+
+@pytest.mark.parametrize("pause", ["default", "freeze"])
+def test_what_a_stop_leaves_is_counted_in_full_on_a_job_that_draws_less_than_declared(pause):
+    workload = replace(WORK, busy_w=7000, true_busy_w=5000, swing=0.1, swing_period_s=8)
+    run = started(30, pause=pause, paused_w=2200, workloads=(workload,))
+    draws = run.cluster.leader().core.leader.latest.draws
+    # A frozen kind rests on one sample, with its meter's bias and noise.
+    assert 2200 * 0.97 < draws.trough_w(draws.high_w).mean() < 2200 * 1.08
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("pause", ["default", "freeze"])
+def test_with_true_meters_it_is_counted_to_within_1_percent(pause):
+    workload = replace(WORK, busy_w=7000, true_busy_w=5000, swing=0.1, swing_period_s=8)
+    physics = PhysicsSettings(meter_noise=0, meter_bias=0)
+    run = started(30, pause=pause, paused_w=2200, workloads=(workload,), physics=physics)
+    draws = run.cluster.leader().core.leader.latest.draws
+    assert draws.trough_w(draws.high_w).mean() > 2200 * 0.99
 
 
 def test_a_workload_that_gives_nothing_is_capped_while_the_other_is_sliced():

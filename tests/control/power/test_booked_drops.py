@@ -180,3 +180,20 @@ def test_jobs_that_have_moved_out_of_a_hall_that_is_let_go_count_once(after_s):
         live.wait(0.1)
     live.wait(2)
     assert history.load_w(0) / 1e6 == pytest.approx(live.status().halls[0].power_mw, rel=0.01)
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_a_drop_is_delivered_by_the_meter_though_a_silent_servers_job_has_ended_unseen(failover):
+    live = LiveSite(40, jobs=(JobGroup("work", 38), JobGroup("work", 2, work_s=50)))
+    ending = [job.servers[0] for job in live.cluster.genesis.running if job.spec.env]
+    live.event("e", 10, hold_s=40, notice_s=80, drop_mw=0.03)
+    for server in ending:
+        live.cluster.servers[server].agent.kill()
+    live.wait(60)
+    load_mw = live.power_mw()
+    live.wait(35)
+    if failover:
+        live.cluster.leader().kill()
+    live.wait(20)
+    assert load_mw < 0.235
+    assert load_mw - live.power_mw() == pytest.approx(0.031, abs=0.001)

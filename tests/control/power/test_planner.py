@@ -1,5 +1,6 @@
 """The plan against brute force, and the order in which shedding reaches for each means."""
 
+from dataclasses import replace
 from itertools import product
 
 import numpy as np
@@ -9,6 +10,7 @@ from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.arrays import NEVER
 from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.power.backoff import PauseBackoff
 from wattlease.control.power.limits import Limit, binding, levels
 from wattlease.control.power.planner import Planner
 from wattlease.control.power.shedding import Shed
@@ -60,11 +62,45 @@ def test_a_job_that_must_run_to_be_parked_is_paused_last(snapshot):
     assert plan_for(snapshot, 0.2 * FULL_W, spared=cheapest).paused.all()
 
 
+def with_the_cheapest_paused(snapshot):
+    snapshot = replace(snapshot, run=snapshot.allocations.weight > 1)
+    return snapshot, Planner(snapshot, snapshot.now)
+
+
+def test_a_paused_job_does_not_resume_for_watts_that_the_next_reading_may_take_back(snapshot):
+    snapshot, planner = with_the_cheapest_paused(snapshot)
+    halls_w, aims_w = np.array([NEVER]), np.arange(0.7 * FULL_W, FULL_W, 20)
+    margin_w = next(w for w in aims_w if not planner.solve(halls_w, w).paused.any())
+    assert planner.solve(halls_w, margin_w + 100, doubt_w=200).paused.sum() == 1
+    assert not planner.solve(halls_w, margin_w + 220, doubt_w=200).paused.any()
+
+
+def test_a_job_that_is_left_paused_runs_only_on_power_that_no_other_can_use(snapshot):
+    snapshot, planner = with_the_cheapest_paused(snapshot)
+    assert not planner.solve(np.array([NEVER]), FULL_W - 500).paused.any()
+    planner.leave_paused(np.ones(len(WEIGHTS), bool))
+    plans = (planner.solve(np.array([NEVER]), FULL_W + spare_w) for spare_w in (-2000, 50))
+    assert [by_weight(snapshot, plan.paused) for plan in plans] == [[1, 0, 0, 0], [0, 0, 0, 0]]
+
+
+def test_a_plan_that_never_settles_pauses_a_job_eight_times_in_half_an_hour():
+    backoff, job, pauses = PauseBackoff(1), np.array([0]), 0
+    limit = Limit("e", 0, WHOLE_SITE, 1, 2, 0, 0, 1800)
+    for now in range(1800):
+        backoff.follow([limit])
+        if not backoff.waiting(job, now):
+            backoff.paused(job, now)
+            pauses += 1
+    assert pauses == 8
+    backoff.follow([replace(limit, revision=1)])
+    assert not backoff.waiting(job, 1800)
+
+
 def bridged(snapshot, drop_w, left_s, **options):
     now = snapshot.now
     limit = Limit("e", 0, WHOLE_SITE, FULL_W - drop_w, FULL_W, now, now + left_s, now + 60)
     wanted, shed = levels(limit, snapshot), Shed(snapshot)
-    shed.bridge(Planner(snapshot, wanted.at, **options), wanted)
+    shed.bridge(Planner(snapshot, wanted.at, **options).stakes, wanted)
     assert shed.excess_w(wanted) <= 0
     return by_weight(snapshot, shed.run), by_weight(snapshot, shed.cap_w < GPU.peak_w)
 

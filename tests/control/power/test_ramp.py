@@ -37,6 +37,23 @@ def test_no_mix_of_quick_slow_and_late_rises_passes_the_limit_in_any_second(seed
     assert power_w[-1] > 0.55 * 28e6
 
 
+@pytest.mark.parametrize("settle_s", [2.2, 2.5, 2.73, 3.0])
+def test_resumes_do_not_land_on_the_tail_of_caps_that_are_slower_than_rated(settle_s):
+    ramp, each_w, times = quiet_ramp(), np.full(2000, 2000.0), np.arange(0, 20, STEP_S)
+    power_w = ramp.take(0 * each_w, each_w, 5) * 2000 * np.clip((times - 5) / settle_s, 0, 1)
+    for now in np.arange(5.2, 12, 0.2):
+        power_w += ramp.take(each_w, 0 * each_w, now) * 2000 * np.clip((times - now) / 0.2, 0, 1)
+    second = round(1 / STEP_S)
+    assert (power_w[second:] - power_w[:-second]).max() <= 1e6
+
+
+@pytest.mark.parametrize("step_w", [0, 0.4e6, 0.6e6, 0.8e6, 0.9e6])
+def test_the_ripple_a_swing_and_one_resume_fit_in_the_limit_together(step_w):
+    ramp = Ramp(replace(SITE, server_types=(ServerType("big", 1e4, 6e4, 6e4),)), 0.0)
+    room_w = ramp.ripple_room_w(np.array([step_w / 2]), np.array([600.0]))
+    assert room_w == pytest.approx(min(0.5e6, 0.95e6 - step_w - 5e4), abs=1)
+
+
 def test_a_new_leader_assumes_that_the_old_one_spent_the_budget():
     ramp, each_w = quiet_ramp(), np.full(100, 1000.0)
     assert ramp.take(each_w, 0 * each_w, 1.0) == 0

@@ -44,7 +44,11 @@ def excess(seed, physics):
     over = site_w / (answer.target_mw * 1e6) - 1
     due_s = EVENT.at_s + EVENT.deadline_s
     window = over[(t_s >= due_s) & (t_s <= due_s + EVENT.hold_s)]
-    return outcome, over[np.searchsorted(t_s, EVENT.at_s + 2.3)], window
+    # Servers that were already known to be stuck may be paused at once, which is no cap's doing.
+    first = np.searchsorted(t_s, EVENT.at_s + 2.3)
+    span_w = SCENARIO.workloads[0].busy_w - SCENARIO.server_types[0].idle_w
+    paused_w = run.cluster.samples[first].paused_servers * span_w
+    return outcome, over[first] + paused_w / (answer.target_mw * 1e6), window
 
 
 @pytest.mark.parametrize("seed", SEEDS)

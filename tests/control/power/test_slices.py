@@ -5,13 +5,14 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace as replace_fields
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, cut, offer, play, site
 from wattlease.control.fleet.phases import Phases, phases_for
 from wattlease.control.fleet.ripple import SLOTS, Pulses
 from wattlease.control.fleet.traits import traits_of
-from wattlease.control.power.balance import flips, most_w, release_order
+from wattlease.control.power.balance import flips, release_order, too_uneven
 from wattlease.control.power.planner import Planner
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import JobSpec
@@ -22,6 +23,7 @@ from wattlease_lab.scenario.schema import JobGroup
 PULSE_W = GPU.min_cap_w - GPU.idle_w
 GANG_W = 8 * PULSE_W
 SITE = site_of(site(600, layout={"halls": 3, "ramp_mw_per_s": 0.1}))
+ROOM_W = 50_000
 
 
 def pulses_of(phases_s, sizes):
@@ -70,7 +72,7 @@ def test_the_parts_of_another_schedulers_job_share_a_phase():
     assert phases.choose(3, spec, 599) == first_s != phases.choose(4, JobSpec("work"), 2)
 
 
-def test_a_gang_whose_slices_would_fill_the_ramp_is_only_capped_or_moved():
+def test_a_gang_whose_slices_would_fill_the_ramp_is_not_sliced_whole():
     small, large = (JobSpec(WORK.name, servers=n, checkpoint="api") for n in (8, 9))
     assert traits_of(small, SITE).pausable
     assert not traits_of(large, SITE).pausable
@@ -94,15 +96,36 @@ def test_a_few_cheap_changes_bring_a_ripple_within_bounds(seed):
     assert flipped.sum() < len(flipped) / 2
 
 
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("room_w", [3 * GANG_W, 1.1 * GANG_W, GANG_W / 2])
+def test_a_ripple_is_always_brought_into_its_room_and_many_jobs_stay(seed, room_w):
+    jobs = mixed_jobs(seed)
+    pulses = pulses_of(phases_for(SITE, jobs), [spec.servers for spec, _ in jobs])
+    pulses = pulses[np.random.default_rng(seed).random(len(jobs)) < 0.7]
+    out = too_uneven(pulses, pulses.ripple_w(), room_w)
+    assert np.ptp(pulses.ripple_w(~out)) <= room_w
+    assert pulses.height_w[~out].max() <= room_w
+    assert pulses.height_w[~out].sum() > 2 * room_w
+
+
+def test_a_gang_that_is_too_large_to_try_whole_is_measured_in_part():
+    work = replace_fields(WORK, swing=0.09, swing_period_s=4)
+    jobs = (default_jobs(10, nodes=4),)
+    live = LiveSite(40, layout={"ramp_mw_per_s": 0.05}, workloads=(work,), jobs=jobs)
+    assert 2 * live.leader.governor.sure_ramp_w(live.snapshot()) < 4 * (WORK.busy_w - GPU.idle_w)
+    live.wait(40)
+    assert live.leader.allocations.stops.known.tolist() == [False, True, True]
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_jobs_that_are_queued_by_phase_are_released_in_balance(seed):
     jobs = mixed_jobs(seed)
     pulses = pulses_of(phases_for(SITE, jobs), [spec.servers for spec, _ in jobs])
     pulses = pulses[np.argsort(pulses.start_s)]
     for _ in range(len(jobs) // 3):
-        order = release_order(pulses, pulses.ripple_w(), SITE)[:10]
+        order = release_order(pulses, pulses.ripple_w(), ROOM_W)[:10]
         after_w = pulses.ripple_w() - np.cumsum(pulses[order].each_w(), axis=0)
-        assert np.ptp(after_w, axis=1).max(initial=0) <= most_w(SITE)
+        assert np.ptp(after_w, axis=1).max(initial=0) <= ROOM_W
         pulses = pulses[~np.isin(np.arange(len(pulses.start_s)), order)]
     assert len(pulses.start_s) < len(jobs) / 3, "the rest are released in parts"
 
@@ -170,7 +193,14 @@ def test_a_lone_sliced_job_offers_no_less_than_its_cap_would(deadline_s):
     assert sliced >= 0.98 * capped
 
 
-def test_no_phase_makes_up_for_a_gang_that_is_too_large_to_be_sliced():
+def test_phases_make_up_for_only_the_part_of_a_large_gang_that_is_sliced():
     jobs = [(JobSpec("work", servers=40), [0]), *[(JobSpec("work"), [n]) for n in range(40, 140)]]
-    pulses = pulses_of(phases_for(SITE, jobs)[1:], [1] * 100)
+    pulses = pulses_of(phases_for(SITE, jobs), [8] + [1] * 100)
     assert np.ptp(pulses.ripple_w()) < GANG_W
+
+
+def test_gangs_that_are_half_of_the_ramp_each_are_sliced_in_part_and_keep_it():
+    work = replace_fields(WORK, true_timeout_s=3, true_least_run=0.2)
+    tables = {"workloads": (work,), "events": (offer("e", 15, 1, 12),), "faults": (cut(14.9, 15),)}
+    scenario = site(48, 1, {"ramp_mw_per_s": 0.048}, jobs=(default_jobs(8, nodes=6),), **tables)
+    assert accepted(play(scenario))["e-offer"] > 0.25

@@ -31,6 +31,7 @@ OUTAGE_S = 30.0
 POLICY_S = 60.0
 REPEAT_S = 30.0
 SLICES_FROM_FORMAT = 3
+TENANTS_FROM_FORMAT = 4
 
 
 class SlurmAdapter:
@@ -94,7 +95,9 @@ class SlurmAdapter:
                 self._report(view)  # A hundred loans take long enough to be taken for silence.
         if status is None:
             return
-        self._rules.may_slice = not status.versions or status.versions.format >= SLICES_FROM_FORMAT
+        in_use = status.versions.format if status.versions else TENANTS_FROM_FORMAT
+        self._rules.may_slice = in_use >= SLICES_FROM_FORMAT
+        self._rules.has_tenants = in_use >= TENANTS_FROM_FORMAT
         with self._trying("register_jobs", now):
             self._registry.update(view.jobs, self._limits.spared(view), self._starts.in_event, now)
         if holds is not None:

@@ -10,7 +10,7 @@ from wattlease.api.errors import ApiError
 from wattlease.model.api import MAX_PAGE
 from wattlease.model.site import Site
 from wattlease.model.views import JobView
-from wattlease.runner.slurm import PREFIX, job_ids
+from wattlease.runner.slurm import PREFIX, all_named, job_ids
 
 REREAD_S = 15.0
 CHANGES_PER_PASS = 200
@@ -29,9 +29,15 @@ def slurm_jobs(
 
 
 def _still_there(part: JobPart, nodes_of: dict[str, tuple[str, ...]]) -> bool:
-    nodes = (nodes_of.get(id, ()) for id in job_ids(part.spec.external or ""))
+    nodes = (nodes_of.get(id, ()) for id in job_ids(all_named(part.spec)))
     busy = set[str]().union(*nodes)
     return bool(busy) and busy.issuperset(part.servers)
+
+
+def _phases(part: JobPart) -> list[tuple[str, str | None]]:
+    """Each job that it slices, with what decides the phase."""
+    jobs = job_ids(all_named(part.spec)) if part.spec.pause == "slice" else []
+    return [(job, part.spec.external) for job in jobs]
 
 
 class Registry:
@@ -104,10 +110,14 @@ class Registry:
         self, wanted: dict[tuple[str, ...], JobPart], jobs: dict[str, QueueEntry]
     ) -> None:
         busy = {server for part in self._registered.values() for server in part.servers}
+        phase_of = {job: key for part in self._registered.values() for job, key in _phases(part)}
+        # A job that is sliced at two phases never runs, so a part waits for its job's old ones.
         missing = [
             part
             for part in wanted.values()
-            if busy.isdisjoint(part.servers) and part.servers not in self._refused
+            if busy.isdisjoint(part.servers)
+            and part.servers not in self._refused
+            and all(phase_of.get(job, key) == key for job, key in _phases(part))
         ]
         for part in missing[:CHANGES_PER_PASS]:
             self._submit(part, jobs[job_ids(part.spec.external or "")[0]])

@@ -1,6 +1,7 @@
 """The site file's `[slurm]` table: a job's weight and workload, and how it may be paused."""
 
 import re
+from functools import lru_cache
 from math import inf
 from typing import Annotated
 
@@ -17,6 +18,8 @@ from wattlease.runner.slurm import PREFIX
 
 Weight = Annotated[float, Meta(gt=0, le=1e9)]
 DEFAULT_PAUSE: ExternalPause = "slice"
+KEPT_RULES = 10_000
+"""Every poll asks for each running job's, and few differ."""
 
 _COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
 
@@ -67,6 +70,9 @@ class JobRules:
         self._settings = settings
         self.may_slice = True
         """False during an upgrade from a release that has no slices."""
+        self.has_tenants = True
+        """False during an upgrade from a release whose jobs can name only a few of Slurm's."""
+        self._rule_for = lru_cache(KEPT_RULES)(self._work_out)
         by_draw = sorted(site.workloads, key=lambda workload: workload.busy_w)
         self._hungriest = {workload.server_type: workload.name for workload in by_draw}
 
@@ -93,6 +99,17 @@ class JobRules:
         pause = self._rule(job).pause or DEFAULT_PAUSE
         return "never" if pause == "slice" and not self.may_slice else pause
 
+    def gentlest(self, jobs: list[QueueEntry]) -> tuple[float | None, float | None]:
+        """The `least_run` and `longest_stall_s` that suit them all. None is the default."""
+        sliced = [self._rule(job) for job in jobs if self.pause(job) == "slice"]
+        least_run = max((rule.least_run or LEAST_RUN for rule in sliced), default=LEAST_RUN)
+        stalls_s = (rule.longest_stall_s or LONGEST_STALL_S for rule in sliced)
+        stall_s = min(stalls_s, default=LONGEST_STALL_S)
+        return (
+            None if least_run == LEAST_RUN else least_run,
+            None if stall_s == LONGEST_STALL_S else stall_s,
+        )
+
     def surest_pause(self, job: QueueEntry) -> ExternalPause:
         """What it will allow at least, in whichever of its partitions it starts."""
         options = [msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions]
@@ -112,25 +129,29 @@ class JobRules:
     def complaint(self, job: QueueEntry) -> str | None:
         """Why the job's comment is ignored."""
         try:
-            self._comment(job)
+            self._comment(job.comment)
         except ValueError as error:
             return str(error)
         return None
 
     def _rule(self, job: QueueEntry) -> Rule:
+        return self._rule_for(job.partitions[:1], job.qos, job.comment)
+
+    def _work_out(self, partitions: tuple[str, ...], qos: str, comment: str) -> Rule:
         settings = self._settings
         rule = settings.default
-        for partition in job.partitions[:1]:
+        for partition in partitions:
             rule = rule.under(settings.partitions.get(partition, Rule()))
-        rule = rule.under(settings.qos.get(job.qos, Rule()))
-        if self.complaint(job):
-            return rule
+        rule = rule.under(settings.qos.get(qos, Rule()))
         most = max(rule.weight or 1.0, settings.max_comment_weight or 0.0)
-        rule = rule.under(self._comment(job))
+        try:
+            rule = rule.under(self._comment(comment))
+        except ValueError:
+            return rule
         return rule.under(Rule(weight=min(rule.weight or 1.0, most)))
 
-    def _comment(self, job: QueueEntry) -> Rule:
-        rule = read_comment(job.comment) if self._settings.comments else Rule()
+    def _comment(self, comment: str) -> Rule:
+        rule = read_comment(comment) if self._settings.comments else Rule()
         if rule.workload is not None and rule.workload not in self._site.workload_named:
             raise ValueError(f"the site has no workload {rule.workload!r}")
         return rule

@@ -16,6 +16,7 @@ def dumps(site: Site) -> str:
         {
             "format": 1,
             "name": site.name,
+            **({} if site.control is None else {"shadow": True}),
             **{key: getattr(site, key) for key in SITE_VALUES},
             "ratings": _table(site.ratings),
             "timing": _table(site.timing),

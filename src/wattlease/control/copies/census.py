@@ -1,7 +1,8 @@
 """Which copies that the log names are known not to be there."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Set
+from collections.abc import Callable, Iterable, Set
+from itertools import filterfalse
 
 from wattlease.ledger.records import State
 from wattlease.model.jobs import Shard, ShardKey
@@ -20,6 +21,7 @@ class Census:
         self.named: defaultdict[str, set[int]] = defaultdict(set)
         """By store: the jobs of which the log says that it holds a shard."""
         self._kept_bytes: dict[int, int] = {}
+        self.unclaimed: set[int] = set()
 
     def shard(self, key: ShardKey) -> Shard | None:
         """The shard, while it is part of a job's newest checkpoint."""
@@ -37,9 +39,11 @@ class Census:
     def least_copies(self, job: int) -> int:
         return self._least.get(job, COPIES)
 
-    def counts(self, doubted: Set[int]) -> tuple[int, int]:
-        lost, single = self._jobs_with
-        return len((single | doubted) - lost), len(lost)
+    def counts(self, doubted: Set[int], has_later: Callable[[int], bool]) -> tuple[int, int]:
+        """A job with no copy of its logged checkpoint, but a later one, is only in doubt."""
+        lacking, single = self._jobs_with
+        lost = set(filterfalse(has_later, lacking))
+        return len((single | doubted | lacking) - lost), len(lost)
 
     def kept_bytes(self) -> int:
         """Both copies of the checkpoints that failed jobs keep."""
@@ -50,10 +54,13 @@ class Census:
         for jobs in self.named.values():
             jobs.discard(number)
         self._kept_bytes.pop(number, None)
+        self.unclaimed.discard(number)
         if (job := self._state.jobs.get(number)) is None or job.checkpoint is None:
             return
         for store in {store for shard in job.checkpoint.shards for store in shard.stores}:
             self.named[store].add(number)
+        if job.unclaimed:
+            self.unclaimed.add(number)
         if job.finished:
             self._kept_bytes[number] = sum(shard.size for shard in job.checkpoint.shards)
 

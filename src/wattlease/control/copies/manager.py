@@ -16,7 +16,6 @@ from wattlease.control.copies.store_link import (
     LIVE_S,
     Facts,
     StoreLink,
-    Walk,
     expected_keys,
 )
 from wattlease.ledger.records import JobRecord, State
@@ -48,6 +47,7 @@ class CopyManager:
         now: float,
     ) -> None:
         self._state = state
+        self._store_gb_per_s = site.storage_gb_per_s / max(len(site.stores), 1)
         self._facts = Facts(state, term)
         self._send = send
         self._rng = rng
@@ -57,11 +57,13 @@ class CopyManager:
         self._links = {link.name: link for link in self._stores}
         """Also stores that the log names and the site no longer has."""
         self._budget = min(MESSAGE_BUDGET, 1 + TICK_BUDGET // max(1, len(self._stores)))
-        self._first_look = Walk(state)
+        self._first_look = self._facts.walk()
         self._census = Census(state)
         self.salvage = Salvage(state, [link.name for link in self._stores])
-        self._repairs = Repairs(self._census, self._links, send, relocate, rng)
+        self._repairs = Repairs(self._census, self._links, send, relocate, rng, self._fetch_s)
         self._chosen: dict[StoreLink, int] = {}
+        self.may_audit: Callable[[], bool] = lambda: True
+        """A new leader's time belongs first to the requests that have waited for it."""
 
     def receive(self, store: str, message: FromStore, now: float) -> None:
         link = self._links.get(store)
@@ -73,10 +75,15 @@ class CopyManager:
         unheard = link.boot != message.boot
         if (question := link.answered(message, now)) is not None:
             self._record(link, question, message.missing)
-            self.salvage.hear(store, question, message.held)
+            self.salvage.hear(store, question, message.held, message.strays)
             if unheard:  # It takes no write, and its copies are in doubt, until it is audited.
-                self._ask(link, link.news(self._budget, now), now)
+                self._ask(link, self._news(link, now), now)
             self._hurry(link, now)
+
+    def _fetch_s(self, key: ShardKey) -> float:
+        """For one copy, which takes half of the bandwidth that a save of both does."""
+        job = self._state.jobs.get(key.job)
+        return job.spec.checkpoint_gb / job.spec.servers / 2 / self._store_gb_per_s if job else 0.0
 
     def tick(self, now: float, yielding: bool) -> None:
         self._index(now)
@@ -85,12 +92,14 @@ class CopyManager:
             if link.gone:
                 unheard = link.unheard_news(self._budget, now)
                 self._record(link, unheard, list(expected_keys(unheard)))
+                self.salvage.hear(link.name, unheard, (), ())
         for link in self._stores:
             live = link.heard_within(LIVE_S, now)
-            self._ask(link, link.news(self._budget, now) if live else link.probe(), now)
+            self._ask(link, self._news(link, now) if live else link.probe(), now)
         self._repairs.tick(now, yielding)
 
     def changed(self, job: JobRecord, now: float) -> None:
+        self._facts.changed(job.number)
         self._census.index(job.number)
         self._census.review(job.number)
         if job.finished:
@@ -112,7 +121,7 @@ class CopyManager:
     def unsurveyed(self) -> list[str]:
         """The stores that have yet to say what they hold. One that is gone can be done without."""
         gone = [link.name for link in self._stores if link.gone]
-        late = [link.name for link in self._stores if not link.gone and link.unchecked != set()]
+        late = [link.name for link in self._stores if not (link.gone or link.audited)]
         return late + gone * (len(gone) >= COPIES)
 
     def audit(self, now: float) -> None:
@@ -181,7 +190,12 @@ class CopyManager:
         unchecked = [link.name for link in self._stores if self._doubted(link)]
         kept_gb = self._census.kept_bytes() / 1e9
         return StorageView(
-            None if room_gb == inf else room_gb, needed_gb, kept_gb, stores, unchecked
+            None if room_gb == inf else room_gb,
+            needed_gb,
+            kept_gb,
+            stores,
+            unchecked,
+            len(self._census.unclaimed),
         )
 
     def counts(self) -> tuple[int, int]:
@@ -190,10 +204,8 @@ class CopyManager:
         A copy counts only while its store is heard, and has shown it since it last started.
         """
         doubted = set[int]().union(*(self._doubted(link) for link in self._links.values()))
-        single, lost = self._census.counts(doubted)
-        if self._state.roll_call:  # A later checkpoint, yet to be found, may have replaced it.
-            single, lost = single + lost, 0
-        return single + len(self._first_look), lost
+        single, lost = self._census.counts(doubted, self.salvage.has_later)
+        return single + len(self._first_look) + len(self.salvage.unknown_jobs()), lost
 
     def copies(self, job: JobRecord) -> int:
         """Of the job's least-copied shard."""
@@ -209,6 +221,9 @@ class CopyManager:
 
     def _doubted(self, link: StoreLink) -> set[int]:
         return link.not_shown(self._census.named[link.name])
+
+    def _news(self, link: StoreLink, now: float) -> Sync:
+        return link.news(self._budget, now, self.may_audit())
 
     def _ask(self, link: StoreLink, sync: Sync, now: float) -> None:
         link.sent(sync, now)

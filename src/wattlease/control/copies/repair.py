@@ -16,6 +16,9 @@ from wattlease.model.copies import Fetched, FetchShard, Relocation, ToStore
 from wattlease.model.jobs import Shard, ShardKey
 
 FETCHES_PER_STORE = 4
+QUEUED_S = 5.0
+"""A fetch cannot be called back, and promised parking waits behind it. So beyond its first, a store
+is given only as many as it can take in this time."""
 RESEND_S = 1.0
 RETRY_S = 2.0
 LOOKS_PER_TICK = 500
@@ -43,7 +46,9 @@ class Repairs:
         send: Callable[[str, ToStore], None],
         relocate: Callable[[list[Relocation]], None],
         rng: Random,
+        fetch_s: Callable[[ShardKey], float],
     ) -> None:
+        self._fetch_s = fetch_s
         self._census = census
         self._links = links
         self._send = send
@@ -155,7 +160,8 @@ class Repairs:
         else:
             self._failed.pop(key, None)
         apart = [link for link in able if link.hall not in halls] or able
-        free = [link for link in apart if self._load.get(link.name, 0) < FETCHES_PER_STORE]
+        most = min(max(QUEUED_S // max(self._fetch_s(key), 1e-3), 1), FETCHES_PER_STORE)
+        free = [link for link in apart if self._load.get(link.name, 0) < most]
         return min(
             free, key=lambda link: self._load.get(link.name, 0) + self._rng.random(), default=None
         )

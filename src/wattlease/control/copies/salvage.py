@@ -6,13 +6,15 @@ later ones, and any attempt of which every rank's shard can be found is a checkp
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import chain
 
 from wattlease.control.copies.census import COPIES
 from wattlease.ledger.records import JobRecord, State
-from wattlease.model.copies import HeldCopy, Sync, first_number
+from wattlease.model.copies import HeldCopy, JobLabel, Stray, Sync, first_number
 from wattlease.model.jobs import Manifest, Shard
 
 Holders = dict[HeldCopy, list[str]]
+UNKNOWN = "unknown"
 
 
 class Salvage:
@@ -21,17 +23,47 @@ class Salvage:
         self._held: defaultdict[int, dict[str, list[HeldCopy]]] = defaultdict(dict)
         """By job and store: copies of the log's checkpoint, and of later attempts."""
         self._unjudged: dict[int, None] = {}
+        self._strays: dict[str, Iterable[Stray]] = {}
+        self._newest_whole: dict[int, int] = {}
 
-    def hear(self, store: str, question: Sync, held: Iterable[HeldCopy]) -> None:
+    def hear(
+        self, store: str, question: Sync, held: Iterable[HeldCopy], strays: Iterable[Stray]
+    ) -> None:
         if self._state.roll_call is None:
-            self._held.clear()
+            for found in (self._held, self._strays, self._newest_whole):
+                found.clear()
             return
+        self._strays[store] = strays
         for fence in question.fences:
             self._held[fence.job].pop(store, None)
             self._unjudged[fence.job] = None
         for copy in held:
             if self._is_replaced(copy.key.number):
                 self._held[copy.key.job].setdefault(store, []).append(copy)
+        for fence in question.fences:
+            if job := self._state.jobs.get(fence.job):
+                self._newest_whole[fence.job] = max(dict(self._attempts(job)), default=0)
+
+    @property
+    def strays_left(self) -> bool:
+        return any(self._strays.values())
+
+    def unknown_jobs(self) -> dict[int, JobLabel]:
+        """Some of those that have shards on the stores, and that the log lacks."""
+        labels: dict[int, JobLabel] = {}
+        strays = (x for x in chain(*self._strays.values()) if x.job not in self._state.jobs)
+        for stray in sorted(strays, key=lambda x: (x.label is not None, x.ranks)):
+            labels[stray.job] = stray.label or JobLabel(
+                f"found-{stray.job}", "", UNKNOWN, stray.ranks
+            )
+        return labels
+
+    def has_later(self, number: int) -> bool:
+        """Whether the stores have shown a whole checkpoint that is later than the log's."""
+        if not (found := self._newest_whole.get(number)):
+            return False
+        job = self._state.jobs.get(number)
+        return bool(job and job.checkpoint and job.checkpoint.number < found)
 
     def whole(self) -> Iterator[tuple[int, Manifest]]:
         """For each job: a whole checkpoint that is later than the log's, if there is one."""
@@ -72,7 +104,9 @@ class Salvage:
             for copy in copies:
                 attempts[copy.key.number].setdefault(copy, []).append(store)
         for number, holders in attempts.items():
-            copies = sorted(holders, key=lambda copy: copy.key.rank)
+            # Sizes differ under one digest only through damage, which as a rule cuts a file short.
+            longest = {(x.key, x.digest): x for x in sorted(holders, key=lambda copy: copy.size)}
+            copies = sorted(longest.values(), key=lambda copy: copy.key.rank)
             # Two different shards for one rank leave no way to tell which fits the others.
             if [copy.key.rank for copy in copies] == list(range(job.spec.servers)):
                 yield number, {copy: holders[copy] for copy in copies}

@@ -1,12 +1,12 @@
 """What the leader knows of one store, and what it has yet to tell it."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
 from wattlease.ledger.records import JobRecord, State
-from wattlease.model.copies import Fence, Room, Sync, Synced, first_number
+from wattlease.model.copies import Fence, JobLabel, Room, Sync, Synced, first_number
 from wattlease.model.jobs import ShardKey
 
 LIVE_S = 2.0
@@ -22,17 +22,25 @@ def cost(job: JobRecord | None) -> int:
     return 1 if job is None or job.checkpoint is None else 1 + len(job.checkpoint.shards)
 
 
+class Listing:
+    """The jobs up to one number. Every store's audit shares it, since it is dear to make."""
+
+    def __init__(self, state: State) -> None:
+        self.last = state.last_job
+        self.ordered = sorted(state.jobs)
+        self.numbers = frozenset(state.jobs)
+
+
 class Walk:
     """One pass, a page at a time, over the jobs that exist as it begins."""
 
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, listing: Listing) -> None:
         self._state = state
-        self._left = deque(sorted(state.jobs))
-        self._last = state.last_job
-        self._next = 1
+        self._numbers, self._last = listing.ordered, listing.last
+        self._taken, self._next = 0, 1
 
     def __len__(self) -> int:
-        return len(self._left)
+        return len(self._numbers) - self._taken
 
     @property
     def done(self) -> bool:
@@ -41,12 +49,39 @@ class Walk:
     def page(self, budget: int) -> tuple[list[int], tuple[int, int]]:
         """Some job numbers, and a span in which there is no other job."""
         numbers = []
-        while self._left and budget > 0:
-            numbers.append(self._left.popleft())
-            budget -= cost(self._state.jobs.get(numbers[-1]))
-        span = self._next, numbers[-1] if self._left else self._last
+        for number in self._numbers[self._taken : self._taken + budget]:
+            numbers.append(number)
+            if (budget := budget - cost(self._state.jobs.get(number))) <= 0:
+                break
+        self._taken += len(numbers)
+        span = self._next, numbers[-1] if len(self) else self._last
         self._next = span[1] + 1
         return numbers, span
+
+
+class Unchecked:
+    """The jobs of a listing, and any that are added, until each has been answered for."""
+
+    def __init__(self, listing: Listing) -> None:
+        self._listed = listing.numbers
+        self._answered: set[int] = set()
+        self._added: set[int] = set()
+
+    def __bool__(self) -> bool:
+        return bool(self._added) or len(self._answered) < len(self._listed)
+
+    def among(self, jobs: set[int]) -> set[int]:
+        return ((jobs & self._listed) - self._answered) | (jobs & self._added)
+
+    def add(self, job: int) -> None:
+        self._added.add(job)
+
+    def answered(self, jobs: Iterable[int]) -> None:
+        numbers = set(jobs)
+        self._added -= numbers
+        self._answered |= numbers & self._listed
+        if len(self._answered) == len(self._listed):
+            self._listed, self._answered = frozenset(), set()
 
 
 class Facts:
@@ -55,6 +90,21 @@ class Facts:
     def __init__(self, state: State, term: int) -> None:
         self.state, self.term = state, term
         self._open_from: dict[int, int] = {}
+        self._listing: Listing | None = None
+
+    def listing(self) -> Listing:
+        """It may name jobs that have since been forgotten, which are then told of as ended."""
+        if self._listing is None or self._listing.last != self.state.last_job:
+            self._listing = Listing(self.state)
+        return self._listing
+
+    def changed(self, job: int) -> None:
+        """A roll call adds jobs under the last number. An audit that lacked one would end it."""
+        if self._listing and job not in self._listing.numbers:
+            self._listing = None
+
+    def walk(self) -> Walk:
+        return Walk(self.state, self.listing())
 
     def attempt_over(self, job: int, number: int) -> None:
         self._open_from[job] = number + 1
@@ -62,7 +112,7 @@ class Facts:
     def forget(self, job: int) -> None:
         self._open_from.pop(job, None)
 
-    def fence(self, job: JobRecord, store: str) -> Fence:
+    def fence(self, job: JobRecord, store: str, confirmed_token: int) -> Fence:
         """A leader has applied all that earlier terms committed, so their other attempts are void.
 
         Those of a replaced history are spared until the roll call has looked for whole ones.
@@ -74,7 +124,10 @@ class Facts:
         roll_call = self.state.roll_call
         first = max(number + 1, first_number(roll_call.first_term) if roll_call else 0)
         void = first, self._open_from.get(job.number, first_number(self.term))
-        return Fence(job.number, job.token, number, tuple(expected), void)
+        label, spec = None, job.spec
+        if job.token > confirmed_token and spec.checkpoint != "none":
+            label = JobLabel(job.id, job.submitted_by, spec.workload, spec.servers)
+        return Fence(job.number, job.token, number, tuple(expected), void, label)
 
 
 class _Question(Struct, frozen=True):
@@ -92,7 +145,7 @@ class StoreLink:
         self.has_room = True
         self.room: Room | None = None
         self.gone = self._overdue = False
-        self.unchecked: set[int] | None = None
+        self.unchecked: Unchecked | None = None
         """The jobs that it has not answered for in this boot. None for all."""
         self.tokens: dict[int, int] = {}
         """The fences that it has confirmed in this boot."""
@@ -115,7 +168,11 @@ class StoreLink:
         """Those of these jobs whose copies it may lack, unknown to the census."""
         if self.unchecked is None or (self._overdue and not self.gone):
             return jobs
-        return jobs & self.unchecked
+        return self.unchecked.among(jobs)
+
+    @property
+    def audited(self) -> bool:
+        return self.unchecked is not None and not self.unchecked
 
     @property
     def hurried(self) -> bool:
@@ -144,14 +201,14 @@ class StoreLink:
             self.gone = True
             self._doubt(now)
 
-    def news(self, budget: int, now: float) -> Sync:
+    def news(self, budget: int, now: float, auditing: bool = True) -> Sync:
         """The next changes, and with what is left of the budget, the next page of an audit."""
-        if now >= self._audit_at:
-            self._audit, self._audit_at = Walk(self._state), float("inf")
+        if auditing and now >= self._audit_at:
+            self._audit, self._audit_at = self._facts.walk(), float("inf")
         numbers, budget = self._take(self._urgent, budget)
         more, budget = self._take(self._news, budget)
         numbers += more
-        if self._audit is None or budget <= 0:
+        if self._audit is None or budget <= 0 or not auditing:
             return self._sync(numbers)
         page, span = self._audit.page(budget)
         if self._audit.done:
@@ -194,12 +251,12 @@ class StoreLink:
         return question.sync
 
     def _doubt(self, now: float) -> None:
-        self.unchecked = set(self._state.jobs)
+        self.unchecked = Unchecked(self._facts.listing())
         self.audit(now)
 
     def _checked(self, sync: Sync) -> None:
         if self.unchecked:
-            self.unchecked.difference_update((fence.job for fence in sync.fences), sync.ended)
+            self.unchecked.answered((*(fence.job for fence in sync.fences), *sync.ended))
 
     def _confirm(self, sync: Sync) -> None:
         for fence in sync.fences:
@@ -227,7 +284,7 @@ class StoreLink:
         for number in numbers:
             job = state.jobs.get(number)
             if job is not None and not job.over:
-                fences.append(self._facts.fence(job, self.name))
+                fences.append(self._facts.fence(job, self.name, self.tokens.get(number, 0)))
             elif number <= state.last_job:
                 ended.append(number)
         self._request += 1

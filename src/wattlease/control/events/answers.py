@@ -1,5 +1,6 @@
 """Answering grid events. One that is due soon is shed first, and promised once servers confirm."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from functools import cache
@@ -32,6 +33,8 @@ from wattlease.ledger.records import EventRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model import api, views
 from wattlease.model.api import MAX_LIVE_EVENTS, MAX_NOTICE_S, EventRequest, ProblemError
+from wattlease.model.site import SILENT_SHARE, TARGET_SLACK
+from wattlease.model.spoken import spoken
 from wattlease.model.timing import LeaseTime
 
 LATE_S = 5.0
@@ -56,6 +59,14 @@ class ScopeLoad(NamedTuple):
             return 0.0
         capped_w = max(self.withheld_w - event.withheld_w, 0.0)
         return max(event.baseline_w - self.power_w - capped_w, 0.0)
+
+    def unsure_w(self, event: EventRecord, budget_w: float) -> float:
+        """What a meter would add to that. It is a true fall if a silent server's job has ended.
+
+        More than the fault budget could hide is an outage, after which the load comes back.
+        """
+        unsure_w = self._replace(withheld_w=0.0).fall_w(event) - self.fall_w(event)
+        return unsure_w if unsure_w <= budget_w else 0.0
 
 
 @dataclass
@@ -86,6 +97,10 @@ class Events:
 
     def __post_init__(self) -> None:
         self._pending: dict[str, Pending] = {}
+        self.rehearse: Callable[[EventRecord, Limit, FleetSnapshot], views.Foresight | None]
+        self.rehearse = lambda *_: None
+        """Set from outside: what a refused request would get but for shadow mode."""
+        self._budget_w = SILENT_SHARE * self.inventory.total(self.inventory.peak_w, WHOLE_SITE)
 
     @property
     def awaiting_servers(self) -> bool:
@@ -101,15 +116,26 @@ class Events:
         """A booked drop is owed from the load at its start, which the log is then told."""
         now = snapshot.now
         load_at, logged = cache(self._load), 0
+        lost_w = cache(lambda scope: self._lost_w(scope, snapshot))
         for event, limit in self.commitments.unstarted(now):
-            fall_w = load_at(limit.scope, self.clock.seconds(min(limit.start, now))).fall_w(event)
-            self.commitments.follow_fall(event, limit, fall_w)
+            load = load_at(limit.scope, self.clock.seconds(min(limit.start, now)))
+            fall_w, unsure_w = load.fall_w(event), load.unsure_w(event, self._budget_w)
+            # The schedule plans for the fall that admission counted, or it would act too late.
+            exposed = self.commitments.is_exposed(limit, now)
+            planned_w = fall_w + lost_w(limit.scope) if exposed else fall_w
+            self.commitments.follow_fall(event, limit, planned_w, unsure_w)
             if limit.start <= now and limit.id not in self._pending and logged < MOST_REBASED:
                 logged += 1
-                self.decisions.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
+                rebased = entries.EventRebased(limit.id, fall_w, unsure_w)
+                self.decisions.decide(("rebase", limit.id), rebased)
 
     def _load(self, scope: int, at_s: float = NEVER) -> ScopeLoad:
         return ScopeLoad(self.history.load_w(scope, at_s), self.history.withheld_w(scope, at_s))
+
+    def _lost_w(self, scope: int, snapshot: FleetSnapshot) -> float:
+        if scope == WHOLE_SITE:
+            return 0.0
+        return Leavers(snapshot.allocations, self.history).lost_w(scope, snapshot)
 
     def answer_again(self, request: EventRequest, reply: Reply, now: LeaseTime) -> bool:
         """Deal with an id that is already known. False if it is new."""
@@ -132,7 +158,9 @@ class Events:
             raise ProblemError("over_limit", f"{MAX_LIVE_EVENTS} events are already booked")
         if sum(not pending.logged for pending in self._pending.values()) >= MAX_UNCONFIRMED:
             raise ProblemError("unavailable", f"{MAX_UNCONFIRMED} events are being shed for")
-        event, _ = self.judge(request, actor, snapshot)
+        event, limit = self.judge(request, actor, snapshot)
+        if event.target_w is None:
+            event.rehearsal = self.rehearse(event, limit, snapshot)
         self._begin(Pending(event, actor, snapshot.now, [reply]), snapshot)
 
     def judge(
@@ -202,7 +230,7 @@ class Events:
                 self._refuse(event, 0.0, "too few servers confirmed their orders in time")
             elif not self.commitments.has_begun(limit, now):
                 pass
-            elif snapshot.bound_w(limit.due, limit.scope) > levels(limit, snapshot).ceiling_w:
+            elif not _confirmed(limit, snapshot):
                 if now - pending.since < RECHECK_S or self._still_feasible(
                     limit, pending, snapshot
                 ):
@@ -243,15 +271,22 @@ class Events:
     def _fall_to_come_w(self, event: EventRecord, limit: Limit, schedule: Schedule) -> float:
         """So far, and once its hall is let go, unless it is this event that goes on holding it."""
         fall_w, snapshot = self._load(limit.scope).fall_w(event), schedule.floor_cache.snapshot
-        logged = self.ledger.open_events.get(limit.id)
-        holds_on = logged and limit.id in self.commitments.acting and event.due <= logged.due
-        if limit.scope == WHOLE_SITE or holds_on:
-            return fall_w
-        return fall_w + Leavers(snapshot.allocations, self.history).lost_w(limit.scope, snapshot)
+        logged = self.ledger.open_events.get(limit.id, event)
+        holds_on = limit.id in self.commitments.acting and event.due <= logged.due
+        return fall_w if holds_on else fall_w + self._lost_w(limit.scope, snapshot)
 
     def _fits(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> bool:
-        admission = self.admission(event, limit, self.schedules.current(snapshot))
-        return admission.accepts(drop=event.request.drop_mw is not None)
+        schedule, drop = self.schedules.current(snapshot), event.request.drop_mw is not None
+        if self.admission(event, limit, schedule).accepts(drop):
+            return True
+        # One that is shed at once may wait for caps to be tried again: acknowledgements decide.
+        left_s = limit.due - snapshot.now
+        may_wait = snapshot.ratings.cap_check_s < left_s <= schedule.lead_s
+        may_wait = may_wait and all(need.limit.id == limit.id for need in schedule.needs)
+        if not (may_wait and (retried := snapshot.retried())):
+            return False
+        hoped = schedule.under(replace(schedule.floor_cache, snapshot=retried))
+        return self.admission(event, limit, hoped).accepts(drop)
 
     def _admit(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> None:
         now = snapshot.now
@@ -294,7 +329,7 @@ class Events:
     def _refuse_with_offer(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> None:
         feasible_w, limited_by = self.offer(event, limit, snapshot)
         floor, left_s = watts(limit.baseline_w - feasible_w), limit.due - snapshot.now
-        reason = f"within {left_s:.1f} s power is firm down to {floor}: {limited_by}"
+        reason = f"within {spoken(left_s)} power is firm down to {floor}: {limited_by}"
         self._refuse(event, feasible_w, reason)
 
     def _refuse(self, event: EventRecord, feasible_w: float, reason: str) -> None:
@@ -326,6 +361,15 @@ class Events:
         self.host.log("amendment answered", id=name, accepted=accepted, reason=reason)
         feasible_mw = None if accepted else (event.feasible_w or 0.0) / 1e6
         return encode(views.Amendment(accepted, feasible_mw, reason, view))
+
+
+def _confirmed(limit: Limit, snapshot: FleetSnapshot) -> bool:
+    """Whether acknowledged orders alone keep it, from its deadline on."""
+    bound_w = snapshot.bound_w(limit.due, limit.scope)
+    if bound_w > limit.target_w * (1 + TARGET_SLACK):  # Spares most looks the ripple's cost.
+        return False
+    ripple_w = snapshot.ripple_from_w(limit.due, limit.scope)
+    return bound_w <= levels(limit, snapshot, ripple_w=ripple_w).ceiling_w
 
 
 def _replaced(schedule: Schedule, name: str, parts: list[Limit]) -> Schedule:

@@ -2,17 +2,19 @@
 
 from collections.abc import Iterable
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, pick, sum_by
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.phases import Phases
 from wattlease.control.fleet.stop_profiles import StopProfiles
 from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.fleet.ties import Ties
-from wattlease.control.fleet.traits import Traits, traits_of
+from wattlease.control.fleet.traits import LEFT_ALONE, Traits, is_sliced, sliced_servers, traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.jobs import JobSpec
@@ -27,27 +29,42 @@ class Gangs:
         self.count = len(self.heads)
         rows = np.full(len(head) + 1, self.count)
         rows[self.heads] = np.arange(self.count)
-        self.row = rows[head]
-        self.size = self.sum(np.ones(len(head), bool))
+        self.row = pick(rows, head)
+        self.size = np.bincount(self.row, minlength=self.count + 1)[:-1].astype(float)
 
     def sum(self, values: Floats | Mask) -> Floats:
+        if values.dtype == bool:
+            return self.tally(values.astype(bool, copy=False)).astype(float)
         return sum_by(self.row, values, self.count + 1)[:-1]
 
     def tally(self, servers: Mask) -> Ints:
-        """How many of each job's servers these are. Quick when they are few."""
-        return np.bincount(self.row[servers], minlength=self.count + 1)[:-1]
+        """How many of each job's servers these are. Quick when they are few, or nearly all."""
+        if 2 * np.count_nonzero(servers) > len(servers):
+            return self.size.astype(np.intp) - self.tally(~servers)
+        return np.bincount(self.row.compress(servers), minlength=self.count + 1)[:-1]
 
     def spread(self, values: Floats, empty: float = 0.0) -> Floats:
-        return np.append(values, empty).astype(np.float32)[self.row]
+        by_row = np.empty(self.count + 1, np.float32)
+        by_row[:-1], by_row[-1] = values, empty
+        return pick(by_row, self.row)
 
     def servers(self, jobs: Mask) -> Mask:
-        return np.append(jobs, False)[self.row]
+        if not jobs.any():
+            return np.zeros(len(self.row), bool)
+        return pick(np.append(jobs, False), self.row)
+
+    def first(self, values: NDArray[Any]) -> NDArray[Any]:
+        """By job: what its first server has."""
+        return pick(values, self.heads)
 
 
 class Allocations:
     """Each array has one element a server, which describes the job on it."""
 
-    def __init__(self, inventory: Inventory, ledger: Ledger) -> None:
+    def __init__(
+        self, inventory: Inventory, ledger: Ledger, was: "Allocations | None" = None
+    ) -> None:
+        """`was` is up to date with this ledger, under an earlier inventory."""
         self.inventory = inventory
         self.ledger = ledger
         count = inventory.count
@@ -70,7 +87,7 @@ class Allocations:
         """By another scheduler's name for a job: its placed parts, of which each hall has one."""
         self._whole = np.zeros(count, int)
         """For the parts of one job: the number of the first. Else the job's own."""
-        self._own_stop = np.full((len(StopCurve._fields), count), np.nan)
+        self._own_stop = np.full((len(StopCurve._fields) + 1, count), np.nan)
         """At a job's first server: what its own stop gave, if that has been measured."""
         self._stops_version = ledger.stops_version
         self.ends_s = np.full(count, NEVER)
@@ -87,8 +104,11 @@ class Allocations:
         self.waking = np.zeros(count, bool)
         self.withdrawn = np.zeros(count, bool)
         self.dead = np.zeros(count, bool)
-        self.drained = np.zeros(count, bool)
-        """Someone may be working on it, so it is never switched off."""
+        self.drained = inventory.shadow.copy()
+        """Someone may be working on it, or it is in shadow, so it is never switched off."""
+        self.left_alone = np.zeros(count, bool)
+        """Its job has a server in shadow, and so has the traits `LEFT_ALONE` and not its own."""
+        self.own_traits = {name: np.zeros(count, bool) for name in LEFT_ALONE}
         self.waiting: dict[int, JobRecord] = {}
         self.interrupted: dict[int, JobRecord] = {}
         """Those of the waiting that have run before."""
@@ -98,9 +118,37 @@ class Allocations:
         self._misfits: dict[int, str] = {}
         """Placed jobs that name what the site file lacks. A later entry may yet end them."""
         self.servers_of: dict[int, list[int]] = {}
-        for job in ledger.state.jobs.values():
-            self.job_changed(job)
+        if not (was and self._carry(was)):
+            for job in ledger.state.jobs.values():
+                self.job_changed(job)
         self.servers_changed([*ledger.state.asleep, *ledger.state.service])
+
+    def _carry(self, was: "Allocations") -> bool:
+        """Take its jobs over, ten times as fast as one by one, if only the rows have changed."""
+        new, old = self.inventory, was.inventory
+        was_at, now_at = new.rows_in(old), new.rows_of(old)
+        kept = np.flatnonzero(was_at >= 0)
+        was_at = was_at[kept]
+        if (
+            was._misfits
+            or replace(new.site, servers=(), relays=()) != replace(old.site, servers=(), relays=())
+            or (now_at[was.number > 0] < 0).any()
+            or (new.shadow[kept] != old.shadow[was_at]).any()
+        ):
+            return False
+        for own, given in ((vars(self), vars(was)), (self.own_traits, was.own_traits)):
+            for name, values in own.items():
+                if isinstance(values, np.ndarray):
+                    values[..., kept] = given[name][..., was_at]
+        self.set_unregistered(np.zeros(new.count, bool))
+        self.head = np.where(self.head < 0, -1, now_at[self.head])
+        for name in ("waiting", "interrupted", "adopting", "departing", "servers_of"):
+            getattr(self, name).update(getattr(was, name))
+        self._parts = {name: dict(parts) for name, parts in was._parts.items()}
+        self.phases, rows = was.phases.on(new.site), now_at.tolist()
+        for number in set(was.number[now_at != np.arange(old.count)].tolist()) - {0}:
+            self.servers_of[number] = [rows[server] for server in was.servers_of[number]]
+        return True
 
     @cached_property
     def gangs(self) -> Gangs:
@@ -160,7 +208,7 @@ class Allocations:
         if not (servers := self.servers_of.get(job.number) or self._occupy(job)):
             return
         if job.stop is not None:
-            self._own_stop[:, servers[0]] = job.stop.values
+            self._own_stop[:, servers[0]] = *job.stop.values, job.stop.left_w
         self.leaving[servers] = job.state == "leaving"
         self.stopping[servers] = job.state == "stopping"
         if job.spec.time_limit_s and job.started_at and not job.spec.external:
@@ -186,6 +234,7 @@ class Allocations:
                 self.waking[server] = state.asleep.get(name) == "waking"
                 self.withdrawn[server] = name in state.service
                 self.drained[server] = state.service.get(name) == "drained"
+                self.drained[server] |= self.inventory.shadow[server]
                 self.dead[server] = state.service.get(name) == "dead"
 
     def _occupy(self, job: JobRecord) -> list[int]:
@@ -205,22 +254,33 @@ class Allocations:
         self.workload[at], self.unregistered[at] = workload, False
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
         self._whole[at] = job.number
-        self._describe(at, traits_of(spec, inventory.site))
+        self._describe(at, traits := traits_of(spec, inventory.site))
         if spec.external:
             self._tie(job.number, spec, self._parts.setdefault(spec.external, {}))
+        elif is_sliced(spec) and not traits.pausable:
+            self._mark_sliced({job.number: spec})
+        if inventory.site.control is not None and inventory.shadow[at].any():
+            self._leave_alone(at)
         return servers
 
+    def _leave_alone(self, at: int | Ints) -> None:
+        self.left_alone[at] = True
+        for name, value in LEFT_ALONE.items():
+            self.own_traits[name][at] = getattr(self, name)[at]
+            getattr(self, name)[at] = value
+
     def _tie(self, number: int, spec: JobSpec, parts: dict[int, JobSpec]) -> None:
-        """The parts' slices come together, so it is their sum that has to fit the ramp limit."""
         parts[number] = spec
         whole = self._whole[self.servers_of[next(iter(parts))][0]]
-        servers = sum(part.servers for part in parts.values())
-        for each, part in parts.items() if len(parts) > 1 else ():
-            at = self.servers_of[each]
-            self._whole[at] = whole
-            self.pausable[at] = traits_of(
-                replace(part, servers=servers), self.inventory.site
-            ).pausable
+        self._whole[self.servers_of[number]] = whole
+        self._mark_sliced({each: parts[each] for each in sorted(parts) if is_sliced(parts[each])})
+
+    def _mark_sliced(self, parts: dict[int, JobSpec]) -> None:
+        """The parts' slices come together, so it is their sum that has to fit the ramp limit."""
+        counts = sliced_servers(parts.values(), self.inventory.site)
+        for number, count in zip(parts, counts, strict=True):
+            servers = self.servers_of[number]
+            self.pausable[servers] = (np.arange(len(servers)) < count) & ~self.left_alone[servers]
 
     def _vacate(self, job: JobRecord) -> None:
         self.phases.remove(job.number)
@@ -234,6 +294,7 @@ class Allocations:
         self.head[at], self.checkpoint_due[at], self.ends_s[at] = -1, NEVER, NEVER
         self._own_stop[:, servers[0]] = np.nan
         self.number[at] = self.token[at] = self.leaving[at] = self.stopping[at] = 0
+        self.left_alone[at] = False
         self._describe(at, Traits())
 
     def _describe(self, at: int | Ints, traits: Traits) -> None:

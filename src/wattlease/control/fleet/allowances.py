@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, sum_by
+from wattlease.control.arrays import Floats, Ints, Mask, pick, sum_by
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.model.timing import Ratings
 
@@ -16,7 +16,9 @@ AVERAGED_READINGS = 9
 OVERHEAD_ERROR = 0.01
 """The overhead is a difference of two large readings, so it is off by this share of the load."""
 COMMON = 0.01
-"""A failure this likely is no rarity, though four deviations of it alone come to less than it."""
+"""Failures that are this likely come in twos and threes more often than a normal curve says."""
+SKEW = (SIGMAS**2 - 1) / 6
+"""Cornish and Fisher's term for that: so many more failures, whatever the size of the site."""
 
 
 class Risks(NamedTuple):
@@ -25,55 +27,60 @@ class Risks(NamedTuple):
     servers: Ints
     extra_w: Floats
     chance: Floats
+    top_w: Floats
+    """What it would add at its worst instant. A swing or a slice takes that over its mean."""
 
     @classmethod
     def none(cls) -> "Risks":
-        return cls(np.zeros(0, np.intp), np.zeros(0), np.zeros(0))
+        return cls(np.zeros(0, np.intp), np.zeros(0), np.zeros(0), np.zeros(0))
 
     @classmethod
-    def of(cls, extra_w: Floats, chance: float) -> "Risks":
+    def of(cls, extra_w: Floats, chance: float, top_w: Floats) -> "Risks":
         """From one element a server."""
         servers = np.flatnonzero(extra_w > 0)
-        return cls(servers, extra_w[servers], np.full(len(servers), chance))
+        chances = np.full(len(servers), chance)
+        return cls(servers, pick(extra_w, servers), chances, pick(top_w, servers))
 
     @property
     def expected_w(self) -> Floats:
         return self.extra_w * self.chance
 
     def beside(self, other: "Risks") -> "Risks":
-        return Risks(
-            np.append(self.servers, other.servers),
-            np.append(self.extra_w, other.extra_w),
-            np.append(self.chance, other.chance),
-        )
+        if not len(other.servers):
+            return self
+        return Risks(*(np.append(*both) for both in zip(self, other, strict=True)))
 
     def among(self, chosen: Mask) -> "Risks":
-        kept = chosen[self.servers]
-        return Risks(self.servers[kept], self.extra_w[kept], self.chance[kept])
+        if chosen.all():
+            return self
+        kept = np.flatnonzero(pick(chosen, self.servers))
+        return Risks(*(pick(each, kept) for each in self))
 
     def margin_w(self, inside: Mask) -> float:
         """Cover for more of them failing than their rated share, which matters on a small site."""
-        return float(_failures_w(*(each.sum() for each in self.among(inside)._moments())))
-
-    def one_common_w(self, inside: Mask, in_slice_w: Floats) -> float:
-        """The most that one cap that commonly fails would add, at the top of a slice too."""
-        common = inside[self.servers] & (self.chance >= COMMON)
-        most_w = np.maximum(self.extra_w, in_slice_w[self.servers] * (self.extra_w > 0))
-        return float((most_w - self.expected_w)[common].max(initial=0))
+        moments = self.among(inside)._moments()
+        return float(_failures_w(moments[0].max(initial=0), *(each.sum() for each in moments)))
 
     def margins_w(self, inventory: Inventory) -> Floats:
         """The same for each hall, and then for the site."""
-        hall = inventory.hall[self.servers]
-        sums = (sum_by(hall, each, inventory.halls) for each in self._moments())
-        return _failures_w(*(np.append(each, each.sum()) for each in sums))
+        hall, moments = inventory.hall[self.servers], self._moments()
+        one_w = np.zeros(inventory.halls)
+        np.maximum.at(one_w, hall, moments[0])
+        sums = (sum_by(hall, each, inventory.halls) for each in moments)
+        return _failures_w(np.append(one_w, one_w.max()), *(np.append(x, x.sum()) for x in sums))
 
-    def _moments(self) -> tuple[Floats, Floats]:
-        beyond_w = self.extra_w * (1 - self.chance.astype(np.float64))
-        return beyond_w * (self.chance > 0), beyond_w * self.expected_w
+    def _moments(self) -> tuple[Floats, Floats, Floats]:
+        """The most that each can be over its expected draw, and its second and third moments."""
+        expected_w = self.expected_w.astype(np.float64, copy=False)
+        beyond_w = (self.top_w - expected_w) * (expected_w > 0)
+        variance = beyond_w * expected_w
+        return beyond_w, variance, variance * beyond_w * (self.chance >= COMMON)
 
 
-def _failures_w(plain_w: Floats, variance: Floats) -> Floats:
-    return np.minimum(plain_w, SIGMAS * np.sqrt(variance))
+def _failures_w(one_w: Floats, plain_w: Floats, variance: Floats, third: Floats) -> Floats:
+    """The third moment over the variance is the size of a failure, the large ones counting most."""
+    skewed_w = SKEW * third / np.maximum(variance, 1e-9)
+    return np.clip(SIGMAS * np.sqrt(variance) + skewed_w, one_w, plain_w)
 
 
 def swing_margin_w(swings_w: Floats) -> float:

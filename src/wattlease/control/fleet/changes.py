@@ -2,22 +2,21 @@
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, pick, select
 from wattlease.control.fleet.descent import Draws, cap_course, pause_course
 from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.fleet.level_errors import LevelErrors
 from wattlease.control.fleet.standing import Standing
+from wattlease.control.fleet.state import Fleet
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
+from wattlease.model.timing import LeaseTime
 
-ERROR_SAMPLES = 10
-"""A server's error is the mean of about this many readings."""
-TRUSTED_SHORTFALL = 0.015
-"""Jobs that draw less than usual can take it back at any time, so little of that is lent out."""
 TRIM = 0.02
 """After a change smaller than this share, a server's last reading still stands."""
 DATED_S = 0.1
-"""An agent's date for a freeze is taken if it is earlier by this much."""
+"""An agent dates a freeze from when it last saw the job run, which is early by less than this."""
 FAILURE_S = 60.0
 """An ignored command looks like a stuck cap, so one failure is held against a server this long."""
 FAR_ABOVE = 1.05
@@ -35,8 +34,7 @@ class Changes:
         """Its last change may have been a stop, and not a new cap on a job that was stopped."""
         self._last_w: Floats = np.zeros(count, np.float32)
         self._overcount_j = np.zeros(inventory.halls)
-        self._error_w = np.zeros(count, np.float32)
-        self._error_samples = np.zeros(count, np.float32)
+        self.errors = LevelErrors(inventory)
         self._sampled_at = np.full(count, LONG_AGO)
         self.at = np.full(count, LONG_AGO)
         """When the last change began."""
@@ -48,17 +46,37 @@ class Changes:
         self._tried_s = self._ratings.cap_check_s + self._timing.renew_s
         self._misread = self._ratings.meter_bias + 2 * self._ratings.meter_noise + 1e-3
         self._by_run, self._rising, self._silent = np.zeros((3, count), bool)
+        self._raised_from = np.zeros(count, np.uint32)
+        self._claimed: tuple[Ints, Floats] = np.zeros(0, np.intp), np.zeros(0)
+        """The servers that may have taken a raise, since their versions have moved, and its cap."""
+        self._stopped_at = np.full(count, LONG_AGO)
         self.trimmed = np.zeros(count, bool)
         self.proved_cap_w = inventory.peak_w.copy()
         """The highest cap that it has had since its meter last showed one holding it down."""
 
-    def note_raises(self, rise_cap_w: Floats) -> None:
+    def note_raises(self, fleet: Fleet) -> None:
         """One that was sent since the last look may be acknowledged, and over, by this one."""
-        self._rising = rise_cap_w > 0
-        self._last_w = np.maximum(self._last_w, rise_cap_w)
+        self._rising = fleet.rise_cap_w > 0
+        self._last_w = np.maximum(self._last_w, fleet.rise_cap_w)
+        at = np.flatnonzero(self._rising)
+        named = at[fleet.raise_from[at] != 0]
+        self._raised_from[named] = fleet.raise_from[named]
+        at = at[fleet.readings["version"][at] != self._raised_from[at]]
+        self._claimed = at, fleet.rise_cap_w[at]
+
+    def _note_undone_raises(self, standing: Standing) -> None:
+        """A raise can be taken and undone between two reports. The cap then falls from the top."""
+        at, rise_w = self._claimed
+        undone = ~standing.rising[at] & (rise_w > standing.cap_w[at] + 1)
+        at, rise_w = at[undone], rise_w[undone]
+        self._cap_w[at] = self._from_w[at] = np.maximum(
+            rise_w, self.falling_cap_w(at, standing.now)
+        )
+        self.proved_cap_w[at], self._silent[at] = np.maximum(self.proved_cap_w[at], rise_w), False
 
     def note(self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats) -> None:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
+        self._note_undone_raises(standing)
         # One that was sent a raise and is now stopped may have run in between.
         ran = self._running | (self._rising & ~running & ~standing.rising & ~standing.off)
         at = np.flatnonzero(((cap_w != self._cap_w) | (running != ran)) & (heard > LONG_AGO))
@@ -71,12 +89,13 @@ class Changes:
                 np.maximum(self.proved_cap_w[at], cap_w[at]),
             )
             self._cap_w[at], self._running[at] = cap_w[at], running[at]
-        self._silent, self._last_w = standing.silent, level_w
+        self.errors.follow(level_w, TRIM)
+        self._silent, self._last_w = standing.silent.copy(), level_w
 
     def failing(self, standing: Standing, low_w: Floats, sliced: Mask, draw_w: Floats) -> Mask:
         """Its cap has failed, and not been seen to work since. A pause or a raise only hides it."""
         over = standing.flagged(leases.OVER_CAP | leases.STUCK)
-        self._failed_at[over] = standing.now
+        self._failed_at[np.flatnonzero(over)] = standing.now
         at = np.flatnonzero((self._failed_at > standing.now - FAILURE_S) & ~over)
         cap_w, running = standing.cap_w[at], standing.running[at]
         tried = (cap_w == self._cap_w[at]) & (running == self._running[at]) & (cap_w < low_w[at])
@@ -102,15 +121,15 @@ class Changes:
 
     def date_freezes(self, standing: Standing, draws: Draws, stopped_s: Floats) -> None:
         """Its agent knows when a job was frozen, which a new leader would take to be just now."""
-        at = np.flatnonzero((stopped_s > 0) & (self.at > standing.heard - stopped_s + DATED_S))
-        at = at[~standing.running[at] & ~draws.sliced[at] & self._by_stop[at]]
-        self.at[at], self.was_w[at] = standing.heard[at] - stopped_s[at], draws.high_w[at]
+        at = np.flatnonzero((stopped_s > 0) & ~standing.running & ~draws.sliced & self._by_stop)
+        at = at[self.at[at] > standing.heard[at] - stopped_s[at] + 2 * DATED_S]
+        self.at[at], self.was_w[at] = standing.heard[at] - stopped_s[at] + DATED_S, draws.high_w[at]
 
     def verified(self, standing: Standing, draws: Draws) -> Mask:
         """The servers whose meters have been read since their last change settled."""
         ratings, running = self._ratings, standing.running
         stop_s = ratings.pause_settle_s + draws.stop.lag_s
-        settled_at = self.at + np.where(running, ratings.cap_settle_s, stop_s)
+        settled_at = self.at + select(running, ratings.cap_settle_s, stop_s)
         if len(at := np.flatnonzero(draws.sliced & ~running)):
             # A new cap can be checked only at the top of a slice. A stop may never take hold.
             capped_at = self._capped_at[at] + ratings.cap_settle_s + PERIOD_S
@@ -121,35 +140,18 @@ class Changes:
     def unsampled(self, steady: Mask, heard: Floats) -> Ints:
         """Those of these servers that have a new reading."""
         fresh = np.flatnonzero(steady & (heard > self._sampled_at + self._timing.renew_s / 2))
-        self._sampled_at[fresh] = heard[fresh]
+        self._sampled_at[fresh] = pick(heard, fresh)
         return fresh
 
     def prove_caps(self, servers: Ints, draw_w: Floats) -> None:
         """A draw under the cap shows only that the job wants no more at the moment."""
-        cap_w = self._cap_w[servers]
+        cap_w = pick(self._cap_w, servers)
         pinned = np.abs(draw_w - cap_w) <= cap_w * self._misread
-        self.proved_cap_w[servers[pinned]] = cap_w[pinned]
-
-    def learn_errors(self, servers: Ints, seen_w: Floats, capless: Mask) -> None:
-        """`seen_w`: how far each of these is from its level."""
-        samples = np.minimum(self._error_samples[servers] + 1, ERROR_SAMPLES)
-        self._error_samples[servers] = samples
-        self._error_w[servers] += (seen_w - self._error_w[servers]) / samples
-        # Its level is unknown until its cap is seen to work, so there is no error to learn.
-        self._error_w[capless] = self._error_samples[capless] = 0
-
-    def errors_w(self, standing: Standing, level_w: Floats, stray: Mask) -> tuple[Floats, Floats]:
-        """By hall: what meters show beyond the levels, and the part of it on stopped servers."""
-        by_hall, error_w = self._inventory.by_hall, self._error_w * standing.responsive
-        all_w = by_hall(error_w)
-        if stray.any():  # Unknown load may be at its cap at any time, so it lends nothing.
-            all_w = all_w - np.minimum(by_hall(error_w * stray), 0)
-        trusted_w = np.maximum(all_w, -TRUSTED_SHORTFALL * by_hall(level_w))
-        return trusted_w, by_hall(error_w * ~standing.running)
+        self.proved_cap_w[servers.compress(pinned)] = cap_w.compress(pinned)
 
     def likely_w(self, standing: Standing, draws: Draws, metered: Mask) -> Floats:
         """Readings are a second old, so a server that is changing is placed by the model."""
-        likely_w = draws.level_w(self.likely_cap_w(standing, draws), standing.running).copy()
+        likely_w = draws.level_w(self.likely_cap_w(standing, draws), standing.running)
         at = np.flatnonzero(~metered & self._by_run)
         elapsed_s = standing.now - self.at[at]
         # One that runs, and was first seen above its level, is falling by a cap and not by a stop.
@@ -174,23 +176,29 @@ class Changes:
         was_w = np.where(first, np.where(falling, draw_w, level_w), was_w)
         # A reading stands through a trim only if it stood before it.
         stood = self.trimmed[at] | (heard > self.at[at] + self._ratings.cap_check_s)
+        # A stop that counts as giving nothing may give much, so neither it nor its end is a trim.
+        stood &= running == ran[at]
         self.trimmed[at] = trimmed = stood & (np.abs(level_w - was_w) < TRIM * level_w)
         self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
         self._capped_at[at[first]] = self.at[at[first]]
+        stopped = at[(first | ran[at]) & ~running]
+        self._stopped_at[stopped] = self.at[stopped]
         self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
         self._note_ended(standing, at, level_w)
-        self._error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
-        self._error_samples[at] //= 2
+        self.errors.ordered(at, trimmed, level_w - was_w)
 
     def _level_before_w(
         self, standing: Standing, draws: Draws, at: Ints, ran: Mask, draw_w: Floats
     ) -> Floats:
         """A change can come before the last one has run its course. This sets the cap's anew."""
         heard, to_w, cap_w = standing.heard[at], standing.cap_w[at], standing.cap_w.copy()
-        from_w = np.where(self._cap_w[at] > 0, self.falling_cap_w(at, heard), to_w)
-        # One that was silent capped itself some time ago, and its meter shows how far it has got.
-        lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
-        cap_w[at] = from_w = np.where(self._silent[at] & ran[at], lapsed_w, from_w)
+        shown_w = np.maximum(draw_w, to_w)
+        # A rise may have come long before its report.
+        from_w = np.maximum(self.falling_cap_w(at, heard), self._cap_w[at])
+        from_w = np.where(self._cap_w[at] > 0, from_w, shown_w)
+        lapsed = self._silent[at] & ran[at] & self._held_down(at, draw_w, to_w, draws)
+        # One that was silent may have capped itself, and its meter then shows how far it has got.
+        cap_w[at] = from_w = np.where(lapsed, np.minimum(from_w, shown_w), from_w)
         moved = to_w != self._cap_w[at]
         self._from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
         self._capped_at[at[moved]] = heard[moved]
@@ -203,6 +211,17 @@ class Changes:
         left = pause_course(self._ratings, heard - self.at[at] - draws.stop.lag_s[at])
         stopping_w: Floats = np.maximum(self.was_w[at] - was_w, 0) * left * ~ran[at]
         return was_w + stopping_w
+
+    def _held_down(self, at: Ints, draw_w: Floats, to_w: Floats, draws: Draws) -> Mask:
+        """Its reading is its cap's doing. What load of no known job wants is unknown."""
+        wanted_w = draws.low_w[at] * (draws.low_w[at] < self._inventory.peak_w[at])
+        most_w = np.maximum(wanted_w * (1 - self._misread), to_w * (1 + self._misread))
+        return np.less_equal(draw_w, most_w)
+
+    def stopped_s(self, servers: Ints, now: LeaseTime) -> Floats:
+        """How long ago each was last found to have been paused."""
+        stopped_s: Floats = now - self._stopped_at[servers]
+        return stopped_s
 
     def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
         """How far each one's last reported cap has got by then."""

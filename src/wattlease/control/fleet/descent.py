@@ -1,16 +1,17 @@
 """How power falls after an order, or without one. Promising and shedding both rest on this."""
 
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask
+from wattlease.control.arrays import Floats, Mask, between, excess, pick, select, sum_by
 from wattlease.control.fleet.allocations import Gangs
 from wattlease.control.fleet.allowances import Risks
 from wattlease.control.fleet.ripple import Pulses, clipped_slice
 from wattlease.control.fleet.stops import StopCurve
+from wattlease.control.recall import Recall
 from wattlease.model.site import Site
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
@@ -44,6 +45,14 @@ class _Residue(NamedTuple):
     run_s: Floats
     """For how long in each period it draws as if running."""
 
+    def slice(self, cap_w: Floats, settle_s: float) -> tuple[Floats, Floats, Floats, Floats]:
+        """Its base and its pulse's height, length and edge."""
+        base_w = np.minimum(self.base_w, cap_w)
+        length_s, edge_s, height_w = clipped_slice(
+            self.span_w, cap_w - base_w, self.run_s, settle_s
+        )
+        return base_w, height_w, length_s, edge_s
+
 
 @dataclass
 class Draws:
@@ -65,32 +74,45 @@ class Draws:
     settle_s: float
     """How long a draw takes to follow a stop or a resume, once that has taken hold."""
 
+    def __post_init__(self) -> None:
+        self._stopped = Recall[Floats]()
+        self._pulses: dict[Gangs, Recall[Pulses]] = {}
+
     def running_w(self, cap_w: Floats) -> Floats:
-        cap_w = np.where(self.capless, self.high_w, cap_w)
+        cap_w = self._working(cap_w)
         return (np.minimum(self.low_w, cap_w) + np.minimum(self.high_w, cap_w)) / 2
 
     def stopped_w(self, cap_w: Floats) -> Floats:
         """While a lease says pause: what a stop leaves, and the mean of its slices."""
-        if self._residue is None:
+        if (residue := self._residue) is None:
             return self.rest_w
-        base_w, height_w, length_s, _ = self._slice(self._residue, cap_w)
-        return base_w + height_w * (length_s * (1 / PERIOD_S))
+        return self._stopped(lambda cap_w: _mean_w(*self._slice(residue, cap_w)[:3]), cap_w)
 
     def level_w(self, cap_w: Floats, run: Mask) -> Floats:
         """With its job running, or else paused."""
         if (run := run | self.blind).all():
             return self.running_w(cap_w)
-        return np.where(run, self.running_w(cap_w), self.stopped_w(cap_w))
+        # Most questions differ only in the caps of servers that run.
+        stopped_w = self.rest_w if self._residue is None else self.stopped_w(cap_w * ~run)
+        return select(run, self.running_w(cap_w), stopped_w)
 
     def occupied_w(self, cap_w: Floats, busy: Mask) -> Floats:
         """With its job running, or else gone."""
-        return np.where(busy | self.blind, self.running_w(cap_w), self.rest_w)
+        return select(busy | self.blind, self.running_w(cap_w), self.rest_w)
 
     def swing_w(self, cap_w: Floats, run: Mask) -> Floats:
         """How far a job goes either side of its level. A sliced one swings while it runs."""
-        cap_w, share = np.where(self.capless, self.high_w, cap_w), run | self.blind
-        swing_w = (np.clip(cap_w, self.low_w, self.high_w) - self.low_w) / 2
+        share = run | self.blind
+        swing_w = (between(self._working(cap_w), self.low_w, self.high_w) - self.low_w) / 2
         return swing_w * (np.maximum(share, self.running_share) if self.sliced.any() else share)
+
+    def _working(self, cap_w: Floats) -> Floats:
+        """A cap that has failed is as good as none."""
+        return cap_w if self._failed_w is None else np.maximum(cap_w, self._failed_w)
+
+    @cached_property
+    def _failed_w(self) -> Floats | None:
+        return self.high_w * self.capless if self.capless.any() else None
 
     @cached_property
     def running_share(self) -> Floats:
@@ -125,19 +147,27 @@ class Draws:
 
     def pulses(self, gangs: Gangs, cap_w: Floats, paused: Mask) -> Pulses:
         """By job: the slices of these servers under these caps."""
-        if self._residue is None:
+        slicing = paused & self.sliced & ~self.blind
+        if self._residue is None or not slicing.any():
             return Pulses(*np.zeros((4, gangs.count)))
+        recall = self._pulses.setdefault(gangs, Recall())
+        return recall(partial(self._sum_pulses, gangs, self._residue), cap_w * slicing, slicing)
+
+    def _sum_pulses(self, gangs: Gangs, residue: _Residue, cap_w: Floats, slicing: Mask) -> Pulses:
+        at = np.flatnonzero(slicing)
         # The ripple is highest at the top of a swing.
-        swing_w = (self.high_w - self.low_w) / 2 * self.sliced
-        residue = self._residue._replace(span_w=self._residue.span_w + swing_w)
-        _, height_w, length_s, edge_s = self._slice(residue, cap_w)
-        height_w *= paused & self.sliced & ~self.blind & (length_s < PERIOD_S)
-        total_w = gangs.sum(height_w)
-        length_s, edge_s = (
-            gangs.sum(height_w * each_s) / np.maximum(total_w, 1e-9)
-            for each_s in (length_s, edge_s)
+        residue = residue._replace(span_w=residue.span_w + (self.high_w - self.low_w) / 2)
+        _, height_w, length_s, edge_s = _Residue(*(pick(x, at) for x in residue)).slice(
+            pick(self._ceiling_w(cap_w), at), self.settle_s
         )
-        return Pulses(self.phase_s[gangs.heads], length_s, edge_s, total_w)
+        height_w *= length_s < PERIOD_S
+        row = pick(gangs.row, at)
+        total_w, length_ws, edge_ws = (
+            sum_by(row, each, gangs.count + 1)[:-1]
+            for each in (height_w, height_w * length_s, height_w * edge_s)
+        )
+        weight_w = total_w.clip(1e-9, np.inf)
+        return Pulses(gangs.first(self.phase_s), length_ws / weight_w, edge_ws / weight_w, total_w)
 
     @cached_property
     def _residue(self) -> _Residue | None:
@@ -150,13 +180,15 @@ class Draws:
         return _Residue(base_w, (busy_w - base_w) * self.sliced, run_s)
 
     def _slice(self, residue: _Residue, cap_w: Floats) -> tuple[Floats, Floats, Floats, Floats]:
-        """Its base and its pulse's height, length and edge."""
-        cap_w = np.where(self.capless, self.high_w, np.maximum(cap_w, self.rest_w))
-        base_w = np.minimum(residue.base_w, cap_w)
-        length_s, edge_s, height_w = clipped_slice(
-            residue.span_w, cap_w - base_w, residue.run_s, self.settle_s
-        )
-        return base_w, height_w, length_s, edge_s
+        return residue.slice(self._ceiling_w(cap_w), self.settle_s)
+
+    def _ceiling_w(self, cap_w: Floats) -> Floats:
+        cap_w = np.maximum(cap_w, self.rest_w)
+        return cap_w if self._failed_w is None else select(self.capless, self.high_w, cap_w)
+
+
+def _mean_w(base_w: Floats, height_w: Floats, length_s: Floats) -> Floats:
+    return base_w + height_w * (length_s * (1 / PERIOD_S))
 
 
 @dataclass
@@ -180,26 +212,35 @@ class Descent:
         """
         draws = self.draws
         from_w = draws.stopped_w(from_cap_w)
-        stopped_w = self.capped_w(from_w, np.maximum(from_w - draws.stopped_w(to_cap_w), 0))
+        stopped_w = self.capped_w(from_w, excess(from_w - draws.stopped_w(to_cap_w)))
         elapsed_s = self.left_s - self.reach_s - pause_s - draws.stop.lag_s
         return stopped_w + (draws.high_w - stopped_w) * pause_course(self.site.ratings, elapsed_s)
 
     def cut_w(self, from_w: Floats, leaseless_w: Floats) -> Floats:
         """If nothing arrives, so that it only lapses."""
         left = _expected_left(self.site.ratings, self._unleased_s)
-        return from_w - np.maximum(from_w - leaseless_w, 0) * np.float32(1 - left)
+        return from_w - excess(from_w - leaseless_w) * np.float32(1 - left)
 
-    def ordered_risks(self, drop_w: Floats) -> Risks:
-        """Of caps that are ordered now, and take `drop_w` off in the end."""
-        return self._risks(drop_w, self.left_s - self.reach_s)
+    @property
+    def lapses(self) -> bool:
+        """Whether leases that are not renewed have ended by then."""
+        return self._unleased_s > 0
+
+    def ordered_risks(self, drop_w: Floats, top_w: Floats | None = None) -> Risks:
+        """Of caps that are ordered now, and take `drop_w` off in the end: `top_w` off a slice."""
+        return self._risks(drop_w, drop_w if top_w is None else top_w, self.left_s - self.reach_s)
 
     def lapsing_risks(self, drop_w: Floats) -> Risks:
-        """Of the caps that servers set as their leases end."""
-        return self._risks(drop_w, self._unleased_s)
+        """Of the caps that servers set as their leases end. A silent one may be saving."""
+        saving_w = max(kind.checkpoint_w for kind in self.site.server_types)
+        return self._risks(drop_w, drop_w + np.minimum(drop_w, saving_w), self._unleased_s)
 
-    def _risks(self, drop_w: Floats, elapsed_s: float) -> Risks:
+    def _risks(self, drop_w: Floats, top_w: Floats, elapsed_s: float) -> Risks:
         left, failed = cap_course(self.site.ratings, elapsed_s)
-        return Risks.of(drop_w * np.float32(1 - left), float(failed))
+        risks, done = Risks.of(drop_w, float(failed), top_w), np.float32(1 - left)
+        swing_w = pick(self.draws.high_w, risks.servers) - pick(self.draws.low_w, risks.servers)
+        top_w = risks.top_w + np.minimum(swing_w / 2, risks.top_w)
+        return risks._replace(extra_w=risks.extra_w * done, top_w=top_w * done)
 
     @property
     def _unleased_s(self) -> float:

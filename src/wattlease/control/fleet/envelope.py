@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask, between, excess, pick, select
 from wattlease.control.fleet.allocations import Gangs
 from wattlease.control.fleet.allowances import Risks
 from wattlease.control.fleet.changes import Changes
@@ -20,6 +20,11 @@ from wattlease.control.fleet.standing import Standing
 from wattlease.control.fleet.state import Fleet
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
+
+PRESSED = 0.95
+"""Under this share of what a job wants, a meter can tell a cap that holds from one that failed."""
+FIRST_SLICE_SETTLES = 3
+"""A stop's fall, a slice too short to reach the top, and its fall: each takes up to one settle."""
 
 
 class Outlook(NamedTuple):
@@ -58,7 +63,7 @@ class Envelope:
         self._outlooks: dict[LeaseTime, Outlook] = {}
         self.top_run = standing.running | standing.doubted | standing.rising
         granted_w = np.maximum(standing.cap_w, self.fleet.rise_cap_w)
-        self.top_cap_w = np.where(standing.doubted, peak_w, granted_w)
+        self.top_cap_w = select(standing.doubted, peak_w, granted_w)
         self.copying = np.flatnonzero(self._may_copy())
         self.top_w = self._most_w(self.top_cap_w)
         """The highest level that it has reported or may have been granted."""
@@ -72,11 +77,7 @@ class Envelope:
     def total_w(self, outlook: Outlook, scope: int) -> float:
         """The most that a scope's mean over its swings and slices can be."""
         inventory = self.inventory
-        inside = inventory.within(scope)
-        margin_w = outlook.risks.margin_w(inside)
-        if outlook is self._outlooks.get(self.standing.now):  # Later, there is time to try again.
-            in_slice_w = (self.draws.high_w - self.top_cap_w) * self.draws.sliced
-            margin_w = max(margin_w, outlook.risks.one_common_w(inside, in_slice_w))
+        margin_w = outlook.risks.margin_w(inventory.within(scope))
         return inventory.total(outlook.level_w, scope) + margin_w + self.offset_w(scope)
 
     @cached_property
@@ -100,21 +101,41 @@ class Envelope:
         lapsing_w = self.top_w[unsure] - self.leaseless_w[unsure] if lapsed.any() else 0
         fall_w = np.where(lapsed, lapsing_w, self._falls_w[1])
         late_w[unsure] = np.minimum(above_w * left, fall_w * (1 - left))
+        if len(slicing := unsure[draws.sliced[unsure] & ~self.top_run[unsure]]):
+            late_w[slicing] = np.maximum(late_w[slicing], self._late_slices_w(slicing))
         return late_w
+
+    def _late_slices_w(self, servers: Ints) -> Floats:
+        """A slice's mean is not straight in its cap, and a first slice can prolong the stop."""
+        draws, now = self.draws, self.standing.now
+        mean_w = draws.stopped_w(self.present_cap_w)[servers]
+        stopped_s = self.changes.stopped_s(servers, now) - draws.stop.lag_s[servers]
+        left = pause_course(self.inventory.site.ratings, stopped_s / FIRST_SLICE_SETTLES)
+        top_w = np.minimum(draws.high_w[servers], self.present_cap_w[servers])
+        most_w = mean_w + np.maximum(top_w - mean_w, 0) * left
+        late_w: Floats = most_w - self.high(now).level_w[servers]
+        return late_w
+
+    @cached_property
+    def present_cap_w(self) -> Floats:
+        """The highest that each cap is just now, if none has failed."""
+        standing, cap_w = self.standing, self.top_cap_w.copy()
+        if len(at := self._unsure):
+            cap_w[at] = np.maximum(cap_w[at], self.changes.falling_cap_w(at, standing.now))
+            settled = self.lapse_at[at] + self.inventory.site.ratings.cap_settle_s < standing.now
+            lapsed = at[settled & standing.silent[at]]
+            cap_w[lapsed] = np.minimum(cap_w[lapsed], self.inventory.safe_cap_w[lapsed])
+        return cap_w
 
     @cached_property
     def swing_w(self) -> Floats:
         """How far it may be from its level just now: a cap or a stop ends a swing as it bites."""
         standing, draws, ratings = self.standing, self.draws, self.inventory.site.ratings
-        cap_w, run = self.top_cap_w.copy(), self.top_run.copy()
+        run = self.top_run.copy()
         if len(at := self._unsure):
-            cap_w[at] = np.maximum(cap_w[at], self.changes.falling_cap_w(at, standing.now))
-            lapsed = at[self.lapse_at[at] + ratings.cap_settle_s < standing.now]
-            lapsed = lapsed[standing.silent[lapsed]]
-            cap_w[lapsed] = np.minimum(cap_w[lapsed], self.inventory.safe_cap_w[lapsed])
             elapsed_s = standing.now - self.changes.at[at] - draws.stop.lag_s[at]
             run[at] |= self._falls_w[0] * pause_course(ratings, elapsed_s) > 0
-        return draws.swing_w(cap_w, run)
+        return draws.swing_w(self.present_cap_w, run)
 
     def offset_w(self, scope: int) -> float:
         if scope == WHOLE_SITE:
@@ -143,13 +164,15 @@ class Envelope:
     @cached_property
     def loosest_cap_w(self) -> Floats:
         """The highest cap that may be in force. One that is new may not have taken hold."""
-        return np.where(self.verified, self.top_cap_w, self.inventory.peak_w)
+        return select(self.verified, self.top_cap_w, self.inventory.peak_w)
 
     def _may_copy(self) -> Mask:
         """It reads or writes a checkpoint, or may have been told to."""
         standing, phase = self.standing, self.standing.phase
         unstarted = (phase == Phase.EMPTY) & (self.gangs.row < self.gangs.count) & ~standing.running
-        told = unstarted | standing.doubted
+        answered_until = standing.heard - self.inventory.site.timing.reach_s
+        unanswered = (self.fleet.told_to_save_at > answered_until) & self.top_run
+        told = unstarted | unanswered | standing.doubted
         return (told | (phase == Phase.FETCHING) | (phase == Phase.SAVING)) & ~standing.off
 
     def _most_w(self, cap_w: Floats) -> Floats:
@@ -165,37 +188,63 @@ class Envelope:
         level_w, unsure = self.top_w.copy(), self._unsure
         if not len(unsure):
             return Outlook(level_w, Risks.none())
-        ratings, changes = self.inventory.site.ratings, self.changes
-        elapsed_s = at - changes.at[unsure]
+        ratings, (top_w, high_w, proved_w, changed_at, lag_s) = (
+            self.inventory.site.ratings,
+            self._facts,
+        )
+        elapsed_s = at - changed_at
         left, chance = cap_course(ratings, elapsed_s)
-        stop_left = pause_course(ratings, elapsed_s - self.draws.stop.lag_s[unsure])
+        landed = 1 - left
         by_stop_w, by_cap_w, failed_w = self._falls_w
         # What the job wants falls in a straight line, and a cap hides the first part of that.
-        wanted_w = (self.draws.high_w[unsure] - level_w[unsure]) * stop_left
-        unhidden_w = level_w[unsure] + wanted_w * (by_stop_w > 0)
-        took_w = level_w[unsure] + np.clip(wanted_w, 0, by_stop_w)
-        took_w = np.where(self.draws.capless[unsure], np.maximum(took_w, unhidden_w), took_w)
-        failed_w = np.maximum(failed_w, np.minimum(unhidden_w, changes.proved_cap_w[unsure]))
+        wanted_w = (high_w - top_w) * pause_course(ratings, elapsed_s - lag_s)
+        unhidden_w = top_w + wanted_w * (by_stop_w > 0)
+        took_w: Floats = top_w + between(wanted_w, 0, by_stop_w)
+        took_w = select(pick(self.draws.capless, unsure), np.maximum(took_w, unhidden_w), took_w)
+        failed_w = np.maximum(failed_w, np.minimum(unhidden_w, proved_w))
         worst_w = np.maximum(took_w + by_cap_w, failed_w)
         took_w += by_cap_w * left
-        if (silent := self.standing.silent[unsure]).any():
+        if len(silent := np.flatnonzero(pick(self.standing.silent, unsure))):
             quiet = unsure[silent]
             left, lapse_chance = cap_course(ratings, at - self.lapse_at[quiet])
             lapsing_w = np.maximum(took_w[silent] - self.leaseless_w[quiet], 0) * (1 - left)
             took_w[silent] -= lapsing_w
             chance[silent] = np.maximum(chance[silent], lapse_chance * (lapsing_w > 0))
-        if (stopping := self._paused_by[unsure] < at).any():
+        if self.standing.pausing.any() and (stopping := self._paused_by[unsure] < at).any():
             paused_w = self._paused_w(unsure[stopping], at)
             took_w[stopping] = np.minimum(took_w[stopping], paused_w)
             worst_w[stopping] = np.minimum(worst_w[stopping], paused_w)
-        risks = Risks(unsure, worst_w - took_w, chance)
+        extra_w = worst_w - took_w
+        swung_w = extra_w + np.minimum(self._half_swing_w, extra_w)
+        risks = Risks(unsure, extra_w, chance, np.maximum(swung_w, self._in_slice_w * landed))
         level_w[unsure] = took_w + risks.expected_w
         return Outlook(level_w, risks)
 
     @cached_property
+    def _facts(self) -> list[Floats]:
+        """For the unsure: `top_w`, `high_w`, the proved cap, the last change and the stop's lag."""
+        draws, changes = self.draws, self.changes
+        facts = self.top_w, draws.high_w, changes.proved_cap_w, changes.at, draws.stop.lag_s
+        return [pick(each, self._unsure) for each in facts]
+
+    @cached_property
+    def _in_slice_w(self) -> Floats:
+        """For the unsure: what a cap that failed would leave on the top of a slice."""
+        failed_w = np.minimum(self.draws.high_w, self.changes.proved_cap_w)
+        return pick((failed_w - self.top_cap_w) * (self.draws.sliced & ~self.top_run), self._unsure)
+
+    @cached_property
+    def _half_swing_w(self) -> Floats:
+        return pick(self.draws.high_w - self.draws.low_w, self._unsure) / 2
+
+    @cached_property
     def _failed_w(self) -> Floats:
         """Its level if no cap has taken since its meter last proved one."""
-        return self._most_w(np.maximum(self.changes.proved_cap_w, self.top_cap_w))
+        cap_w, at = np.maximum(self.changes.proved_cap_w, self.top_cap_w), self.copying
+        # A job that wants just its cap proves nothing of what a checkpoint would add.
+        untried = at[cap_w[at] > self.draws.high_w[at] * PRESSED]
+        cap_w[untried] = self.inventory.peak_w[untried]
+        return self._most_w(cap_w)
 
     @cached_property
     def _was_w(self) -> Floats:
@@ -217,12 +266,11 @@ class Envelope:
     def _falls_w(self) -> tuple[Floats, Floats, Floats]:
         """For the unsure: the fall that a stop gives, then what a cap adds, and `_failed_w`."""
         at = self._unsure
-        was_w = self._was_w[at]
-        fall_w = np.maximum(was_w - self.top_w[at], 0) * ~self.verified[at]
+        fall_w = pick(excess(self._was_w - self.top_w) * ~self.verified, at)
         by_stop_w = np.zeros_like(fall_w)
-        if (stopped := ~self.standing.running[at] & (fall_w > 0)).any():
-            by_stop_w = np.clip(was_w - self._just_stopped_w[at], 0, fall_w) * stopped
-        return by_stop_w, fall_w - by_stop_w, self._failed_w[at]
+        if (stopped := ~pick(self.standing.running, at) & (fall_w > 0)).any():
+            by_stop_w = between(pick(self._was_w - self._just_stopped_w, at), 0, fall_w) * stopped
+        return by_stop_w, fall_w - by_stop_w, pick(self._failed_w, at)
 
     @cached_property
     def _just_stopped_w(self) -> Floats:

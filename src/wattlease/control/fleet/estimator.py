@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Mask
+from wattlease.control.arrays import LONG_AGO, Floats, Mask, between, pick, select
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.allocations import Allocations, Gangs
 from wattlease.control.fleet.changes import Changes
@@ -11,7 +11,7 @@ from wattlease.control.fleet.envelope import Envelope
 from wattlease.control.fleet.grants import Grants
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.occupancy import Occupancy
-from wattlease.control.fleet.profiles import Profiles
+from wattlease.control.fleet.profiles import COLUMNS, Profiles
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.standing import Muster, Standing
 from wattlease.control.fleet.state import Fleet
@@ -53,19 +53,21 @@ class Estimator:
         self._changes = Changes(inventory)
         self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
 
-    def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:
-        self._changes.note_raises(self._fleet.rise_cap_w)
+    def look(
+        self, now: LeaseTime, overhead_w: float, meter_fault: str | None, hurried: bool = False
+    ) -> FleetSnapshot:
+        self._changes.note_raises(self._fleet)
         self._fleet.reconcile(now)
         standing = self._muster.take(now)
-        measured = standing.current & (self._fleet.readings["want_w"] > 0)
-        job_want_w, low_w, high_w = self._wants(measured, now)
+        measured = standing.current & (standing.reported.want_w > 0)
+        job_want_w, low_w, high_w = self._wants(measured, now, hurried)
         draws = self._draws(standing, low_w, high_w)
         level_w = draws.level_w(standing.cap_w, standing.running)
-        self._changes.note(standing, draws, level_w, self._fleet.readings["draw_w"])
-        self._changes.date_freezes(standing, draws, self._fleet.readings["stopped_s"])
-        envelope = self._envelope(standing, draws, level_w, overhead_w)
+        self._changes.note(standing, draws, level_w, standing.reported.draw_w)
+        self._changes.date_freezes(standing, draws, standing.reported.stopped_s)
+        envelope = self._envelope(standing, draws, level_w, overhead_w, hurried)
         likely_w = self._changes.likely_w(standing, draws, envelope.metered)
-        estimate_w = np.where(envelope.metered, envelope.mean_w, likely_w)
+        estimate_w = select(envelope.metered, envelope.mean_w, likely_w)
         return self._snapshot(envelope, job_want_w, measured, estimate_w, meter_fault)
 
     def take_overcount_j(self) -> Floats:
@@ -89,12 +91,14 @@ class Estimator:
         allocations, inventory, off = self._allocations, self._inventory, standing.off
         has_job, phase = allocations.head >= 0, standing.phase
         blind = (standing.flagged(leases.BLIND) | standing.overdue) & has_job & ~off
+        if (foreign := standing.foreign).any():
+            low_w, high_w = (select(foreign, inventory.peak_w, x) for x in (low_w, high_w))
         launched = standing.current & (phase > Phase.READY) & (phase < Phase.DONE)
         at_work = launched | standing.doubted | standing.rising | standing.running
         dark = (off & self._fleet.switches.dark) | standing.kept_off
-        draw_w = self._fleet.readings["draw_w"]
+        draw_w = standing.reported.draw_w
         return Draws(
-            rest_w=np.where(dark, inventory.off_w, inventory.idle_w),
+            rest_w=select(dark, inventory.off_w, inventory.idle_w),
             low_w=low_w,
             high_w=high_w,
             capless=self._changes.failing(standing, low_w, allocations.duty > 0, draw_w) | blind,
@@ -102,13 +106,17 @@ class Estimator:
             empty=off | ~at_work | ~has_job,
             duty=allocations.duty,
             phase_s=allocations.phase_s,
-            stop=self._stop_curve(standing),
+            stop=self._stop_curve(standing, low_w, high_w),
             settle_s=self._site.ratings.pause_settle_s,
         )
 
-    def _stop_curve(self, standing: Standing) -> StopCurve:
+    def _stop_curve(self, standing: Standing, low_w: Floats, high_w: Floats) -> StopCurve:
         """A server whose clock is in doubt does not begin to slice a gang."""
         stop, allocations = self._allocations.stop_curve, self._allocations
+        if (left_w := allocations.stops.left_w).any():
+            span_w = (low_w + high_w) / 2 - self._inventory.idle_w
+            left = between(allocations.gangs.spread(left_w) / span_w, stop.left, 1)
+            stop = stop._replace(left=left)
         unsliced = standing.flagged(leases.CLOCK_DOUBT) & standing.running
         if not unsliced.any():
             return stop
@@ -119,7 +127,7 @@ class Estimator:
         )
 
     def _envelope(
-        self, standing: Standing, draws: Draws, level_w: Floats, overhead_w: float
+        self, standing: Standing, draws: Draws, level_w: Floats, overhead_w: float, hurried: bool
     ) -> Envelope:
         changes, timing = self._changes, self._site.timing
         verified = changes.verified(standing, draws)
@@ -128,7 +136,10 @@ class Estimator:
         if standing.now < self._fleet.since + self._site.ratings.cap_check_s + timing.renew_s:
             # A low reading may be of a server that the last leader had just raised.
             steady &= mean_w > level_w * (1 - JUST_RAISED)
-        self._learn_from(standing, draws, steady, mean_w - level_w)
+        if hurried:
+            changes.errors.forget(np.flatnonzero(draws.capless))
+        else:
+            self._learn_from(standing, draws, steady, mean_w - level_w)
         return self.envelope_type(
             self._inventory,
             self._fleet,
@@ -140,20 +151,20 @@ class Estimator:
             metered,
             mean_w,
             self._grants.quiet_since(standing.now) + timing.lease_s + timing.guard_s,
-            *changes.errors_w(standing, level_w, self._allocations.unregistered),
+            *changes.errors.by_hall_w(standing, level_w, self._allocations.unregistered),
             overhead_w,
         )
 
     def _readings(self, standing: Standing, draws: Draws, verified: Mask) -> tuple[Mask, Floats]:
         """The servers whose readings tell their means, and those means."""
-        allocations, readings = self._allocations, self._fleet.readings
+        allocations, reported = self._allocations, standing.reported
         metered = verified | self._changes.trimmed | allocations.unregistered
         metered &= standing.responsive & ~draws.blind & (~allocations.asleep | allocations.waking)
-        mean_w = readings["draw_w"].copy()
+        mean_w = reported.draw_w.copy()
         if (slicing := draws.sliced & ~standing.running).any():
             # A reading tells a sliced server's mean only with its place in the pattern.
-            metered &= ~slicing | (readings["stopped_s"] >= 0)
-            shown_s = readings["stopped_s"] - self._site.ratings.meter_lag_s
+            metered &= ~slicing | (reported.stopped_s >= 0)
+            shown_s = reported.stopped_s - self._site.ratings.meter_lag_s
             mean_w -= draws.above_mean_w(standing.cap_w, shown_s) * slicing
         return metered, mean_w
 
@@ -161,13 +172,16 @@ class Estimator:
         changes = self._changes
         steady = steady & ~draws.capless & (standing.phase != Phase.SAVING)
         at = changes.unsampled(steady, standing.heard)
-        changes.prove_caps(at, self._fleet.readings["draw_w"][at])
+        changes.prove_caps(at, pick(standing.reported.draw_w, at))
         # Load of no known job counts at its cap, so only a reading at the cap shows an error.
-        at_cap = seen_w[at] > -JUST_RAISED * standing.cap_w[at]
-        at = at[~self._allocations.unregistered[at] | at_cap]
+        if (stray := self._allocations.unregistered).any():
+            at = at[~stray[at] | (seen_w[at] > -JUST_RAISED * standing.cap_w[at])]
         # Swings have their own cover, so a reading is held against the nearer of the two phases.
-        swing_w = draws.swing_w(standing.cap_w, standing.running)[at]
-        changes.learn_errors(at, seen_w[at] - np.sign(seen_w[at]) * swing_w, draws.capless)
+        seen_w, swing_w = (
+            pick(seen_w, at),
+            pick(draws.swing_w(standing.cap_w, standing.running), at),
+        )
+        changes.errors.learn(at, seen_w - np.sign(seen_w) * swing_w, draws.capless)
 
     def _snapshot(
         self,
@@ -199,13 +213,13 @@ class Estimator:
             phase=standing.phase,
             current=standing.current,
             running=standing.running,
-            cap_w=np.where(claimable, fleet.cap_w, np.minimum(fleet.cap_w, standing.cap_w)),
+            cap_w=select(claimable, fleet.cap_w, np.minimum(fleet.cap_w, standing.cap_w)),
             run=(fleet.run | ~allocations.pausable) & runs,
             meter_fault=meter_fault,
             estimate_w=estimate_w,
-            hot=self.occupancy.hot(),
+            hot=self.occupancy.hot(standing.reported),
             returning=allocations.asleep & switches.worth_waiting_for(now),
-            taken=self.occupancy.taken(),
+            taken=self.occupancy.taken(standing.reported),
             stays_off=standing.kept_off | (allocations.waking & switches.dark & off),
             switchable=~((switches.unreachable & standing.responsive) | booting | lost)
             & self._inventory.may_sleep,
@@ -213,15 +227,21 @@ class Estimator:
             scheduler_silent=self.occupancy.scheduler_silent(now),
         )
 
-    def _wants(self, measured: Mask, now: LeaseTime) -> tuple[Floats, Floats, Floats]:
+    def _wants(
+        self, measured: Mask, now: LeaseTime, hurried: bool
+    ) -> tuple[Floats, Floats, Floats]:
         allocations, inventory = self._allocations, self._inventory
         gangs, learned = allocations.gangs, self._learned
-        if learned is None or learned[1] is not gangs or now - learned[0] > RELEARN_S:
-            want_w = self.profiles.want_w(allocations, self._fleet.readings, measured)
+        if (
+            learned is None
+            or learned[1] is not gangs
+            or now - learned[0] > RELEARN_S * (1 + hurried)
+        ):
+            want_w = self.profiles.want_w(allocations, self._fleet.columns(*COLUMNS), measured)
             swing = self.profiles.swing[allocations.workload[gangs.heads]]
             # What runs on a server with no job in the ledger is unknown, and counts at the peak.
             low_w, high_w = (
-                np.clip(gangs.spread(each_w, np.inf), inventory.idle_w + 1, inventory.peak_w)
+                between(gangs.spread(each_w, np.inf), inventory.idle_w + 1, inventory.peak_w)
                 for each_w in (want_w * (1 - swing), want_w * (1 + swing))
             )
             job_want_w = ((low_w + high_w) / 2)[gangs.heads].astype(np.float64)

@@ -9,6 +9,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Mask
 from wattlease.control.fleet.allowances import METER_SIGMAS, meter_deviation, swing_margins_w
 from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
 
 FRESH_RENEWALS = 1.5
@@ -31,8 +32,9 @@ class Narrowed:
         standing, timing = envelope.standing, snapshot.inventory.site.timing
         age_s = FRESH_RENEWALS * timing.renew_s + timing.relay_s
         self._fresh = standing.responsive & (standing.heard > standing.now - age_s)
-        self._read = envelope.metered & self._fresh & ~standing.rising
-        self._unread = np.flatnonzero(~self._read)
+        self.read = envelope.metered & self._fresh & ~standing.rising
+        self._unread = np.flatnonzero(~self.read)
+        self._ripples_w: dict[int, float] = {}
         self.servers = self._bounds()
 
     def unmeasured(self) -> Mask:
@@ -47,15 +49,15 @@ class Narrowed:
 
     def totals(self, limited: Iterable[int]) -> Bounds:
         """Jobs are sliced only for a limit, so only the `limited` scopes allow for a ripple."""
-        snapshot, by_scope = self._snapshot, self._inventory.by_scope
+        by_scope = self._inventory.by_scope
         low_w, read_w = map(by_scope, self.servers)
         under_w, over_w = self._noise_w()
         high_w = read_w + over_w + self._unread_margins_w()
         for scope in limited:
-            ripple_w = snapshot.ripple_w(scope)
+            ripple_w = self._ripple_w(scope)
             # What the orders allow stands, unless the readings show more than their noise explains.
             shown_w = read_w[scope] + max(ripple_w - over_w[scope], 0.0)
-            high_w[scope] = max(min(high_w[scope] + ripple_w, self._ordered_w(scope)), shown_w)
+            high_w[scope] = max(min(high_w[scope] + ripple_w, self.ordered_w(scope)), shown_w)
         return Bounds(np.maximum(low_w - under_w, 0), high_w)
 
     def _bounds(self) -> Bounds:
@@ -77,7 +79,7 @@ class Narrowed:
         low_w[at] = np.minimum(least_w, high_w[at])
         return Bounds(low_w, high_w)
 
-    def _ordered_w(self, scope: int) -> float:
+    def ordered_w(self, scope: int) -> float:
         """The highest instant of the scope's servers, by orders and the errors seen so far."""
         snapshot, envelope = self._snapshot, self._envelope
         outlook = envelope.high(snapshot.now)
@@ -87,8 +89,22 @@ class Narrowed:
             + self._inventory.total(envelope.late_w, scope)
             + snapshot.swing_margin_w(self._job_swing_w, scope)
             + snapshot.meter_margin_w(outlook.level_w, scope)
-            + snapshot.ripple_w(scope)
+            + self._ripple_w(scope)
         )
+
+    def _ripple_w(self, scope: int) -> float:
+        """Of the slices that are known to have begun, under their caps as they are just now."""
+        if scope not in self._ripples_w and self.pulses is not None:
+            jobs = self._snapshot.jobs_within(scope)
+            self._ripples_w[scope] = float(self.pulses.ripple_w(jobs).max())
+        return self._ripples_w.get(scope, 0.0)
+
+    @cached_property
+    def pulses(self) -> Pulses | None:
+        envelope, paused = self._envelope, ~self._envelope.top_run
+        if not (envelope.draws.sliced & paused).any():
+            return None
+        return envelope.draws.pulses(envelope.gangs, envelope.present_cap_w, paused)
 
     @cached_property
     def _job_swing_w(self) -> Floats:
@@ -96,7 +112,7 @@ class Narrowed:
 
     def _noise_w(self) -> tuple[Floats, Floats]:
         """Under the readings' sum, and over it. One can prove a miss, but `kept` takes many."""
-        envelope, by_scope, read = self._envelope, self._inventory.by_scope, self._read
+        envelope, by_scope, read = self._envelope, self._inventory.by_scope, self.read
         squares = by_scope((envelope.mean_w * read) ** 2)
         misplaced = np.zeros_like(squares)
         if (slicing := read & ~envelope.top_run & envelope.draws.sliced).any():
@@ -113,7 +129,7 @@ class Narrowed:
         """Cover for the swings and the failed caps that no reading would show."""
         if not len(self._unread):
             return 0.0
-        snapshot, inventory, unread = self._snapshot, self._inventory, ~self._read
+        snapshot, inventory, unread = self._snapshot, self._inventory, ~self.read
         swings_w = snapshot.gangs.sum(self._envelope.swing_w * unread)
         risks = self._envelope.high(snapshot.now).risks.among(unread)
         swing_w = swing_margins_w(swings_w, snapshot.job_hall, inventory.halls)

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.fleet.state import Fleet, Reported
 from wattlease.model.api import ReportOccupancy
 from wattlease.model.timing import LeaseTime
 
@@ -16,7 +16,7 @@ TAKEN_SHARE = 0.25
 COOLING_S = 180.0
 """Fans run on after a job. For this long, only a draw that would make it taken shows other load."""
 LULL_S = 30.0
-"""A job can be quiet for a while, so a server that was busy counts as busy for this long."""
+"""A job can be quiet for a while, so a server that was busy or taken stays so for this long."""
 MISSED_POLLS = 3
 POLL_SLACK_S = 2.0
 
@@ -30,7 +30,9 @@ class Occupancy:
         error = ratings.meter_bias + WARM_SIGMAS * ratings.meter_noise
         self._busy_w = inventory.idle_w * (1 + WARM_SHARE + error)
         self._taken_w = inventory.idle_w + TAKEN_SHARE * (inventory.min_cap_w - inventory.idle_w)
+        self._ours, self._looked_at = np.zeros(inventory.count, bool), LONG_AGO
         self._ours_at = np.full(inventory.count, LONG_AGO)
+        """When it was last seen with a job of ours, if it has none now."""
         self._lately_ours = np.zeros(inventory.count, bool)
         """A job that waits was last here, and may have left just before this leader came."""
         left = {name for job in allocations.interrupted.values() for name in job.servers}
@@ -38,6 +40,8 @@ class Occupancy:
         self._lately_ours[[index_of[name] for name in left if name in index_of]] = True
         self._first_hot_at = np.full(inventory.count, NEVER)
         self._busy_until = np.full(inventory.count, LONG_AGO)
+        self._loud_until = np.full(inventory.count, fleet.since + LULL_S)
+        """The last leader may have seen any of them loud just before this one came."""
         self._reported = np.zeros(inventory.count, bool)
         self._reported_at = LONG_AGO
         self.ends_at: Floats = np.full(inventory.count, NEVER)
@@ -59,39 +63,48 @@ class Occupancy:
         poll_s = self._inventory.scheduler_poll_s
         return poll_s is not None and now - self._reported_at > MISSED_POLLS * poll_s + POLL_SLACK_S
 
-    def hot(self) -> Mask:
+    def hot(self, seen: Reported) -> Mask:
         """The servers whose last reading is above idle, and above what a job leaves behind."""
-        readings = self._fleet.readings
-        hot: Mask = np.greater(readings["draw_w"], self._busy_w)
-        warm = np.flatnonzero(hot & (readings["draw_w"] <= self._taken_w))
+        hot: Mask = seen.draw_w > self._busy_w
+        warm = np.flatnonzero(hot & (seen.draw_w <= self._taken_w))
         left_at = np.where(self._lately_ours[warm], self._fleet.since, LONG_AGO)
-        hot[warm] = readings["heard"][warm] > np.maximum(self._ours_at[warm], left_at) + COOLING_S
+        cooled = seen.heard[warm] > np.maximum(self._ours_at[warm], left_at) + COOLING_S
+        hot[warm] = cooled & ~self._ours[warm]
         return hot
 
-    def taken(self) -> Mask:
+    def taken(self, seen: Reported) -> Mask:
         """The servers that have a job, or so much other load that they must not be given one."""
-        loud = self._reported | (self._fleet.readings["draw_w"] > self._taken_w)
-        ours = (self._allocations.number != 0) | (self._fleet.readings["token"] != 0)
-        return ours | (self._allocations.unregistered & loud)
+        taken, at = self._ours.copy(), np.flatnonzero(self._allocations.unregistered)
+        loud = self._reported[at] | (seen.draw_w[at] > self._taken_w[at])
+        taken[at] |= loud | (seen.heard[at] < self._loud_until[at])
+        return taken
 
-    def unregistered(self, off: Mask, now: LeaseTime) -> Mask:
-        readings, ratings = self._fleet.readings, self._inventory.site.ratings
-        heard = readings["heard"]
-        ours = (self._allocations.number != 0) | (readings["token"] != 0)
-        np.copyto(self._ours_at, now, where=ours)
-        vacant = ~ours & ~off
-        # A meter goes on showing a job for a moment after it has gone.
-        lag_s = ratings.pause_settle_s + ratings.cap_check_s
-        hot = vacant & self.hot() & (heard > self._ours_at + lag_s)
-        first = np.flatnonzero(hot & (self._first_hot_at == NEVER))
-        self._first_hot_at[first] = heard[first]
-        # That may be so of one that went before this leader came, so a lull is allowed only later.
-        sure = np.flatnonzero(hot & (heard > self._first_hot_at + lag_s))
-        self._busy_until[sure] = heard[sure] + LULL_S
-        reported = self._reported & ((heard == LONG_AGO) | (not self.scheduler_silent(now)))
-        busy = vacant & ((heard < self._busy_until) | hot | reported)
+    def unregistered(self, seen: Reported, off: Mask, now: LeaseTime) -> Mask:
+        """The first question of each look."""
+        ours = (self._allocations.number != 0) | (seen.token != 0)
+        self._ours_at[np.flatnonzero(self._ours & ~ours)] = self._looked_at
+        self._ours, self._looked_at = ours, now
+        busy, vacant = np.zeros(len(ours), bool), np.flatnonzero(~ours & ~off)
+        busy[vacant] = self._busy(vacant, seen, now)
         if self._allocations.ledger.state.roll_call:
             # A restored ledger may lack the job on any server that has not been seen empty.
-            unknown = (readings["token"] != 0) | (heard == LONG_AGO)
+            unknown = (seen.token != 0) | (seen.heard == LONG_AGO)
             busy |= unknown & (self._allocations.number == 0) & ~off
+        return busy
+
+    def _busy(self, vacant: Ints, seen: Reported, now: LeaseTime) -> Mask:
+        heard, ratings = seen.heard[vacant], self._inventory.site.ratings
+        # A meter goes on showing a job for a moment after it has gone.
+        lag_s = ratings.pause_settle_s + ratings.cap_check_s
+        hot = self.hot(seen)[vacant] & (heard > self._ours_at[vacant] + lag_s)
+        at = vacant[hot]
+        first = at[self._first_hot_at[at] == NEVER]
+        self._first_hot_at[first] = seen.heard[first]
+        # That may be so of one that went before this leader came, so a lull is allowed only later.
+        sure = at[seen.heard[at] > self._first_hot_at[at] + lag_s]
+        self._busy_until[sure] = seen.heard[sure] + LULL_S
+        loud = sure[seen.draw_w[sure] > self._taken_w[sure]]
+        self._loud_until[loud] = seen.heard[loud] + LULL_S
+        told = self._reported[vacant] & ((heard == LONG_AGO) | (not self.scheduler_silent(now)))
+        busy: Mask = (heard < self._busy_until[vacant]) | hot | told
         return busy

@@ -7,13 +7,14 @@ that leaves the least ripple in all of them.
 
 from collections import defaultdict
 from collections.abc import Hashable, Sequence
+from copy import copy
 from math import log2
 
 import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.fleet.ripple import SLOTS, Pulses, clipped_slice
-from wattlease.control.fleet.traits import is_too_large_to_slice
+from wattlease.control.fleet.traits import sliced_servers
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
 from wattlease.model.slices import SLOT_S, pattern_of
@@ -45,6 +46,12 @@ class Phases:
         self._parts: dict[str | None, dict[int, float]] = {}
         """By another scheduler's name for a job: the phase of each of its parts."""
 
+    def on(self, site: Site) -> "Phases":
+        """For a site that differs only in its servers. The two share what they have counted."""
+        phases = copy(self)
+        phases._site = site
+        return phases
+
     def choose(self, job: int, spec: JobSpec, first_server: int) -> float:
         """The job counts from now on, so that others in the same round keep clear of it."""
         self.remove(job)
@@ -64,9 +71,9 @@ class Phases:
         self.remove(job)
         if (shapes_w := self._shapes_of(spec)) is not None:
             groups = _groups(spec, self._site.servers[first_server].hall)
-            # Others must not fill the gaps of a job that will never be sliced.
-            counts = not (spec.full_speed or is_too_large_to_slice(spec, self._site))
-            shape_w = shapes_w[round(phase_s / SLOT_S) % SLOTS] * counts
+            # Others must not fill the gaps of servers that will never be sliced.
+            [count] = sliced_servers([spec], self._site)
+            shape_w = shapes_w[round(phase_s / SLOT_S) % SLOTS] * (count / spec.servers)
             self._placed[job] = groups, shape_w, spec
             if spec.external:
                 self._parts.setdefault(spec.external, {})[job] = phase_s

@@ -1,15 +1,18 @@
 """Learning what jobs really draw, and how much a cap really slows them."""
 
-import numpy as np
-from numpy.typing import NDArray
+from collections.abc import Mapping
 
-from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Mask, pick, select, sum_by
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.model.leases import MEAN_SAMPLES
 from wattlease.model.site import Workload
 from wattlease.model.timing import LeaseTime
 
+COLUMNS = "want_w", "peak_w", "watched_s"
+"""Of the readings: those that tell what a job wants."""
 PRIOR_WEIGHT = 0.02
 """The declared slowdown counts as much as one job seen at 87% of its power."""
 PEAK_NOISE = 0.03
@@ -17,7 +20,8 @@ PEAK_NOISE = 0.03
 RAISE_RETRIED_S = 6.0
 """A job is not taken to want less than it declared until it has been watched for this long,
 nor ever to want just its lowest cap."""
-PROBE_S = 10.0
+PROBE_S = 30.0
+"""A speed takes some 6 s under a steady cap, and a gang with one ignored cap has to start again."""
 PROBE_VALUE_SHARE = 0.05
 MEMORY = 0.9
 SLOWDOWN_RANGE = (0.01, 3.0)
@@ -55,7 +59,7 @@ class Profiles:
         return want_w * (1 - swing), want_w * (1 + swing)
 
     def want_w(
-        self, allocations: Allocations, readings: NDArray[np.void], measured: Mask
+        self, allocations: Allocations, readings: Mapping[str, Floats], measured: Mask
     ) -> Floats:
         """Each job's mean draw a server with no cap.
 
@@ -67,19 +71,17 @@ class Profiles:
         gangs, kinds = allocations.gangs, len(self.busy_w)
         workload = allocations.workload[gangs.heads]
         swing, slow = self.swing[workload], self._slow[workload]
+        measured, ripe = self._telling(allocations, readings, measured)
         seen = gangs.sum(measured)
         mean_w, peak_w, watched_s = (
-            gangs.sum(readings[name] * measured) / np.maximum(seen, 1)
-            for name in ("want_w", "peak_w", "watched_s")
+            gangs.sum(readings[name] * measured) / np.maximum(seen, 1) for name in COLUMNS
         )
         # An agent's mean follows a slow swing up and down, so only its peak tells anything.
-        seen_w = np.where(slow, peak_w / (1 + swing), mean_w)
+        seen_w = select(slow, peak_w / (1 + swing), mean_w)
         # A raise that the hardware ignored holds the first readings down, and so the mean.
         seen_w = np.maximum(seen_w, peak_w / (1 + swing + PEAK_NOISE))
-        pinned = np.abs(mean_w / self._inventory.min_cap_w[gangs.heads] - 1) < PEAK_NOISE
-        early = pinned | (watched_s < RAISE_RETRIED_S)
-        whole = (seen > 0) & ((watched_s >= self.swing_period_s[workload]) | (swing == 0))
-        whole &= ~(early & (seen_w < self.declared_w[workload] * (1 - swing - PEAK_NOISE)))
+        early = watched_s < RAISE_RETRIED_S
+        whole = ripe & ~(early & (seen_w < self.declared_w[workload] * (1 - swing - PEAK_NOISE)))
         pool = sum_by(workload, seen * whole, kinds)
         pooled_w = sum_by(workload, seen * whole * seen_w, kinds) / np.maximum(pool, 1)
         self.busy_w = np.where(pool > 0, pooled_w, self.busy_w)
@@ -88,10 +90,32 @@ class Profiles:
         apart = np.abs(seen_w - usual_w) > usual_w * (swing * ~slow + bias)
         declared_w = np.maximum(self.declared_w[workload], usual_w)
         most_w = np.maximum(mean_w / np.maximum(1 - swing, 0.1), seen_w)
-        refuted = np.where(slow, peak_w, mean_w) > declared_w * (1 + swing + bias)
+        refuted = select(slow, peak_w, mean_w) > declared_w * (1 + swing + bias)
         refuted |= ~slow & ~early & (seen > 0) & (most_w * (1 + bias) < declared_w)
-        unsure_w = np.where(refuted, np.maximum(most_w, seen_w), declared_w)
-        return np.where(whole, np.where(apart, seen_w, usual_w), unsure_w)
+        unsure_w = select(refuted, np.maximum(most_w, seen_w), declared_w)
+        return select(whole, select(apart, seen_w, usual_w), unsure_w)
+
+    def _telling(
+        self, allocations: Allocations, readings: Mapping[str, Floats], measured: Mask
+    ) -> tuple[Mask, Mask]:
+        """The servers that speak for their jobs, and by job whether they have seen a whole swing.
+
+        One whose raise was ignored, or whose agent has restarted, would pull its gang's mean down.
+        """
+        gangs, workload, want_w = allocations.gangs, allocations.workload, readings["want_w"]
+        least_w = self.declared_w * (1 - self.swing - PEAK_NOISE)
+        pinned = np.abs(want_w / self._inventory.min_cap_w - 1) < PEAK_NOISE
+        if pinned.any():
+            measured = measured & ~(pinned & (want_w < pick(least_w, workload)))
+        whole_s = self.swing_period_s * (self.swing > 0)
+        watched = measured & (readings["watched_s"] >= pick(whole_s, workload))
+        ripe = gangs.tally(watched) > 0
+        return watched | (measured & gangs.servers(~ripe)), ripe
+
+    def unprobed(self, now: LeaseTime) -> Mask:
+        """By workload: how much a cap slows it has yet to be seen, or tried for long enough."""
+        unprobed: Mask = (self._squares == 0) & (now < self._probed_since + PROBE_S)
+        return unprobed
 
     def probes(self, allocations: Allocations, able: Mask, now: LeaseTime) -> Mask:
         """One cheap job of each unmeasured workload, to be capped for a few seconds.
@@ -101,7 +125,7 @@ class Profiles:
         """
         gangs = allocations.gangs
         probes = np.zeros(gangs.count, bool)
-        unknown = np.flatnonzero((self._squares == 0) & (now < self._probed_since + PROBE_S))
+        unknown = np.flatnonzero(self.unprobed(now))
         if not len(unknown):
             return probes
         value, workload = (

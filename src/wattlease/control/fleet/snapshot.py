@@ -1,11 +1,11 @@
 """The fleet at one moment. Levels are means, as in `Draws`."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask, pick, select
 from wattlease.control.fleet.allocations import Allocations, Gangs
 from wattlease.control.fleet.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.fleet.descent import Draws
@@ -14,6 +14,7 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.profiles import Profiles
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.model.jobs import JobSpec
+from wattlease.model.leases import STUCK
 from wattlease.model.timing import LeaseTime, Ratings
 
 
@@ -135,7 +136,17 @@ class FleetSnapshot:
 
     def held(self, at: LeaseTime, scope: int) -> tuple[Floats, float]:
         level_w, risks = self.envelope.high(at)
-        return level_w, risks.margin_w(self.inventory.within(scope))
+        if (at, scope) not in self._margins_w:
+            self._margins_w[at, scope] = risks.margin_w(self.inventory.within(scope))
+        return level_w, self._margins_w[at, scope]
+
+    @cached_property
+    def _margins_w(self) -> dict[tuple[LeaseTime, int], float]:
+        return {}
+
+    def running_under(self, run: Mask) -> Mask:
+        """With these orders, which silent servers do not get."""
+        return (self.silent & self.top_run) | (~self.silent & run)
 
     @cached_property
     def pulses(self) -> Pulses:
@@ -143,14 +154,15 @@ class FleetSnapshot:
         return self.pulses_under(self.run)
 
     def pulses_under(self, run: Mask) -> Pulses:
-        """The same under these orders, which silent servers do not get."""
-        paused = ~np.where(self.silent, self.top_run, run)
-        return self.draws.pulses(self.gangs, self._pulse_cap_w, paused)
+        """The same under these orders."""
+        paused = ~self.running_under(run) & self.draws.sliced
+        cap_w = self._pulse_cap_w if paused.any() else self.cap_w
+        return self.draws.pulses(self.gangs, cap_w, paused)
 
     @cached_property
     def _pulse_cap_w(self) -> Floats:
         settling = self.changed_at + self.ratings.cap_settle_s > self.now
-        return np.where(settling, self.inventory.peak_w, self.top_cap_w)
+        return select(settling, self.inventory.peak_w, self.top_cap_w)
 
     def ripple_w(self, scope: int) -> float:
         """How far slices take the scope above the sum of its levels."""
@@ -160,40 +172,54 @@ class FleetSnapshot:
             self._ripples_w[scope] = float(self.pulses.ripple_w(self.jobs_within(scope)).max())
         return self._ripples_w[scope]
 
+    def ripple_from_w(self, at: LeaseTime, scope: int) -> float:
+        """The same from a later time on, under the caps as they fall, which is how floors count."""
+        if not self.draws.sliced.any():
+            return 0.0
+        paused, jobs = ~self.running_under(self.run), self.jobs_within(scope)
+        falling_w = self.envelope.changes.falling_cap_w(np.arange(self.inventory.count), at)
+        return max(
+            float(self.draws.pulses(self.gangs, cap_w, paused).ripple_w(jobs).max())
+            for cap_w in (np.maximum(falling_w, self.top_cap_w), self.top_cap_w)
+        )
+
+    def retried(self) -> "FleetSnapshot | None":
+        """As if every cap that is still being retried had taken. None if there is none."""
+        lost = self.draws.blind | (self.flags & STUCK != 0) | ~self.responsive
+        if not (self.draws.capless & ~lost).any():
+            return None
+        return replace(self, draws=replace(self.draws, capless=self.draws.capless & lost))
+
     @cached_property
     def _ripples_w(self) -> dict[int, float]:
         return {}
 
     def bound_w(self, at: LeaseTime, scope: int) -> float:
         """The most that a scope draws then, by acknowledged orders alone."""
-        return self.envelope.total_w(self.envelope.high(at), scope)
+        level_w, margin_w = self.held(at, scope)
+        return self.inventory.total(level_w, scope) + margin_w + self.offset_w(scope)
 
     @cached_property
     def least_cap_w(self) -> Floats:
         """The lowest cap that its job may be given."""
-        return np.where(
-            self.allocations.full_speed, self.inventory.peak_w, self.inventory.min_cap_w
-        )
+        return select(self.allocations.full_speed, self.inventory.peak_w, self.inventory.min_cap_w)
 
     @cached_property
     def job_swing_w(self) -> Floats:
         """How far each job swings either side of its level, once its orders have landed."""
-        lapsed = self.lapse_at + self.ratings.cap_settle_s < self.now
-        unheard_w = np.where(
-            lapsed, np.minimum(self.top_cap_w, self.inventory.safe_cap_w), self.top_cap_w
-        )
-        cap_w = np.where(self.silent, unheard_w, self.cap_w)
-        return self.gangs.sum(
-            self.draws.swing_w(cap_w, np.where(self.silent, self.top_run, self.run))
-        )
+        cap_w, at = self.cap_w.copy(), np.flatnonzero(self.silent)
+        cap_w[at] = self.top_cap_w[at]
+        at = at[self.lapse_at[at] + self.ratings.cap_settle_s < self.now]
+        cap_w[at] = np.minimum(cap_w[at], self.inventory.safe_cap_w[at])
+        return self.gangs.sum(self.draws.swing_w(cap_w, self.running_under(self.run)))
 
     @cached_property
     def job_hall(self) -> Ints:
-        return self.inventory.hall[self.gangs.heads]
+        return self.gangs.first(self.inventory.hall)
 
     @cached_property
     def job_period_s(self) -> Floats:
-        return self.profiles.swing_period_s[self.allocations.workload[self.gangs.heads]]
+        return pick(self.profiles.swing_period_s, self.gangs.first(self.allocations.workload))
 
     def demand_w(self, spec: JobSpec, server: int) -> float:
         """What a job is declared to draw beyond idle, on servers like this one."""
@@ -204,10 +230,11 @@ class FleetSnapshot:
         )
 
     def jobs_within(self, scope: int) -> Mask:
-        return self.inventory.within(scope)[self.gangs.heads]
+        return np.ones(self.gangs.count, bool) if scope == WHOLE_SITE else self.job_hall == scope
 
     def swing_margin_w(self, swings_w: Floats, scope: int) -> float:
-        return swing_margin_w(swings_w[self.jobs_within(scope)])
+        return swing_margin_w(swings_w if scope == WHOLE_SITE else swings_w[self.job_hall == scope])
 
     def meter_margin_w(self, level_w: Floats, scope: int) -> float:
-        return meter_margin_w(self.ratings, level_w * self.inventory.within(scope))
+        inside_w = level_w if scope == WHOLE_SITE else level_w * self.inventory.within(scope)
+        return meter_margin_w(self.ratings, inside_w)

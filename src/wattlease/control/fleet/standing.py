@@ -4,10 +4,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, select
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.occupancy import Occupancy
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.fleet.state import Fleet, Reported
 from wattlease.model import leases
 from wattlease.model.timing import LeaseTime, Timing
 
@@ -18,6 +18,7 @@ LATE_ANSWER = 1.2
 @dataclass(frozen=True)
 class Standing:
     now: LeaseTime
+    reported: Reported
     heard: Floats
     flags: Ints
     phase: Ints
@@ -31,6 +32,8 @@ class Standing:
     silent: Mask
     current: Mask
     """It reports the instance that the ledger puts there."""
+    foreign: Mask
+    """It reports another, of unknown draw. That counts as running, since a pause may slice it."""
     running: Mask
     pausing: Mask
     paused_by: Floats
@@ -59,46 +62,46 @@ class Muster:
 
     def take(self, now: LeaseTime) -> Standing:
         fleet, allocations, timing = self._fleet, self._allocations, self._timing
-        readings = fleet.readings
-        heard, flags, phase = (readings[name].copy() for name in ("heard", "flags", "phase"))
-        in_term, known = readings["term"] == fleet.term, heard > LONG_AGO
+        reported = fleet.reported()
+        heard, flags, phase = reported.heard, reported.flags, reported.phase
+        in_term, known = reported.term == fleet.term, heard > LONG_AGO
         off = (fleet.switches.off_at > heard) | allocations.confirmed_off
         responsive = in_term & ~off & (heard > now - timing.silent_s)
         responsive &= fleet.owed_since > now - LATE_ANSWER * timing.reach_s
-        allocations.set_unregistered(self._occupancy.unregistered(off, now))
+        allocations.set_unregistered(self._occupancy.unregistered(reported, off, now))
         has_job = allocations.head >= 0
-        current = has_job & (readings["token"] == allocations.token)
+        current = has_job & (reported.token == allocations.token)
         pausing = (flags & leases.PAUSING != 0) & current & ~off
-        self._note_pauses(pausing, heard)
-        running = np.where(known, flags & leases.RUN != 0, has_job)
-        running = (running | pausing | allocations.unregistered) & ~off
+        overdue = self._note_pauses(pausing, responsive, heard, now)
+        running = (known & (flags & leases.RUN != 0)) | (~known & has_job)
+        launched = (phase > leases.Phase.READY) & (phase < leases.Phase.DONE)
+        foreign = responsive & launched & ~current
+        running = (running | pausing | foreign | allocations.unregistered) & ~off
         # An old report of an instance that has since been proved stopped.
         running &= responsive | has_job | allocations.dead
         silent = ~responsive & ~off & ~allocations.asleep
+        # That the ledger has no job there does not show that nothing runs.
+        unaccounted = ~known | allocations.dead | ((reported.token != 0) & ~has_job)
         return Standing(
             now=now,
+            reported=reported,
             heard=heard,
             flags=flags,
             phase=phase,
-            cap_w=np.where(known, readings["cap_w"], self._inventory.peak_w),
+            cap_w=select(known, reported.cap_w, self._inventory.peak_w),
             off=off,
             kept_off=self._kept_off(heard),
             responsive=responsive,
             silent=silent,
             current=current,
+            foreign=foreign,
             running=running,
             pausing=pausing,
             paused_by=self._paused_by,
-            overdue=self._paused_by + timing.renew_s < np.where(responsive, now, heard),
-            doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known)),
+            overdue=overdue,
+            doubted=(~in_term & has_job & ~off) | (silent & unaccounted),
             rising=(fleet.rise_cap_w > 0) & ~off,
         )
-
-    def _unaccounted(self, known: Mask) -> Mask:
-        """The ledger has no job there, which does not show that nothing runs."""
-        stray = (self._fleet.readings["token"] != 0) & (self._allocations.head < 0)
-        unaccounted: Mask = ~known | self._allocations.dead | stray
-        return unaccounted
 
     def _kept_off(self, heard: Floats) -> Mask:
         kept_off, switches = self._allocations.confirmed_off.copy(), self._fleet.switches
@@ -107,6 +110,11 @@ class Muster:
         kept_off[at] = lit_at <= np.maximum(switches.off_at[at], self._fleet.since)
         return kept_off
 
-    def _note_pauses(self, pausing: Mask, heard: Floats) -> None:
-        due = np.minimum(self._paused_by, heard + self._allocations.pause_s)
-        self._paused_by = np.where(pausing, due, NEVER)
+    def _note_pauses(self, pausing: Mask, responsive: Mask, heard: Floats, now: LeaseTime) -> Mask:
+        """Returns those that are overdue."""
+        at, overdue = np.flatnonzero(pausing), pausing.copy()
+        due = np.minimum(self._paused_by[at], heard[at] + self._allocations.pause_s[at])
+        self._paused_by = np.full(len(pausing), NEVER)
+        self._paused_by[at] = due
+        overdue[at] = due + self._timing.renew_s < np.where(responsive[at], now, heard[at])
+        return overdue

@@ -1,6 +1,9 @@
 """What one leader has heard from each server, and what it has ordered."""
 
+from typing import Any, NamedTuple
+
 import numpy as np
+from numpy.typing import NDArray
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.fleet.inventory import Inventory
@@ -10,6 +13,22 @@ from wattlease.model.timing import LeaseTime
 
 READING = np.dtype(leases.READING_FIELDS)
 _WHOLE_ROW = np.dtype((np.void, READING.itemsize))
+BLOCK_ROWS = 8192
+"""So many readings stay in a core's own cache while each column is copied out of them."""
+
+
+class Reported(NamedTuple):
+    """The columns of the readings that every look needs."""
+
+    heard: Floats
+    term: Ints
+    token: Ints
+    phase: Ints
+    flags: Ints
+    cap_w: Floats
+    draw_w: Floats
+    want_w: Floats
+    stopped_s: Floats
 
 
 class Fleet:
@@ -37,6 +56,7 @@ class Fleet:
         self.raise_until = np.zeros(count)
         self.rise_cap_w = np.zeros(count, np.float32)
         """The highest cap to which an unacknowledged raise may have taken it; 0 if none."""
+        self.told_to_save_at = np.full(count, LONG_AGO)
         self.switches = SwitchStates(inventory)
         self.changed = np.ones(count, bool)
 
@@ -46,15 +66,27 @@ class Fleet:
         rows["heard"] += offset_s
         servers = rows["server"].astype(np.intp)
         whole = self.readings.view(_WHOLE_ROW)
-        known = whole[servers].view(READING)
-        newer = np.where(
-            rows["session"] == known["session"],
-            rows["counter"] > known["counter"],
-            rows["heard"] > known["heard"],
-        )
-        servers = servers[newer]
-        whole[servers] = rows.view(_WHOLE_ROW)[newer]
+        known = whole.take(servers).view(READING)
+        newer = rows["counter"] > known["counter"]
+        if (restarted := rows["session"] != known["session"]).any():
+            newer = np.where(restarted, rows["heard"] > known["heard"], newer)
+        if not newer.all():
+            servers, rows = servers[newer], rows.view(_WHOLE_ROW).compress(newer)
+        whole.put(servers, rows.view(_WHOLE_ROW))
         self.via[servers] = relay
+
+    def columns(self, *names: str) -> dict[str, NDArray[Any]]:
+        """Copies. A pass over a column where it lies would fetch every row from memory."""
+        columns = {name: np.empty(len(self.readings), READING[name]) for name in names}
+        for start in range(0, len(self.readings), BLOCK_ROWS):
+            block = slice(start, start + BLOCK_ROWS)
+            rows = self.readings[block]
+            for name, column in columns.items():
+                column[block] = rows[name]
+        return columns
+
+    def reported(self) -> Reported:
+        return Reported(**self.columns(*Reported._fields))
 
     def acknowledged(self, servers: Ints) -> Mask:
         in_term = np.equal(self.readings["term"][servers], self.term)
@@ -64,7 +96,7 @@ class Fleet:
         """Take in acknowledgements, and withdraw the raises that nobody claimed."""
         owing = np.flatnonzero(self.owed_since < NEVER)
         self.owed_since[owing[self.acknowledged(owing)]] = NEVER
-        rising = np.flatnonzero(self.rise_cap_w)
+        rising = np.flatnonzero(self.rise_cap_w > 0)
         spent = self.readings["version"][rising] != self.raise_from[rising]
         over = rising[self.acknowledged(rising) & spent]
         self.rise_cap_w[over] = self.raise_from[over] = 0

@@ -35,6 +35,7 @@ def expected(samples: list[StopSample], jobs: float) -> StopMeasure:
         max(measure.lag_s for measure in falling),
         cautious([measure.left for measure in falling]),
         0.0 if as_rated else max(cautious(overruns_s), 0.0),
+        cautious([measure.left_w for measure in falling]),
     )
 
 
@@ -63,7 +64,10 @@ class StopProfiles:
         jobs = total * total / np.maximum(squares, 1)
         self._usual = [self._expected(kind, jobs[kind]) for kind in range(count)]
         usual = np.array([each.values for each in (*self._usual, StopMeasure())]).T
-        self.by_job: Floats = np.where(self.own, own, usual[:, self.kinds])
+        self.by_job: Floats = np.where(self.own, own[:-1], usual[:, self.kinds])
+        usual_w = np.array([*(each.left_w for each in self._usual), 0.0])
+        self.left_w: Floats = np.where(self.own, own[-1], usual_w[self.kinds])
+        """By job: the least that a stop is taken to leave on each of its servers, above idle."""
         # One width is a noisy figure, so it stands only where it is clearly not the kind's.
         own_s, usual_s = self.by_job[2], usual[2, self.kinds]
         self.by_job[2] = np.where(abs(own_s - usual_s) > READ_EVERY_S, own_s.clip(0), usual_s)

@@ -1,16 +1,14 @@
 """What a job's description lets the leader do to it, and how soon."""
 
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from wattlease.model.jobs import JobSpec, PauseMode
-from wattlease.model.site import Site
-from wattlease.model.slices import pattern_of
+from wattlease.model.site import SILENT_SHARE, Site
+from wattlease.model.slices import largest_pulse_w, pattern_of
 
-LARGEST_PULSE = 0.3
-"""A job whose own slices would take more than this share of the ramp limit is only capped.
-
-Others fill the gaps between its slices, and a cut that takes three such jobs leaves all that bare.
-"""
+BARED = 0.9
+"""Of the ramp limit: the gap that a cut of whole large gangs may leave, if all share one phase."""
 
 
 class Means(NamedTuple):
@@ -38,6 +36,7 @@ class Traits(NamedTuple):
     weight: float = 1.0
     full_speed: bool = False
     pausable: bool = False
+    """All of it is. `Allocations` also marks the part of a large gang that is sliced."""
     movable: bool = False
     parkable: bool = False
     """It is movable, and it is known how soon it can checkpoint."""
@@ -49,11 +48,33 @@ class Traits(NamedTuple):
     """The share of the time for which it still runs while paused. 0 unless it is sliced."""
 
 
-def is_too_large_to_slice(spec: JobSpec, site: Site) -> bool:
+LEFT_ALONE = {"full_speed": True, "pausable": False, "movable": False, "parkable": False}
+"""The traits of a job that has a server in shadow."""
+
+
+def sliced_servers(parts: Collection[JobSpec], site: Site) -> Iterator[int]:
+    """For parts that share a phase: how many of each one's servers are sliced.
+
+    The rest wait for those at their lowest caps, as a rank that is cut off does.
+    """
+    room_w, pulses_w = largest_pulse_w(site), [_pulse_w(spec, site) for spec in parts]
+    large = sum(spec.servers * w for spec, w in zip(parts, pulses_w, strict=True)) > room_w
+    cut_off = max(SILENT_SHARE * len(site.servers), 1.0)
+    for spec, pulse_w in zip(parts, pulses_w, strict=True):
+        share = BARED * site.ramp_mw_per_s * 1e6 / (cut_off * pulse_w) if large else 1.0
+        count = int(min(spec.servers * min(share, 1.0), room_w / pulse_w)) * is_sliced(spec)
+        room_w -= count * pulse_w
+        yield count
+
+
+def _pulse_w(spec: JobSpec, site: Site) -> float:
     workload = site.workload_named[spec.workload]
     kind = site.type_named[workload.server_type]
-    pulse_w = spec.servers * (min(kind.min_cap_w, workload.busy_w) - kind.idle_w)
-    return pulse_w > LARGEST_PULSE * site.ramp_mw_per_s * 1e6
+    return max(min(kind.min_cap_w, workload.busy_w) - kind.idle_w, 1.0)
+
+
+def is_sliced(spec: JobSpec) -> bool:
+    return spec.pause == "slice" and not spec.full_speed
 
 
 def traits_of(spec: JobSpec, site: Site) -> Traits:
@@ -62,7 +83,7 @@ def traits_of(spec: JobSpec, site: Site) -> Traits:
     kind = site.type_named[workload.server_type]
     capped_w, busy_w = kind.min_cap_w - kind.idle_w, max(workload.busy_w - kind.idle_w, 1.0)
     save_s = spec.pause_s / min(max(capped_w / busy_w, 0.01), 1.0) ** workload.slowdown
-    gentle = not (pattern and is_too_large_to_slice(spec, site))
+    gentle = not pattern or [*sliced_servers([spec], site)] == [spec.servers]
     movable = means.leave and spec.checkpoint != "none" and not (spec.external or spec.full_speed)
     return Traits(
         weight=spec.weight,

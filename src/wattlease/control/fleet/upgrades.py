@@ -39,7 +39,7 @@ class Upgrades:
         return min(
             Build.unpack(build).newest
             for _, _, builds in self._roles(now)
-            for build in np.unique(builds).tolist()
+            for build in _distinct(builds)
             if build != WITHDRAWN
         )
 
@@ -66,15 +66,23 @@ class Upgrades:
         yield "agent", inventory.names, self._agents(since)
 
     def _agents(self, since: LeaseTime) -> Ints:
-        readings, index_of = self._fleet.readings, self._allocations.inventory.site.index_of
-        builds = np.where(readings["heard"] > since, readings["build"].astype(np.int64), SILENT)
-        for name in index_of.keys() & self._allocations.ledger.state.service:
+        seen, index_of = (
+            self._fleet.columns("heard", "build"),
+            self._allocations.inventory.site.index_of,
+        )
+        builds = seen["build"].view(np.int64) * (seen["heard"] > since)
+        for name in filter(index_of.__contains__, self._allocations.ledger.state.service):
             builds[index_of[name]] = builds[index_of[name]] or WITHDRAWN
         return builds
 
 
+def _distinct(builds: Ints) -> set[int]:
+    """Neighbours nearly always run the same one, and `np.unique` would sort them all."""
+    return set(builds[:1].tolist()) | set(builds[1:][builds[1:] != builds[:-1]].tolist())
+
+
 def _groups(role: DaemonRole, names: Sequence[str], builds: Ints) -> Iterator[DaemonGroup]:
-    for code in np.unique(builds[builds != WITHDRAWN]).tolist():
+    for code in sorted(_distinct(builds) - {WITHDRAWN}):
         build, members = Build.unpack(code), np.flatnonzero(builds == code)
         named = [names[index] for index in members[:NAMED].tolist()]
         if code == SILENT:

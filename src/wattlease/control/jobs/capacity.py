@@ -29,7 +29,7 @@ class Capacity:
         self._allocations = allocations = snapshot.allocations
         free = snapshot.responsive & ~snapshot.taken
         free &= ~allocations.asleep & ~allocations.withdrawn & (snapshot.flags & leases.LEASED != 0)
-        if schedule.limits:
+        if schedule.has_promises:
             free &= snapshot.flags & leases.BLIND == 0
         self._homes = self._set_homes_aside(free) if free.any() else {}
         self._free: dict[tuple[int, int], list[int]] = {}
@@ -72,11 +72,16 @@ class Capacity:
         return len(self._free.get(key, ())) - self._promised[key]
 
     def keep_for_moves(self) -> None:
-        """Set aside the servers that jobs already on the move are heading for."""
+        """Set aside the servers that jobs already on the move are heading for.
+
+        One that has stopped, and no longer fits there, waits its turn like any other.
+        """
         allocations, halls = self._allocations, self._inventory.hall_index
         for job in (*allocations.departing.values(), *allocations.interrupted.values()):
             if job.hall in halls and job.spec.workload in self._inventory.workload_index:
-                self.keep(job, halls[job.hall])
+                hall = halls[job.hall]
+                if job.placed or self.spare(job.spec.workload, hall) >= job.spec.servers:
+                    self.keep(job, hall)
 
     def keep(self, job: JobRecord, hall: int) -> None:
         self._promised[hall, self.type_of(job.spec.workload)] += job.spec.servers
@@ -160,7 +165,7 @@ class Capacity:
     ) -> Limit | None:
         """A commitment that could not bear these jobs. `returning` keeps room for waiting ones."""
         schedule = self._schedule
-        if not schedule.limits:
+        if not schedule.has_promises:
             return None
         floor_cache = schedule.floor_cache
         if not returning:

@@ -1,5 +1,6 @@
 """Taking checkpoints: all shards or nothing, acknowledged only once the log has the manifest."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -36,6 +37,12 @@ ROUTINE_S = 0.6
 SLOW_S = 10.0
 """One that outlasts its transfer by this is waiting for its job, and no longer counts."""
 MAX_ATTEMPTS = 2000
+ROUTINE_SHARDS = 100
+"""In flight, for each store. A store shares its time among them, so with many more each would
+outlast its handshake's patience, and be tried again."""
+
+Needed = Callable[[FleetSnapshot, int], bool]
+"""Whether an event needs this server to be emptied."""
 
 
 @dataclass
@@ -111,10 +118,10 @@ class Checkpoints:
         """The servers whose job's last attempt failed a moment ago."""
         return self._not_before > now
 
-    def tick(self, snapshot: FleetSnapshot, limited: bool, parking: bool, owing: bool) -> None:
+    def tick(self, snapshot: FleetSnapshot, limited: bool, parking: bool, needed: Needed) -> None:
         """While `parking`, the storage belongs to the jobs that are leaving.
 
-        Unless some event is still `owing`, no save is begun in order to park a job.
+        No save is begun in order to park a job, unless that is still `needed`.
         """
         now = snapshot.now
         able = snapshot.responsive & snapshot.current & snapshot.running & snapshot.run
@@ -127,8 +134,8 @@ class Checkpoints:
                 self._give_up(attempt, "a job that is leaving goes first", now, rest_s=0.0)
             else:
                 self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
-        self._begin_for_leaving(snapshot, unfit, owing)
-        if not (parking or self.urgent(now)):
+        self._begin_for_leaving(snapshot, unfit, needed)
+        if not (parking or self.urgent(now) or self.governor.crowded):
             restoring = bool((snapshot.phase == Phase.FETCHING).any())
             self._begin_routine(snapshot, unfit, limited or restoring)
         self._ask(snapshot)
@@ -164,7 +171,7 @@ class Checkpoints:
         self.attempts[job.number] = Attempt(job, job.token, self._number, hold, now, servers)
         self._attempting[servers] = True
 
-    def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask, owing: bool) -> None:
+    def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask, needed: Needed) -> None:
         now = snapshot.now
         leaving = [job for job in self.allocations.departing.values() if job.state == "leaving"]
         since = self._leaving_since
@@ -173,7 +180,7 @@ class Checkpoints:
             if job.number in self.attempts or job.number in self.decisions:
                 continue
             servers = self.allocations.servers_of[job.number]
-            if job.why == "parked" and not owing:
+            if job.why == "parked" and not needed(snapshot, servers[0]):
                 self.decisions.decide(job.number, JobStaying(job.number, job.token))
             elif not unfit[servers[0]] and self._not_before[servers[0]] <= now:
                 self._begin(job, now)
@@ -205,7 +212,11 @@ class Checkpoints:
         flying = self._flying(now)
         room_gb = ROUTINE_S * self.inventory.site.storage_gb_per_s
         room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
-        count = max(fitting(allocations.checkpoint_gb[heads], room_gb), not flying)
+        room_shards = ROUTINE_SHARDS * len(self.inventory.site.stores)
+        room_shards -= sum(len(attempt.servers) for attempt in flying)
+        shards = snapshot.gangs.size[snapshot.gangs.row[heads]]
+        fit = min(fitting(allocations.checkpoint_gb[heads], room_gb), fitting(shards, room_shards))
+        count = max(fit, not flying)
         for head in heads[: min(count, MAX_ATTEMPTS - len(self.attempts))].tolist():
             if (job := allocations.job_on(head)) and job.spec.checkpoint != "none":
                 self._begin(job, now)
@@ -217,6 +228,8 @@ class Checkpoints:
             (attempt, server)
             for attempt in self.attempts.values()
             if len(attempt.asked) < len(attempt.servers)
+            # A store refuses a job that it has not been told of, and an audit can take minutes.
+            if attempt.asked or self.copy_manager.fenced(attempt.job, now)
             for server in attempt.servers
             if server not in attempt.asked
         ]
@@ -230,7 +243,11 @@ class Checkpoints:
             stores = self.copy_manager.choose(now)
             save = Save(attempt.token, attempt.number, attempt.hold, stores, exact=True)
             attempt.asked[server], attempt.asked_at = save, now
-            self.grants.give(server, save)
+            self._tell(server, save, now)
+
+    def _tell(self, server: int, save: Save, now: LeaseTime) -> None:
+        self.fleet.told_to_save_at[server] = now
+        self.grants.give(server, save)
 
     def _go_on(self, attempt: Attempt, unfit: bool, now: LeaseTime) -> None:
         job = attempt.job
@@ -250,7 +267,7 @@ class Checkpoints:
             attempt.asked_at = now
             for server, save in attempt.asked.items():
                 if server not in attempt.saved:
-                    self.grants.give(server, save)
+                    self._tell(server, save, now)
 
     def _transfer_s(self, job: JobRecord) -> float:
         site = self.inventory.site

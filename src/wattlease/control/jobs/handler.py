@@ -21,6 +21,7 @@ from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.checkpoints import Checkpoints
 from wattlease.control.jobs.failures import describe
 from wattlease.control.jobs.instances import InstanceReconciler
+from wattlease.control.jobs.placement import Placement
 from wattlease.control.jobs.validation import check_job
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.schedules import ScheduleSource
@@ -34,6 +35,7 @@ from wattlease.model.tasks import LogText, ReadLog
 
 MAX_LOG_READS = 100
 FULL_SPEED = 0.999
+CLAIM = "Submit it again with the same id, and it goes on from its checkpoint"
 
 
 @dataclass(eq=False)
@@ -49,6 +51,7 @@ class JobRequestHandler:
     instances: InstanceReconciler
     checkpoints: Checkpoints
     seen: Callable[[], tuple[FleetSnapshot, Floats]]
+    placement: Placement
 
     def __post_init__(self) -> None:
         self._log_reads: dict[int, Callable[[str], None]] = {}
@@ -63,8 +66,8 @@ class JobRequestHandler:
     def submission(self, request: api.SubmitJob) -> entries.Change | None:
         """The change that a submission calls for; None if it has been made."""
         ledger = self.ledger
-        if request.id in ledger.job_named:
-            return None
+        if known := ledger.job_named.get(request.id):
+            return self._claim(known, request) if known.number in ledger.unclaimed else None
         check_job(request, self.inventory)
         if taken := [name for name in request.servers if name in ledger.job_on]:
             raise ProblemError("conflict", f"{taken[0]} runs job {ledger.job_on[taken[0]].id!r}")
@@ -76,6 +79,16 @@ class JobRequestHandler:
             most = f"{api.MAX_LIVE_SPEC_BYTES >> 20} MiB"
             raise ProblemError("over_limit", f"the unfinished jobs' descriptions fill {most}")
         return entries.JobSubmitted(request.id, request.spec, request.servers)
+
+    def _claim(self, job: JobRecord, request: api.SubmitJob) -> entries.Change:
+        check_job(request, self.inventory)
+        if request.spec.servers != job.spec.servers or request.spec.checkpoint == "none":
+            raise ProblemError(
+                "conflict",
+                f"job {job.id!r} left a checkpoint before the log was restored. To go on from it, "
+                f"submit it with servers = {job.spec.servers} and a way to checkpoint",
+            )
+        return entries.JobClaimed(job.number, request.spec)
 
     def submitted(self, request: api.SubmitJob) -> views.JobView:
         job = self.find(request.id)
@@ -91,6 +104,8 @@ class JobRequestHandler:
             raise ProblemError(
                 "conflict", f"job {job.id!r} is {job.state} and has no checkpoint: submit a new job"
             )
+        if job.unclaimed:
+            raise ProblemError("conflict", f"job {job.id!r} has no command. {CLAIM}")
         check_job(api.SubmitJob(job.id, job.spec), self.inventory)
         return entries.JobRestarted(job.number, job.token)
 
@@ -147,8 +162,14 @@ class JobRequestHandler:
             jobs = self._costliest()
         if request.state == "stranded":
             jobs = [job for job in self.allocations.departing.values() if self.stranded_on(job)]
+        elif request.state == "unclaimed":
+            jobs = [self.ledger.state.jobs[number] for number in sorted(self.ledger.unclaimed)]
         elif request.state is not None:
             jobs = [job for job in jobs if job.state == request.state]
+        if request.user is not None:
+            jobs = [job for job in jobs if job.spec.user == request.user]
+        if words := request.search.strip().casefold():
+            jobs = [job for job in jobs if _mentions(job, words)]
         chosen = islice(jobs, request.offset, request.offset + request.limit)
         return views.Page([self.view(job) for job in chosen], len(jobs))
 
@@ -175,16 +196,23 @@ class JobRequestHandler:
         if job.placed:
             self._describe(job, view)
             self._add_trouble(job, view)
+        elif job.number in self.ledger.unclaimed:
+            view.why += f". {CLAIM}"
         elif job.kept_until is not None:
             view.why += ". `wattlease job restart` goes on from its checkpoint"
         elif not job.finished and self.ledger.state.awaits_roll_call(job):
             view.why = "the log was restored, and it may be on a server that has not reported"
+        elif job.state == "queued" and (holder := self.placement.holder(job, self.seen()[0].now)):
+            view.why = (
+                f"{holder} could not be kept with it running. It starts once that is over, or "
+                "sooner with a time limit that ends it first or a way to be paused or parked"
+            )
         elif job.state == "queued" and job.failed_on:
             view.why = f"{describe(job.failed_on[-1])}; waiting for servers, others if possible"
         elif job.state == "parked":
             view.why = "parked at a checkpoint for an event; it returns when that is over"
         elif job.state == "queued":
-            view.why = "waiting for free servers in one hall, and for room under commitments"
+            view.why = "waiting for free servers in one hall"
         return view
 
     def _describe(self, job: JobRecord, view: views.JobView) -> None:
@@ -277,6 +305,11 @@ def logged_view(job: JobRecord, copies: int) -> views.JobView:
     if job.failed_on:
         view.exit_code, view.cause = job.failed_on[-1].exit_code, job.failed_on[-1].cause
     return view
+
+
+def _mentions(job: JobRecord, words: str) -> bool:
+    names = f"{job.id}\n{job.spec.workload}\n{job.spec.user or ''}\n{job.submitted_by}"
+    return words in names.casefold() or (job.placed and words in map(str.casefold, job.servers))
 
 
 def _launched(snapshot: FleetSnapshot, servers: Ints) -> bool:

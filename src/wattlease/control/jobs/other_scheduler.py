@@ -44,7 +44,7 @@ class OtherScheduler:
         schedule = self.schedules.current(snapshot)
         with_it = replace(schedule.floor_cache, arrivals=self.arrivals.let_in(snapshot, request))
         if eroded := gate.objection(schedule, schedule.under(with_it)):
-            return views.Reservation(False, f"event {eroded.id!r} could not bear it")
+            return views.Reservation(False, f"{eroded.title} could not bear it")
         # Long after an event it starts jobs as it likes, so the ramp is no reason to wait.
         if self._is_held(now) or now < self._held_at + BACKLOG_S:
             rise_w = request.servers * (kind.min_cap_w - kind.idle_w)

@@ -11,11 +11,13 @@ from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
+from wattlease.control.jobs.booked_load import BookedLoad
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.power.arrivals import Arrivals, ends_at
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.load import Arrival
+from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.ledger.entries import JobPlaced
 from wattlease.ledger.records import JobRecord
@@ -80,6 +82,8 @@ class Placement:
         self._batch = MOST_A_ROUND
         """How many starts are put to the schedule at once. It shrinks until one is to blame."""
         self._backoffs: list[Backoff] = []
+        self._lapsed: list[Backoff] = []
+        """Each still explains a wait, until its job has been put to the schedule again."""
         self._kept_since: dict[int, tuple[int, LeaseTime]] = {}
         """By type of server: the job for which free ones are kept, and since when."""
 
@@ -98,15 +102,32 @@ class Placement:
             if job.number in ready:
                 self._place(job, arrival, snapshot)
 
+    def holder(self, job: JobRecord, now: LeaseTime) -> str | None:
+        """The commitment that lately could not bear this job, or one like it."""
+        halls = range(self.inventory.halls)
+        for backoff in (*self._backoffs, *self._lapsed):
+            limit = backoff.limit
+            live = now < backoff.until + BACKOFF_S and (
+                limit.standing or limit.id in self.commitments
+            )
+            if live and any(backoff.stops(job, hall, now) for hall in halls):
+                return f"{'reserve' if limit.standing else 'event'} {limit.id!r}"
+        return None
+
     def _choose(
         self, snapshot: FleetSnapshot, storage_taken: bool, staying: Collection[int]
     ) -> list[tuple[JobRecord, Arrival]]:
         """The next jobs that have servers, if every commitment can bear them all."""
         now = snapshot.now
-        self._backoffs = [
-            x for x in self._backoffs if now < x.until and x.limit.id in self.commitments
+        self._lapsed = [
+            x for x in (*self._lapsed, *self._backoffs) if x.until <= now < x.until + BACKOFF_S
         ]
-        capacity = Capacity(self.schedules.current(snapshot))
+        self._backoffs = [
+            x
+            for x in self._backoffs
+            if now < x.until and (x.limit.standing or x.limit.id in self.commitments)
+        ]
+        capacity = Capacity(schedule := self.schedules.current(snapshot))
         if capacity.empty:
             return []
         restoring_until = NEVER if storage_taken else self._restoring_until
@@ -114,7 +135,7 @@ class Placement:
             (job for job in self.allocations.interrupted.values() if job.number not in staying),
             key=lambda job: (job.hall is None, _gb_per_value(job)),
         )
-        batch = list(islice(self._returns(back, capacity, restoring_until, now), self._batch))
+        batch = list(islice(self._returns(back, capacity, restoring_until, schedule), self._batch))
         if new := not batch:
             capacity.keep_for_moves()
             batch = list(islice(self._starts(capacity, snapshot), self._batch))
@@ -128,8 +149,9 @@ class Placement:
         return []
 
     def _returns(
-        self, back: list[JobRecord], capacity: Capacity, restoring_until: LeaseTime, now: LeaseTime
+        self, back: list[JobRecord], capacity: Capacity, restoring_until: float, schedule: Schedule
     ) -> Iterator[tuple[JobRecord, Arrival]]:
+        now, booked = schedule.now, BookedLoad(self.commitments, schedule)
         restoring_until, at = max(restoring_until, now), self.commitments.clock.calendar(now)
         roomless: set[tuple[str, int, int | None, bool]] = set()
         for job in back:
@@ -138,10 +160,12 @@ class Placement:
             lacking = shape in roomless and not capacity.has_home(job)
             if (job.checkpoint and backlog) or lacking or not self._known(job):
                 continue
-            if arrival := capacity.take(job, self._halls(job, capacity, now), at):
+            halls, home = self._halls(job, capacity, now), self._home(job)
+            stays = home is not None and halls != [home] and not booked.lets_go(job, home)
+            if arrival := capacity.take(job, [x for x in halls if x == home or not stays], at):
                 restoring_until += self._restore_s(job)
                 yield job, arrival
-            elif not (self._backoffs or job.failed_on):
+            elif not (self._backoffs or job.failed_on or stays):
                 roomless.add(shape)
 
     def _starts(
@@ -200,7 +224,7 @@ class Placement:
             self.schedules.current(snapshot),
             snapshot.allocations.number > job.number,
         )
-        last_end = next(end for each, end in schedule.last_ends() if each is limit)
+        last_end = next((end for each, end in schedule.last_ends() if each is limit), schedule.now)
         last_end = min(last_end, arrival.ends_at)  # It may outstay its limit, if cut off.
         queue = in_turn and bool(passed.any()) and not capacity.objection([arrival], gone=passed)
         self._backoffs.append(

@@ -81,14 +81,14 @@ class RollCaller:
         self._misfit = False
         for ranks in islice(self._instances(snapshot), MOST_A_ROUND):
             self._adopt(ranks, everyone and not roll_call.unlisted)
-        complete = self._salvage() and self._accounted.all() and not roll_call.unlisted
-        if complete and self._write_off(snapshot):
+        accounted = self._accounted.all() and not roll_call.unlisted
+        if self._salvage() and accounted and self._find_jobs() and self._write_off(snapshot):
             self.decisions.decide("roll call", entries.RollCalled())
 
     def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
         if isinstance(change, entries.RollCalled):
             self.copy_manager.audit(now)
-        elif isinstance(change, entries.InstanceFound):
+        elif isinstance(change, entries.InstanceFound | entries.JobFound):
             for job in jobs:
                 self.copy_manager.survey(job)
 
@@ -161,8 +161,15 @@ class RollCaller:
             change = entries.JobStopping(job.number, job.token, "fenced", then, REPLACED)
         self.decisions.decide(job.number, change)
 
+    def _find_jobs(self) -> bool:
+        """Log the jobs that left shards, and that no server runs. True if none is left to find."""
+        salvage = self.copy_manager.salvage
+        for job, label in islice(salvage.unknown_jobs().items(), MOST_A_ROUND):
+            self.decisions.decide(job, entries.JobFound(job, label))
+        return not salvage.strays_left
+
     def _write_off(self, snapshot: FleetSnapshot) -> bool:
-        """Fail the jobs that neither run nor left a shard. They would hold servers for ever.
+        """Fail the jobs that cannot start: they left no instance and no shard, or no command.
 
         True if none is left. One that the ledger still places is first stopped as broken.
         """
@@ -171,15 +178,16 @@ class RollCaller:
             job
             for job in self._state.jobs.values()
             if not job.finished
-            and salvage.left_nothing(job)
+            and (job.unclaimed or salvage.left_nothing(job))
             and not (job.placed and snapshot.current[servers_of[job.number]].all())
         )
         jobs = list(islice(left, MOST_A_ROUND))
         sure = all(self.copy_manager.up(snapshot.now).values())
         for job in jobs:
             if not job.placed:
+                gone = job.checkpoint is None if job.unclaimed else sure
                 self.decisions.decide(
-                    job.number, entries.JobWrittenOff(job.number, job.token, sure)
+                    job.number, entries.JobWrittenOff(job.number, job.token, gone)
                 )
         return not jobs
 

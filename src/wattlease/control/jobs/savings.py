@@ -23,6 +23,7 @@ HALT_S = 5.0
 TRANSFERS = 3
 """Its bytes are written and read, and wait about as long again for their turns."""
 WORTH_SLEEP_BOOTS = 5
+"""A window of so many boots is worth making jobs wait for one afterwards."""
 OVERSHOOT_BANDS = 4
 
 
@@ -41,8 +42,12 @@ def worthwhile(wanted: Levels, snapshot: FleetSnapshot, able: Mask) -> Savings:
     inventory, limit, gangs = snapshot.inventory, wanted.limit, snapshot.gangs
     site, heads = inventory.site, gangs.heads
     left_s = limit.end - wanted.at
-    sleepy = (left_s > WORTH_SLEEP_BOOTS * inventory.boot_s) & inventory.within(limit.scope)
-    sleepy &= inventory.may_sleep
+    sleepy = lasting = left_s > WORTH_SLEEP_BOOTS * inventory.boot_s
+    # If no job wants the empty servers, they need only be off for longer than they boot.
+    # Before the start, that would hide a fall in the load from which a booked drop is owed.
+    if not snapshot.allocations.waiting and snapshot.now >= limit.start:
+        sleepy = limit.end - snapshot.now > inventory.boot_s
+    sleepy = sleepy & inventory.within(limit.scope) & inventory.may_sleep
     if limit.scope == WHOLE_SITE and not sleepy.any():
         return Savings(heads[:0], heads[:0], sleepy)
     planner = Planner(snapshot, wanted.at)
@@ -55,6 +60,7 @@ def worthwhile(wanted: Levels, snapshot: FleetSnapshot, able: Mask) -> Savings:
     move_gain = worth_s * _busy_w(snapshot) / halt_s * (limit.scope != WHOLE_SITE)
     away_s = halt_s + inventory.boot_s[heads] + PARK_FINISH_S
     park_gain = worth_s * gangs.sum(sleep_w(snapshot)) / away_s * (plan.paused & sleepy[heads])
+    park_gain *= lasting[heads]
     if (park_gain > 1).any():
         park_gain *= _paused_regardless(wanted, snapshot, sleepy, park_gain > 1)
     # Storage bandwidth is what runs out, so the most saved for each gigabyte goes first.

@@ -3,6 +3,7 @@
 from collections import deque
 from datetime import UTC, datetime
 from itertools import islice, takewhile
+from statistics import fmean
 
 import numpy as np
 from msgspec import Struct
@@ -21,6 +22,8 @@ KEPT_CHANGES = 15
 SPARE_S = 2.0
 """A request may have been sent this long before a successor takes it."""
 JOINED_S = 0.01
+UNNOTED_W = -1e-9
+"""The demand until one is noted. It adds up as none, and is told from that of an empty scope."""
 
 Span = tuple[float, float, float, float]
 """A calendar time, the seconds before it that a reading covers, the reading, and the demand."""
@@ -74,6 +77,7 @@ class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     left: list[tuple[int, int]] = []
     inherited_w: list[float] = []
     acting: list[tuple[str, int]] = []
+    strays: list[tuple[int, float]] = []
 
 
 class History:
@@ -85,8 +89,7 @@ class History:
         self.meter = MeterTrust()
         self.contact: Contact | None = None
         self._free = [deque[Span](maxlen=KEPT_SPANS) for _ in range(halls + 1)]
-        self._demand_w = np.zeros(halls + 1)
-        self._understated = 1.0
+        self._demand_w = np.full(halls + 1, UNNOTED_W)
         self._moved_w = np.zeros(halls + 1)
         """By scope: the demand that events have moved out, which is no fall in its load."""
         self._withheld = [deque[tuple[float, float]](maxlen=KEPT_CHANGES) for _ in self._free]
@@ -95,8 +98,10 @@ class History:
         """Jobs, and the halls that they left while those were held."""
         self.acting: list[tuple[str, int]] = []
         """The booked drops, each with its revision, that are holding such a hall."""
+        self.strays: list[tuple[int, float]] = []
+        """By hall, if known: the servers with load of no known job, and their demand."""
         self._inherited_w = np.zeros(halls + 1)
-        """What a leader of format 2 had moved, with no word of which jobs."""
+        """By scope: how far all changes in demand so far have differed from their declarations."""
         self._last: tuple[float, Floats] | None = None
         self._part: list[Second] = []
         self._term = 0
@@ -119,7 +124,7 @@ class History:
         if not spans_s.any():
             return None
         ended_w = np.average(demand_w, weights=spans_s) - self._demand_w[scope]
-        return float(np.average(power_w, weights=spans_s) - max(ended_w, 0.0) * self._understated)
+        return float(np.average(power_w, weights=spans_s) - max(ended_w, 0.0))
 
     def withheld_w(self, scope: int, before_s: float = NEVER) -> float:
         """How much lower that baseline is for servers that had capped themselves."""
@@ -130,6 +135,17 @@ class History:
         then_w = np.append(0.0, withheld_w)[np.searchsorted(since_s, ends_s)]
         return float(np.average(then_w, weights=spans_s)) if spans_s.any() else 0.0
 
+    def unpriced_w(self, scope: int, idle_w: float, before_s: float) -> float:
+        """Of that baseline: the load in seconds that bear no demand, whose end shows as no fall.
+
+        A leader that inherits no history fills such seconds in, and cannot tell which jobs ran.
+        """
+        if not self._free[scope]:
+            return 0.0
+        _, spans_s, power_w, demand_w = self._counted(scope, before_s)
+        load_j = spans_s * (power_w - idle_w).clip(0)
+        return float(load_j[demand_w == UNNOTED_W].sum() / BASELINE_S)
+
     def note_withheld(self, by_hall_w: Floats) -> None:
         withheld_w = with_site(by_hall_w)
         for scope in np.flatnonzero(self._is_free()).tolist():
@@ -137,12 +153,12 @@ class History:
             if withheld_w[scope] != (changes[-1][1] if changes else 0.0):
                 changes.append((self.last_s, float(withheld_w[scope])))
 
-    def note_demand(self, by_hall_w: Floats, moved_w: Floats, understated: float) -> None:
-        """What the jobs are declared to draw beyond idle, and by what factor that may be low.
+    def note_demand(self, by_hall_w: Floats, moved_w: Floats, repriced_w: Floats) -> None:
+        """What the jobs are declared to draw beyond idle, and the change that this leaves out.
 
-        Measured draws would do no better: their noise, times all jobs, would read as a fall.
+        Measured draws would not do: their noise, times all jobs, would read as a fall.
         """
-        self._understated = understated
+        self._inherited_w += with_site(repriced_w)
         self._moved_w = np.append(moved_w, 0.0) + self._inherited_w
         self._demand_w = with_site(by_hall_w) + self._moved_w
 
@@ -154,6 +170,24 @@ class History:
         ends_s, spans_s, _ = counted = counted[:, counted[1] > 0]
         breaks = np.flatnonzero(np.diff(ends_s) > spans_s[1:] + JOINED_S) + 1
         return [_period(*run) for run in np.split(counted, breaks, axis=1) if run.size]
+
+    def unread(self, scope: int, periods: list[Period], after_s: float) -> tuple[float, float]:
+        """Over those, from a time on: the power that no meter showed, and the unbounded seconds."""
+        whole = [(each.since.timestamp(), each.until.timestamp()) for each in periods]
+        spans = [
+            (max(since_s, after_s), until_s) for since_s, until_s in whole if until_s > after_s
+        ]
+        new_s = BASELINE_S - sum(
+            max(min(until_s, after_s) - since_s, 0) for since_s, until_s in whole
+        )
+        seconds = [
+            second
+            for second in self.since(spans[0][0] if spans else NEVER)
+            if any(since_s <= second.calendar_s <= until_s for since_s, until_s in spans)
+        ]
+        bounded = sum(bool(x.most_w) and x.most_w[scope] < NEVER for x in seconds)
+        estimated_w = [second.estimated_w[scope] for second in seconds]
+        return fmean(estimated_w or [0.0]) * new_s / BASELINE_S, max(new_s - bounded, 0.0)
 
     def _counted(self, scope: int, before_s: float) -> tuple[Floats, Floats, Floats, Floats]:
         """Newest first: each reading's end, the part that a baseline takes, power and demand."""
@@ -197,6 +231,12 @@ class History:
                 end_s, span_s, power_w, demand_w = free[-1]
                 free[-1] = end_s, span_s, power_w - float(by_scope_j[scope]) / span_s, demand_w
 
+    def held_since(self, calendar_s: float) -> None:
+        """The whole site turns out to have been held down, so those readings were not free."""
+        for free in self._free:
+            while len(free) > 1 and free[-1][0] > calendar_s:
+                free.pop()
+
     def _is_free(self) -> Mask:
         return ~np.append(self.held, self.held.any())
 
@@ -214,7 +254,9 @@ class History:
         held, moved_w = self.held.tolist(), self._moved_w.tolist()
         withheld = [list(each) for each in self._withheld]
         moves = moved_w, withheld, sorted(self.left), self._inherited_w.tolist(), self.acting
-        return BaselineSync(term, seconds, free, held, self.meter, self.contact, *moves)
+        return BaselineSync(
+            term, seconds, free, held, self.meter, self.contact, *moves, self.strays
+        )
 
     def follow(self, baseline_sync: BaselineSync) -> None:
         if baseline_sync.term < self._term or len(baseline_sync.held) != len(self.held):
@@ -229,9 +271,9 @@ class History:
         withheld = baseline_sync.withheld or [[] for _ in self._free]
         self._withheld = [deque(each, KEPT_CHANGES) for each in withheld]
         self._moved_w[:], self.left = baseline_sync.moved_w or 0.0, set(baseline_sync.left)
-        self.acting = baseline_sync.acting
+        self.acting, self.strays = baseline_sync.acting, baseline_sync.strays
         self._inherited_w[:] = baseline_sync.inherited_w or self._moved_w
-        self._demand_w[:] = [spans[-1][-1] if spans else 0.0 for spans in baseline_sync.free]
+        self._demand_w[:] = [spans[-1][-1] if spans else UNNOTED_W for spans in baseline_sync.free]
         for second in baseline_sync.seconds:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
                 self.seconds.append(second)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from wattlease.ledger.records import EventRecord, Evidence, Point, Ruling
+from wattlease.ledger.records import EventRecord, Evidence, Point, Ruling, StartLoad
 from wattlease.ledger.verdicts import LEAST_SHOWN, READING_AGE_S, SAMPLE_S, UNWATCHED_S
 from wattlease.model.findings import Reason, Stretch
 from wattlease.model.site import TARGET_SLACK
@@ -19,6 +19,9 @@ EDGE_S = SAMPLE_S + HALF_S
 """A part of a window always has a whole sample within this of each end, if there is no gap."""
 MOST_FINDINGS = 20
 """Each is logged again with every entry. Later ones are joined to the last of their kind."""
+FALL_ERROR = 0.05
+"""Of a fall in load. A job that ends is priced by its workload, give or take its swing and its
+meters' bias, and both count on its whole draw."""
 MISSES: tuple[Reason, ...] = ("over_limit", "mean_over")
 
 
@@ -28,24 +31,40 @@ class _Owed(NamedTuple):
     since_s: float
     until_s: float
     owed_w: float
+    slack_w: float | None = None
 
     @property
     def limit_w(self) -> float:
-        return self.owed_w * (1 + TARGET_SLACK)
+        return self.owed_w + (self.slack_w or self.owed_w * TARGET_SLACK)
 
 
 class Judge:
     """Goes on from what the log holds of an event, which it does not change."""
 
-    def __init__(self, event: EventRecord) -> None:
+    def __init__(self, event: EventRecord, start_load: StartLoad | None = None) -> None:
+        """`start_load` is one that the log is yet to be told of."""
         self._event = event
         self._parts = [
-            _Owed(event.offset_s(since), event.offset_s(until), owed_w)
+            _Owed(event.offset_s(since), event.offset_s(until), owed_w, event.slack_w)
             for since, until, owed_w in event.spans()
         ]
         self._evidence = replace(event.evidence or Evidence(-inf, last_high_w=inf))
         self._findings = list(event.findings)
         self._final = event.judged
+        self._load = (start_load or event.start_load) if event.follows_load else None
+        fallen_w, unsure_w = event.fallen_w or 0.0, self._load.unsure_w if self._load else 0.0
+        self._lenient_w = min(fallen_w * FALL_ERROR + unsure_w, fallen_w) * event.follows_load
+        """How much more may truly be allowed. Only power beyond that proves a miss."""
+        self._unheard_w = 0.0
+
+    def allow_for_falls(self, found_w: float, unheard_w: float) -> None:
+        """From jobs just found to have ended, and from those that have still not been heard of."""
+        self._evidence.unseen_fall_w += found_w
+        self._unheard_w = unheard_w
+
+    def allow_for_doubt(self, doubt_w: float) -> None:
+        """A firing's target is this much under what it most likely owes, which is no miss."""
+        self._lenient_w += doubt_w
 
     def doubt(self, reason: Reason) -> None:
         """Something that the samples do not show puts the whole window in doubt."""
@@ -84,7 +103,7 @@ class Judge:
         self._cross_gap(at_s, None if high_w == inf else high_w)
         if high_w < inf:
             evidence.shown_until_s, evidence.last_high_w = at_s, high_w
-            since_s, until_s, _ = self._window
+            since_s, until_s, *_ = self._window
             evidence.shown_s += SAMPLE_S * (since_s + HALF_S <= at_s <= until_s + READING_AGE_S)
         for part in self._parts:
             if part.since_s + HALF_S <= at_s <= part.until_s - HALF_S:
@@ -98,10 +117,11 @@ class Judge:
         inside = part.since_s + HALF_S + READING_AGE_S <= at_s <= part.until_s - SAMPLE_S
         if not inside or self._has("calendar_stepped"):
             low_w = min(low_w, part.owed_w)
-        evidence.least_excess_j += (low_w - part.owed_w) * SAMPLE_S
+        most_owed = part._replace(owed_w=part.owed_w + self._lenient_w)
+        evidence.least_excess_j += (low_w - most_owed.owed_w) * SAMPLE_S
         if high_w < inf:
             evidence.excess_j += (power_w - part.owed_w) * SAMPLE_S
-        if low_w > part.limit_w:
+        if low_w > most_owed.limit_w:
             self._find("over_limit", second, low_w, high_w)
         elif part.limit_w < high_w < inf:
             self._find("limit_in_doubt", second, low_w, high_w)
@@ -135,15 +155,33 @@ class Judge:
         self._cross_gap(inf, inf)
         length_s = window.until_s - window.since_s
         owed_w = sum(x.owed_w * (x.until_s - x.since_s) for x in self._parts) / length_s
-        low_w, mean_w = (
-            owed_w + each_j / length_s for each_j in (evidence.least_excess_j, evidence.excess_j)
-        )
+        least_j = evidence.least_excess_j - self._unsampled_credit_j()
+        low_w, mean_w = (owed_w + each_j / length_s for each_j in (least_j, evidence.excess_j))
         if low_w > owed_w:
-            self._find("mean_over", window._replace(owed_w=owed_w), low_w)
+            self._find("mean_over", window._replace(owed_w=owed_w), low_w + self._lenient_w)
         elif mean_w > owed_w:
-            self._find("mean_in_doubt", window._replace(owed_w=owed_w), low_w)
+            self._find("mean_in_doubt", window._replace(owed_w=owed_w), low_w + self._lenient_w)
+        if self._load and (self._load.unread or self._may_owe_more(owed_w - mean_w)):
+            self._find("load_in_doubt", window)
         if evidence.shown_s <= LEAST_SHOWN * max(length_s - READING_AGE_S, 0.0):
             self._find("unread", window)
+
+    def _unsampled_credit_j(self) -> float:
+        """A firing runs ahead of a share that is growing, in steps too short for a whole sample."""
+        if self._event.reserve is None:
+            return 0.0
+        deepest_w = min(part.owed_w for part in self._parts)
+        return sum((x.owed_w - deepest_w) * min(x.until_s - x.since_s, NEXT_S) for x in self._parts)
+
+    def _may_owe_more(self, mean_room_w: float) -> bool:
+        """Whether a fall that went unseen could have used up the room that the window had."""
+        unseen_w = self._evidence.unseen_fall_w + self._unheard_w
+        rooms_w = (
+            (each.owed_mw * (1 + TARGET_SLACK) - (each.high_mw or 0.0)) * 1e6 / (1 + TARGET_SLACK)
+            for each in self._findings
+            if each.reason == "under_limit"
+        )
+        return unseen_w > 0 and unseen_w > min([mean_room_w, *rooms_w])
 
     def _find(self, reason: Reason, part: _Owed, low_w: float = 0.0, high_w: float = inf) -> None:
         since, until = (self._event.origin + timedelta(seconds=each_s) for each_s in part[:2])

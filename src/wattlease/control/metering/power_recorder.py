@@ -17,6 +17,7 @@ from wattlease.control.metering.sampling import Sampler
 from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.metering.trace_recorder import MAX_RECOVERY_S, TraceRecorder
+from wattlease.control.metering.turnover import Turnover
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.limits import Limit
@@ -34,7 +35,9 @@ def _withheld_w(snapshot: FleetSnapshot) -> Floats:
     """By hall: what jobs lack. With no event, their leases have lapsed or they are yet to rise."""
     inventory, draws = snapshot.inventory, snapshot.draws
     free = snapshot.running & snapshot.verified & (snapshot.cap_w >= draws.high_w)
-    held = snapshot.staying & (snapshot.phase < Phase.DONE) & (snapshot.silent | ~free)
+    # A job that is placed and not yet launched has lost nothing.
+    launched = snapshot.running | (snapshot.current & (snapshot.phase > Phase.READY))
+    held = snapshot.staying & launched & (snapshot.phase < Phase.DONE) & (snapshot.silent | ~free)
     if not held.any():
         return np.zeros(inventory.halls)
     lacking_w = draws.level_w(inventory.peak_w, held) - snapshot.estimate_w
@@ -75,6 +78,9 @@ class PowerRecorder:
         self.throughput = Throughput(self.inventory, self.ledger, self.allocations, self.fleet)
         self._worked_at = self._demanded_at = LONG_AGO
         self._leavers = Leavers(self.allocations, self.history)
+        contact = self.history.contact
+        contact_at = contact.calendar_s - self.clock.seconds(0) if contact else LONG_AGO
+        self._turnover = Turnover(self.allocations, self.history, LeaseTime(contact_at))
         self.recorder = TraceRecorder(
             self.inventory,
             self.ledger,
@@ -129,15 +135,11 @@ class PowerRecorder:
         )
         return news or history.acting != was
 
-    def _demand_w(self, snapshot: FleetSnapshot) -> Floats:
+    def _demand_w(self, snapshot: FleetSnapshot, declared_w: Floats) -> Floats:
         """By hall. A job that is parked or has crashed still counts where it last was."""
         allocations, inventory = self.allocations, self.inventory
         done = (snapshot.phase == Phase.DONE) & snapshot.current
-        busy_w = (
-            np.minimum(snapshot.profiles.declared_w[allocations.workload], inventory.peak_w)
-            - inventory.idle_w
-        )
-        demand_w = inventory.by_hall(busy_w * ((allocations.number > 0) & ~done))
+        demand_w = inventory.by_hall(declared_w * ((allocations.number > 0) & ~done))
         for job in allocations.interrupted.values():
             if (home := inventory.site.index_of.get(job.servers[0])) is not None:
                 demand_w[inventory.hall[home]] += snapshot.demand_w(job.spec, home)
@@ -148,8 +150,13 @@ class PowerRecorder:
         history, now = self.history, snapshot.now
         if now - self._demanded_at >= IDLE_WORK_S:
             self._demanded_at = now
-            demand_w, moved_w = self._demand_w(snapshot), self._leavers.moved_w(snapshot)
-            history.note_demand(demand_w, moved_w, snapshot.profiles.understated)
+            busy_w = snapshot.profiles.declared_w[self.allocations.workload]
+            declared_w = np.minimum(busy_w, self.inventory.peak_w) - self.inventory.idle_w
+            repriced_w, ends = self._turnover.note(snapshot, declared_w)
+            self.recorder.note_ends(ends, self._turnover.unheard(snapshot), now)
+            self.recorder.note_crashes(self._turnover.crashes(snapshot), now)
+            demand_w = self._demand_w(snapshot, declared_w)
+            history.note_demand(demand_w, self._leavers.moved_w(snapshot), repriced_w)
             history.note_withheld(_withheld_w(snapshot))
 
     def sample(self, snapshot: FleetSnapshot) -> bool:

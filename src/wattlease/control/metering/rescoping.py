@@ -1,5 +1,7 @@
 """Carrying recent power and baselines over to a changed inventory."""
 
+from itertools import repeat
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -69,7 +71,8 @@ def _rerated_w(old: Allocations, site: Site, left: list[tuple[int, int]]) -> Flo
         add(by_hall_w, job)
     by_scope_w = with_site(by_hall_w)
     for number, hall in left:
-        if (leaver := old.ledger.state.jobs.get(number)) and not leaver.finished:
+        leaver = old.ledger.state.jobs.get(number)
+        if leaver and leaver.servers and not leaver.finished:  # This ledger may be behind `left`.
             add(by_scope_w, leaver, hall)
     return by_scope_w
 
@@ -84,7 +87,7 @@ def _gone_w(old: Allocations, site: Site) -> Floats:
     """By hall and for the site: the power of servers that it no longer has. They were empty."""
     inventory = old.inventory
     rest_w = np.where(old.confirmed_off, inventory.off_w, inventory.idle_w)
-    hall_of = {server.name: server.hall for server in site.servers}
-    left_hall = np.array([hall_of.get(x.name) != x.hall for x in inventory.site.servers])
-    left_site = np.array([name not in hall_of for name in inventory.names])
+    was_at, hall = np.array(site.rows_in(inventory.site)), np.full(inventory.count + 1, -2)
+    hall[was_at] = list(map(inventory.hall_index.get, site.column("hall"), repeat(-1)))
+    left_hall, left_site = hall[:-1] != inventory.hall, hall[:-1] == -2
     return np.append(inventory.by_hall(rest_w * left_hall), rest_w[left_site].sum())

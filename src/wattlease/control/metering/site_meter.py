@@ -32,6 +32,10 @@ PROOF_ERROR = 0.005
 """A revenue meter is within this, so a smaller excess proves no miss."""
 MOVED = 0.02
 """A meter that works shows a change in the load of this share."""
+QUICK_S = 0.5
+"""A meter that is read at least this often shows more than a trace's one sample a second."""
+KEPT_READINGS = 1000
+"""Ten seconds of the quickest meter: a firing is first logged sooner than that."""
 UNREAD = "the site meter has not been read, so the site's power is unknown"
 
 
@@ -55,6 +59,9 @@ class SiteMeterValidator:
         self._peak_w = inventory.total(inventory.peak_w, WHOLE_SITE)
         self._period_s = MeterTrust().period_s
         self._read_at: deque[LeaseTime] = deque(maxlen=TIMED_READINGS)
+        self._readings: deque[tuple[LeaseTime, float]] = deque(maxlen=KEPT_READINGS)
+        self._overheads: deque[tuple[LeaseTime, float]] = deque(maxlen=KEPT_READINGS)
+        """As it was before each reading that was believed."""
         self._servers: deque[Servers] = deque()
         self._watched_from = NEVER
         self.overhead_w = 0.0
@@ -69,6 +76,7 @@ class SiteMeterValidator:
         self._believed_at: LeaseTime | None = None
         self._contradiction: str | None = None
         self._contradicted_at = LONG_AGO
+        self._doubted_at = LONG_AGO
         self._unchanged = NEVER, 0.0
         """The last reading, and the servers' power when the meter first gave it."""
         self._repeated = False
@@ -107,6 +115,12 @@ class SiteMeterValidator:
         recent = believed_at is not None and now - believed_at < self._period_s + LATE_S
         return recent and not self._contradiction
 
+    def quick_readings(self, after: LeaseTime, now: LeaseTime) -> list[tuple[LeaseTime, float]]:
+        """As the meter gave them. There are none from a slow meter, or one that is in doubt."""
+        if self._period_s > QUICK_S or not self.fresh(now):
+            return []
+        return [reading for reading in self._readings if reading[0] > after]
+
     def compare_with(self, servers: Servers) -> None:
         if not self._fitted:
             return
@@ -125,6 +139,7 @@ class SiteMeterValidator:
         if not self._servers:
             return
         self._read_at.append(now)
+        self._readings.append((now, power_w))
         self._period_s = min(np.diff(self._read_at).tolist(), default=self._period_s)
         at, _, servers_w, *_ = zip(*self._servers, strict=True)
         then_w = float(np.interp(now - self._ratings.meter_lag_s, at, servers_w))
@@ -135,9 +150,21 @@ class SiteMeterValidator:
             self._unchanged, self._frozen = (power_w, then_w), False
         self._frozen |= repeated and all(map(self._ignores, servers_w))
         if contradiction := self._implausible(power_w):
+            if snapshot.allocations.ledger.state.reserves and self._awaits_next_look():
+                return
             self._contradiction, self._contradicted_at = contradiction, now
+            # A fault can pass for a moving load at first, and drag the overhead down meanwhile.
+            lately_w = (each_w for at, each_w in self._overheads if at > now - PROBATION_S)
+            self.overhead_w = max([self.overhead_w, *lately_w])
         elif self._is_cleared(power_w, then_w, now) and not (repeated and self._ignores(then_w)):
             self._believe(power_w - then_w, snapshot, now)
+
+    def _awaits_next_look(self) -> bool:
+        """A firing's pauses can reach a quick meter before the servers' bounds allow for them."""
+        looked_at = self._servers[-1].at
+        if looked_at > self._doubted_at + LAG_S:
+            self._doubted_at = looked_at
+        return looked_at == self._doubted_at
 
     def _is_cleared(self, power_w: float, servers_w: float, now: LeaseTime) -> bool:
         """A meter that lost a phase looks right again at a low load, but with less overhead."""
@@ -197,6 +224,7 @@ class SiteMeterValidator:
         return None
 
     def _believe(self, beyond_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
+        self._overheads.append((now, self.overhead_w))
         # The meter catches slices at some point of their ripple, which says nothing of the rest.
         ripple_w = max(each.ripple_w for each in self._servers)
         if self._believed_at is not None:

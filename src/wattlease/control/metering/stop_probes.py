@@ -54,6 +54,8 @@ class StopQuestion:
     """The servers that are paused for it. There are none if an event is slicing it anyway."""
     asked_at: LeaseTime
     until: LeaseTime
+    slow: bool
+    """Its pause waits for the end of a step, which can take minutes. No other waits for it."""
 
 
 class StopProber:
@@ -77,6 +79,8 @@ class StopProber:
         self._tried_at = np.full(allocations.inventory.count, LONG_AGO)
         """By the first server of a job."""
         self._failures: Counter[int] = Counter()
+        self._parts: Ints = np.zeros(0, int)
+        """By job, while some are being chosen: how many of its servers would be paused."""
         self._due = False
         self._looked_at, self._routine_at = LONG_AGO, now + ROUTINE_S
 
@@ -106,7 +110,7 @@ class StopProber:
         for server, question in list(self._open.items()):
             if now > question.until or self._allocations.token[server] != question.task.token:
                 self._drop(server)
-        if not self._open and self not in self._decisions:
+        if all(each.slow for each in self._open.values()) and self not in self._decisions:
             self._choose(snapshot)
         for server, question in self._open.items():
             self._grants.give(server, question.task)
@@ -127,10 +131,13 @@ class StopProber:
         if (measure := reply.measure) is None or not measure.plausible:
             self._failures[question.kind] += 1
             return
+        idle_w = float(self._allocations.inventory.idle_w[server])
+        left, left_w = measure.left, measure.left * (question.task.busy_w - idle_w)
         if not len(question.paused):
             # Fans have wound down by now, which they will not have at an event's deadline.
-            left = max(measure.left, self._stops.usual(question.kind).left)
-            measure = StopMeasure(measure.lag_s, left, measure.overrun_s)
+            usual = self._stops.usual(question.kind)
+            left, left_w = max(left, usual.left), max(left_w, usual.left_w)
+        measure = StopMeasure(measure.lag_s, left, measure.overrun_s, left_w)
         self._found.setdefault(question.kind, []).append(StopSample(question.job, measure))
 
     def _choose(self, snapshot: FleetSnapshot) -> None:
@@ -139,21 +146,26 @@ class StopProber:
         if (sliced := fresh & (self._allocations.duty[heads] > 0) & ~snapshot.run[heads]).any():
             self._watch(snapshot, sliced & _steady(snapshot))
         hopeless = [kind for kind, count in self._failures.items() if count >= FIRST_SAMPLE]
-        new = fresh & ~self._stops.known[kinds] & ~np.isin(kinds, hopeless)
+        asked = [question.kind for question in self._open.values()]
+        new = fresh & ~self._stops.known[kinds] & ~np.isin(kinds, hopeless + asked)
         self._due, unfinished = False, set()
         if (new.any() or now >= self._routine_at) and not self._event_is_close(now):
-            steps_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
+            draws = snapshot.draws
             room_w = self._governor.sure_ramp_w(snapshot) / SUSTAINED
+            span_w = (draws.high_w - draws.rest_w)[heads]
+            self._parts = _parts_to_pause(snapshot, span_w, room_w)
+            steps_w = span_w * self._parts
             able = fresh & _within_ramp(snapshot, steps_w, room_w)
-            able &= _steady(snapshot) & ~_lone(snapshot, steps_w)
+            able &= _steady(snapshot) & ~_lone(snapshot, span_w * snapshot.gangs.size)
             able &= snapshot.gangs.tally(~snapshot.run) == 0
             unfinished = {x for x in kinds[able & new].tolist() if not self._has_enough(x)}
             # A job that has just started will be tried as soon as its own draw is known.
             unread = snapshot.gangs.tally(~(snapshot.controlled & snapshot.measured)) > 0
             starting = now < self._governor.raised_at + ANSWER_S and (new & unread).any()
             self._due = bool(unfinished or starting)
-            # Raises in flight have spent the ramp that the slices would need.
-            if now > self._governor.raised_at + snapshot.ratings.cap_settle_s:
+            # Raises in flight, and the last probe's slices, have the ramp that these would need.
+            slicing = (draws.sliced & ~snapshot.run & snapshot.responsive).any()
+            if now > self._governor.raised_at + snapshot.ratings.cap_settle_s and not slicing:
                 if unfinished:
                     self._try_new(snapshot, able & new, steps_w, room_w)
                 elif now >= self._routine_at:
@@ -185,7 +197,11 @@ class StopProber:
             if not self._has_enough(kind)
             for turn, row in enumerate(self._first_sample(jobs & (kinds == kind), kind, steps_w))
         ]
-        self._try(snapshot, [row for _, row in sorted(turns)], steps_w, room_w)
+        rows = np.array([row for _, row in sorted(turns)], int)
+        # Those that wait for a step come back a server at a time, so they need no room.
+        slow = self._allocations.pause_s[snapshot.gangs.heads[rows]] > 0
+        self._try(snapshot, rows[slow].tolist(), steps_w, np.inf)
+        self._try(snapshot, rows[~slow].tolist(), steps_w, room_w)
 
     def _first_sample(self, jobs: Mask, kind: int, steps_w: Floats) -> list[int]:
         """No offer waits for a frozen kind, so the load is disturbed as little as can be."""
@@ -215,18 +231,23 @@ class StopProber:
         allocations, draws, now = self._allocations, snapshot.draws, snapshot.now
         head = int(snapshot.gangs.heads[row])
         job = int(allocations.number[head])
-        servers = allocations.servers_of[job]
+        servers = [each for each in allocations.servers_of[job] if allocations.pausable[each]]
+        servers = servers[: self._parts[row]] if pause else servers
         server = self._rng.choice(servers)
         low_w, high_w = float(draws.low_w[server]), float(draws.high_w[server])
+        # A new job counts as declared, but its stop is measured from what it was seen to draw.
+        peak_w = float(snapshot.envelope.fleet.readings["peak_w"][server])
+        busy_w = min((low_w + high_w) / 2, peak_w or high_w)
         token, challenge = int(allocations.token[head]), self._rng.getrandbits(63)
-        self._tried_at[head] = now
+        self._tried_at[head], step_s = now, float(allocations.pause_s[head]) * pause
         self._open[server] = StopQuestion(
             job,
             int(self._stops.kinds[row]),
-            MeasureStop(token, challenge, (low_w + high_w) / 2, low_w),
+            MeasureStop(token, challenge, busy_w, min(low_w, busy_w)),
             np.array(servers * pause, int),
             now,
-            now + float(allocations.pause_s[head]) + ANSWER_S,
+            now + step_s + ANSWER_S,
+            step_s > 0,
         )
 
     def _log(self, unfinished: set[int]) -> None:
@@ -235,6 +256,14 @@ class StopProber:
         samples: Samples = {self._stops.names[kind]: self._found.pop(kind) for kind in ready}
         if samples:
             self._decisions.decide(self, StopsMeasured(samples))
+
+
+def _parts_to_pause(snapshot: FleetSnapshot, span_w: Floats, room_w: float) -> Ints:
+    """Only one server is read, so a sliced gang that does not fit in the room is tried in part."""
+    whole = snapshot.gangs.tally(snapshot.allocations.pausable)
+    too_large = (snapshot.allocations.duty[snapshot.gangs.heads] > 0) & (whole * span_w > room_w)
+    part = np.maximum(room_w / ENOUGH // np.maximum(span_w, 1), 1).astype(int)
+    return np.where(too_large, part, whole)
 
 
 def _within_ramp(snapshot: FleetSnapshot, steps_w: Floats, room_w: float) -> Mask:

@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
@@ -17,15 +17,16 @@ from wattlease.control.metering.history import KEPT_SECONDS, History, Second
 from wattlease.control.metering.judge import Judge
 from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.metering.throughput import JobProgress
+from wattlease.control.metering.turnover import NO_ENDS, REPORTED_S, Ends
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.limits import BASELINE_S, lead_s
 from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.records import EventRecord, Point, Ruling, StartLoad
 from wattlease.ledger.state import Ledger
 from wattlease.ledger.traces import summed
-from wattlease.ledger.verdicts import READING_AGE_S, SAMPLE_S
+from wattlease.ledger.verdicts import READING_AGE_S, SAMPLE_S, UNWATCHED_S
 from wattlease.model.timing import LeaseTime
-from wattlease.model.views import Departures
+from wattlease.model.views import Departures, Period
 
 LOG_EVERY_S = 4.0
 COSTS_EVERY_S = 20.0
@@ -40,6 +41,14 @@ MAX_RECOVERY_S = 1200.0
 WORK_BACK_S = 60.0
 """A trace waits this long for work that faults keep down once its scope has been let go."""
 SAME_S = 1e-3
+CLOSE_UP_S = 2.0, 20.0
+"""Before a firing and after it: long enough to show the fall, and what is given back."""
+MOST_UNSURE = 0.75
+"""Two failovers in a load's ten seconds leave about half of it to estimates."""
+MOST_WITHHELD = 0.15
+"""Self-capping takes this share of a load only in an outage, of which the record is a guess."""
+KEPT_CRASHES = 100
+"""Reports of servers that went down. There is one a second at most."""
 STEP_S = 1.0
 """A smaller jump of the calendar moves a sample by less than its own age."""
 
@@ -61,6 +70,7 @@ class Recording:
     logged_at: LeaseTime = LONG_AGO
     stepped: bool = False
     """The calendar has jumped, so its samples may bear the wrong times."""
+    unseen_fall_w: float = 0.0
     costs: Costs = field(default_factory=Costs)
     departures: list[Departures] = field(default_factory=list)
 
@@ -83,12 +93,14 @@ class TraceRecorder:
         self._recordings: dict[str, Recording] = {}
         self._claims = Claims(self.inventory, self.history)
         self._exits = Exits(self.inventory, self.allocations, self.clock)
+        self._unheard = NO_ENDS
+        self._crashes = deque[Ends](maxlen=KEPT_CRASHES)
         self._departed: list[Departure] = []
         self._progress: JobProgress | None = None
         self._lost: tuple[LeaseTime, Floats | float] = now, 0.0
         """Until when it has been added up, and each job's loss since the last tick."""
         self._due: deque[EventRecord] = deque()
-        self._ticked_on = self.clock.calendar(now)
+        self._took_office = self._ticked_on = self.clock.calendar(now)
         self._ticked_at, self._offset_s = now, self.clock.seconds(0)
 
     @property
@@ -105,6 +117,38 @@ class TraceRecorder:
             (now, lost_s + (1 - progress.speeds) * (now - noted_at)),
         )
         self._departed += self._exits.poll(now)
+
+    def note_ends(self, ends: Ends, unheard: Ends, now: LeaseTime) -> None:
+        """A job on a silent server may have ended long before anybody hears of it."""
+        self._unheard = unheard
+        self._note_unseen(ends, now)
+
+    def note_crashes(self, crashes: Ends, now: LeaseTime) -> None:
+        """Free seconds just after a crash show less of it than there was, and so less of a fall."""
+        if len(crashes.halls):
+            self._crashes.append(crashes)
+            self._note_unseen(crashes, now)
+
+    def _crashed_w(self, scope: int, periods: list[Period]) -> float:
+        if not periods:
+            return 0.0
+        since, until = map(self.clock.lease_time, (periods[0].since, periods[-1].until))
+        until += REPORTED_S
+        return sum(x.before_w(until, scope) - x.before_w(since, scope) for x in self._crashes)
+
+    def _unpriced_w(self, scope: int, start: datetime) -> float:
+        idle_w = self.inventory.total(self.inventory.idle_w, scope)
+        return self.history.unpriced_w(scope, idle_w, start.timestamp())
+
+    def _note_unseen(self, ends: Ends, now: LeaseTime) -> None:
+        if not ends.before_w(now, WHOLE_SITE):
+            return
+        calendar = self.clock.calendar(now)
+        for name, event in self.ledger.open_events.items():
+            if event.follows_load and event.fallen_w is not None and not event.judged:
+                recording = self._recordings[name] = self._recording(event, calendar, now)
+                start = self.clock.lease_time(event.start)
+                recording.unseen_fall_w += ends.before_w(start, recording.scope)
 
     def tick(self, now: LeaseTime) -> None:
         calendar = self._ticked_on = self.clock.calendar(now)
@@ -237,6 +281,7 @@ class TraceRecorder:
         if closed or now - recording.costed_at >= COSTS_EVERY_S or not recording.costs.all_taken:
             recording.costed_at, lost_s = now, recording.costs.take()
         departures, recording.departures = summed(recording.departures), []
+        start_load = self._start_load(event, recording.scope, calendar)
         watched = EventWatched(
             event.request.id,
             points,
@@ -245,19 +290,37 @@ class TraceRecorder:
             site_meter=recording.scope == WHOLE_SITE and self.site_meter.fresh(now),
             closed=closed and recording.costs.all_taken,
             origin=event.origin,
-            start_load=self._start_load(event, recording.scope, calendar),
+            start_load=start_load,
             departures=departures,
             recovery_s=self.recovery_s(event),
-            judgement=self._judge(event, points, whole, calendar),
+            judgement=self._judge(event, start_load, points, whole),
             traces=len(self._recordings),
+            readings=self._readings(event, now) if event.reserve else [],
         )
         self._decide(watched)
 
+    def _readings(self, event: EventRecord, now: LeaseTime) -> list[tuple[float, float]]:
+        """The site meter's own, through a firing's first seconds."""
+        origin = self.clock.lease_time(event.origin)
+        after_s = event.readings[-1][0] + SAME_S if event.readings else -CLOSE_UP_S[0]
+        readings = self.site_meter.quick_readings(origin + after_s, now)
+        return [(at - origin, power_w) for at, power_w in readings if at < origin + CLOSE_UP_S[1]]
+
     def _judge(
-        self, event: EventRecord, points: list[Point], whole: bool, calendar: datetime
+        self, event: EventRecord, start_load: StartLoad | None, points: list[Point], whole: bool
     ) -> Ruling:
-        judge = Judge(event)
-        if self._recordings[event.request.id].stepped:
+        calendar, recording = self._ticked_on, self._recordings[event.request.id]
+        judge = Judge(event, start_load)
+        unheard_w = self._unheard.before_w(self.clock.lease_time(event.start), recording.scope)
+        if start_load:
+            recording.unseen_fall_w += self._crashed_w(recording.scope, start_load.periods)
+            recording.unseen_fall_w += self._unpriced_w(recording.scope, event.start)
+        judge.allow_for_falls(recording.unseen_fall_w, unheard_w)
+        recording.unseen_fall_w = 0.0
+        if reserve := self.ledger.state.reserves.get(event.reserve or ""):
+            own = (x for x in reserve.firings if x.event == event.request.id)
+            judge.allow_for_doubt(sum(firing.doubt_w for firing in own))
+        if recording.stepped:
             judge.doubt("calendar_stepped")
         if event.floats and event.request.drop_mw and event.due <= calendar:
             judge.doubt("load_in_doubt")
@@ -272,7 +335,16 @@ class TraceRecorder:
         if logged or not event.start <= calendar:
             return None
         periods = self.history.baseline_periods(scope, event.start.timestamp())
-        return StartLoad(event.start, periods)
+        # Seconds that the stated baseline has too cancel out, however they were read.
+        stated_s = max((x.until.timestamp() for x in event.baseline_periods), default=-NEVER)
+        estimated_w, unread_s = self.history.unread(scope, periods, stated_s)
+        # A leader that came later cannot tell which jobs had ended by the start.
+        late = (self._took_office - event.start).total_seconds() > REPORTED_S
+        unsure_w = estimated_w + event.baseline_w * unread_s / BASELINE_S
+        withheld_w = self.history.withheld_w(scope, event.start.timestamp())
+        unread = unread_s > UNWATCHED_S or unsure_w > MOST_UNSURE * event.baseline_w
+        unread |= withheld_w - event.withheld_w > MOST_WITHHELD * event.baseline_w
+        return StartLoad(event.start, periods, unsure_w + event.baseline_w * late, unread)
 
     def _point(self, event: EventRecord, scope: int, origin_s: float, second: Second) -> Point:
         return Point(

@@ -2,40 +2,45 @@
 
 Phases are chosen so that whole groups of jobs are steady. A price, a ramp or a cut takes part of a
 group, so these bend the choice of jobs, as little as they can. Ripples are sized peak to trough.
+`room_w` is the largest that the ramp limit allows beside the jobs' own swings.
 """
 
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, enough
 from wattlease.control.fleet.ripple import Pulses
-from wattlease.model.site import Site
 
-TOLERATED = 0.3
-"""A ripple of this share of the ramp limit is left alone: one gang can make nearly as much."""
-MOST = 0.5
-"""No promise counts on slices that would make more. The rest is for swings and cut-off servers."""
-A_ROUND = 0.5
-"""Slices of this share of the ramp limit are as many as one round is likely to release."""
+TOLERATED = 0.6
+"""A ripple of this share of the room is left alone: one gang can make nearly as much."""
 PASSES = 16
 """Each pass aims at the ripple that the last one left."""
+GIVEN_UP = 0, 0.02, 0.05, 0.1, 0.2, 0.3, 0.45, 0.6, 0.75, 0.9
+"""Shares of all pulses. Each step costs an offer little more than the last one had."""
 MOST_A_PASS = 1000
 """Of jobs. It bounds a round's work; what is left waits for the next."""
 LOOK_AHEAD = 200
 """Of jobs in their own order, in each pass. Most passes end well before that."""
 
 
-def tolerated_w(site: Site) -> float:
-    return TOLERATED * site.ramp_mw_per_s * 1e6
+def too_uneven(pulses: Pulses, ripple_w: Floats, room_w: float) -> Mask:
+    """Which of these pulses to leave out of a ripple, so that it fits in the room.
 
-
-def most_w(site: Site) -> float:
-    return MOST * site.ramp_mw_per_s * 1e6
-
-
-def too_uneven(pulses: Pulses, ripple_w: Floats, site: Site) -> Mask:
-    """Which of these pulses to leave out of a ripple that is too large. Jobs' ends can do that."""
-    everyone = np.ones(len(pulses.height_w), bool)
-    return flips(pulses, everyone, ripple_w, np.ones(len(everyone)), most_w(site))
+    One that is higher than the room is always left out: its job's end would leave such a gap.
+    """
+    out = pulses.height_w > room_w
+    if not out.any() and np.ptp(ripple_w) <= room_w:
+        return out
+    room_w = max(room_w, float(np.ptp(ripple_w - pulses.ripple_w())))
+    largest = np.argsort(-pulses.height_w, kind="stable")
+    before_w = np.cumsum(pulses.height_w[largest]) - pulses.height_w[largest]
+    # Evening can get stuck where no single change helps. It then starts again with fewer gangs.
+    for share in GIVEN_UP:
+        out[largest[before_w < share * pulses.height_w.sum()]] = True
+        left_w = ripple_w - pulses.ripple_w(out)
+        tried = out | flips(pulses, ~out, left_w, np.where(out, NEVER, 1.0), room_w)
+        if np.ptp(ripple_w - pulses.ripple_w(tried)) <= room_w:
+            return tried
+    return pulses.height_w > 0
 
 
 def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_w: float) -> Mask:
@@ -55,18 +60,18 @@ def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_
     return flipped
 
 
-def release_order(pulses: Pulses, ripple_w: Floats, site: Site, must: bool = False) -> Ints:
+def release_order(pulses: Pulses, ripple_w: Floats, room_w: float, must: bool = False) -> Ints:
     """The first of these jobs to release: in their own order, but that others may clear the way.
 
     None if any of them would make the ripple too large, unless one `must` go.
     """
     order: list[int] = []
     waiting = np.ones(len(pulses.height_w), bool)
-    round_w = A_ROUND * site.ramp_mw_per_s * 1e6
     for _ in range(PASSES):
-        if not waiting.any() or len(order) >= MOST_A_PASS or pulses.height_w[order].sum() > round_w:
+        # One round is unlikely to release more than the room.
+        if not waiting.any() or len(order) >= MOST_A_PASS or pulses.height_w[order].sum() > room_w:
             break
-        rows = _next_released(pulses, waiting, ripple_w, site, must and not order)
+        rows = _next_released(pulses, waiting, ripple_w, room_w, must and not order)
         if not len(rows):
             break
         order += rows.tolist()
@@ -74,18 +79,20 @@ def release_order(pulses: Pulses, ripple_w: Floats, site: Site, must: bool = Fal
     return np.array(order, np.intp)
 
 
-def _next_released(pulses: Pulses, waiting: Mask, ripple_w: Floats, site: Site, must: bool) -> Ints:
+def _next_released(
+    pulses: Pulses, waiting: Mask, ripple_w: Floats, room_w: float, must: bool
+) -> Ints:
     ahead, size_w = np.flatnonzero(waiting)[:LOOK_AHEAD], float(np.ptp(ripple_w))
     each_w = pulses[ahead].each_w()
     sizes_w = np.ptp(ripple_w - np.cumsum(each_w, axis=0), axis=1)
-    if count := _first(sizes_w > max(tolerated_w(site), size_w)):
+    if count := _first(sizes_w > max(TOLERATED * room_w, size_w)):
         return ahead[:count]
     sign = np.full(len(waiting), -1.0)
     rows, after_w = _evening(pulses, sign, ripple_w, np.where(waiting, 1, NEVER))
-    if count := _first(np.ptp(after_w, axis=1) > max(most_w(site), size_w)):
+    if count := _first(np.ptp(after_w, axis=1) > max(room_w, size_w)):
         return rows[:count]
     alone_w = np.ptp(ripple_w - each_w, axis=1)
-    return ahead[alone_w <= max(most_w(site), must * alone_w.min())][:1]
+    return ahead[alone_w <= max(room_w, must * alone_w.min())][:1]
 
 
 def _evening(pulses: Pulses, sign: Floats, ripple_w: Floats, cost: Floats) -> tuple[Ints, Floats]:

@@ -6,7 +6,6 @@ from functools import cache, partial
 
 import numpy as np
 
-from wattlease.control.arrays import Ints
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.estimator import Estimator
@@ -39,7 +38,7 @@ def schedule_for(site: Site, present: Schedule, fleet: Fleet, clock: CalendarClo
     let_in = _renumbered(was.arrivals(WHOLE_SITE), old, site)
     kept_on = snapshot.allocations.drained.copy()
     if was.kept_on is not None:
-        kept_on |= np.append(was.kept_on, False)[_rows_in(old, site)]
+        kept_on |= np.append(was.kept_on, False)[snapshot.inventory.rows_in(seen.inventory)]
     floor_cache = FloorCache(snapshot, rates, lambda _: let_in, arrivals.returning, kept_on=kept_on)
     gone_w = cache(partial(_gone_w, seen.inventory, snapshot.inventory))
     limits = [_rescoped(x, old, snapshot.inventory, gone_w(x.scope)) for x in present.limits]
@@ -48,9 +47,9 @@ def schedule_for(site: Site, present: Schedule, fleet: Fleet, clock: CalendarClo
 
 def _snapshot(site: Site, seen: FleetSnapshot, fleet: Fleet, clock: CalendarClock) -> FleetSnapshot:
     now, inventory = seen.now, Inventory(site, seen.inventory.may_sleep)
-    allocations = Allocations(inventory, seen.allocations.ledger)
+    allocations = Allocations(inventory, seen.allocations.ledger, seen.allocations)
     changed = Fleet(inventory, fleet.term, fleet.since)
-    was_at = _rows_in(seen.inventory.site, site)
+    was_at = inventory.rows_in(seen.inventory)
     kept = was_at >= 0
     for old, new, names in (
         (fleet, changed, _CARRIED),
@@ -62,11 +61,6 @@ def _snapshot(site: Site, seen: FleetSnapshot, fleet: Fleet, clock: CalendarCloc
     estimator = Estimator(inventory, allocations, changed, grants, clock)
     snapshot = estimator.look(now, seen.overhead_w, seen.meter_fault)
     return replace(snapshot, ends_at=np.where(kept, seen.ends_at[was_at], snapshot.ends_at))
-
-
-def _rows_in(old: Site, site: Site) -> Ints:
-    """For each server: its row in the old site, or -1."""
-    return np.array([old.index_of.get(server.name, -1) for server in site.servers])
 
 
 def _renumbered(arrivals: Sequence[Arrival], old: Site, site: Site) -> list[Arrival]:
@@ -81,7 +75,7 @@ def _renumbered(arrivals: Sequence[Arrival], old: Site, site: Site) -> list[Arri
 
 def _gone_w(old: Inventory, new: Inventory, scope: int) -> float:
     """The idle power of the servers that leave a scope."""
-    now_at = _rows_in(new.site, old.site)
+    now_at = new.rows_of(old)
     stays = now_at >= 0
     if scope != WHOLE_SITE:
         stays &= new.hall[now_at] == new.scope(old.site.halls[scope])

@@ -10,6 +10,7 @@ from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.power.limits import Limit, lead_s
 from wattlease.control.power.slots import NEAR_S, PARK_HORIZON_S
+from wattlease.control.power.standby import Standby
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
@@ -41,6 +42,7 @@ class Commitments:
         self._near_until = now + PARK_HORIZON_S
         self.acting: set[str] = set()
         """The events for which jobs have left or servers slept."""
+        self.standby = Standby()
         self.version = 0
         self._room: tuple[LeaseTime, dict[int, float]] = now, {}
         self._rebuild(list(ledger.open_events), now)
@@ -50,6 +52,10 @@ class Commitments:
 
     def __len__(self) -> int:
         return len(self._parts)
+
+    @property
+    def any_open(self) -> bool:
+        return bool(self._parts or self.standby.claims)
 
     @cached_property
     def limits(self) -> list[Limit]:
@@ -93,6 +99,10 @@ class Commitments:
         self.version += name not in self.acting
         self.acting.add(name)
 
+    def stand_by(self, standby: Standby) -> None:
+        self.version += standby.claims != self.standby.claims
+        self.standby = standby
+
     def propose(self, event: EventRecord, now: LeaseTime) -> None:
         """Keep these terms from now on, beside any that the ledger has under the same id."""
         self._proposed[event.request.id] = event
@@ -122,14 +132,21 @@ class Commitments:
                 if event and event.revision == limit.revision:
                     yield event, limit
 
-    def follow_fall(self, event: EventRecord, limit: Limit, fall_w: float) -> None:
+    def is_exposed(self, limit: Limit, now: LeaseTime) -> bool:
+        """Whether jobs that leave its hall will be a fall in its load. Once it acts, none is."""
+        return limit.floating and now < limit.start and limit.id not in self.acting
+
+    def follow_fall(self, event: EventRecord, limit: Limit, fall_w: float, unsure_w: float) -> None:
         if event.request.drop_mw:
             limit.target_w, limit.baseline_w = event.owed_w - fall_w, event.baseline_w - fall_w
+            limit.unsure_w = unsure_w
 
     def parts(self, event: EventRecord) -> list[Limit]:
         """An event's window on this leader's clock: one limit for each target in it."""
         lease_time, scope = self.clock.lease_time, self._inventory.scope(event.request.hall)
         baseline_w = event.baseline_w - ((event.target_w or 0.0) - event.owed_w)
+        unsure_w = event.unsure_w if event.request.drop_mw and not event.floats else 0.0
+        notice_s = max((event.start - (event.asked_at or event.start)).total_seconds(), 0.0)
         return [
             Limit(
                 event.request.id,
@@ -141,6 +158,9 @@ class Commitments:
                 lease_time(since) - EARLY_S,
                 lease_time(until) + LINGER_S,
                 floating=event.floats,
+                unsure_w=unsure_w,
+                slack_w=event.slack_w,
+                notice_s=notice_s + event.request.deadline_s * (since != event.due),
             )
             for since, until, owed_w in event.spans()
         ]

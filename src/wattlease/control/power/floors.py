@@ -9,13 +9,22 @@ from functools import cached_property
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask, largest_sum, only_largest
+from wattlease.control.arrays import (
+    NEVER,
+    Floats,
+    Ints,
+    Mask,
+    excess,
+    largest_sum,
+    only_largest,
+    select,
+)
 from wattlease.control.fleet.allowances import meter_margin_w, overhead_margin_w, swing_margin_w
 from wattlease.control.fleet.descent import Descent
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.power.balance import most_w, too_uneven
+from wattlease.control.power.balance import too_uneven
 from wattlease.control.power.load import Load
 from wattlease.control.power.parking import Parking, Rates
 from wattlease.control.power.ripple_cover import RippleCover
@@ -54,7 +63,7 @@ class Floor:
         self._snapshot, self._load, self._rates = snapshot, load, rates
         self._inside = inside = inventory.within(scope)
         descent = Descent(inventory.site, draws, left_s, reach_s)
-        least_cap_w = np.where(load.full_speed, inventory.peak_w, inventory.min_cap_w)
+        least_cap_w = select(load.full_speed, inventory.peak_w, inventory.min_cap_w)
         full_w, least_w = (
             draws.occupied_w(cap_w, busy) for cap_w in (inventory.peak_w, least_cap_w)
         )
@@ -64,14 +73,14 @@ class Floor:
         if spared is not None:
             pauses &= ~spared
         pulses = draws.pulses(load.gangs, least_cap_w, pauses & inside)
-        if (uneven := too_uneven(pulses, pulses.ripple_w(), inventory.site)).any():
+        if (uneven := too_uneven(pulses, pulses.ripple_w(), rates.ripple_w)).any():
             pauses &= ~load.gangs.servers(uneven)
             pulses = replace(pulses, height_w=pulses.height_w * ~uneven)
-        reached_w = np.where(pauses, paused_w, capped_w)
+        reached_w = select(pauses, paused_w, capped_w)
         if left_s <= RESTORE_S:
             at = _restoring(snapshot, load)
             reached_w[at] = np.maximum(
-                reached_w[at], (inventory.idle_w + inventory.checkpoint_w)[at]
+                reached_w[at], inventory.idle_w[at] + inventory.checkpoint_w[at]
             )
         self._reached_w = np.minimum(reached_w, held_w)
         # A few servers' swings do not average out, so a silent one counts at its job's peak.
@@ -80,23 +89,26 @@ class Floor:
             draws.occupied_w(cap_w, could_run) + draws.swing_w(cap_w, pauses | load.lingering)
             for cap_w in (inventory.peak_w, inventory.safe_cap_w)
         )
+        saving = snapshot.envelope.copying[snapshot.silent[snapshot.envelope.copying]]
+        peak_w[saving] += inventory.checkpoint_w[saving]
         self._cut_w = np.minimum(descent.cut_w(peak_w, safe_peak_w), held_w)
-        lost_w = np.maximum(self._cut_w - self._reached_w, 0) * inside
+        lost_w = excess(self._cut_w - self._reached_w) * inside
 
         drop_w, running = (full_w - least_w) * inside, busy & ~pauses & inside
         residue_w = draws.stopped_w(inventory.peak_w) - draws.stopped_w(least_cap_w)
-        cut_off = max(inventory.silent_budget, int(snapshot.silent.sum()))
-        risks = descent.ordered_risks(np.where(pauses, residue_w, drop_w)).beside(
-            descent.lapsing_risks(only_largest(drop_w, cut_off))
-        )
+        risks = descent.ordered_risks(select(pauses, residue_w, drop_w), drop_w)
+        if descent.lapses:
+            cut_off = max(inventory.silent_budget, int(np.count_nonzero(snapshot.silent)))
+            risks = risks.beside(descent.lapsing_risks(only_largest(drop_w, cut_off)))
         full_swing_w, least_swing_w = (
             draws.swing_w(cap_w, running) * inside for cap_w in (inventory.peak_w, least_cap_w)
         )
         swing_w = descent.cut_w(full_swing_w, least_swing_w)
-        cap_w = descent.capped_w(draws.high_w, np.maximum(draws.high_w - least_cap_w, 0))
+        cap_w = descent.capped_w(draws.high_w, excess(draws.high_w - least_cap_w))
         if (sliced := pauses & inside & draws.sliced).any():
-            swing_w[sliced] = draws.swing_w(cap_w, running)[sliced]
-        running_w = float(self._reached_w[running].sum(dtype=float))
+            swing_w = select(sliced, draws.swing_w(cap_w, running), swing_w)
+        self.only_capped = running
+        running_w = float(self._reached_w.compress(running).sum(dtype=float))
         rest_w = 0.0
         if scope == WHOLE_SITE and inventory.site_metered:
             # Parking can go on to take nearly all of the load.
@@ -112,15 +124,15 @@ class Floor:
             "cover for jobs' swings": swing_margin_w(load.gangs.sum(swing_w)),
             "the rest of the site": rest_w,
         }
-        self._mean_w, self._ripple = sum(self._parts.values()), None
+        self.mean_w, self.ripple = sum(self._parts.values()), None
         if sliced.any():
-            self._ripple = self._ripple_cover(pulses, sliced, cap_w, lost_w)
-            self._parts["cover for the slices' ripple"] = self._ripple.over_w(self._mean_w)
+            self.ripple = self._ripple_cover(pulses, sliced, cap_w, lost_w)
+            self._parts["cover for the slices' ripple"] = self.ripple.over_w(self.mean_w)
         self.power_w = sum(self._parts.values())
 
     def _cover_w(self, lost_w: Floats) -> float:
         silent, budget = self._snapshot.silent, self._snapshot.inventory.silent_budget
-        return max(float(lost_w[silent].sum()), largest_sum(lost_w, budget))
+        return max(float(lost_w.compress(silent).sum()), largest_sum(lost_w, budget))
 
     def _ripple_cover(
         self, pulses: Pulses, sliced: Mask, cap_w: Floats, lost_w: Floats
@@ -129,15 +141,15 @@ class Floor:
         draws, inventory = self._load.draws, self._snapshot.inventory
         top_w = max(pulses.peak_w(), draws.pulses(self._load.gangs, cap_w, sliced).peak_w())
         deepest_w = np.maximum(self._cut_w - draws.trough_w(inventory.min_cap_w), lost_w)
-        cut_w = self._cover_w(np.where(sliced, deepest_w, lost_w)) - self._cover_w(lost_w)
+        cut_w = self._cover_w(select(sliced, deepest_w, lost_w)) - self._cover_w(lost_w)
         # At its worst, slicing is no worse than capping.
-        all_w = float(np.maximum(cap_w - self._reached_w, 0)[sliced].sum(dtype=float))
+        all_w = float(excess(cap_w - self._reached_w).compress(sliced).sum(dtype=float))
         top_w, cut_w = min(top_w, all_w), min(cut_w, max(all_w - top_w, 0.0))
-        return RippleCover(pulses, top_w, cut_w, most_w(inventory.site))
+        return RippleCover(pulses, top_w, cut_w, self._rates.ripple_w)
 
     @cached_property
     def parking(self) -> Parking:
-        other_w = self._mean_w - self._parts["cover for cut-off servers"]
+        other_w = self.mean_w - self._parts["cover for cut-off servers"]
         return Parking(
             self._snapshot,
             self._load,
@@ -146,7 +158,7 @@ class Floor:
             other_w,
             self._reached_w,
             self._cut_w,
-            self._ripple,
+            self.ripple,
         )
 
     def limited_by(self, down_to_w: float) -> str:

@@ -5,32 +5,31 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask, fitting
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, excess, fitting, select
 from wattlease.control.fleet.allowances import SIGMAS
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
-from wattlease.control.fleet.stops import StopCurve
-from wattlease.control.power import balance
-from wattlease.control.power.evening import fill_gaps, hold_back
+from wattlease.control.power.backoff import PauseBackoff
+from wattlease.control.power.evening import fill_gaps, hold_back, is_even
 from wattlease.control.power.limits import REPAY_S, Levels, Limit, binding, levels
-from wattlease.control.power.planner import Plan, Planner
+from wattlease.control.power.planner import Plan, Planner, stakes_of
 from wattlease.control.power.raising import (
     MISJUDGED,
     Raises,
     in_balance,
     ripple_growth_w,
     ripple_peak_change_w,
-    rippling,
     wanted_raises,
 )
 from wattlease.control.power.ramp import Ramp
+from wattlease.control.power.ramp_room import RampRoom
 from wattlease.control.power.shedding import Shed
-from wattlease.control.power.stray_swings import MEMORY_S, StraySwings
-from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
 REPLANS = 3
+DOUBT_BANDS = 2
+"""Readings move what is left under an aim by up to a band either way."""
 
 
 def hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
@@ -40,11 +39,12 @@ def hidden_w(snapshot: FleetSnapshot, raises: Raises, scope: int) -> Floats:
     """
     draws, inside = snapshot.draws, snapshot.inventory.within(scope)
     most_w = np.minimum(draws.high_w + snapshot.inventory.checkpoint_w, snapshot.inventory.peak_w)
-    gap_w = np.maximum(most_w - snapshot.cap_w, 0) * (inside & snapshot.has_job & ~draws.capless)
+    gap_w = excess(most_w - snapshot.cap_w) * (inside & snapshot.has_job & ~draws.capless)
     unchecked = snapshot.top_run & ~(snapshot.running & snapshot.verified)
     resumed_w = gap_w[raises.servers] * ~snapshot.run[raises.servers]
-    one_w = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
-    all_w, squares = (np.cumsum(resumed_w**n) + (gap_w[unchecked] ** n).sum() for n in (1, 2))
+    gap_w = gap_w.compress(unchecked)
+    one_w = np.maximum.accumulate(resumed_w).clip(gap_w.max(initial=0))
+    all_w, squares = (np.cumsum(resumed_w**n) + (gap_w**n).sum() for n in (1, 2))
     failed = min(snapshot.ratings.cap_stuck_share + snapshot.ratings.cap_fail_rate**2, 1.0)
     likely_w = failed * all_w + SIGMAS * np.sqrt(failed * (1 - failed) * squares)
     worst_w: Floats = np.maximum(one_w, np.minimum(likely_w, all_w))
@@ -66,6 +66,14 @@ def aims_w(wanted: list[Levels], halls: int) -> tuple[Floats, float]:
     for each in wanted:
         lowest_w[each.limit.scope] = min(lowest_w[each.limit.scope], each.aim_w)
     return lowest_w[:WHOLE_SITE], float(lowest_w[WHOLE_SITE])
+
+
+def _limited(snapshot: FleetSnapshot, wanted: list[Levels]) -> Mask:
+    """The jobs that are under any of these."""
+    limited = np.zeros(snapshot.gangs.count, bool)
+    for each in wanted:
+        limited |= snapshot.jobs_within(each.limit.scope)
+    return limited
 
 
 def _best_plan(
@@ -90,8 +98,9 @@ def _settled_plan(
     gangs, swings_w, ripples_w = snapshot.gangs, snapshot.job_swing_w, np.zeros(len(now))
     wanted = [levels(x.limit, snapshot, swings_w, 0.0) if x.ripple_w else x for x in now]
     for _ in range(REPLANS):
-        plan = planner.solve(*aims_w(wanted, snapshot.inventory.halls))
-        planned_w = snapshot.draws.swing_w(gangs.spread(plan.cap_w), gangs.servers(~plan.paused))
+        doubt_w = DOUBT_BANDS * max(each.band_w for each in wanted)
+        plan = planner.solve(*aims_w(wanted, snapshot.inventory.halls), doubt_w)
+        planned_w = snapshot.draws.swing_w(gangs.spread(plan.cap_w), ~plan.stops(snapshot))
         swings_w = np.maximum(swings_w, gangs.sum(planned_w))
         ripples_w = np.maximum(ripples_w, [planner.ripple_w(plan, x.limit.scope) for x in now])
         was, wanted = (
@@ -106,34 +115,33 @@ def _settled_plan(
     return plan, swings_w, any(each.rippled_w > each.band_w for each in wanted)
 
 
-def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
-    """A gang that is asked for a checkpoint steps up too, whenever it reaches a safe point."""
-    waiting = (snapshot.phase == Phase.SAVING) & (snapshot.allocations.save_s > 0)
-    steps_w = (
-        snapshot.draws.high_w - snapshot.draws.low_w + snapshot.inventory.checkpoint_w * waiting
+def _parking_first(
+    raises: Raises,
+    snapshot: FleetSnapshot,
+    to_park: Mask,
+    starved: bool,
+    ripple_w: Floats,
+    room_w: float,
+) -> Raises:
+    """A promise of parking counts on the whole ramp. Others go only to keep the slices even."""
+    own = to_park[raises.servers]
+    if not (starved or own.any()):
+        return in_balance(raises, snapshot, ripple_w, room_w)
+    first = in_balance(raises[own], snapshot, ripple_w, room_w)
+    grown_w = ripple_growth_w(first, snapshot, ripple_w)[:1].sum()
+    if starved or not grown_w or np.ptp(ripple_w) + grown_w <= room_w:
+        return first
+    sliced = (snapshot.draws.sliced & ~snapshot.run)[raises.servers]
+    return in_balance(raises[own | sliced], snapshot, ripple_w, room_w)
+
+
+def _firing_room_w(snapshot: FleetSnapshot, room_w: float) -> float:
+    """A reserve must give its cover back quickly, and the ripple takes its room from the ramp."""
+    cap_w, pausable = snapshot.inventory.min_cap_w, snapshot.allocations.pausable
+    largest_w = float(
+        snapshot.draws.pulses(snapshot.gangs, cap_w, pausable).height_w.max(initial=0)
     )
-    return snapshot.gangs.size * steps_w[snapshot.gangs.heads] / 2
-
-
-def _crowding(raises: Raises, snapshot: FleetSnapshot, shed: Shed) -> Mask:
-    """The raises that would free a swing which has no room in the ramp until the slices end."""
-    draws, gangs, site, at = snapshot.draws, snapshot.gangs, snapshot.inventory.site, raises.servers
-    if not (len(at) and (draws.sliced & ~shed.run & snapshot.responsive).any()):
-        return np.zeros(len(at), bool)
-    steps_w = gangs.sum(draws.high_w - draws.low_w)
-    wide = gangs.servers(steps_w > site.ramp_mw_per_s * 1e6 - balance.most_w(site))
-    crowding: Mask = wide[at] & snapshot.run[at] & (raises.cap_w > draws.low_w[at])
-    return crowding
-
-
-def _unmeasured_ripple_w(snapshot: FleetSnapshot, run: Mask) -> Floats | float:
-    """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
-    draws = snapshot.draws
-    unknown = ~np.where(snapshot.silent, snapshot.top_run, run) & (draws.duty > 0)
-    if not (unknown.any() and (unknown := unknown & ~rippling(draws)).any()):
-        return 0.0
-    rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
-    return rated.pulses(snapshot.gangs, snapshot.loosest_cap_w, unknown).ripple_w()
+    return min(max(room_w / 2, largest_w), room_w)
 
 
 class ParkingNeeds(NamedTuple):
@@ -152,8 +160,10 @@ class Governor:
         self._inventory = inventory
         self._fleet = fleet
         self._ramp = ramp
-        self._strays = StraySwings(inventory)
+        self._room = RampRoom(inventory, ramp)
+        self._backoff = PauseBackoff(inventory.count)
         self._cycled_at = now
+        self._struck: Shed | None = None
         self._unseen: list[tuple[LeaseTime, float]] = []
         self._spare_w: dict[int, float] = {}
         self.waiting_w: Floats = np.zeros(inventory.count)
@@ -166,25 +176,46 @@ class Governor:
         """The halls in which a limit is taking power from jobs."""
         self.measuring: Mask = np.zeros(inventory.count, bool)
         """Set from outside: servers to pause, at their present caps, to see what that gives."""
+        self.keeps_caps = False
+        """Set from outside: a ladder has paused servers, and lower caps would give too much."""
         self._uncapped: Mask = np.zeros(inventory.count, bool)
         """It was paused for that, and so its cap is not lowered as a paused server's is."""
         self.doing = "nothing since it took over"
+
+    def strike(self, snapshot: FleetSnapshot, limits: list[Limit], spared: Mask) -> None:
+        """Order what a new limit needs too soon for caps. A `cycle` follows, as those travel."""
+        wanted, shed = [levels(x, snapshot) for x in binding(limits, snapshot.now)], Shed(snapshot)
+        stakes = stakes_of(snapshot, spared, _limited(snapshot, wanted))
+        for each in wanted:
+            if not shed.caps_can_land(each):
+                shed.bridge(stakes, each)
+        if not is_even(snapshot, shed, self.ripple_room_w(snapshot)):
+            return
+        at = np.flatnonzero((snapshot.run & ~shed.run) | (shed.cap_w < snapshot.cap_w))
+        self._fleet.order(at, shed.cap_w[at], shed.run[at], snapshot.now)
+        self._struck = shed
 
     def cycle(
         self, snapshot: FleetSnapshot, limits: list[Limit], parking: ParkingNeeds, may_raise: bool
     ) -> None:
         now, gangs = snapshot.now, snapshot.gangs
         wanted = [levels(limit, snapshot) for limit in binding(limits, now)]
-        shed = Shed(snapshot)
+        shed, room_w = self._struck or Shed(snapshot), self.ripple_room_w(snapshot)
+        self._struck = None
+        sent_cap_w, sent_run = shed.cap_w.copy(), shed.run.copy()
+        if any(limit.slack_w for limit in limits):
+            room_w = _firing_room_w(snapshot, room_w)
+        self._backoff.follow(limits)
         if wanted:
-            limited = np.any([snapshot.jobs_within(each.limit.scope) for each in wanted], axis=0)
+            limited = _limited(snapshot, wanted)
             at = min(each.at for each in wanted)
-            planner = Planner(snapshot, at, spared=parking.spared, limited=limited)
+            planner = Planner(snapshot, at, None, parking.spared, limited, room_w)
+            planner.leave_paused(self._backoff.waiting(gangs.heads, now))
             plan, wanted = _best_plan(snapshot, planner, wanted)
             self._probe(snapshot, plan, shed)
             for each in wanted:
                 if not shed.caps_can_land(each):
-                    shed.bridge(planner, each)
+                    shed.bridge(planner.stakes, each)
         else:
             peak_w, nobody = self._inventory.peak_w[gangs.heads], np.zeros(gangs.count, bool)
             plan = Plan(peak_w, nobody, np.ones(gangs.count), np.zeros(self._inventory.halls))
@@ -199,29 +230,39 @@ class Governor:
             self._lower(shed, planner, plan, each, wanted, raises)
         if wanted:
             fill_gaps(snapshot, shed, plan, planner)
-            hold_back(snapshot, shed, wanted)
+            hold_back(snapshot, shed, wanted, room_w)
+            shed.run &= sent_run
         taken = (snapshot.run & ~shed.run) | (
             shed.cap_w < np.minimum(snapshot.cap_w, snapshot.draws.high_w)
         )
         self._pause_for_measuring(snapshot, shed, bool(wanted))
-        lowered = self._order_lowerings(snapshot, shed, plan)
+        unsent = (sent_run & ~shed.run) | (shed.cap_w < sent_cap_w)
+        lowered = self._order_lowerings(snapshot, shed, plan, unsent)
         self.holding = (plan.hall_price > 0) | (self._inventory.by_hall(taken) > 0)
         raises = raises[~lowered[raises.servers]]
         self.waiting_w = snapshot.top_w * (self._fleet.rise_cap_w > 0)
         self.waiting_w[raises.servers] = raises.level_w
         self.waiting = bool(len(raises.servers))
-        ripple_w = self._leave_room(snapshot, shed)
-        raises = in_balance(raises[~_crowding(raises, snapshot, shed)], snapshot, ripple_w)
+        ripple_w = self._room.leave(snapshot, shed.run, bool(self.measuring.any()))
+        to_park = parking.next_up & ~snapshot.run
+        too_soon = self._room.too_soon(raises, snapshot, shed.run) & ~to_park[raises.servers]
+        raises = raises[~too_soon]
+        raises = _parking_first(raises, snapshot, to_park, parking.starved, ripple_w, room_w)
         raises = self._within_limits(raises, snapshot, shed, wanted)
-        resuming = (parking.next_up & ~snapshot.run)[raises.servers]
-        if parking.starved or resuming.any():
-            raises = raises[resuming]
+        self._room.crowded &= bool(too_soon.any() or len(raises.servers))
         if may_raise and len(raises.servers):
             self._raise(raises, ripple_growth_w(raises, snapshot, ripple_w), now)
         self._cycled_at = now
 
+    @property
+    def crowded(self) -> bool:
+        return self._room.crowded
+
     def sure_ramp_w(self, snapshot: FleetSnapshot) -> float:
-        return self._ramp.sure_w_per_s(*self._with_strays(_full_swings_w(snapshot), snapshot))
+        return self._room.sure_w_per_s(snapshot)
+
+    def ripple_room_w(self, snapshot: FleetSnapshot) -> float:
+        return self._room.for_ripple_w(snapshot)
 
     def claim(self, servers: Ints, each_w: Floats, now: LeaseTime) -> int:
         """Room for a rise that takes no lease, such as a boot. Returns how many servers get it."""
@@ -246,6 +287,8 @@ class Governor:
         return True
 
     def _probe(self, snapshot: FleetSnapshot, plan: Plan, shed: Shed) -> None:
+        if not snapshot.profiles.unprobed(snapshot.now).any():
+            return
         unfit = snapshot.gangs.tally(
             ~(snapshot.controlled & snapshot.measured) | snapshot.draws.capless
         )
@@ -283,7 +326,7 @@ class Governor:
             deeper_w[these.limit.scope] = shed.settled_w(these) - needed_w
             deeper = planner.solve_caps(deeper_w[:WHOLE_SITE], deeper_w[WHOLE_SITE], plan.paused)
             shed.toward(deeper, these, needed_w, urgent=True)
-        shed.bridge(planner, these)
+        shed.bridge(planner.stakes, these)
 
     def _pause_for_measuring(self, snapshot: FleetSnapshot, shed: Shed, limited: bool) -> None:
         """Afterwards a job is resumed at its old cap, if the ramp has room for so large a step."""
@@ -294,41 +337,27 @@ class Governor:
             self._uncapped |= self.measuring
             shed.run &= ~(self.measuring & snapshot.allocations.pausable)
 
-    def _leave_room(self, snapshot: FleetSnapshot, shed: Shed) -> Floats:
-        """In the ramp, for what jobs do by themselves. Returns the slices' ripple."""
-        changed = (shed.run != snapshot.run).any()
-        ripple_w = (snapshot.pulses_under(shed.run) if changed else snapshot.pulses).ripple_w()
-        all_w = ripple_w + _unmeasured_ripple_w(snapshot, shed.run)
-        self._ramp.patient = bool(self.measuring.any() and all_w.any())
-        self._strays.watch(snapshot, self._fleet.readings["draw_w"])
-        swings_w = _full_swings_w(snapshot)
-        self._ramp.leave_room(*self._with_strays(swings_w, snapshot))
-        if all_w.any():
-            free = snapshot.top_run & (snapshot.loosest_cap_w > snapshot.draws.low_w)
-            swings_w *= snapshot.gangs.sum(free | snapshot.draws.capless) / snapshot.gangs.size
-        swings = self._with_strays(swings_w, snapshot)
-        self._ramp.leave_room_for_slices(all_w, *swings, snapshot.now)
-        return ripple_w
-
-    def _with_strays(self, swings_w: Floats, snapshot: FleetSnapshot) -> tuple[Floats, Floats]:
-        """Each job's swing and its period, and one slow swing for the load of no known job."""
-        stray_w = self._strays.step_w / 2
-        return np.append(swings_w, stray_w), np.append(snapshot.job_period_s, MEMORY_S)
-
-    def _order_lowerings(self, snapshot: FleetSnapshot, shed: Shed, plan: Plan) -> Mask:
+    def _order_lowerings(
+        self, snapshot: FleetSnapshot, shed: Shed, plan: Plan, unsent: Mask
+    ) -> Mask:
         fleet, now, gangs = self._fleet, snapshot.now, snapshot.gangs
         pauses = snapshot.run & ~shed.run
         falls = pauses | (shed.cap_w < snapshot.cap_w)
-        lowered = np.flatnonzero(falls)
-        fleet.order(lowered, shed.cap_w[lowered], shed.run[lowered], now)
+        lowered, at = np.flatnonzero(falls), np.flatnonzero(unsent)
+        fleet.order(at, shed.cap_w[at], shed.run[at], now)
         if len(lowered):
+            self._backoff.paused(gangs.heads[pauses[gangs.heads]], now)
             paused = int(pauses.sum())
-            self.doing = f"to keep a limit: capped {len(lowered) - paused} servers, paused {paused}"
+            why = "measuring stops" if self.measuring[lowered].all() else "to keep a limit"
+            self.doing = f"{why}: capped {len(lowered) - paused} servers, paused {paused}"
         # These change no draw now: backstops, and the lowest cap wherever nothing runs.
         idle = ~snapshot.has_job | (~shed.run & ~self._uncapped)
         backstop_w = np.maximum(gangs.spread(plan.cap_w), snapshot.draws.high_w)
-        bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
-        loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
+        if self.keeps_caps:
+            kept = snapshot.has_job & ~shed.run & snapshot.draws.sliced
+            idle, backstop_w = idle & ~kept, np.where(kept, shed.cap_w, backstop_w)
+        bound_w = select(idle, self._inventory.min_cap_w, backstop_w)
+        loose = select(idle, bound_w, bound_w * 1.02) < shed.cap_w
         # An order to pause must not outlast its job, or it would freeze an adopted one.
         vacated = (snapshot.allocations.number == 0) & ~fleet.run
         quiet = np.flatnonzero(loose | vacated)
@@ -353,11 +382,14 @@ class Governor:
                 elapsed_s = snapshot.now - max(self._cycled_at, limit.due)
                 limit.credit_j += (under_w - each.owed_w) * elapsed_s
             late = snapshot.now >= limit.due and bound_w > max(each.top_w, each.ceiling_w)
-            if late or shed.settled_w(each) > limit.target_w:
+            settled_w = shed.settled_w(each)
+            if late or settled_w > limit.target_w:
                 self.over.add(limit.id)
             spare_w = each.ceiling_w - each.band_w - bound_w
             self._spare_w[scope] = min(self._spare_w.get(scope, NEVER), spare_w)
-            lasting_w = shed.settled_w(each) + _awaited_w(snapshot, shed, each)
+            if not len(raises.servers):
+                continue
+            lasting_w = settled_w + _awaited_w(snapshot, shed, each)
             room_w = min(each.aim_w + each.band_w - lasting_w, each.rise_w - bound_w)
             # A cap that is found to have failed counts in full, and the cover for the rest stays.
             room_w = min(room_w, each.ceiling_w - bound_w - snapshot.held(each.at, scope)[1])

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, select
 from wattlease.control.fleet.allocations import Gangs
 from wattlease.control.fleet.descent import Draws
 from wattlease.control.fleet.snapshot import FleetSnapshot
@@ -58,7 +58,7 @@ class Load:
     @classmethod
     def of(cls, snapshot: FleetSnapshot) -> "Load":
         allocations, inventory = snapshot.allocations, snapshot.inventory
-        rest_w = np.where(snapshot.stays_off, inventory.off_w, inventory.idle_w)
+        rest_w = select(snapshot.stays_off, inventory.off_w, inventory.idle_w)
         traits = {name: getattr(allocations, name) for name in Traits._fields}
         traits["checkpoint_gb"] = allocations.checkpoint_gb * ~allocations.stopping
         traits["save_s"] = allocations.save_s * ~allocations.stopping
@@ -70,7 +70,7 @@ class Load:
             paused=snapshot.has_job & ~snapshot.run & ~allocations.stopping,
             leaving=allocations.leaving | allocations.stopping,
             lingering=np.zeros(inventory.count, bool),
-            ends_at=np.where(snapshot.ends_at + ENDING_S < snapshot.now, NEVER, snapshot.ends_at),
+            ends_at=select(snapshot.ends_at + ENDING_S < snapshot.now, NEVER, snapshot.ends_at),
             native=allocations.ends_s < NEVER,
             **traits,
         )

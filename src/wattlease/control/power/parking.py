@@ -26,6 +26,8 @@ class Rates(NamedTuple):
     ramp_w_per_s: float
     room_gb: float = np.inf
     """What the stores can still take, beside all that they keep."""
+    ripple_w: float = np.inf
+    """The largest ripple of slices that the ramp limit allows, from peak to trough."""
 
 
 def _totals(values: Floats) -> Floats:

@@ -8,13 +8,17 @@ A sliced job is a paused job that still draws a little, and still earns a little
 from copy import copy
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
+from wattlease.control.arrays import NEVER, Floats, Mask, between, pick, select, sum_by
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.power.balance import flips, tolerated_w
+from wattlease.control.fleet.ties import Ties
+from wattlease.control.power.balance import TOLERATED, flips
+from wattlease.control.power.demand import Demand
+from wattlease.control.power.ramp import RIPPLE
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
@@ -22,7 +26,6 @@ STICKINESS = 0.05
 """A paused job resumes only once the price is this far under what paused it."""
 WORTH_AN_ORDER = 0.015
 """A change under this share of a job's draw is a trim: made only for the aim's sake, and seldom."""
-BISECTIONS = 22
 LAST_RESORT = 10.0
 """On the log of a price, this outweighs any difference between jobs."""
 WORTH_A_PAUSE = 0.02
@@ -45,6 +48,30 @@ class Plan:
     hall_price: Floats
     """Value a second for each watt; 0 where no limit binds."""
 
+    def stops(self, snapshot: FleetSnapshot, jobs: Mask | bool = True) -> Mask:
+        """The servers of these jobs that it pauses: of a large gang, only some."""
+        return snapshot.gangs.servers(self.paused & jobs) & snapshot.allocations.pausable
+
+
+class Stakes(NamedTuple):
+    """What a job stands to lose, by job."""
+
+    value: Floats
+    spared: Mask
+    stake_w: Floats
+    """By this the parts of a whole share its value."""
+    ties: Ties
+
+
+def stakes_of(snapshot: FleetSnapshot, spared: Mask | None, limited: Mask | None) -> Stakes:
+    allocations, gangs = snapshot.allocations, snapshot.gangs
+    span_w = snapshot.job_want_w - gangs.first(snapshot.inventory.idle_w)
+    stake_w = span_w * gangs.size * (1 if limited is None else select(limited, 1.0, 1e-6))
+    ties, own_value = allocations.ties(gangs), gangs.first(allocations.weight) * gangs.size
+    value = ties.total(own_value) * stake_w / ties.total(stake_w)
+    must_run = allocations.leaving if spared is None else allocations.leaving | spared
+    return Stakes(value, gangs.first(must_run), stake_w, ties)
+
 
 class Planner:
     """The jobs, as the planner sees them at `at`, and as if those `gone` had left.
@@ -60,10 +87,12 @@ class Planner:
         gone: Mask | None = None,
         spared: Mask | None = None,
         limited: Mask | None = None,
+        ripple_room_w: float = NEVER,
     ) -> None:
         inventory, allocations, gangs = snapshot.inventory, snapshot.allocations, snapshot.gangs
         heads, draws = gangs.heads, snapshot.draws
         self._snapshot = snapshot
+        self.ripple_room_w = min(ripple_room_w, RIPPLE * inventory.site.ramp_mw_per_s * 1e6)
         self._halls = inventory.halls
         self._hall = snapshot.job_hall
         self._idle_w = inventory.idle_w[heads]
@@ -72,15 +101,12 @@ class Planner:
         self._low_w, self._high_w = draws.low_w[heads], draws.high_w[heads]
         self._span_w = snapshot.job_want_w - self._idle_w
         self._slowdown = snapshot.profiles.slowdown[allocations.workload[heads]]
-        ties, own_value = allocations.ties(gangs), allocations.weight[heads] * gangs.size
-        stake_w = (
-            self._span_w * gangs.size * np.where(True if limited is None else limited, 1, 1e-6)
-        )
-        self.value = ties.total(own_value) * stake_w / ties.total(stake_w)
+        self.stakes = stakes_of(snapshot, spared, limited)
+        self.value, self.spared, stake_w, ties = self.stakes
         self._least = self._share_at(snapshot.least_cap_w[heads])
         # A gang runs at its slowest server's speed, so what a silent one loses, all may give up.
         lapsing = snapshot.silent & (snapshot.lapse_at < at + 2 * inventory.site.timing.renew_s)
-        self._most = np.where(
+        self._most = select(
             gangs.tally(lapsing) > 0, self._share_at(inventory.safe_cap_w[heads]), 1.0
         )
         stalled = gangs.tally(snapshot.silent & ~snapshot.top_run) > 0
@@ -93,12 +119,11 @@ class Planner:
         self._counted = (
             snapshot.controlled if gone is None else snapshot.controlled & ~gangs.servers(gone)
         )
-        self._stopped_w = gangs.sum(
-            (draws.stopped_w(inventory.min_cap_w) - draws.rest_w) * self._counted
-        )
+        stopped_w = draws.level_w(inventory.min_cap_w, ~allocations.pausable)
+        self._stopped_w = gangs.sum((stopped_w - draws.rest_w) * self._counted)
         self._stopped_speed = self._slice_share() * self._least**self._slowdown
-        held_w, _ = snapshot.held(at, 0)
-        rest_w = np.where(snapshot.controlled, inventory.idle_w, held_w)
+        held_w = snapshot.envelope.high(at).level_w
+        rest_w = select(snapshot.controlled, inventory.idle_w, held_w)
         self._fixed_w = inventory.by_hall(rest_w) + snapshot.error_w
         self._overhead_w = snapshot.overhead_w
 
@@ -110,16 +135,17 @@ class Planner:
             for share in (self._least, self._most)
         ]
         self._was_paused = gangs.tally(snapshot.controlled & ~snapshot.run) > 0
-        tie_break = (heads * 0.6180339887 % 1) * 0.01
+        tie_break = np.modf(heads * 0.6180339887)[0] * 0.01
         self.pause_price = np.log(np.maximum(*worth).clip(1e-30)) + tie_break
         self.pause_price -= STICKINESS * self._was_paused
         self.pause_price[stalled] -= LAST_RESORT
-        self.spared = allocations.leaving[heads] | (False if spared is None else spared[heads])
         self.pause_price[self.spared] += LAST_RESORT
         if len(ties.rows):
             self.pause_price = ties.total(self.pause_price * stake_w) / ties.total(stake_w)
         useless = self._paused_off_w(self._least) < WORTH_A_PAUSE * self._cappable_w
         self.pause_price[useless | ~allocations.pausable[heads]] = NEVER
+        if (self._stopped_speed > 0).any():
+            self.pause_price[self._slices[0].height_w > self.ripple_room_w] = NEVER
 
     def _slice_share(self) -> Floats:
         """The share of the time in which a paused job makes progress."""
@@ -136,8 +162,16 @@ class Planner:
         level_w = (np.minimum(self._low_w, cap_w) + np.minimum(self._high_w, cap_w)) / 2
         return np.clip((level_w - self._idle_w) / self._span_w, 1e-6, 1.0)
 
-    def solve(self, hall_aim_w: Floats, site_aim_w: float) -> Plan:
+    def solve(self, hall_aim_w: Floats, site_aim_w: float, doubt_w: float = 0.0) -> Plan:
+        """A paused job stays so unless it would also run with aims that are `doubt_w` lower.
+
+        `STICKINESS` alone is worth no watts once every cap is at its lowest.
+        """
         price, paused = self._balanced(hall_aim_w, site_aim_w)
+        if doubt_w and (resumed := self._was_paused & ~paused & ~self.spared).any():
+            doubting = self._clear(hall_aim_w - doubt_w, site_aim_w - doubt_w, self.pause_price)
+            at_margin = (price[self._hall] <= self.pause_price) & resumed
+            paused = paused | (at_margin & (doubting[self._hall] > self.pause_price))
         if not paused.any():
             return self._plan(price, hall_aim_w, site_aim_w, paused)
         # The last job paused gave more than was needed, which caps can hand back.
@@ -147,8 +181,12 @@ class Planner:
 
     def solve_caps(self, hall_aim_w: Floats, site_aim_w: float, paused: Mask) -> Plan:
         """The best caps when exactly these jobs are paused."""
-        price = self._clear(hall_aim_w, site_aim_w, np.where(paused, -NEVER, NEVER))
+        price = self._clear(hall_aim_w, site_aim_w, select(paused, -NEVER, NEVER))
         return self._plan(price, hall_aim_w, site_aim_w, paused)
+
+    def leave_paused(self, jobs: Mask) -> None:
+        """These get power only once no other job has a use for it."""
+        self.pause_price[jobs & self._was_paused & ~self.spared] -= LAST_RESORT
 
     def without_slices(self) -> "Planner":
         planner = copy(self)
@@ -180,7 +218,7 @@ class Planner:
         return price, paused
 
     def _flips(self, price: Floats, paused: Mask, pause_price: Floats) -> Mask:
-        snapshot, job_price = self._snapshot, price[self._hall]
+        job_price = price[self._hall]
         if not (paused & (self._stopped_speed > 0)).any():
             return np.zeros_like(paused)
         pulses, unheard = self._slices
@@ -188,7 +226,7 @@ class Planner:
         cost = np.abs(job_price - self.pause_price) + STICKINESS
         cost = np.where(free, cost * np.where(paused == self._was_paused, 1, SETTLED), NEVER)
         ripple_w = pulses.ripple_w(paused) + unheard.ripple_w()
-        return flips(pulses, paused, ripple_w, cost, tolerated_w(snapshot.inventory.site))
+        return flips(pulses, paused, ripple_w, cost, TOLERATED * self.ripple_room_w)
 
     @cached_property
     def _slices(self) -> tuple[Pulses, Pulses]:
@@ -196,7 +234,7 @@ class Planner:
         snapshot = self._snapshot
         draws, gangs, cap_w = snapshot.draws, snapshot.gangs, snapshot.inventory.min_cap_w
         unheard = draws.pulses(gangs, cap_w, snapshot.silent & ~snapshot.top_run)
-        return draws.pulses(gangs, cap_w, self._counted), unheard
+        return draws.pulses(gangs, cap_w, self._counted & snapshot.allocations.pausable), unheard
 
     @cached_property
     def _highest(self) -> float:
@@ -204,53 +242,37 @@ class Planner:
         return float(np.log(self.value / self._span_w).max()) + 25
 
     def _plan(self, price: Floats, hall_aim_w: Floats, site_aim_w: float, paused: Mask) -> Plan:
-        share = self._share(price[self._hall])
+        share = self._demand.share(pick(price.astype(np.float32), self._hall))
         level_w = self._idle_w + share * self._span_w
-        cap_w = np.where(level_w > self._low_w, 2 * level_w - self._low_w, level_w)
+        cap_w = select(level_w > self._low_w, 2 * level_w - self._low_w, level_w)
         limited = np.isfinite(hall_aim_w)[self._hall] | np.isfinite(site_aim_w)
         # Under a limit even a job at full speed is capped at its usual peak, in case it wants more.
-        free_w = np.where(limited, np.ceil(self._high_w), NEVER)
-        cap_w = np.where(limited & (share < 1) & ~self._full_speed, np.ceil(cap_w), free_w)
-        cap_w = np.clip(np.where(paused, 0, cap_w), self._min_cap_w, self._peak_w)
-        speed = np.where(paused, self._stopped_speed, share**self._slowdown)
+        free_w = select(limited, np.ceil(self._high_w), NEVER)
+        cap_w = select(limited & (share < 1) & ~self._full_speed, np.ceil(cap_w), free_w)
+        cap_w = between(select(paused, 0.0, cap_w), self._min_cap_w, self._peak_w)
+        speed = select(paused, self._stopped_speed, share**self._slowdown)
         return Plan(cap_w, paused, speed, np.where(price > FREE, np.exp(price), 0.0))
 
-    def _share(self, price: Floats) -> Floats:
-        exponent = ((self._full_price - price) * self._elasticity).clip(-30, 0)
-        wanted = np.exp(exponent, dtype=np.float32)
-        return np.minimum(np.maximum(wanted, self._least), self._most)
-
-    def _jobs_w(self, price: Floats, pause_price: Floats) -> Floats:
-        running_w = self._cappable_w * self._share(price) + self._stuck_w
-        return np.where(price <= pause_price, running_w, self._stopped_w)
-
-    def _draw_w(self, hall_price: Floats, pause_price: Floats) -> Floats:
-        job_w = self._jobs_w(hall_price[self._hall], pause_price)
-        return self._fixed_w + sum_by(self._hall, job_w, self._halls)
+    @cached_property
+    def _demand(self) -> Demand:
+        shares = self._full_price, self._elasticity, self._least, self._most
+        return Demand.of(
+            *shares, self._cappable_w, self._stuck_w, self._stopped_w, self.pause_price
+        )
 
     def _clear(self, hall_aim_w: Floats, site_aim_w: float, pause_price: Floats) -> Floats:
         """The lowest log price in each hall that keeps within every aim, or else the highest."""
         price = np.full(self._halls, FREE)
         if not len(self.value):
             return price
-        lowest = float(min(self._full_price.min(), self.pause_price.min())) - 0.1
-        highest = self._highest
-        over = self._draw_w(price, pause_price) > hall_aim_w
-        if over.any():
-            low, high = np.full(self._halls, lowest), np.full(self._halls, highest)
-            for _ in range(BISECTIONS):
-                middle = (low + high) / 2
-                fits = self._draw_w(middle, pause_price) <= hall_aim_w
-                low, high = np.where(fits, low, middle), np.where(fits, middle, high)
-            price = np.where(over, high, price)
-        jobs_aim_w = site_aim_w - self._overhead_w - self._fixed_w.sum()
-        job_price = price[self._hall]
-        if self._jobs_w(job_price, pause_price).sum() <= jobs_aim_w:
+        demand = self._demand._replace(pause_price=pause_price.astype(np.float32))
+        bounds = float(min(self._full_price.min(), self.pause_price.min())) - 0.1, self._highest
+        if np.isfinite(hall_aim_w).any():
+            jobs_aim_w = hall_aim_w - self._fixed_w
+            if (over := sum_by(self._hall, demand.jobs_w(FREE), self._halls) > jobs_aim_w).any():
+                price = np.where(over, demand.prices(self._hall, jobs_aim_w, *bounds), price)
+                demand = demand.held_to(pick(price.astype(np.float32), self._hall))
+        site_aim_w -= self._overhead_w + float(self._fixed_w.sum())
+        if demand.jobs_w(FREE).sum() <= site_aim_w:
             return price
-        for _ in range(BISECTIONS):
-            site_price = (lowest + highest) / 2
-            if self._jobs_w(np.maximum(job_price, site_price), pause_price).sum() <= jobs_aim_w:
-                highest = site_price
-            else:
-                lowest = site_price
-        return np.maximum(price, highest)
+        return np.maximum(price, demand.price(site_aim_w, *bounds))

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask, between, excess, ranked, select
 from wattlease.control.fleet.descent import Draws
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.ripple import Pulses
@@ -35,6 +35,8 @@ class Raises:
     """The most that it can rise at once, and while its cap settles."""
 
     def __getitem__(self, chosen: slice | Mask | Ints) -> "Raises":
+        if isinstance(chosen, np.ndarray) and chosen.dtype == bool:
+            chosen = slice(None) if chosen.all() else np.flatnonzero(chosen)
         return Raises(*(getattr(self, name)[chosen] for name in self.__dataclass_fields__))
 
 
@@ -58,7 +60,8 @@ def wanted_raises(
     launched = (snapshot.phase >= Phase.READY) & (snapshot.phase <= Phase.HELD)
     below &= launched | (snapshot.allocations.unregistered & (snapshot.phase == Phase.EMPTY))
     # Raising a cap that does not work would only hide that it does not.
-    below &= ~(draws.capless & snapshot.run & (plan.hall_price[inventory.hall] > 0))
+    hidden = np.flatnonzero(below & draws.capless & snapshot.run)
+    below[hidden] = plan.hall_price[inventory.hall[hidden]] <= 0
     # A job resumed or launched under a cap that is still falling would overshoot its charge.
     settled = snapshot.changed_at + snapshot.ratings.cap_check_s < snapshot.now
     settled &= snapshot.top_cap_w <= snapshot.cap_w + 1
@@ -67,65 +70,71 @@ def wanted_raises(
     waits = (snapshot.phase < Phase.READY) | (
         (snapshot.phase == Phase.READY) & ~settled & ~snapshot.run
     )
-    unready = gangs.tally(~snapshot.current | waits) > 0
-    below &= ~(gangs.servers(unready) & (snapshot.phase == Phase.READY))
-    at = np.flatnonzero(below)
+    if (ready := below & (snapshot.phase == Phase.READY)).any():
+        below &= ~(gangs.servers(gangs.tally(~snapshot.current | waits) > 0) & ready)
+    if not len(at := np.flatnonzero(below)):
+        return Raises(at, *np.zeros((4, 0), np.float32))
 
     goal_w, from_w, resumes = goal_w[at], snapshot.cap_w[at], ~snapshot.run[at]
     low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], inventory.idle_w[at]
     # A cap also holds back what a checkpoint that is being written would add.
     peak_w = high_w * MISJUDGED + inventory.checkpoint_w[at] * (snapshot.phase[at] == Phase.SAVING)
-    most_w = np.minimum(np.where(snapshot.measured[at], peak_w, np.inf), inventory.peak_w[at])
+    most_w = np.minimum(select(snapshot.measured[at], peak_w, np.inf), inventory.peak_w[at])
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
     above = settled[at] & (from_w >= most_w - 1)
-    step_w = np.where(above, goal_w, np.clip(most_w, from_w, np.maximum(goal_w, from_w)))
+    step_w = select(above, goal_w, between(most_w, from_w, np.maximum(goal_w, from_w)))
     # An agent lifts any raise to the lowest cap, which a new site file may have put above its own.
-    cap_w = np.maximum(np.where(resumes, from_w, step_w), inventory.min_cap_w[at])
+    cap_w = np.maximum(select(resumes, from_w, step_w), inventory.min_cap_w[at])
     capless = draws.capless[at]
 
     def level_w(under_w: Floats) -> Floats:
-        under_w = np.where(capless, high_w, under_w)
+        under_w = select(capless, high_w, under_w)
         return (np.minimum(low_w, under_w) + np.minimum(high_w, under_w)) / 2
 
-    stopped_w = draws.stopped_w(snapshot.cap_w)[at]
+    now_w = level_w(from_w)
+    stopped_w = draws.stopped_w(snapshot.cap_w * ~snapshot.run)[at]
     # The ramp charges a resume from the mean of its slices, since their ripple has its own room.
     # A stop is measured for its worst, so here it counts as rated, and as whole if it is unknown.
-    lowest_w = idle_w + (level_w(from_w) - idle_w) * draws.duty[at] * rippling(draws)[at]
-    rise_w = level_w(cap_w) - np.where(resumes, stopped_w, level_w(from_w))
-    quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
+    lowest_w = idle_w + (now_w - idle_w) * draws.duty[at] * rippling(draws)[at]
+    rise_w = level_w(cap_w) - select(resumes, stopped_w, now_w)
+    quick_w = resumes * (select(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
     # One reading over its cap does not prove that a raise will have no effect.
-    slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0)
+    slow_w = excess(np.minimum(most_w, cap_w) - from_w)
 
     row = gangs.row[at]
-    share = np.maximum((level_w(from_w) - idle_w) / (snapshot.job_want_w[row] - idle_w), 1e-3)
+    share = np.maximum((now_w - idle_w) / (snapshot.job_want_w[row] - idle_w), 1e-3)
     slowdown = snapshot.profiles.slowdown[snapshot.allocations.workload[at]]
     worth = snapshot.allocations.weight[at] * share ** (slowdown - 1) / (high_w - idle_w)
-    worth *= np.where(resumes, 1, slowdown) * np.where(first[at] & resumes, 1e6, 1)
+    worth *= select(resumes, 1, slowdown) * select(first[at] & resumes, 1e6, 1)
     # A gang gains nothing until all its servers have risen, so they go together.
     job_worth = np.zeros(gangs.count)
     np.maximum.at(job_worth, row, worth)
-    free = plan.hall_price[inventory.hall[at]] == 0
+    hall, fine = inventory.hall[at], np.zeros(inventory.halls, bool)
+    fine[fine_halls] = True
+    free = (plan.hall_price == 0)[hall]
     large = cap_w - from_w > WORTH_AN_ORDER * high_w
-    fine = np.isin(inventory.hall[at], fine_halls) & snapshot.rested[at]
+    fine = fine[hall] & snapshot.rested[at]
     matters = (from_w < high_w) | (goal_w >= inventory.peak_w[at])
     worthwhile = resumes | large | (matters & (free | fine))
     worthwhile &= resumes | (cap_w > from_w + 1)
-    order = np.lexsort((row, -job_worth[row]))
-    order = order[worthwhile[order]]
+    order = np.flatnonzero(worthwhile)
+    order = order[np.argsort(row[order], kind="stable")]
+    order = order[ranked(-job_worth[row[order]])]
     return Raises(at[order], cap_w[order], rise_w[order], quick_w[order], slow_w[order])
 
 
 def in_balance(
-    raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats, split: bool = False
+    raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats, room_w: float, split: bool = False
 ) -> Raises:
     """The first of these raises, in an order that keeps the slices that are left even."""
     if (released := _released(raises, snapshot)) is None:
         return raises
     pulses, job = released
-    if not len(order := release_order(pulses, ripple_w, snapshot.inventory.site, must=split)):
+    if not len(order := release_order(pulses, ripple_w, room_w, must=split)):
         # The same share of every gang takes the same share off the ripple.
         rank = np.arange(len(job)) - np.searchsorted(job, job)
-        return in_balance(raises[rank < SPLIT * np.bincount(job)[job]], snapshot, ripple_w, True)
+        parts = raises[rank < SPLIT * np.bincount(job)[job]]
+        return in_balance(parts, snapshot, ripple_w, room_w, split=True)
     turn = np.full(len(pulses.height_w), -1)
     turn[order] = np.arange(len(order))
     chosen = np.flatnonzero(turn[job] >= 0)
@@ -163,6 +172,8 @@ def _released(
     raises: Raises, snapshot: FleetSnapshot, scope: int = WHOLE_SITE
 ) -> tuple[Pulses, Ints] | None:
     """The slices that these raises end, by job, and each raise's job. None if they end none."""
+    if not (len(raises.servers) and snapshot.draws.sliced.any()):
+        return None
     resumed = np.zeros(snapshot.inventory.count, bool)
     resumed[raises.servers] = True
     resumed &= ~snapshot.run & snapshot.draws.sliced & snapshot.inventory.within(scope)

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field, replace
 
+from wattlease.control.arrays import Mask
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.arrivals import Arrivals
@@ -35,13 +36,14 @@ class ScheduleSource:
             or version != commitments.version
         ):
             acting = frozenset(commitments.acting)
-            schedule = Schedule(floor_cache, commitments.limits, acting, _storage_busy_s(snapshot))
+            busy_s, standby = _storage_busy_s(snapshot), commitments.standby
+            schedule = Schedule(floor_cache, commitments.limits, acting, busy_s, standby)
             self._schedule = commitments.version, schedule
         return schedule
 
     def for_offer(self, snapshot: FleetSnapshot) -> Schedule:
         """An offer must outlast the starts and boots that are imminent."""
-        schedule, waking = self.current(snapshot), snapshot.allocations.waking
+        schedule, waking = self.current(snapshot), self._waking(snapshot)
         self.arrivals.offered(snapshot.now)
         if not (self.arrivals.announced or waking.any()):
             return schedule
@@ -52,6 +54,15 @@ class ScheduleSource:
         )
         floor_cache = schedule.floor_cache.beside(self.arrivals.announced)
         return schedule.under(replace(floor_cache, snapshot=lit))
+
+    def _waking(self, snapshot: FleetSnapshot) -> Mask:
+        """With those on their way down that no event keeps, as the next round calls them back."""
+        allocations, commitments = snapshot.allocations, self.commitments
+        unkept = allocations.asleep & ~snapshot.stays_off
+        if unkept.any():
+            for scope in {x.scope for name in commitments.acting for x in commitments.of(name)}:
+                unkept &= ~snapshot.inventory.within(scope)
+        return allocations.waking | unkept
 
     def _floors(self, snapshot: FleetSnapshot) -> FloorCache:
         arrivals = self.arrivals
@@ -72,7 +83,11 @@ class ScheduleSource:
         share = stores / len(site.stores) if stores >= 2 else 0.0
         gb_per_s = site.storage_gb_per_s * share * USABLE_BANDWIDTH
         room_gb = self.copy_manager.room_gb(snapshot.now)
-        return Rates(gb_per_s, self.governor.sure_ramp_w(snapshot), room_gb)
+        ramp_w, ripple_w = (
+            self.governor.sure_ramp_w(snapshot),
+            self.governor.ripple_room_w(snapshot),
+        )
+        return Rates(gb_per_s, ramp_w, room_gb, ripple_w)
 
 
 def _storage_busy_s(snapshot: FleetSnapshot) -> float:

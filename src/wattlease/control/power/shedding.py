@@ -4,12 +4,22 @@ from collections.abc import Callable
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
+from wattlease.control.arrays import (
+    NEVER,
+    Floats,
+    Mask,
+    enough,
+    excess,
+    largest_sum,
+    ranked,
+    select,
+)
 from wattlease.control.fleet.descent import Descent
 from wattlease.control.fleet.envelope import Outlook
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.limits import Levels, quick_s
-from wattlease.control.power.planner import WORTH_AN_ORDER, Plan, Planner
+from wattlease.control.power.planner import WORTH_AN_ORDER, Plan, Stakes
+from wattlease.control.recall import Recall
 
 LEAST_REACH_S = 0.05
 LONGEST_GRACE_S = 0.2
@@ -24,6 +34,8 @@ class Shed:
         self._snapshot = snapshot
         self.cap_w = snapshot.cap_w.copy()
         self.run = snapshot.run.copy()
+        self._paused: dict[float, Floats] = {}
+        self._worsts: dict[tuple[float, ...], Recall[tuple[float, Floats]]] = {}
 
     def level_w(self) -> Floats:
         return self._snapshot.draws.level_w(self.cap_w, self.run)
@@ -32,27 +44,26 @@ class Shed:
         """Where the scope comes to rest, with silent servers at their worst."""
         snapshot, scope = self._snapshot, levels.limit.scope
         held_w = snapshot.envelope.high(levels.at).level_w
-        level_w = np.where(snapshot.silent, held_w, self.level_w())
+        level_w = select(snapshot.silent, held_w, self.level_w())
         return snapshot.inventory.total(level_w, scope) + snapshot.offset_w(scope)
 
     def take(self, plan: Plan, jobs: Mask) -> None:
         gangs = self._snapshot.gangs
-        chosen = gangs.servers(jobs)
-        np.minimum(self.cap_w, gangs.spread(plan.cap_w), out=self.cap_w, where=chosen)
-        self.run &= ~gangs.servers(jobs & plan.paused)
+        self.cap_w = np.minimum(self.cap_w, gangs.spread(select(jobs, plan.cap_w, NEVER), NEVER))
+        self.run &= ~plan.stops(self._snapshot, jobs)
 
     def toward(self, plan: Plan, levels: Levels, needed_w: float, urgent: bool) -> None:
         """Move just enough jobs to the plan, those furthest above it first."""
         snapshot, gangs = self._snapshot, self._snapshot.gangs
-        planned_w = snapshot.draws.level_w(gangs.spread(plan.cap_w), ~gangs.servers(plan.paused))
-        saved_w = gangs.sum(np.maximum(self.level_w() - planned_w, 0) * snapshot.controlled)
+        planned_w = snapshot.draws.level_w(gangs.spread(plan.cap_w), ~plan.stops(snapshot))
+        saved_w = gangs.sum(excess(self.level_w() - planned_w) * snapshot.controlled)
         saved_w *= snapshot.jobs_within(levels.limit.scope)
         share = saved_w / (gangs.size * snapshot.job_want_w)
         if not urgent:
             restless = gangs.tally(snapshot.controlled & ~snapshot.rested) > 0
             share[restless & (share < WORTH_AN_ORDER)] = 0
         above = np.flatnonzero(share > 0)
-        above = above[np.argsort(-share[above], kind="stable")]
+        above = above[ranked(-share[above])]
         jobs = np.zeros(gangs.count, bool)
         jobs[above[: enough(saved_w[above], needed_w)]] = True
         self.take(plan, jobs)
@@ -64,29 +75,31 @@ class Shed:
     def excess_w(self, levels: Levels) -> float:
         return self._worst(levels)[0] - levels.ceiling_w
 
-    def bridge(self, planner: Planner, levels: Levels) -> None:
+    def bridge(self, stakes: Stakes, levels: Levels) -> None:
         """Get the worst case under the ceiling by the quickest means, the least harmful first."""
+        if self.excess_w(levels) <= 0:
+            return
         snapshot = self._snapshot
         inside = snapshot.inventory.within(levels.limit.scope)
         pausable = snapshot.allocations.pausable & inside
-        spared = snapshot.gangs.servers(planner.spared)
+        spared = snapshot.gangs.servers(stakes.spared)
         descent = self._descent(levels)
         paused_w = self._paused_w(descent)
         least_w = snapshot.draws.level_w(snapshot.least_cap_w, snapshot.top_run)
-        capped_w = descent.capped_w(snapshot.top_w, np.maximum(snapshot.top_w - least_w, 0))
+        capped_w = descent.capped_w(snapshot.top_w, excess(snapshot.top_w - least_w))
         for servers, lowest_w, lower in (
             (pausable & ~spared, paused_w, self._pause),
             (inside, capped_w, self._cap),
             (pausable & spared, paused_w, self._pause),
         ):
-            if self._lower_cheapest(planner, levels, servers, lowest_w, lower):
+            if self._lower_cheapest(stakes, levels, servers, lowest_w, lower):
                 return
         # The promise outranks a job's wish for full speed.
         self._pause(inside)
 
     def _lower_cheapest(
         self,
-        planner: Planner,
+        stakes: Stakes,
         levels: Levels,
         servers: Mask,
         lowest_w: Floats,
@@ -103,11 +116,11 @@ class Shed:
             # Until more servers are lowered than may fall silent, lowering more gains nothing.
             eagerness = 2 * eagerness if excess_w > 0.7 * last_w else 1.1
             last_w = excess_w
-            saved_w = gangs.sum(np.maximum(reached_w - lowest_w, 0) * untried)
+            saved_w = gangs.sum(excess(reached_w - lowest_w) * untried)
             useful = np.flatnonzero(saved_w > 1e-3)
             if not len(useful):
                 break
-            useful = useful[np.argsort((planner.value[useful] / saved_w[useful]), kind="stable")]
+            useful = useful[ranked(stakes.value[useful] / saved_w[useful])]
             needed_w = (excess_w + levels.band_w) * eagerness
             jobs = np.zeros(gangs.count, bool)
             jobs[useful[: enough(saved_w[useful], needed_w)]] = True
@@ -117,10 +130,10 @@ class Shed:
 
     def _pause(self, servers: Mask) -> None:
         self.run &= ~(servers & self._snapshot.allocations.pausable)
-        np.copyto(self.cap_w, self._snapshot.inventory.min_cap_w, where=servers)
+        self.cap_w = select(servers, self._snapshot.inventory.min_cap_w, self.cap_w)
 
     def _cap(self, servers: Mask) -> None:
-        np.minimum(self.cap_w, self._snapshot.least_cap_w, out=self.cap_w, where=servers)
+        self.cap_w = select(servers, np.minimum(self.cap_w, self._snapshot.least_cap_w), self.cap_w)
 
     def _descent(self, levels: Levels) -> Descent:
         snapshot, site = self._snapshot, self._snapshot.inventory.site
@@ -129,27 +142,31 @@ class Shed:
         return Descent(site, snapshot.draws, left_s, min(site.timing.reach_s, left_s - pause_s))
 
     def _paused_w(self, descent: Descent) -> Floats:
-        snapshot = self._snapshot
-        return descent.paused_w(
-            snapshot.allocations.pause_s, snapshot.loosest_cap_w, snapshot.inventory.min_cap_w
-        )
+        if descent.left_s not in self._paused:
+            snapshot = self._snapshot
+            caps_w = snapshot.loosest_cap_w, snapshot.inventory.min_cap_w
+            self._paused[descent.left_s] = descent.paused_w(snapshot.allocations.pause_s, *caps_w)
+        return self._paused[descent.left_s]
 
     def _worst(self, levels: Levels) -> tuple[float, Floats]:
         """The scope's worst case, and each server's level if its order arrives."""
+        terms = levels.at, levels.limit.scope, levels.ripple_w, levels.top_w, levels.ceiling_w
+        recall = self._worsts.setdefault(terms, Recall())
+        return recall(lambda *_: self._work_out_worst(levels), self.cap_w, self.run)
+
+    def _work_out_worst(self, levels: Levels) -> tuple[float, Floats]:
         snapshot, scope, descent = self._snapshot, levels.limit.scope, self._descent(levels)
         inventory, envelope = snapshot.inventory, snapshot.envelope
         held_w, risks = envelope.high(snapshot.now + descent.left_s)
         ordered = snapshot.responsive & inventory.within(scope)
-        drop_w = np.maximum(
-            snapshot.top_w - snapshot.draws.level_w(self.cap_w, snapshot.top_run), 0
-        )
+        drop_w = excess(snapshot.top_w - snapshot.draws.level_w(self.cap_w, snapshot.top_run))
         drop_w *= ordered & (held_w >= snapshot.top_w)
         capped_w = descent.capped_w(held_w, drop_w)
         paused_w = self._paused_w(descent)
         paused = ordered & ~self.run & ~snapshot.draws.blind & (paused_w < capped_w)
-        reached_w = np.where(paused, paused_w, capped_w)
+        reached_w = select(paused, paused_w, capped_w)
         lost_w = (descent.cut_w(held_w, envelope.leaseless_w) - reached_w) * ordered
-        may_fall_silent = inventory.silent_budget - int(snapshot.silent.sum())
+        may_fall_silent = inventory.silent_budget - int(np.count_nonzero(snapshot.silent))
         risks = risks.among(~(paused & ~snapshot.draws.sliced))
         risks = risks.beside(descent.ordered_risks(drop_w * ~paused))
         cover_w = largest_sum(lost_w, may_fall_silent)

@@ -3,16 +3,20 @@
 import numpy as np
 
 from wattlease.control.decisions import Reply
+from wattlease.control.events.reserve_views import reserve_view
 from wattlease.control.events.views import event_view
 from wattlease.control.fleet.views import STATES
 from wattlease.control.jobs.sleep import check_drain
 from wattlease.control.leader import Leader
+from wattlease.control.requests.chronicler import Chronicler
 from wattlease.control.requests.ledger_handler import LedgerHandler, Office, Step, encode
 from wattlease.control.requests.site_changes import SiteJudge, change_site
 from wattlease.control.requests.status import Reports
+from wattlease.control.requests.switching import Switchboard
 from wattlease.control.requests.traces import Traces
 from wattlease.ledger import entries
 from wattlease.ledger.records import EventRecord, JobRecord
+from wattlease.ledger.reserves import ReserveRecord
 from wattlease.model import api, views
 from wattlease.model.api import Caller, ProblemError
 from wattlease.model.timing import LeaseTime
@@ -25,6 +29,7 @@ class RequestHandler(LedgerHandler):
         super().__init__(office)
         self._leader = leader
         self._reports = Reports(leader)
+        leader.chronicle = Chronicler(leader).tick
         self._traces = Traces(
             leader.inventory,
             leader.ledger,
@@ -44,6 +49,10 @@ class RequestHandler(LedgerHandler):
                 leader.submit(event, actor, reply, now)
             case api.AmendEvent():
                 leader.amend(request, actor, reply, now)
+            case api.BookReserve():
+                leader.book(request, actor, reply, now)
+            case api.SetControl() | api.StartMaintenance() | api.EndMaintenance():
+                self._take(Switchboard(leader, actor, now).step(request), request, caller, reply)
             case api.GetLog():
                 leader.recent(now)
                 jobs.read_log(request, reply)
@@ -64,6 +73,9 @@ class RequestHandler(LedgerHandler):
                 return entries.Noted("checkpoint asked", job.id), lambda: jobs.view(job)
             case api.MoveJob():
                 return jobs.move(request), lambda: jobs.view(jobs.find(request.id))
+            case api.DeliverKeys():
+                noted = entries.Noted("keys rotated", request.done) if request.done else None
+                return noted, lambda: self._deliver_keys(request)
             case api.DrainNode() | api.DeclareDead():
                 server = self._server(request.name)
                 change = self._service(request, server, now)
@@ -85,6 +97,12 @@ class RequestHandler(LedgerHandler):
                 return self._traces.trace(self._event(request.id), now)
             case api.GetOffer():
                 return reports.offer(request.hall, now)
+            case api.PreviewReserve():
+                snapshot, reserves = leader.look_at_reserves(now), leader.desk.reserves
+                quoted = reserves.judge(request.reserve, "", snapshot, quote=True)
+                return reserve_view(quoted, leader.ledger.state, leader.clock.calendar(now))
+            case api.GetReserveOffer():
+                return leader.desk.reserves.standing_offer(leader.look_at_reserves(now))
             case api.GetPower():
                 return self._traces.power(request)
             case api.GetRacks():
@@ -102,6 +120,9 @@ class RequestHandler(LedgerHandler):
 
     def _event_view(self, event: EventRecord, now: LeaseTime) -> views.EventView:
         return event_view(event, self._leader.commitments, now)
+
+    def _reserve_view(self, reserve: ReserveRecord, now: LeaseTime) -> views.ReserveView:
+        return self._leader.desk.view(reserve, self._leader.recent(now))
 
     def _job_view(self, job: JobRecord) -> views.JobView:
         return self._leader.jobs.view(job)
@@ -130,6 +151,14 @@ class RequestHandler(LedgerHandler):
         if self._leader.recent(now).responsive[server]:
             raise ProblemError("conflict", f"{request.name} is still reporting: drain it instead")
         return entries.ServiceChanged(request.name, "dead")
+
+    def _deliver_keys(self, request: api.DeliverKeys) -> dict[str, bytes]:
+        leader, receipts = self._leader, {}
+        for name, parcel in request.parcels.items():
+            if (server := leader.inventory.site.index_of.get(name)) is not None:
+                leader.grants.give(server, parcel)
+                receipts[name] = leader.receipts.get(server, b"")
+        return receipts
 
     def _nodes(self, request: api.ListNodes, now: LeaseTime) -> views.Page[views.NodeView]:
         inventory, servers = self._leader.inventory, self._reports.servers(now)

@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.leader import Leader
 from wattlease.control.power import gate
@@ -35,7 +37,10 @@ def change_site(
     """`judge` gives the reasons to refuse a change, and `prepare` raises until it can be made."""
     if isinstance(request, api.GetSite):
         return None, lambda: ledger.state.inventory or SiteRevision(0, packing.pack(site))
-    diff, revision = SiteDiff(site, _read(request.packed, site)), ledger.revision
+    new, packed, revision = _read(request.packed, site), request.packed, ledger.revision
+    if new.control != site.control:  # Only `wattlease control` changes that, and no file.
+        packed = packing.pack(new := replace(new, control=site.control))
+    diff = SiteDiff(site, new)
     refusals = [
         f"{key} cannot be changed while running: restart the daemons with this file first"
         for key, fingerprint in fixed_settings(site).items()
@@ -59,7 +64,7 @@ def change_site(
         return SitePlan(ledger.revision, diff.lines, [], applied=True)
 
     summary = "; ".join(diff.lines)[:MOST_SUMMARY]
-    change = InventoryChanged(revision + 1, request.packed, start_caps_w(ledger, site), summary)
+    change = InventoryChanged(revision + 1, packed, start_caps_w(ledger, site), summary)
     return change, answer
 
 
@@ -94,7 +99,7 @@ class SiteJudge(NamedTuple):
             raise ProblemError("unavailable", "the leader is still hearing from the servers")
         present = leader.schedules.current(leader.look(now))
         down = {link.name for link in leader.grants.links if not leader.grants.up(link, now)}
-        if (refusals := list(Refusals(diff, present, down))) or not present.limits:
+        if (refusals := list(Refusals(diff, present, down))) or not present.has_promises:
             return refusals
         return _broken(present, schedule_for(diff.new, present, leader.fleet, leader.clock))
 
@@ -129,6 +134,8 @@ def _broken(present: Schedule, changed: Schedule) -> list[str]:
         return [f"event {limit.id!r} is due before load could be shed with those ratings"]
     if (limit := gate.objection(present, changed)) is None:
         return []
+    if limit.standing:
+        return [f"it would leave {limit.title} less than its {watts(limit.baseline_w)}"]
     floor = changed.floor_cache.floor(limit.scope, changed.is_near(limit))
     return [
         f"it would break event {limit.id!r}: its target is {watts(limit.target_w)}, and caps "

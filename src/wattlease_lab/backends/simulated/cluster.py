@@ -3,6 +3,7 @@
 import numpy as np
 
 from wattlease import raft
+from wattlease.control.arrays import Ints
 from wattlease.ledger.state import encode
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
 from wattlease_lab.backends.simulated.envelope_oracle import EnvelopeOracle
@@ -10,11 +11,13 @@ from wattlease_lab.backends.simulated.network import Network
 from wattlease_lab.backends.simulated.oracles import LogOracle
 from wattlease_lab.backends.simulated.parts import Parts
 from wattlease_lab.backends.simulated.relays import RelayProcess
+from wattlease_lab.backends.simulated.reserve_oracle import ReserveOracle
+from wattlease_lab.backends.simulated.sensors import SimSensors
 from wattlease_lab.backends.simulated.servers import SimServer
 from wattlease_lab.backends.simulated.storage import Storage
 from wattlease_lab.backends.simulated.world import FIRST_DAY, World
 from wattlease_lab.plant.board import Board
-from wattlease_lab.plant.plant import Plant
+from wattlease_lab.plant.plant import Plant, TrueLoad
 from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.promised import ALLOWED_FACTOR, SILENT_SHARE
 from wattlease_lab.record import Line, parse_line
@@ -23,6 +26,8 @@ from wattlease_lab.scenario.genesis import Genesis
 STEP_S = 0.048
 """A little over 20 Hz, and out of step with every timer."""
 ORACLE_STEPS = 2
+LOAD_STEPS = 5
+"""Forty samples in the ten seconds of a load."""
 FAILED_CAPS = 2
 
 
@@ -34,6 +39,7 @@ class SimCluster:
         hardware = genesis.hardware()
         self.network = Network(world)
         self.log_oracle = LogOracle(site)
+        self.reserve_oracle = ReserveOracle(self)
         self.storage = storage = Storage(
             world, self.network, site, parts.store, hardware.byte_scale
         )
@@ -43,7 +49,7 @@ class SimCluster:
         )
         self.plant = Plant(self.board, hardware, genesis.running, holders, world.now)
 
-        self.envelope_oracle = EnvelopeOracle(genesis.scenario, site, self.plant)
+        self.envelope_oracle = EnvelopeOracle(genesis.scenario, site, self.plant, STEP_S)
 
         members = [raft.Member(each.name, each.address) for each in site.controllers]
         disk = raft.genesis(members, encode(genesis.seed(storage.seed, world.calendar())))
@@ -54,9 +60,11 @@ class SimCluster:
         self.agents = [server.agent for server in self.servers]
         daemons = [*self.controllers, *self.relays, *self.stores]
         self.network.processes = {each.name: each for each in (*daemons, *self.agents)}
+        self.sensors = SimSensors(self)
         self.samples: list[MeterSample] = []
-        self.lapsed_at: list[float] = []
-        """When more servers than the fault budget allows had no lease."""
+        self.loads: list[tuple[float, TrueLoad]] | None = [] if forgiving else None
+        self.placed: list[tuple[float, Ints]] = []
+        """From time to time, the job that the log has put on each server."""
         self.overhead_w = 0.0
         """What the site draws beside its servers. No sample includes it."""
         self.history: list[Line] = []
@@ -110,6 +118,7 @@ class SimCluster:
             for server in self.servers:
                 if server.up:
                     server.oracle.check(server.agent.responsive)
-            unleased = sum(server.up and not server.oracle.leased for server in self.servers)
-            if unleased > len(self.servers) * SILENT_SHARE:
-                self.lapsed_at.append(self.world.now)
+        if self.loads is not None and len(self.samples) % LOAD_STEPS == 0:
+            self.loads.append((self.world.now, self.plant.load()))
+            if (leader := self.leader()) and leader.core.leader:
+                self.placed.append((self.world.now, leader.core.leader.allocations.number.copy()))

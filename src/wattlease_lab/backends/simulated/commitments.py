@@ -25,10 +25,13 @@ class Commitment:
     """When each target takes over, and its MW."""
     revision: int = 0
     cancelled_s: float = inf
+    cancel_answered_s: float = inf
+    """The log had the cancel by then."""
     floor_mw: float = inf
     """At its start: a level that any controller could hold, with the fault budget spent."""
     fallen_mw: float = 0.0
-    """How far the true load fell between its booking and its start."""
+    """The least by which the true load fell between its booking and its start."""
+    most_fallen_mw: float = 0.0
     last_view: EventView | None = field(default=None, repr=False)
 
     @classmethod

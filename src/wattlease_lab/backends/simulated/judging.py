@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from wattlease.ledger.records import EventRecord
-from wattlease_lab.backends.simulated import allowances, baselines, offers, windows
+from wattlease_lab.backends.simulated import allowances, baselines, falls, offers, windows
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.grid import Grid
 from wattlease_lab.backends.simulated.plan import SimPlan
@@ -24,6 +24,7 @@ def judge_run(
 ) -> Judgement:
     if plan.standard == "drill":
         return judge(record, terms_of(plan.scenario))
+    falls.note(cluster, record, grid.commitments)
     judgement = judge(*_with_allowances(plan, record, grid, disowned))
     site, zero = cluster.site, cluster.world.zero
     elected_s = [at - zero for at in cluster.log_oracle.elected_at.values()] if zero else []
@@ -31,6 +32,7 @@ def judge_run(
         *windows.check(record.meter, grid.commitments, site.ratings),
         *offers.check(grid.refused_offers, grid.acceptances_s, elected_s, record.meter, site),
         *baselines.check(plan, record, _logged_events(cluster), grid.commitments),
+        *cluster.reserve_oracle.check(record, plan.standard == "budget"),
         *_check_errors(plan, grid),
         *cluster.envelope_oracle.findings,
         *_check_elections(plan, record, elected_s),
@@ -47,21 +49,19 @@ def _with_allowances(
         history = allowances.without_late(history, set(grid.turned_down))
     history = allowances.with_disowned(history, disowned)
     history = allowances.as_limits(history, (x for x in grid.commitments if x.fixed))
-    windows.note_falls(DrillRecord(record.meter, history), grid.commitments, terms)
-    lapsed_s = [at - grid.cluster.world.zero for at in grid.cluster.lapsed_at]
-    windows.excuse_self_capping(grid.commitments, [at_s for at_s in lapsed_s if at_s > 0])
     history = allowances.as_limits(history, (x for x in grid.commitments if x.out_of_reach))
     # The client knows of more offers than the record shows, so `offers` checks them all.
     sent = {line.id for line in history if isinstance(line, EventSent)}
     expected = tuple(replace(x, take_offer=False) for x in terms.events if x.id in sent)
-    return DrillRecord(record.meter, [*history, audit]), replace(
-        terms, reads_per_s=0.0, events=expected
-    )
+    falls_mw = {each.sent.id: each.fallen_mw for each in grid.commitments}
+    terms = replace(terms, reads_per_s=0.0, events=expected, falls_mw=falls_mw)
+    return DrillRecord(record.meter, [*history, audit]), terms
 
 
 def _logged_events(cluster: SimCluster) -> dict[str, EventRecord]:
     leader = cluster.leader()
-    return leader.core.ledger.state.events if leader else {}
+    events = leader.core.ledger.state.events if leader else {}
+    return {name: event for name, event in events.items() if event.reserve is None}
 
 
 def _check_errors(plan: SimPlan, grid: Grid) -> Iterator[Finding]:

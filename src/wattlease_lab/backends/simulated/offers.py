@@ -51,8 +51,13 @@ def check(
 
 
 def _baseline_fell(refused: RefusedOffer) -> bool:
-    """An offer is a floor. From a baseline that has fallen past its slack, the drop is deeper."""
-    return refused.answer.baseline_mw < refused.quote.baseline_mw * (1 - BASELINE_SLACK)
+    """An offer is a floor. From a baseline that has fallen past its slack, the drop is deeper.
+
+    That excuses an offer that has shrunk by the fall, and by no more.
+    """
+    quote, _, answer = refused
+    fall_mw, slack_mw = quote.baseline_mw - answer.baseline_mw, BASELINE_SLACK * quote.baseline_mw
+    return fall_mw > slack_mw and quote.offer_mw - (answer.feasible_mw or 0.0) <= fall_mw + slack_mw
 
 
 def _lost_to_failover(

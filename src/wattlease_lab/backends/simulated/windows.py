@@ -1,4 +1,4 @@
-"""What a record alone cannot judge: amendments, fallen load, given baselines and verdicts."""
+"""What a record alone cannot judge: amendments, given baselines and verdicts."""
 
 from collections.abc import Iterator
 from dataclasses import replace
@@ -10,45 +10,27 @@ from numpy.typing import NDArray
 from wattlease.model.timing import Ratings
 from wattlease.model.views import EventView, Verdict
 from wattlease_lab.backends.simulated.commitments import Commitment
-from wattlease_lab.checks import booked
-from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.checks.findings import Finding
 from wattlease_lab.promised import ALLOWED_FACTOR
-from wattlease_lab.record import DrillRecord, Floats, MeterTrace
+from wattlease_lab.record import Floats, MeterTrace
 
 LEAST_TARGET_W = 1.0
-RECOVERY_S = 25.0
-"""From a lapse until it has left the ten seconds of a load, on a site that ramps back slowly."""
 VISIBLE_S = 2.5
 """Servers report once a second, from meters that lag: a shorter excess can go unseen."""
 
 
-def note_falls(record: DrillRecord, commitments: list[Commitment], terms: CheckTerms) -> None:
-    """Only a drop from the controller's own baseline, as first booked, follows the load."""
-    fallen_mw = {each.sent.id: each.fallen_mw for each in booked.under(record, terms)}
-    for each in commitments:
-        each.fallen_mw = 0.0 if each.fixed else fallen_mw.get(each.sent.id, 0.0)
-
-
-def excuse_self_capping(commitments: list[Commitment], lapsed_s: list[float]) -> None:
-    """What servers lose by capping themselves is no fall in load. No meter can part the two."""
-    for each in commitments:
-        if any(each.start_s - RECOVERY_S < at_s < each.start_s for at_s in lapsed_s):
-            each.fallen_mw = 0.0
-
-
 def check(meter: MeterTrace, commitments: list[Commitment], ratings: Ratings) -> Iterator[Finding]:
-    error = ratings.meter_bias + 2 * ratings.meter_noise
     for each in commitments:
         yield from _check_baseline(each)
         if each.revision:
             yield from _check_amended(meter, each)
-        yield from _check_last_view(meter, each, error)
+        yield from _check_last_view(meter, each, ratings)
 
 
 def verdicts_of_kept(meter: MeterTrace, commitments: list[Commitment]) -> Iterator[Verdict]:
     """What the cluster said of each window that was truly kept."""
     for each in commitments:
-        _, share = _loads(meter, each, each.fallen_mw)
+        _, share = _loads(meter, each, each.most_fallen_mw)
         if each.last_view and len(share) and share.max() <= ALLOWED_FACTOR and share.mean() <= 1:
             yield each.last_view.verdict
 
@@ -82,32 +64,40 @@ def _check_amended(meter: MeterTrace, commitment: Commitment) -> Iterator[Findin
         yield Finding("delivery", f"{name}: mean power was {share.mean() - 1:.2%} over {what}")
 
 
-def _check_last_view(meter: MeterTrace, commitment: Commitment, error: float) -> Iterator[Finding]:
+def _check_last_view(
+    meter: MeterTrace, commitment: Commitment, ratings: Ratings
+) -> Iterator[Finding]:
     """A verdict rests on meters, so it is wrong only where the truth is beyond their error."""
-    view = commitment.last_view
+    view, bias = commitment.last_view, ratings.meter_bias
+    error = bias + 2 * ratings.meter_noise
     if view is None:
         return
     if view.revision != commitment.revision:
         told = f"its client was told of {commitment.revision}"
         yield Finding("reads", f"{view.id} has had {view.revision} amendments, and {told}")
     elif view.verdict == "kept":
-        t_s, share = _loads(meter, commitment, commitment.fallen_mw)
-        if (over_s := _longest_s(t_s, share > ALLOWED_FACTOR * (1 + error))) >= VISIBLE_S:
+        t_s, share = _loads(meter, commitment, commitment.fallen_mw * (1 - error))
+        if (over_s := longest_s(t_s, share > ALLOWED_FACTOR * (1 + error))) >= VISIBLE_S:
             truth = f"up to {share.max() - 1:.1%} over for {over_s:.1f} s"
             yield Finding("reads", f'{view.id}: the verdict is "kept", and power was {truth}')
-    elif view.verdict == "missed" and _clearly_kept(meter, commitment, view, error):
+        elif len(t_s) and t_s[-1] - t_s[0] >= VISIBLE_S and share.mean() > 1 + bias:
+            truth = f"mean power was {share.mean() - 1:.1%} over"
+            yield Finding("reads", f'{view.id}: the verdict is "kept", and {truth}')
+    elif view.verdict == "missed" and _clearly_kept(meter, commitment, view, bias):
         yield Finding("reads", f'{view.id}: the verdict is "missed", and the window was kept')
 
 
-def _clearly_kept(meter: MeterTrace, commitment: Commitment, view: EventView, error: float) -> bool:
+def _clearly_kept(meter: MeterTrace, commitment: Commitment, view: EventView, bias: float) -> bool:
     """A cancel that reaches no leader ends no window, so the window is the one that was logged."""
     logged_s = commitment.due_s + (view.end - view.due).total_seconds()
+    logged_s = min(logged_s, commitment.cancel_answered_s)
     logged = replace(commitment, cancelled_s=max(commitment.cancelled_s, logged_s))
-    _, share = _loads(meter, logged, max(view.fallen_mw, commitment.fallen_mw))
-    return bool(share.max(initial=0) * (1 + error) <= ALLOWED_FACTOR)
+    _, share = _loads(meter, logged, commitment.most_fallen_mw)
+    share = share * (1 + bias)
+    return not len(share) or bool(share.max() <= ALLOWED_FACTOR and share.mean() <= 1)
 
 
-def _longest_s(t_s: Floats, true: NDArray[np.bool_]) -> float:
+def longest_s(t_s: Floats, true: NDArray[np.bool_]) -> float:
     """The longest stretch of samples for which something is true."""
     edges = np.flatnonzero(np.diff(true, prepend=False, append=False))
     return float((t_s[edges[1::2] - 1] - t_s[edges[::2]]).max(initial=0.0))

@@ -69,9 +69,15 @@ def test_a_refused_offer(refused_s, acceptances_s, elected_s, shed, caught):
     assert [each.rule for each in findings] == ["offer"] * caught
 
 
-@pytest.mark.parametrize(("fallen", "caught"), [(-0.02, True), (0.002, True), (0.004, False)])
-def test_an_offer_may_be_refused_only_if_the_baseline_fell_past_its_slack(fallen, caught):
-    answer = EventAnswer(10.01, "e", "refused", BASELINE_MW * (1 - fallen), reason="no")
+@pytest.mark.parametrize(
+    ("fallen", "short_mw", "caught"),
+    [(-0.02, 0.01, True), (0.002, 0.01, True), (0.004, 0.04, False), (0.004, 0.2, True)],
+)
+def test_an_offer_may_shrink_only_by_a_fall_of_the_baseline_past_its_slack(
+    fallen, short_mw, caught
+):
+    amounts = {"baseline_mw": BASELINE_MW * (1 - fallen), "feasible_mw": DROP_MW - short_mw}
+    answer = EventAnswer(10.01, "e", "refused", **amounts, reason="no")
     refused = [RefusedOffer(Quote("standing", 9.99, DROP_MW, BASELINE_MW), SENT, answer)]
     assert len(list(offers.check(refused, [], [], meter(), site_of(site())))) == caught
 

@@ -7,9 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.lab.backends.simulated.planted import replica
-from tests.lab.backends.simulated.sites import cut, site
+from tests.lab.backends.simulated.sites import cut, offer, site
 from wattlease.control.fleet.envelope import Envelope
 from wattlease.control.fleet.estimator import Estimator
+from wattlease.control.fleet.narrowing import Narrowed
 from wattlease.control.fleet.standing import Muster
 from wattlease.control.leader import Leader
 from wattlease.control.metering.history import History
@@ -73,6 +74,15 @@ def rules(plan, parts=PRODUCTION):
 def test_a_bug_in_the_envelope_is_caught_though_no_event_is_harmed(bug):
     parts, plan = BUGS[bug]
     assert (rules(plan, parts), rules(plan)) == ({"envelope"}, set())
+
+
+@pytest.mark.full
+def test_the_allowance_for_slices_edges_hides_no_ripple_that_is_mostly_left_out(monkeypatch):
+    jobs = (JobGroup("work", 10, nodes=4, pause="default"),)
+    scenario = site(40, 1, {"ramp_mw_per_s": 0.1}, jobs=jobs, events=(offer("e", 15, 1, 12),))
+    true_w = Narrowed._ripple_w
+    monkeypatch.setattr(Narrowed, "_ripple_w", lambda *args: 0.4 * true_w(*args))
+    assert "envelope" in rules(finish(SimPlan(scenario, "wild")))
 
 
 def asking(at_s, name="e", **terms):
