@@ -1,6 +1,6 @@
 """Describes every type that a cluster stores or sends. It runs on any release from 0.2.0 on.
 
-RELEASE/.venv/bin/python -m tests.formats.layouts > src/wattlease/model/format_2.json
+RELEASE/.venv/bin/python -m tests.formats.layouts > src/wattlease/model/format_N.json
 """
 
 import json

@@ -1,9 +1,9 @@
-"""Made the folder `0.2.0`. It runs only on that release, which is commit ea7616f.
+"""Made the folder `0.3.0`. It runs only on that release, which is commit 5d29478.
 
-    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.2.0
+    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.3.0
 
 The JSON files in `expected` are that release's own reading of the log, the site file and its types.
-This file as that commit has it made `0.1.0`.
+This file as that commit has it made `0.2.0`, and as ea7616f has it `0.1.0`.
 """
 
 import json
@@ -26,11 +26,14 @@ from wattlease.ledger import access
 from wattlease.ledger import entries as e
 from wattlease.ledger.records import FORMAT, EventRecord, Point, StartLoad, State, Step
 from wattlease.ledger.state import Ledger, encode
+from wattlease.ledger.stops import StopSample, stop_kind
 from wattlease.model import packing
 from wattlease.model.access import Identity
 from wattlease.model.api import EventRequest
 from wattlease.model.copies import Fence, Relocation
+from wattlease.model.failures import Blame, Failure
 from wattlease.model.jobs import ExitCheckpoint, JobSpec, Manifest, Shard, ShardKey
+from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import Start
 from wattlease.model.views import Departures, Period
 from wattlease.persistence import backups, genesis, logdisk
@@ -90,7 +93,7 @@ swing = "3%"
 swing_period_s = "4s"
 slowdown = 0.5
 """
-INVENTORY = "Name,Type,Hall,Rack,Host\nn[20-29],cpu,b,B-1,127.0.1.[1-10]\n"
+INVENTORY = "Name,Type,Hall,Rack,Host\nn[20-39],cpu,b,B-1,127.0.1.[1-20]\n"
 
 
 class History:
@@ -99,7 +102,7 @@ class History:
     def __init__(self, site):
         self._site = site
         self.ledger, self.records, self.at = Ledger(State()), [], NOON
-        self._servers = (f"n{number:02}" for number in range(30))
+        self._servers = (f"n{number:02}" for number in range(40))
 
     def log(self, change, actor=""):
         self.records.append(encode(e.Record(FORMAT, self.at, actor, change)))
@@ -109,6 +112,7 @@ class History:
         self._change_inventory()
         self._add_access(name)
         self._add_jobs(name)
+        self._add_sliced(name)
         self._add_amended(name)
         self._add_events(name)
         for sleep in ("stopping", "off", "waking"):
@@ -202,13 +206,28 @@ class History:
         self._submit(f"{name}-queued", API_JOB)
         self.log(e.JobCancelled(self._submit(f"{name}-cancelled", API_JOB).number), "operator")
 
+    def _add_sliced(self, name):
+        """One that is measured and has a time limit, and one that fails and keeps its work."""
+        spec = JobSpec("solver", ("solve",), least_run=0.1, longest_stall_s=1.5, time_limit_s=1e8)
+        job = self._start(f"{name}-sliced", spec, phase_s=0.775)
+        sample = StopSample(job.number, StopMeasure(0.1, 0.05, 0.2))
+        self.log(e.StopsMeasured({stop_kind("cpu", "solver", sliced=True): [sample]}))
+        self.log(e.TimeCounted(40.0, [e.TimeLeft(job.number, job.token, 9e7, 30.0)]))
+        job = self._start(f"{name}-given-up", API_JOB)
+        self._save(job)
+        failure = Failure(self.at, job.servers, 3.0, self.at, exit_code=2, cause="no such file")
+        self.log(e.JobStopping(job.number, job.token, "crashed", "failed", "exit 2", True, failure))
+        self.log(e.JobStopped(job.number, job.token))
+        blame = Blame("two jobs failed there", self.at.replace(year=2099), (job.number,))
+        self.log(e.ServiceChanged(failure.servers[0], "faulty", blame))
+
     def _submit(self, name, spec):
         self.log(e.JobSubmitted(name, spec), "operator")
         return self.ledger.job_named[name]
 
-    def _start(self, name, spec):
+    def _start(self, name, spec, phase_s=0.0):
         job = self._submit(name, spec)
-        self.log(e.JobPlaced(job.number, 0, (next(self._servers),), (77,)))
+        self.log(e.JobPlaced(job.number, 0, (next(self._servers),), (77,), phase_s))
         return job
 
     def _save(self, job, held=False):
@@ -241,7 +260,7 @@ def make_log(out, site):
 
 def make_store(out):
     with closing(ShardDisk(out / "store", CLUSTER, Log("s0"))) as disk:
-        disk.save_fences([Fence(1, 1, 7), Fence(3, 3, 7)], [])
+        disk.save_fences([Fence(1, 1, 7), Fence(3, 3, 7)], [], 0)
         for job in (1, 3):
             with closing(Draft(disk)) as draft:
                 draft.write(STREAM)

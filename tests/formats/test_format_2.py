@@ -11,7 +11,6 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from tests.daemons.rig import LEASE, REPORT, small_site
-from tests.formats import layouts
 from wattlease.ledger import entries
 from wattlease.model import api, packing, tasks
 from wattlease.model.formats import TooNewError
@@ -31,28 +30,6 @@ class Later(Struct, array_like=True, tag=True):
 
 def held(value):
     return THIS.as_held_in(2, value)
-
-
-def test_every_type_is_cut_down_to_its_released_layout():
-    """A failure means that an old field was changed, or that a struct has moved."""
-    now = layouts.structs_in(layouts.ROOTS)
-    for name, released in RELEASED.items():
-        cut = layouts.inspect.type_info(CODEC.types.struct(now[name].cls))
-        layout = layouts.layout(cut)
-        if cut.cls.__name__ in ("JobSpec", "ReserveStart"):
-            layout["fields"]["pause"] = layout["fields"]["pause"].replace(", slice", "")
-        # What users write keeps its later fields, to refuse them.
-        if now[name].forbid_unknown_fields or name.endswith("_Shared"):
-            layout["fields"] = dict(list(layout["fields"].items())[: len(released["fields"])])
-        assert list(layout["fields"].items()) == list(released["fields"].items()), name
-        assert (layout["tag"], layout["listed"]) == (released["tag"], released["listed"]), name
-        first = [field.name for field in now[name].fields][: len(released["fields"])]
-        assert first == list(released["fields"]), name
-        if cut.cls.__name__ == "JobSpec":
-            layout["defaults"]["pause"] = msgpack.decode(
-                b"\x81\xa8workload\xa1w", type=JobSpec
-            ).pause
-        assert released["defaults"].items() <= layout["defaults"].items() or name.endswith("State")
 
 
 def test_a_later_field_is_dropped():

@@ -36,7 +36,7 @@ from wattlease.shards.disk import ShardDisk
 from wattlease.system.logs import Log
 from wattlease_lab.driver.shard_survey import holds_intact
 
-RELEASES = ("0.1.0", "0.2.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0")
 ROUNDS = ("early", "late")
 
 
@@ -68,7 +68,8 @@ def test_the_log_and_the_next_snapshot_of_it(old):
     with closing(LogDisk(old / "controller")) as disk:
         state = backups.replay(disk.load())
     assert lost_from(old, state) == lost_from(old, decode(THIS.encode(state))) == []
-    assert (state.format, decode(encode(state))) == (FIRST_ROLLING_FORMAT, state)
+    in_use = max(FIRST_ROLLING_FORMAT, ledger_of(old)["format"])
+    assert (state.format, decode(encode(state))) == (in_use, state)
 
 
 def test_the_backup_restores(old):
@@ -82,6 +83,8 @@ def test_the_backup_restores(old):
     whole.service |= {name: "drained" for name, x in whole.service.items() if x == "dead"}
     for job in (job for job in whole.jobs.values() if job.placed):
         job.sessions, job.lent_s = (), job.lent_s + (now - backup.taken_at).total_seconds()
+    for job in (job for job in whole.jobs.values() if job.kept_until):
+        job.kept_until += now - backup.taken_at
     jumped = {
         name: getattr(restored, name) for name in ("format", "history", "last_job", "last_token")
     }

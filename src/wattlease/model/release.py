@@ -2,5 +2,9 @@
 
 from wattlease.model.format_2 import Format2
 from wattlease.model.formats import MessagePack, ProductRelease
+from wattlease.model.older_format import OlderFormat
 
-THIS = ProductRelease((0, 3, 0), {1: MessagePack(), 2: Format2(), 3: MessagePack()})
+THIS = ProductRelease(
+    (0, 4, 0),
+    {1: MessagePack(), 2: Format2(), 3: OlderFormat(3, reading_columns=19), 4: MessagePack()},
+)
