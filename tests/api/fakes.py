@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 import threading
+import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -130,7 +131,8 @@ class FakeController:
         self.reset()
 
     def reset(self):
-        self.asked, self.roles = [], []
+        self.asked, self.roles, self.calls = [], [], []
+        self.ahead_s = 0.0
         self.answer = canned
         self.leader = "c0"
         self.fault = None
@@ -145,11 +147,12 @@ class FakeController:
         self.asked.append((request, None))
         return api.Problem("unauthorized", "no")
 
-    async def request(self, request, actor, role, token):
+    async def request(self, request, actor, role, token, call):
         # As when it is forwarded to the leader.
         request = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=api.Request)
         self.asked.append((request, actor))
         self.roles.append(role)
+        self.calls.append(call)
         answer = self.answer(request)
         if answer is None:
             await asyncio.Event().wait()
@@ -159,6 +162,9 @@ class FakeController:
         role = "leader" if self.leader == self.name else "follower"
         ready = self.leader is not None and self.fault is None
         return Health(role, self.leader, 3, ready, 9, fault=self.fault)
+
+    def calendar_s(self):
+        return time.time() + self.ahead_s
 
     def counts(self):
         return {"garbled": 2}

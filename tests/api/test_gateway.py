@@ -14,7 +14,7 @@ class SlowController:
         self.reads = 0
         self.may_answer = asyncio.Event()
 
-    async def request(self, request, actor, role, token):
+    async def request(self, request, actor, role, token, call):
         if token == "revoked":
             return Problem("unauthorized", "no")
         self.reads += 1

@@ -124,3 +124,23 @@ def test_a_rate_limit_is_waited_out():
 def test_an_order_that_could_do_harm_late_is_not_left_with_a_frozen_controller():
     sent = play(frozen_a, lambda failover: failover.in_turn(MESSAGE, 10, repeat=True))
     assert sent == [(HEDGE_S, "b")]
+
+
+@pytest.mark.parametrize("code", ["unauthorized", "rate_limited"])
+@pytest.mark.parametrize("one_at_a_time", [False, True])
+def test_a_change_stays_undecided_when_only_a_later_copy_is_turned_away(code, one_at_a_time):
+    change, errors = MESSAGE._replace(call="id"), iter([ApiError("unavailable", "lost")])
+
+    async def send(address, message):
+        probe = message.target == "/readiness"
+        return HttpAnswer(b"ok" if probe else next(errors, ApiError(code, "no")), None)
+
+    async def story():
+        failover, until = Failover(["a"], send), now() + 2
+        if one_at_a_time:
+            return await failover.in_turn(change, until, repeat=True)
+        return await failover.race(change, until, urgent=False)
+
+    with pytest.raises(ApiError) as raised:
+        asyncio.run(story())
+    assert raised.value.undecided

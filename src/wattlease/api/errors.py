@@ -29,9 +29,11 @@ class Error(Struct, frozen=True):
 
 
 class ApiError(Exception):
-    def __init__(self, code: ErrorCode, message: str) -> None:
+    def __init__(self, code: ErrorCode, message: str, doubted: bool = False) -> None:
+        """`doubted` says that another copy of the change was left undecided."""
         super().__init__(code, message)
         self.code = code
+        self.doubted = doubted
         self.message = message
 
     def __str__(self) -> str:
@@ -40,4 +42,4 @@ class ApiError(Exception):
     @property
     def undecided(self) -> bool:
         """Whether a change may have been made all the same."""
-        return self.code in ("unavailable", "internal")
+        return self.doubted or self.code in ("unavailable", "internal")

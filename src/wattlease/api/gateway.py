@@ -8,6 +8,7 @@ from typing import Generic, Protocol, TypeVar
 
 from aiohttp import web
 
+from wattlease.api.calls import StallWatch, call_of
 from wattlease.api.connections import Connections
 from wattlease.api.errors import ApiError
 from wattlease.api.limits import MAX_CONNECTIONS, Line, RateLimit
@@ -15,9 +16,11 @@ from wattlease.api.routes import ROUTE_OF, Route
 from wattlease.ledger.access import Access, TokenRecord
 from wattlease.model.access import UNKNOWN_TOKEN, Identity
 from wattlease.model.api import Caller, Enrol, GetStatus, Outcome, Problem, Request, Role
+from wattlease.model.calls import Call
 from wattlease.model.lanes import Lane
 from wattlease.model.site import Site
 from wattlease.security.tokens import API_PREFIX, hashed
+from wattlease.system import clock as system_clock
 
 Value = TypeVar("Value")
 
@@ -55,9 +58,14 @@ class ControllerPort(Protocol):
         """As far as this controller has applied the log."""
 
     async def confirmed_tokens(self) -> dict[str, Identity] | Problem: ...
-    async def request(self, request: Request, actor: str, role: Role, token: str) -> Outcome: ...
+    async def request(
+        self, request: Request, actor: str, role: Role, token: str, call: Call | None
+    ) -> Outcome: ...
     async def enrol(self, request: Enrol) -> Outcome: ...
     def health(self) -> HealthPort: ...
+    def calendar_s(self) -> float:
+        """The cluster's time, in seconds since 1970."""
+
     def counts(self) -> Mapping[str, int]:
         """How often the transport has dropped something, by cause."""
 
@@ -96,6 +104,7 @@ class Gateway:
         self._limits = limits
         self._clock = clock
         self.connections = Connections()
+        self.stalls = StallWatch(system_clock.now)
         self._lines: dict[tuple[str, Lane], Line] = {}
         self._tokens = SharedRead(controller.confirmed_tokens)
         self._statuses: dict[Caller, SharedRead[Outcome]] = {}
@@ -135,6 +144,14 @@ class Gateway:
         async with self._lines[key].place():
             yield caller
             http[CONFIRMED] = True
+
+    def calling(
+        self, caller: Caller, request: Request, http: web.Request, read_at: float
+    ) -> Caller:
+        """For a change. The time is read first, so that no later stall extends its life."""
+        call = call_of(request, caller.token, http.headers, self._controller.calendar_s())
+        self.stalls.check(read_at)
+        return caller._replace(call=call)
 
     async def forward(self, request: Request, caller: Caller) -> bytes:
         ask = partial(self._controller.request, request, *caller)

@@ -6,12 +6,19 @@ import msgspec
 
 from wattlease.api.errors import HTTP_STATUS, Error
 from wattlease.api.parsing import path_type, rest_type
-from wattlease.api.routes import ROUTES, Route
+from wattlease.api.routes import CALL_HEADER, EXPIRES_HEADER, ROUTES, Route
 from wattlease.model.access import Identity
 
 Json = dict[str, Any]
 
 _SCHEMAS = "#/components/schemas/"
+_CALL_HEADERS = [
+    {"name": name, "in": "header", "required": False, "schema": {"type": kind}, "description": text}
+    for name, kind, text in (
+        (CALL_HEADER, "string", "A random id. A repeat that has it gets the first answer"),
+        (EXPIRES_HEADER, "number", "In seconds since 1970. A copy that comes later does nothing"),
+    )
+]
 
 
 def describe() -> Json:
@@ -55,6 +62,8 @@ def _operation(route: Route, schemas: dict[Any, Json], components: Json) -> Json
         "parameters": parameters(path_type(route), "path"),
         "responses": _responses(schemas[route.view], schemas[Error]),
     }
+    if route.changes:
+        operation["parameters"] += _CALL_HEADERS
     rest = rest_type(route)
     if route.has_body:
         required = any(field.required for field in msgspec.structs.fields(rest))

@@ -13,6 +13,11 @@ from wattlease.model.views import Page
 
 LEADER_HEADER = "Wattlease-Leader"
 """The leader's API address, in every answer for which the leader has confirmed the token."""
+CALL_HEADER = "Wattlease-Call"
+EXPIRES_HEADER = "Wattlease-Expires"
+"""With `CALL_HEADER`: a change's id, and when its sender gives it up."""
+TIME_HEADER = "Wattlease-Time"
+"""The cluster's time, from which a client counts an expiry whatever its own clock says."""
 AUTHORITY_PATH = "/ca.pem"
 ENROL_PATH = "/v1/enrol"
 
@@ -43,6 +48,10 @@ class Route:
     @property
     def resend(self) -> Resend:
         return HANDLING[self.request].resend
+
+    @property
+    def changes(self) -> bool:
+        return HANDLING[self.request].changes
 
     @cached_property
     def method(self) -> str:

@@ -1,10 +1,11 @@
 """The HTTPS server that every controller runs."""
 
+import asyncio
 import logging
 import re
 import ssl
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from functools import cache, partial
 from typing import cast
 
@@ -25,9 +26,10 @@ from wattlease.api.limits import (
 )
 from wattlease.api.metrics import Metrics
 from wattlease.api.parsing import parse, read_body
-from wattlease.api.routes import LEADER_HEADER, ROUTES, Route
+from wattlease.api.routes import LEADER_HEADER, ROUTES, TIME_HEADER, Route
 from wattlease.model.access import Identity
 from wattlease.model.lanes import Lane
+from wattlease.system import clock
 
 _log = logging.getLogger(__name__)
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
@@ -68,6 +70,7 @@ def build_app(controller: ControllerPort, limits: Mapping[Lane, RateLimit]) -> w
     front = _Front(controller, metrics)
     app = web.Application(middlewares=[front.around], client_max_size=MAX_BODY_BYTES)
     app[GATEWAY] = Gateway(controller, limits, time.monotonic)
+    app.cleanup_ctx.append(_watch_for_stalls)
     bodies = BodyLimits(lambda: controller.site)
     for route in ROUTES:
         # aiohttp's own pattern for a path segment leaves out braces, which an id may hold.
@@ -84,6 +87,12 @@ def build_app(controller: ControllerPort, limits: Mapping[Lane, RateLimit]) -> w
     return app
 
 
+async def _watch_for_stalls(app: web.Application) -> AsyncIterator[None]:
+    task = asyncio.create_task(app[GATEWAY].stalls.run())
+    yield
+    task.cancel()
+
+
 class _Front:
     """Renders every error in one form, and adds what each answer carries."""
 
@@ -91,7 +100,7 @@ class _Front:
         self._api_of: dict[str | None, str] = {
             node.name: node.api for node in controller.site.controllers
         }
-        self._health = controller.health
+        self._health, self._calendar_s = controller.health, controller.calendar_s
         self._metrics = metrics
         self._cheap_answers = TurnLimiter()
 
@@ -106,6 +115,7 @@ class _Front:
         self._metrics.count(response.status)
         if CALLER in request and not request.app[GATEWAY].connections.is_kept(request.protocol):
             response.force_close()
+        response.headers[TIME_HEADER] = f"{self._calendar_s():.3f}"
         if CONFIRMED in request and (leader := self._api_of.get(self._health().leader)):
             response.headers[LEADER_HEADER] = leader
         if CALLER not in request or response.status in (403, 429):
@@ -137,10 +147,12 @@ def _render(http: web.Request, error: Exception) -> web.Response:
 
 
 async def _answer(route: Route, most_bytes: Callable[[], int], http: web.Request) -> web.Response:
-    gateway = http.app[GATEWAY]
+    gateway, read_at = http.app[GATEWAY], clock.now()
     async with gateway.admit(http, route) as caller:
         body = await read_body(http, most_bytes()) if route.has_body else b""
         request = parse(route, http.match_info, http.query.items(), body)
+        if route.changes:
+            caller = gateway.calling(caller, request, http, read_at)
         return _ready_json(await gateway.forward(request, caller))
 
 

@@ -73,6 +73,8 @@ class AsyncClient:
 
     async def _send(self, route: Route, message: Message) -> bytes:
         failover, until = self._failover, loop_time() + self._timeout_s
+        if route.changes:
+            message = message._replace(call=secrets.token_urlsafe(16), until=until)
         if not self._retry:
             outcome = await failover.attempt(failover.ranked()[0], message, self._timeout_s)
             if isinstance(outcome, ApiError):

@@ -87,8 +87,9 @@ class Failover:
     async def in_turn(self, message: Message, until: float, *, repeat: bool) -> bytes:
         """Send a message to one controller at a time, and only to one that has just answered.
 
-        A frozen controller would act on its copy when it woke, perhaps after a later change.
+        Before format 4 a frozen controller's copy is not known for a repeat when it wakes.
         """
+        doubted = False
         while True:
             address, _ = await self.race(Message("GET", "/readiness"), until, urgent=False)
             outcome = await self.attempt(address, message, until - loop_time())
@@ -96,8 +97,16 @@ class Failover:
                 return outcome
             again = isinstance(outcome, NotConnectedError) or (repeat and _undecided(outcome))
             if not again or loop_time() + RETRY_S >= until:
-                raise outcome
+                raise _beside_copies(outcome, doubted)
+            doubted |= not isinstance(outcome, NotConnectedError)
             await asyncio.sleep(RETRY_S)
+
+
+def _beside_copies(error: ApiError, doubted: bool) -> ApiError:
+    """These answers are about one copy of a change, and say nothing of any other."""
+    if not doubted or error.code not in ("unauthorized", "forbidden", "rate_limited"):
+        return error
+    return ApiError(error.code, f"{error}. An earlier try may have made the change", doubted)
 
 
 def _undecided(outcome: bytes | ApiError) -> bool:
@@ -114,6 +123,7 @@ class _Race:
         self._tries: dict[asyncio.Task[bytes | ApiError], tuple[str, float]] = {}
         self._rest_until: dict[str, float] = defaultdict(float)
         self._errors: dict[str, ApiError] = {}
+        self._unanswered = False
 
     async def run(self) -> tuple[str, bytes]:
         try:
@@ -168,9 +178,14 @@ class _Race:
             self._rest_until.update(dict.fromkeys(self._failover.ranked(), resume_at))
         elif error.code == "unavailable":
             self._rest_until[address] = loop_time() + RETRY_S
+            self._unanswered |= not isinstance(error, NotConnectedError)
         else:
-            raise error
+            raise _beside_copies(error, self._doubted)
         self._errors[address] = error
+
+    @property
+    def _doubted(self) -> bool:
+        return bool(self._message.call and (self._unanswered or self._tries))
 
     def _abandon(self) -> None:
         now = loop_time()
@@ -182,7 +197,7 @@ class _Race:
     def _gave_up(self) -> ApiError:
         errors = list(self._errors.values())
         if errors and not self._tries and all(error.code == "rate_limited" for error in errors):
-            return errors[0]
+            return _beside_copies(errors[0], self._doubted)
         reasons = {address: "no answer" for address, _ in self._tries.values()}
         reasons |= {address: error.message for address, error in self._errors.items()}
         listed = "".join(f"\n  {address}: {reasons[address]}" for address in sorted(reasons))

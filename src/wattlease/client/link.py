@@ -1,6 +1,8 @@
 """One request to one controller, over kept-alive connections."""
 
+import asyncio
 import ssl
+import time
 from collections.abc import Mapping
 from typing import Any, NamedTuple, Protocol
 from urllib.parse import quote, urlencode
@@ -11,7 +13,7 @@ from msgspec import structs
 from yarl import URL
 
 from wattlease.api.errors import ApiError, Error
-from wattlease.api.routes import LEADER_HEADER, Route
+from wattlease.api.routes import CALL_HEADER, EXPIRES_HEADER, LEADER_HEADER, TIME_HEADER, Route
 from wattlease.model.api import Request, SubmitJob
 
 KEEP_ALIVE_S = 600.0
@@ -21,6 +23,10 @@ class Message(NamedTuple):
     method: str
     target: str
     body: bytes | None = None
+    call: str = ""
+    """The id of a change, which all its copies share."""
+    until: float = 0.0
+    """When a change is given up, by the event loop's clock."""
 
 
 class HttpAnswer(NamedTuple):
@@ -85,6 +91,8 @@ class HttpLink:
             self._headers["Authorization"] = f"Bearer {secret}"
         self._tls = profile.tls()
         self._session: aiohttp.ClientSession | None = None
+        self._ahead_s = 0.0
+        """How far the cluster's calendar is ahead of this machine's, by the last answer."""
 
     async def close(self) -> None:
         if self._session is not None:
@@ -97,6 +105,7 @@ class HttpLink:
                 message.method,
                 URL(f"https://{address}{message.target}", encoded=True),
                 data=message.body,
+                headers=self._call_headers(message),
                 server_hostname=self._server_name,
                 allow_redirects=False,
             ) as response:
@@ -109,8 +118,17 @@ class HttpLink:
             return HttpAnswer(NotConnectedError("unavailable", reason), None)
         except (aiohttp.ClientError, OSError) as error:
             return HttpAnswer(ApiError("unavailable", f"the connection broke: {error}"), None)
+        if cluster_s := response.headers.get(TIME_HEADER):
+            self._ahead_s = float(cluster_s) - time.time()
         outcome = body if response.status == 200 else _error(response.status, body)
         return HttpAnswer(outcome, response.headers.get(LEADER_HEADER))
+
+    def _call_headers(self, message: Message) -> dict[str, str]:
+        if not message.call:
+            return {}
+        left_s = message.until - asyncio.get_running_loop().time()
+        expires_s = time.time() + self._ahead_s + left_s
+        return {CALL_HEADER: message.call, EXPIRES_HEADER: f"{expires_s:.3f}"}
 
     def _open(self) -> aiohttp.ClientSession:
         # A session binds to the running loop, so the constructor cannot make it.

@@ -11,6 +11,7 @@ from wattlease.control.clock import CalendarClock
 from wattlease.control.host import Host
 from wattlease.control.requests.ledger_handler import REQUEST_CRASHED
 from wattlease.ledger import entries
+from wattlease.model.calls import Call
 from wattlease.model.formats import ProductRelease, TooNewError
 from wattlease.model.timing import LeaseTime
 
@@ -60,9 +61,14 @@ class Proposals:
                 self._raised_to = before
 
     def append(
-        self, change: entries.Change, actor: str, applied: Callable[[], None], now: LeaseTime
+        self,
+        change: entries.Change,
+        actor: str,
+        applied: Callable[[], None],
+        now: LeaseTime,
+        call: Call | None = None,
     ) -> bool:
-        record = entries.Record(self._format, self._clock.calendar(now), actor, change)
+        record = entries.Record(self._format, self._clock.calendar(now), actor, change, call)
         try:
             data = self._release.encode(record)
         except TooNewError:

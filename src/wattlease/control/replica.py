@@ -1,6 +1,7 @@
 """One controller: the log, the ledger built from it, and a leader whenever it is elected."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from random import Random
 from traceback import format_exc
 from typing import ParamSpec
@@ -20,6 +21,7 @@ from wattlease.control.leader import Leader
 from wattlease.control.metering.history import BaselineSync, History
 from wattlease.control.metering.rescoping import rescoped
 from wattlease.control.proposals import RAISER, Proposals
+from wattlease.control.requests.calls import Calls
 from wattlease.control.requests.handler import RequestHandler
 from wattlease.control.requests.ledger_handler import Office
 from wattlease.control.requests.router import LeaderTerm, RequestRouter
@@ -28,6 +30,7 @@ from wattlease.ledger import entries, state
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model import packing
 from wattlease.model.api import Caller, Problem, Request, Role
+from wattlease.model.calls import Call
 from wattlease.model.copies import Fetched, Synced
 from wattlease.model.formats import FormatError, TooNewError
 from wattlease.model.lanes import Lane
@@ -138,6 +141,10 @@ class Replica:
         return Health(
             node.role, node.leader, node.term, ready, node.commit_index, waiting_for, fault
         )
+
+    def calendar_s(self, now: LeaseTime) -> float:
+        """The cluster's time, in seconds since 1970."""
+        return self._clock.seconds(now)
 
     def tick(self, now: LeaseTime) -> None:
         self._now, self._served = now, None
@@ -297,8 +304,14 @@ class Replica:
             if member.name != self._name:
                 self._host.send(member.name, message)
 
-    def _append(self, change: entries.Change, actor: str, applied: Callable[[], None]) -> bool:
-        appended = self._proposals.append(change, actor, applied, self._now)
+    def _append(
+        self,
+        change: entries.Change,
+        actor: str,
+        applied: Callable[[], None],
+        call: Call | None = None,
+    ) -> bool:
+        appended = self._proposals.append(change, actor, applied, self._now, call)
         self._changing |= appended and isinstance(change, _SITE_CHANGES)
         return appended
 
@@ -431,17 +444,19 @@ class Replica:
         return True
 
     def _take_office(self, now: LeaseTime) -> None:
-        self._term, self._stand_in = self.node.term, StandIn(self._office())
+        office = self._office()
+        self._term, self._stand_in = self.node.term, StandIn(office)
         if cause := self._failures.first:
             self._append(entries.Noted(LEADER_FAILED, cause), RAISER, lambda: None)
         self._failures.began(now)
-        self._contain(self._govern, now)
+        self._contain(self._govern, office, now)
 
     def _office(self) -> Office:
         parts = self.node, self.ledger, self.site, self._clock, self._host, self._append
-        return Office(*parts, lambda: self._failures.fault, self.checks)
+        calls = Calls(self.ledger, self._clock, self._append)
+        return Office(*parts, lambda: self._failures.fault, self.checks, calls)
 
-    def _govern(self, now: LeaseTime) -> None:
+    def _govern(self, office: Office, now: LeaseTime) -> None:
         node = self.node
         if self._stale:
             self._rebuild()
@@ -456,4 +471,4 @@ class Replica:
             lambda: self._tell_peers(self._history.baseline_sync(node.term)),
             now,
         )
-        self._handler = RequestHandler(self.leader, self._office())
+        self._handler = RequestHandler(self.leader, replace(office, site=self.site))

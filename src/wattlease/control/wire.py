@@ -5,6 +5,7 @@ from msgspec import Struct
 from wattlease import raft
 from wattlease.control.metering.history import BaselineSync
 from wattlease.model.api import Problem, Request, Role
+from wattlease.model.calls import Call
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
 
@@ -22,6 +23,7 @@ class ForwardedRequest(Struct, frozen=True, array_like=True, tag="c.ask"):
     """The sender waits for no request with a lower number."""
     token: str = ""
     """The hash of the client's token."""
+    call: Call | None = None
 
 
 class ForwardedAnswer(Struct, frozen=True, array_like=True, tag="c.answer"):

@@ -27,6 +27,7 @@ from wattlease.model import addresses
 from wattlease.model.access import ID_DIGITS, EnrolledNode, Identity, TokenChanges
 from wattlease.model.access import Role as TokenRole
 from wattlease.model.api import AddMember, Caller, Enrol, Outcome, Problem, Request, SyncTokens
+from wattlease.model.calls import Call
 from wattlease.model.copies import FromStore
 from wattlease.model.leases import Digest
 from wattlease.model.members import Checked, Listening, Members
@@ -118,7 +119,12 @@ class ControllerDaemon:
         self._replica.ticked(clock.now())
 
     async def request(
-        self, request: Request, actor: str, role: TokenRole = "read", token: str = ""
+        self,
+        request: Request,
+        actor: str,
+        role: TokenRole = "read",
+        token: str = "",
+        call: Call | None = None,
     ) -> Outcome:
         if not self._open:
             return _STOPPING
@@ -132,7 +138,7 @@ class ControllerDaemon:
         answer: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         self._asking.add(answer)
         try:
-            caller = Caller(actor, role, token)
+            caller = Caller(actor, role, token, call)
             self._step(self._replica.take, request, caller, partial(_settle, answer))
             return await answer
         finally:
@@ -162,6 +168,9 @@ class ControllerDaemon:
 
     def health(self) -> Health:
         return self._replica.health(clock.now())
+
+    def calendar_s(self) -> float:
+        return self._replica.calendar_s(clock.now())
 
     def counts(self) -> dict[str, int]:
         return dict(self.links.drops)

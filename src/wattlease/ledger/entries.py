@@ -7,7 +7,8 @@ from msgspec import Struct
 from wattlease.ledger.access import AccessChange
 from wattlease.ledger.records import EventRecord, Point, Ruling, Service, Sleep, StartLoad, Step
 from wattlease.ledger.stops import Samples
-from wattlease.model.api import EventRequest
+from wattlease.model.api import EventRequest, Problem
+from wattlease.model.calls import Call
 from wattlease.model.copies import Relocation
 from wattlease.model.failures import Blame, Failure
 from wattlease.model.jobs import JobSpec, Manifest, StopReason
@@ -31,11 +32,14 @@ class EventAmended(_Entry, frozen=True):
     steps: list[Step]
     asked_at: datetime | None = None
     within_s: float | None = None
+    attempt: str = ""
 
 
 class AmendmentRefused(_Entry, frozen=True):
     id: str
     attempt: str
+    feasible_w: float = 0.0
+    reason: str = ""
 
 
 class EventRebased(_Entry, frozen=True):
@@ -235,6 +239,12 @@ class RollCalled(_Entry, frozen=True):
     """Every server and store is accounted for, so the restored jobs may start."""
 
 
+class CallAnswered(_Entry, frozen=True):
+    """The record's call changed nothing, and no later copy of it may."""
+
+    problem: Problem | None
+
+
 class Noted(_Entry, frozen=True):
     """Only for the audit record."""
 
@@ -271,6 +281,7 @@ Change = (
     | CheckpointFound
     | JobWrittenOff
     | RollCalled
+    | CallAnswered
     | Noted
     | AccessChange
 )
@@ -283,3 +294,5 @@ class Record(Struct, frozen=True, array_like=True):
     at: datetime
     actor: str
     change: Change
+    call: Call | None = None
+    """The client's call that this entry decides."""

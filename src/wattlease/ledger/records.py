@@ -6,6 +6,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from wattlease.ledger.access import Access
+from wattlease.ledger.calls import DecidedCalls
 from wattlease.ledger.stops import Samples
 from wattlease.model.api import EventRequest
 from wattlease.model.failures import Blame, Failure
@@ -89,6 +90,7 @@ class Terms(Struct, frozen=True, gc=False):
     """From when its target is owed."""
     within_s: float | None = None
     """As the amendment gave it."""
+    attempt: str = ""
 
 
 class EventRecord(Struct, gc=False):
@@ -141,6 +143,8 @@ class EventRecord(Struct, gc=False):
     """The evidence for its verdict."""
     confirmed: bool = False
     """Servers acknowledged orders that met its first target, before it was accepted."""
+    refusals: dict[str, tuple[float, str]] = {}
+    """For each of `refused_attempts` since format 4: the feasible watts, and the reason."""
 
     @property
     def floats(self) -> bool:
@@ -285,3 +289,4 @@ class State(Struct):
     """The time for which leaders have watched jobs that have time limits. Only that counts."""
     refused_site_attempts: list[str] = []
     """The newest attempts at the inventory's next revision."""
+    calls: DecidedCalls = field(default_factory=DecidedCalls)

@@ -115,7 +115,11 @@ class Ledger:
         change = record.change
         changed: list[JobRecord] = []
         match change:
+            case _ if not self._decides_call(record):
+                pass
             case _ if record.format > 1 and self._is_repeat(change):
+                pass
+            case entries.CallAnswered():
                 pass
             case entries.EventAnswered():
                 self._answer(change.event, record)
@@ -164,8 +168,13 @@ class Ledger:
                         self._retire(job, record)
         return change, changed
 
+    def _decides_call(self, record: entries.Record) -> bool:
+        """False if its call has been decided before."""
+        problem = record.change.problem if isinstance(record.change, entries.CallAnswered) else None
+        return not record.call or self.state.calls.add(record.call, problem, record.at.timestamp())
+
     def _is_repeat(self, change: entries.Change) -> bool:
-        """A client may send one request to two controllers, and both copies may be logged."""
+        """It asks for what is so already, which is not worth a line in the audit record."""
         if isinstance(change, entries.ServiceChanged):
             return self.state.service.get(change.server) == change.service
         if isinstance(change, entries.JobCancelled) and (job := self.state.jobs.get(change.job)):
@@ -201,6 +210,9 @@ class Ledger:
     def _refuse_amendment(self, refused: entries.AmendmentRefused, record: entries.Record) -> None:
         if refused.attempt and (event := self.open_events.get(refused.id)):
             event.refused_attempts = [*event.refused_attempts, refused.attempt][-KEPT_ATTEMPTS:]
+            if refused.reason:
+                known = event.refusals | {refused.attempt: (refused.feasible_w, refused.reason)}
+                event.refusals = {it: known[it] for it in event.refused_attempts if it in known}
         self._audit(record, "amendment refused", refused.id)
 
     def _amend(self, amended: entries.EventAmended, record: entries.Record) -> None:
@@ -214,10 +226,10 @@ class Ledger:
             if amended.start != event.start and amended.start > record.at:
                 event.fallen_w = None
             event.start, event.target_w = amended.start, amended.target_w
-            event.steps, event.refused_attempts = amended.steps, []
+            event.steps, event.refused_attempts, event.refusals = amended.steps, [], {}
             if amended.asked_at is not None:
                 newest = newest_terms(event, record.actor, amended.asked_at, amended.within_s)
-                event.terms = [*earlier, newest]
+                event.terms = [*earlier, msgspec.structs.replace(newest, attempt=amended.attempt)]
             self._audit(record, "event amended", amended.id)
 
     def _cancel_event(self, name: str, record: entries.Record) -> None:

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from wattlease.model import access
 from wattlease.model.access import Sha256, TokenName
+from wattlease.model.calls import Call
 from wattlease.model.jobs import JobSpec, Name
 
 MAX_PAGE = 1000
@@ -32,6 +33,8 @@ class Caller(NamedTuple):
     role: Role
     token: str = ""
     """The hash of its token, which the leader checks. A controller's own requests have none."""
+    call: Call | None = None
+    """Every change that comes through the API has one."""
 
 
 class EventRequest(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
@@ -88,7 +91,7 @@ class AmendEvent(_Request, frozen=True):
     deadline_s: DeadlineSeconds | None = None
     """This and `start` can change only until the window opens."""
     attempt: Annotated[str, Meta(max_length=64)] = ""
-    """Once an attempt of this name is refused, so is any late copy. The client makes one up."""
+    """Its call's id. Once an attempt of this name is refused, so is any late copy."""
     may_end: bool = False
     """A `hold_s` that has already run out ends the event at once. Without this it is a conflict."""
 

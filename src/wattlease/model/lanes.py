@@ -10,19 +10,27 @@ Lane = Literal["event", "occupancy", "status", "change", "preview", "read"]
 Resend = Literal["freely", "after_failure", "never"]
 """`freely`: a copy that arrives late changes nothing, so several may be under way at once."""
 
+KnownBy = Literal["call", "own_id", "nothing"]
+"""How the log knows a change again. One with its own id needs the call only for an error."""
+
 
 class Handling(NamedTuple):
     lane: Lane
     resend: Resend = "freely"
     light: bool = False
     """Its cost does not grow with the site or the ledger, so several can run in one step."""
+    known_by: KnownBy = "call"
+
+    @property
+    def changes(self) -> bool:
+        return self.lane in ("event", "occupancy", "change")
 
 
 HANDLING: dict[type[api.Request], Handling] = {
-    api.SubmitEvent: Handling("event"),
-    api.AmendEvent: Handling("event"),
+    api.SubmitEvent: Handling("event", known_by="own_id"),
+    api.AmendEvent: Handling("event", known_by="own_id"),
     api.CancelEvent: Handling("event"),
-    api.ReportOccupancy: Handling("occupancy", "never"),
+    api.ReportOccupancy: Handling("occupancy", "never", known_by="nothing"),
     api.GetStatus: Handling("status"),
     api.GetOffer: Handling("status"),
     api.GetEvent: Handling("status", light=True),
@@ -32,7 +40,7 @@ HANDLING: dict[type[api.Request], Handling] = {
     api.FinishJob: Handling("change", light=True),
     api.CheckpointJob: Handling("change", "after_failure"),
     api.MoveJob: Handling("change", "after_failure"),
-    api.ReserveStart: Handling("change", "never"),
+    api.ReserveStart: Handling("change", "never", known_by="nothing"),
     api.DrainNode: Handling("change", "after_failure"),
     api.DeclareDead: Handling("change", "after_failure"),
     api.AddMember: Handling("change", "after_failure"),
@@ -55,6 +63,6 @@ HANDLING: dict[type[api.Request], Handling] = {
     api.GetLog: Handling("read", light=True),
     api.ListNodes: Handling("read"),
     api.GetSite: Handling("read"),
-    api.ApplySite: Handling("change", "after_failure"),
+    api.ApplySite: Handling("change", "after_failure", known_by="own_id"),
     api.ListAudit: Handling("read"),
 }

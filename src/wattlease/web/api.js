@@ -2,6 +2,8 @@
 
 const READ_TIMEOUT_MS = 4000;
 const SLOW_TIMEOUT_MS = 30000;
+// A change that takes longer to reach the leader does nothing.
+const CHANGE_LIFE_S = 5;
 const RETRY_MS = 500;
 const GRACE_MS = 2500;
 const TOKEN = "wattlease-token";
@@ -36,6 +38,10 @@ export class ApiError extends Error {
   }
 }
 
+// How far the cluster's calendar is ahead of this computer's, by the last answer.
+let aheadS = 0;
+export const clusterMs = () => Date.now() + aheadS * 1000;
+
 async function call(path, options, timeoutMs, read) {
   try {
     const response = await fetch(path, {
@@ -43,6 +49,8 @@ async function call(path, options, timeoutMs, read) {
       headers: { Authorization: `Bearer ${session.token}`, ...options.headers },
       signal: AbortSignal.timeout(timeoutMs),
     });
+    const clusterS = response.headers.get("Wattlease-Time");
+    if (clusterS) aheadS = clusterS - Date.now() / 1000;
     if (response.ok) return await read(response);
     const { code, message } = await response.json();
     throw new ApiError(code, message);
@@ -70,7 +78,11 @@ export async function firstContext() {
 }
 
 export function post(path, body) {
-  const headers = { "Content-Type": "application/json" };
+  const headers = {
+    "Content-Type": "application/json",
+    "Wattlease-Call": crypto.randomUUID(),
+    "Wattlease-Expires": clusterMs() / 1000 + CHANGE_LIFE_S,
+  };
   const options = { method: "POST", headers, body: body && JSON.stringify(body) };
   return call(path, options, SLOW_TIMEOUT_MS, (response) => response.json());
 }

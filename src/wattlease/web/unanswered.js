@@ -1,11 +1,20 @@
 // A submission whose answer was lost. It outlives a reload, and until the operator has seen what
 // became of it the form keeps its id, under which the cluster makes at most one event.
-import { findEvent } from "./api.js";
+import { clusterMs, findEvent } from "./api.js";
 import { byId, setOutcome } from "./dom.js";
 import { answerAbout, quoted, requestTerms } from "./terms.js";
 
-// Far longer than a request can wait in the cluster.
+// Far longer than a change lives, and than the leader then takes to decide it.
 const IN_FLIGHT_MS = 120_000;
+
+function recordIn(stored) {
+  try {
+    const record = JSON.parse(stored);
+    return typeof record.request.id === "string" ? record : null;
+  } catch {
+    return null;
+  }
+}
 
 export class Unanswered {
   #key;
@@ -19,17 +28,14 @@ export class Unanswered {
     return localStorage.getItem(this.#key);
   }
 
+  // The later one counts: the earlier may have been dismissed on another controller.
   adopt(stored) {
-    if (stored && !this.#record) localStorage.setItem(this.#key, stored);
+    const [given, own] = [recordIn(stored), this.#record];
+    if (given && !(own?.sentAt > given.sentAt)) localStorage.setItem(this.#key, stored);
   }
 
   get #record() {
-    try {
-      const record = JSON.parse(this.stored);
-      return typeof record.request.id === "string" ? record : null;
-    } catch {
-      return null;
-    }
+    return recordIn(this.stored);
   }
 
   get request() {
@@ -37,7 +43,7 @@ export class Unanswered {
   }
 
   keep(request) {
-    localStorage.setItem(this.#key, JSON.stringify({ request, sentAt: Date.now() }));
+    localStorage.setItem(this.#key, JSON.stringify({ request, sentAt: clusterMs() }));
   }
 
   forget() {
@@ -53,7 +59,7 @@ export class Unanswered {
     byId("unanswered").hidden = !record;
     if (!record) return;
     const { request, sentAt } = record;
-    const settled = status && Math.min(Date.now(), Date.parse(status.at)) - sentAt > IN_FLIGHT_MS;
+    const settled = status && Math.min(clusterMs(), Date.parse(status.at)) - sentAt > IN_FLIGHT_MS;
     const absent = settled && !status.accepted_ids.includes(request.id);
     byId("send-again").hidden = Boolean(event);
     byId("dismiss").hidden = !event && !absent;

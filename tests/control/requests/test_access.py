@@ -16,7 +16,7 @@ ENROLMENT = "e" * 64
 def site():
     site = Simulated()
     for caller in (BOSS, TEMP):
-        site.ask(api.CreateToken(*caller))
+        site.ask(api.CreateToken(*caller[:3]))
     return site
 
 
@@ -50,10 +50,10 @@ def test_a_refused_revocation_leaves_the_token_working(site):
 
 
 def test_creating_a_token_again_is_safe_and_a_name_or_secret_is_not_reused(site):
-    assert site.ask(api.CreateToken(*TEMP))["name"] == "temp"
+    assert site.ask(api.CreateToken(*TEMP[:3]))["name"] == "temp"
     assert site.ask(api.CreateToken("temp", "read", "d" * 64)).code == "conflict"
     site.ask(api.RevokeToken("temp"))
-    assert site.ask(api.CreateToken(*TEMP)).code == "conflict"
+    assert site.ask(api.CreateToken(*TEMP[:3])).code == "conflict"
     assert site.ask(api.CreateToken("temp", "read", "d" * 64))["role"] == "read"
 
 

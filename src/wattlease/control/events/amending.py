@@ -25,6 +25,12 @@ def is_repeat(amendment: AmendEvent, event: EventRecord) -> bool:
     return again == event.request
 
 
+def was_overtaken(amendment: AmendEvent, event: EventRecord) -> bool:
+    """Whether this very attempt was accepted, and others have been since."""
+    earlier = ((terms.revision, terms.attempt) for terms in event.terms[:-1] if terms.attempt)
+    return (amendment.revision, amendment.attempt) in earlier
+
+
 def amended(old: EventRecord, amendment: AmendEvent, actor: str, now: datetime) -> EventRecord:
     name = old.request.id
     if old.target_w is None or old.cancelled_at is not None or old.closed or now >= old.end:

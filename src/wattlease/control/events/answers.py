@@ -10,7 +10,7 @@ import msgspec
 from wattlease.control.arrays import NEVER
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions, Reply
-from wattlease.control.events.amending import amended, asks_more, is_repeat
+from wattlease.control.events.amending import amended, asks_more, is_repeat, was_overtaken
 from wattlease.control.events.views import event_view
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
@@ -43,6 +43,7 @@ MOST_REBASED = 200
 """In one round. Every controller applies their entries in one step."""
 MOST_BASELINE = 2.0
 """Times the most that a scope's servers can draw. Cooling and losses do not double a site."""
+REFUSED_BEFORE = "this attempt was refused before"
 encode = msgspec.json.Encoder().encode
 
 
@@ -176,9 +177,10 @@ class Events:
             raise ProblemError("not_found", f"there is no event {request.id!r}")
         if request.attempt in old.refused_attempts:
             view = event_view(old, self.commitments, now)
-            reply(encode(views.Amendment(False, 0.0, "this attempt was refused before", view)))
+            feasible_w, reason = old.refusals.get(request.attempt, (0.0, REFUSED_BEFORE))
+            reply(encode(views.Amendment(False, feasible_w / 1e6, reason, view)))
             return
-        if is_repeat(request, old):
+        if is_repeat(request, old) or was_overtaken(request, old):
             reply(encode(views.Amendment(True, None, None, event_view(old, self.commitments, now))))
             return
         event = amended(old, request, actor, calendar)
@@ -350,7 +352,8 @@ def _entry(pending: Pending) -> entries.Change:
     if not event.revision:
         return entries.EventAnswered(event)
     if event.target_w is None:
-        return entries.AmendmentRefused(name, pending.attempt)
+        feasible_w, reason = event.feasible_w or 0.0, event.reason or ""
+        return entries.AmendmentRefused(name, pending.attempt, feasible_w, reason)
     terms = event.terms[-1]
     return entries.EventAmended(
         name,
@@ -361,4 +364,5 @@ def _entry(pending: Pending) -> entries.Change:
         event.steps,
         terms.changed_at,
         terms.within_s,
+        pending.attempt,
     )

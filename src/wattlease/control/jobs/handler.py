@@ -78,13 +78,10 @@ class JobRequestHandler:
         return entries.JobSubmitted(request.id, request.spec, request.servers)
 
     def submitted(self, request: api.SubmitJob) -> views.JobView:
-        job = self.find(request.id)
-        if job.spec != request.spec:
-            raise ProblemError("conflict", f"job {request.id!r} exists with a different body")
-        return self.view(job)
+        return self.view(as_submitted(self.find(request.id), request))
 
     def restart(self, job: JobRecord) -> entries.Change | None:
-        """None if it is under way already, as after a repeated request."""
+        """None if it is under way already."""
         if not job.finished:
             return None
         if job.over:
@@ -121,6 +118,16 @@ class JobRequestHandler:
                 "or a booked event needs its load or the storage",
             )
         return entries.JobLeaving(job.number, job.token, "moved", inventory.site.halls[hall])
+
+    def moving(self, request: api.MoveJob) -> views.JobView:
+        """Another move may have got in first."""
+        job = self.find(request.id)
+        if job.why != "moved" or job.state not in ("leaving", "stopping"):
+            raise ProblemError("conflict", f"job {job.id!r} is {job.state}, and is not being moved")
+        if request.hall not in (None, job.hall):
+            where = f" to {job.hall}" if job.hall else ""
+            raise ProblemError("conflict", f"job {job.id!r} is already being moved{where}")
+        return self.view(job)
 
     def read_log(self, request: api.GetLog, reply: Reply) -> None:
         job = self.find(request.id)
@@ -249,6 +256,13 @@ class JobRequestHandler:
             raise ProblemError(
                 "conflict", f"job {job.id!r} was submitted with no way to checkpoint"
             )
+
+
+def as_submitted(job: JobRecord, request: api.SubmitJob) -> JobRecord:
+    """The job that has the request's id, if it is the one that was asked for."""
+    if job.spec != request.spec or (job.spec.external and {*job.servers} - {*request.servers}):
+        raise ProblemError("conflict", f"job {request.id!r} exists with a different body")
+    return job
 
 
 def logged_view(job: JobRecord, copies: int) -> views.JobView:

@@ -8,11 +8,12 @@ from itertools import islice
 import msgspec
 
 from wattlease.control.clock import CalendarClock
+from wattlease.control.requests.calls import BUSY, RequestCopy
 from wattlease.ledger import access as entries
 from wattlease.ledger.access import REPEAT_GRACE, Access, AccessChange, EnrolmentRecord
 from wattlease.model import access, api
 from wattlease.model.access import ID_DIGITS, EnrolledNode, EnrolmentView, Identity, TokenView
-from wattlease.model.api import Caller, Outcome, Problem, ProblemError
+from wattlease.model.api import Caller, ProblemError
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import Page
@@ -34,12 +35,11 @@ class AccessHandler:
     def __init__(
         self,
         state: Access,
-        append: Callable[[AccessChange, str, Callable[[], None]], bool],
         clock: CalendarClock,
         node: Node,
         site: Callable[[], Site],
     ) -> None:
-        self._state, self._append, self._clock = state, append, clock
+        self._state, self._clock = state, clock
         self._node, self._site = node, site
         self._revoking: Counter[str] = Counter()
         """Tokens whose revocation is in the log, not yet applied. Nothing of theirs may follow."""
@@ -50,14 +50,9 @@ class AccessHandler:
         if caller.token in self._revoking:
             raise ProblemError("unavailable", "this token is being revoked")
 
-    def handle(
-        self,
-        request: api.AccessRequest,
-        actor: str,
-        reply: Callable[[Outcome], None],
-        now: LeaseTime,
-    ) -> None:
-        change, view = self._plan(request, actor, self._clock.calendar(now))
+    def handle(self, request: api.AccessRequest, copy: RequestCopy, now: LeaseTime) -> None:
+        reply, at = copy.reply, self._clock.calendar(now)
+        change, view = self._again(request, at) if copy.is_repeat else self._plan(request, at)
         revoked = Counter(change.hashes if isinstance(change, entries.TokensRevoked) else ())
 
         def answer() -> None:
@@ -69,12 +64,18 @@ class AccessHandler:
 
         if change is None:
             answer()
-        elif self._append(change, actor, answer):
+        elif copy.append(change, answer):
             self._revoking += revoked
         else:
-            reply(Problem("unavailable", "the log is busy"))
+            reply(BUSY)
 
-    def _plan(self, request: api.AccessRequest, actor: str, at: datetime) -> _Plan:
+    def _again(self, request: api.AccessRequest, at: datetime) -> _Plan:
+        """A name may have been given to a new token since."""
+        if isinstance(request, api.RevokeToken):
+            return None, self._tokens
+        return None, self._plan(request, at)[1]
+
+    def _plan(self, request: api.AccessRequest, at: datetime) -> _Plan:
         match request:
             case api.CreateToken():
                 return self._create(request)

@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from wattlease.control.decisions import Reply
 from wattlease.control.events.views import event_view
 from wattlease.control.fleet.views import STATES
 from wattlease.control.jobs.sleep import check_drain
 from wattlease.control.leader import Leader
+from wattlease.control.requests.calls import RequestCopy
 from wattlease.control.requests.ledger_handler import LedgerHandler, Office, Step, encode
 from wattlease.control.requests.site_changes import SiteJudge, change_site
 from wattlease.control.requests.status import Reports
@@ -14,7 +14,7 @@ from wattlease.control.requests.traces import Traces
 from wattlease.ledger import entries
 from wattlease.ledger.records import EventRecord, JobRecord
 from wattlease.model import api, views
-from wattlease.model.api import Caller, ProblemError
+from wattlease.model.api import ProblemError
 from wattlease.model.timing import LeaseTime
 
 STATUS_FRESH_S = 0.1
@@ -34,9 +34,9 @@ class RequestHandler(LedgerHandler):
         )
         self._status = -1, 0.0, b""
 
-    def _handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
+    def _handle(self, request: api.Request, copy: RequestCopy, now: LeaseTime) -> None:
         leader, jobs = self._leader, self._leader.jobs
-        actor = caller.name
+        actor, reply = copy.caller.name, copy.reply
         match request:
             case api.GetStatus():
                 reply(self._status_json(now))
@@ -48,7 +48,7 @@ class RequestHandler(LedgerHandler):
                 leader.recent(now)
                 jobs.read_log(request, reply)
             case _:
-                super()._handle(request, caller, reply, now)
+                super()._handle(request, copy, now)
 
     def _change(self, request: api.Request, now: LeaseTime) -> Step:
         jobs = self._leader.jobs
@@ -63,11 +63,10 @@ class RequestHandler(LedgerHandler):
                 jobs.checkpoint(job := jobs.find(request.id))
                 return entries.Noted("checkpoint asked", job.id), lambda: jobs.view(job)
             case api.MoveJob():
-                return jobs.move(request), lambda: jobs.view(jobs.find(request.id))
+                return jobs.move(request), lambda: jobs.moving(request)
             case api.DrainNode() | api.DeclareDead():
-                server = self._server(request.name)
-                change = self._service(request, server, now)
-                return change, lambda: self._reports.servers(now).node(server)
+                change = self._service(request, self._server(request.name), now)
+                return change, lambda: self._node_view(request.name, now)
             case api.GetSite() | api.ApplySite():
                 judge = SiteJudge(self._leader, now)
                 office = self._office
@@ -105,6 +104,13 @@ class RequestHandler(LedgerHandler):
 
     def _job_view(self, job: JobRecord) -> views.JobView:
         return self._leader.jobs.view(job)
+
+    def _node_view(self, name: str, now: LeaseTime) -> views.NodeView:
+        return self._reports.servers(now).node(self._server(name))
+
+    def _subject(self, request: api.Request, now: LeaseTime) -> object:
+        self._leader.recent(now)
+        return super()._subject(request, now)
 
     def _status_json(self, now: LeaseTime) -> bytes:
         """Readings may be a moment old, but any change to an event makes a new answer."""

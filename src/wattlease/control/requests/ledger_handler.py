@@ -12,7 +12,9 @@ import msgspec
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Append, Reply
 from wattlease.control.host import Host
+from wattlease.control.jobs.handler import as_submitted
 from wattlease.control.requests.access import AccessHandler
+from wattlease.control.requests.calls import BUSY, Calls, RequestCopy
 from wattlease.control.requests.membership import change_members
 from wattlease.control.requests.privacy import visible
 from wattlease.ledger import entries
@@ -44,6 +46,7 @@ class Office:
     fault: Callable[[], str | None]
     """How governing has lately failed."""
     checks: Mapping[str, views.SelfCheck]
+    calls: Calls
 
 
 class LedgerHandler(ABC):
@@ -51,7 +54,6 @@ class LedgerHandler(ABC):
         self._office = office
         self._access = AccessHandler(
             office.ledger.state.access,
-            office.append,
             office.clock,
             office.node,
             lambda: office.site,
@@ -60,16 +62,22 @@ class LedgerHandler(ABC):
     def handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         with self._errors_answered(request, reply):
             self._access.check(caller)
-            if isinstance(request, api.AccessRequest):
-                self._access.handle(request, caller.name, reply, now)
-            else:
-                self._handle(request, caller, reply, now)
+            if (copy := self._office.calls.copy(request, caller, reply, now)) is None:
+                return
+            with self._errors_answered(request, copy.reply):
+                if isinstance(request, api.AccessRequest):
+                    self._access.handle(request, copy, now)
+                else:
+                    self._handle(_with_attempt(request, caller), copy, now)
 
     @abstractmethod
     def _event_view(self, event: EventRecord, now: LeaseTime) -> views.EventView: ...
 
     @abstractmethod
     def _job_view(self, job: JobRecord) -> views.JobView: ...
+
+    @abstractmethod
+    def _node_view(self, name: str, now: LeaseTime) -> views.NodeView: ...
 
     @contextmanager
     def _errors_answered(self, request: api.Request, reply: Reply) -> Iterator[None]:
@@ -84,17 +92,39 @@ class LedgerHandler(ABC):
             self._office.host.log(REQUEST_CRASHED, request=kind, error=format_exc())
             reply(Problem("unavailable", "the request hit a fault in the controller: see its log"))
 
-    def _handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
-        change, view = self._change(request, now)
+    def _handle(self, request: api.Request, copy: RequestCopy, now: LeaseTime) -> None:
+        again: Step = None, lambda: self._subject(request, now)
+        change, view = again if copy.is_repeat else self._change(request, now)
 
         def answer() -> None:
-            with self._errors_answered(request, reply):
-                reply(encode(visible(view(), caller.role)))
+            with self._errors_answered(request, copy.reply):
+                copy.reply(encode(visible(view(), copy.caller.role)))
 
         if change is None:
             answer()
-        elif not self._office.append(change, caller.name, answer):
-            reply(Problem("unavailable", "the log is busy"))
+        elif not copy.append(change, answer):
+            copy.reply(BUSY)
+
+    def _subject(self, request: api.Request, now: LeaseTime) -> object:
+        """The answer to a change that has been made: how its subject stands now."""
+        match request:
+            case api.CancelEvent():
+                return self._event_view(self._event(request.id), now)
+            case api.SubmitJob():
+                return self._job_view(as_submitted(self._job(request.id), request))
+            case (
+                api.CancelJob(id=name)
+                | api.FinishJob(id=name)
+                | api.RestartJob(id=name)
+                | api.CheckpointJob(id=name)
+                | api.MoveJob(id=name)
+            ):
+                return self._job_view(self._job(name))
+            case api.DrainNode() | api.DeclareDead():
+                return self._node_view(request.name, now)
+            case api.AddMember() | api.RemoveMember():
+                return self._controllers(now)
+        raise self._unanswerable(request)
 
     def _change(self, request: api.Request, now: LeaseTime) -> Step:
         match request:
@@ -165,3 +195,9 @@ class LedgerHandler(ABC):
             elif now - node.heard_at(view.name) > patience_s:
                 view.role = "silent"
         return listed
+
+
+def _with_attempt(request: api.Request, caller: Caller) -> api.Request:
+    if isinstance(request, api.AmendEvent | api.ApplySite) and caller.call and not request.attempt:
+        return msgspec.structs.replace(request, attempt=caller.call.key)
+    return request

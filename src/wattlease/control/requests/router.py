@@ -87,7 +87,7 @@ class RequestRouter:
     def receive(self, peer: str, message: wire.Forwarding, now: LeaseTime) -> None:
         match message:
             case wire.ForwardedRequest() if self._answers.is_new(peer, message):
-                caller = Caller(message.actor, message.role, message.token)
+                caller = Caller(message.actor, message.role, message.token, message.call)
                 reply = partial(self._answers.give, peer, message)
                 self._admit(_Waiting(message.request, caller, reply, now, forwarded=True), now)
             case wire.ForwardedAnswer():
@@ -132,9 +132,9 @@ class RequestRouter:
             self._finish(number, Problem("unavailable", "the leader changed during the request"))
             return
         if route.leader != self._node.name:
-            (actor, role, token), oldest = waiting.caller, next(iter(self._waiting))
+            (actor, role, token, call), oldest = waiting.caller, next(iter(self._waiting))
             ask = wire.ForwardedRequest(
-                number, actor, waiting.request, role, self._boot, oldest, token
+                number, actor, waiting.request, role, self._boot, oldest, token, call
             )
             self._send(route.leader, ask)
         elif waiting.sent_to != route:

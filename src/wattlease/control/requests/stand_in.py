@@ -31,11 +31,11 @@ class StandIn(LedgerHandler):
             case api.DrainNode():
                 self._server(request.name)
                 change = entries.ServiceChanged(request.name, "drained" if request.drain else None)
-                return change, lambda: self._node_view(request.name)
+                return change, lambda: self._node_view(request.name, now)
             case api.DeclareDead():
                 self._server(request.name)
                 return entries.ServiceChanged(request.name, "dead"), lambda: self._dead(
-                    request.name
+                    request.name, now
                 )
         return super()._change(request, now)
 
@@ -53,13 +53,13 @@ class StandIn(LedgerHandler):
     def _unanswerable(self, request: api.Request) -> ProblemError:
         return ProblemError("unavailable", f"{UNGOVERNED}: see `wattlease status`")
 
-    def _dead(self, name: str) -> views.NodeView:
+    def _dead(self, name: str, now: LeaseTime) -> views.NodeView:
         """No agent can be asked, so only the operator's word takes a cancelled job out."""
         ledger = self._office.ledger
         job, service = ledger.job_on.get(name), ledger.state.service
         if job and job.state == "stopping" and all(service.get(x) == "dead" for x in job.servers):
             self._office.append(entries.JobStopped(job.number, job.token), "", lambda: None)
-        return self._node_view(name)
+        return self._node_view(name, now)
 
     def _status(self, now: LeaseTime) -> views.Status:
         office, ledger, site = self._office, self._office.ledger, self._office.site
@@ -104,7 +104,7 @@ class StandIn(LedgerHandler):
         view.why = job.note or UNGOVERNED
         return view
 
-    def _node_view(self, name: str) -> views.NodeView:
+    def _node_view(self, name: str, now: LeaseTime) -> views.NodeView:
         ledger, server = self._office.ledger, self._office.site.servers[self._server(name)]
         place, job = (name, server.type, server.hall, server.rack), ledger.job_on.get(name)
         service = ledger.state.service.get(name)
