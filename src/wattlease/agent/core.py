@@ -4,7 +4,7 @@ from array import array
 from collections.abc import Callable
 from random import Random
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from wattlease.agent.capping import Capper
 from wattlease.agent.job_profiler import JobProfiler
@@ -249,7 +249,7 @@ class Agent:
         if lease.tasks and now < end:
             for task in lease.tasks:
                 self._lifecycle.poll()
-                self._do(task, now)
+                self._do(task, lease.format, now)
             self._lifecycle.poll()
         self._note_job_change(now)
 
@@ -291,10 +291,10 @@ class Agent:
             if run and not self._lifecycle.running:
                 self._lifecycle.run()
 
-    def _do(self, task: Task, now: LeaseTime) -> None:
+    def _do(self, task: Task, format_in_use: int, now: LeaseTime) -> None:
         match task:
             case Start() if task.session == self._session:
-                self._lifecycle.start(task)
+                self._lifecycle.start(structs.replace(task, format=format_in_use))
             case Save():
                 self._lifecycle.save(task)
             case Release():

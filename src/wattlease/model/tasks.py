@@ -34,6 +34,8 @@ class Start(_Tagged, frozen=True):
     progress_s: float = 0.0
     pattern: Pattern | None = None
     """For a sliced job: what it does while a lease says pause."""
+    format: int = 0
+    """The one in use, which the agent fills in. Other ranks may be on the release that had it."""
 
 
 class Save(_Tagged, frozen=True):

@@ -31,6 +31,8 @@ LOOK_S = 0.5
 """Each look at what is left reads the whole process table."""
 PASSED_ON = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM)
 """A wrapper may turn our signal into any of these."""
+NO_FORMAT = 256
+"""Above every format. A meeting gives the greatest value, so formats are counted down from here."""
 
 
 class ExitMode:
@@ -44,14 +46,17 @@ class ExitMode:
         self._first = self._rule.resume if start.shard is not None else start.spec.command
         self._helper_patience_s = HELPER_PATIENCE_S + start.spec.pause_s
         self._ran_s = self._started_s = start.progress_s
+        self._format = start.format or NO_FORMAT - 1
+        """The oldest in which a rank of the gang was started. Its keepers' protocol is followed."""
 
     def run(self) -> int:
         """Run the program, and again after each checkpoint, until it really ends."""
         program = self._start(self._first)
         while not (code := program.poll()):
-            proposal = self._member.agree(extra=code is None)
+            proposal = self._member.agree(extra=(code is None) * (NO_FORMAT - self._format))
             if not proposal.extra:
                 return 0
+            self._format = min(self._format, NO_FORMAT - proposal.extra)
             if proposal.save and self._is_adrift(program):
                 return KEEPER_LOST
             if not proposal.save or not self._may_interrupt(program, proposal):
@@ -66,7 +71,8 @@ class ExitMode:
                 return code
             if not self._member.on_any_rank(wrote):
                 return 0  # It ended without writing its files, so its work is done.
-            self._member.attend(self._member.agree(), self._files.copy, self._ran_s)
+            copy = self._files.copy_plainly if self._format == 2 else self._files.copy
+            self._member.attend(self._member.agree(), copy, self._ran_s)
             if self._is_adrift(program):
                 return KEEPER_LOST
             program = self._start(self._rule.resume)
@@ -99,6 +105,10 @@ class ExitMode:
     def _may_interrupt(self, program: ProcessTree, proposal: Proposal) -> bool:
         """Whatever can be known to fail is refused now, while no rank has been stopped."""
         cause = self._obstacle(program)
+        if self._format == 2:  # A keeper of 0.2.0 has one round here.
+            if cause:
+                self._member.fail(proposal.save, cause)
+            return not self._member.on_any_rank(bool(cause) or not self._listens(program))
         if self._member.on_any_rank(bool(cause)):
             self._member.fail(proposal.save, cause)
             return False

@@ -64,6 +64,13 @@ class KeptFiles:
             if not stat.S_ISLNK(seen.st_mode):
                 os.chmod(copy, stat.S_IMODE(seen.st_mode))
 
+    def copy_plainly(self, folder: Path) -> None:
+        """Format 2's archive holds no links, so each becomes a copy of what it leads to."""
+        for path in self.stamps():
+            copy = folder / os.path.relpath(path, self._work)
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy2(path, copy)
+
     def _make(self, path: str, copy: str, seen: os.stat_result) -> None:
         if stat.S_ISDIR(seen.st_mode):
             self._require_readable(path, seen)
