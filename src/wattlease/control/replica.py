@@ -218,6 +218,8 @@ class Replica:
 
     def link_closed(self, peer: str, now: LeaseTime) -> None:
         self.node.suspect(peer, now)
+        if self.leader:
+            self.leader.copy_manager.link_closed(peer)
 
     def switch_read(self, server: str, on: bool | None, now: LeaseTime) -> None:
         if self.leader and (index := self.site.index_of.get(server)) is not None:

@@ -18,16 +18,20 @@ def first_number(term: int) -> int:
 
 
 class Fence(Struct, frozen=True, array_like=True, gc=False):
-    """What the log says of one job that has not ended. Its token and its number only grow."""
+    """What the log says of one job that has not ended. Its token only grows."""
 
     job: int
     token: int
     number: int
-    """Its newest acknowledged checkpoint; 0 if it has none."""
+    """The checkpoint that it goes on from; 0 if it has none. A store follows the highest."""
     expected: tuple[tuple[int, bytes], ...] = ()
     """The rank and digest of each of that checkpoint's shards that the receiver should hold."""
     void: tuple[int, int] = (0, 0)
     """No attempt from the first number to just under the second will ever be acknowledged."""
+    previous: int = 0
+    """The checkpoint before that one, if it is kept too. Its copies give way to any new one."""
+    claimed: bool = False
+    """The job may go back to `previous`: its copies stay, and are listed in `Synced.held`."""
 
 
 class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):
@@ -81,6 +85,8 @@ class Synced(Struct, frozen=True, array_like=True, tag="s.synced"):
     """None if it does not say."""
     held: tuple[HeldCopy, ...] = ()
     """For each fence of a survey: its copies of that checkpoint, and of later attempts."""
+    stalled: bool = False
+    """A write or an fsync has been under way for some seconds."""
 
 
 class Fetched(Struct, frozen=True, array_like=True, tag="s.fetched"):

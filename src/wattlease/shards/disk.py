@@ -1,12 +1,12 @@
 """A store's folder: copies as plain files, fences in SQLite."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import shutil
-import sqlite3
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -16,8 +16,9 @@ from blake3 import blake3
 from wattlease.model.copies import Fence, Room
 from wattlease.model.jobs import ShardKey
 from wattlease.shards import layout
+from wattlease.shards.fences import FenceFile
+from wattlease.shards.health import DiskHealth
 from wattlease.store.core import Copy
-from wattlease.system import clock
 from wattlease.system.files import make_private_folder, sync_folder, write_private
 from wattlease.system.logs import Log
 
@@ -25,14 +26,17 @@ FORMAT = 1
 RESERVE_BYTES = 64 << 20
 """Kept free for fences."""
 WRITEBACK_BYTES = 16 << 20
-DISTRUST_S = 5.0
-"""After a failed write the store asks for no more for this long."""
-HISTORY_ROW = 0
-"""No job has this number. In place of a token, its row names the history of the other rows."""
+RECHECK_BYTES = 1 << 20
+"""Others may write to the disk too, so a draft looks at the free space this often."""
 
 
 class StoreFolderError(ValueError):
     """The folder cannot be this store's."""
+
+
+class DiskFullError(OSError):
+    def __init__(self) -> None:
+        super().__init__(errno.ENOSPC, "the disk is full")
 
 
 class StoreLabel(msgspec.Struct, frozen=True):
@@ -48,7 +52,8 @@ class ShardDisk:
         self.folder = folder
         self._bytes_per_gb = 1e9 * byte_scale
         self._log = log
-        self._failed_at = float("-inf")
+        self.health = DiskHealth(log)
+        self._promised: dict[Draft, None] = {}
         make_private_folder(folder)
         self._lock = os.open(folder, os.O_RDONLY)
         try:
@@ -65,21 +70,19 @@ class ShardDisk:
         for path in (*map(Path, buckets), folder / "shards", folder):
             self.sync_folder(path)
         sync_folder(folder.parent)
-        self._database = self._open_fences()
+        self._fences = FenceFile(folder, log)
         self._closer = ThreadPoolExecutor(1, "closer")
 
     def close(self) -> None:
         self._closer.shutdown()
-        self._database.close()
+        self._fences.close()
         os.close(self._lock)
 
     def history(self) -> int:
-        rows = self._database.execute("SELECT token FROM fences WHERE job = ?", (HISTORY_ROW,))
-        return int((rows.fetchone() or (0,))[0])
+        return self._fences.history()
 
     def fences(self) -> list[Fence]:
-        rows = self._database.execute("SELECT * FROM fences WHERE job != ?", (HISTORY_ROW,))
-        return [Fence(*row) for row in rows]
+        return self._fences.fences()
 
     def copies(self) -> Iterator[Copy]:
         for index in range(layout.BUCKETS):
@@ -92,18 +95,7 @@ class ShardDisk:
             return None
 
     def save_fences(self, fences: list[Fence], ended: list[int], history: int) -> bool:
-        rows = [(fence.job, fence.token, fence.number) for fence in fences]
-        try:
-            with self._database as database:
-                if history != self.history():
-                    database.execute("DELETE FROM fences")
-                    rows.append((HISTORY_ROW, history, 0))
-                database.executemany("REPLACE INTO fences VALUES (?, ?, ?)", rows)
-                database.executemany("DELETE FROM fences WHERE job = ?", [(job,) for job in ended])
-        except sqlite3.Error as error:
-            self._log.rarely("fences_not_saved", error=str(error))
-            return False
-        return True
+        return self._fences.save(fences, ended, history)
 
     def remove(self, key: ShardKey, digest: bytes) -> None:
         """Freeing a large file is slow and happens at its last close, so a thread does that."""
@@ -120,19 +112,51 @@ class ShardDisk:
         except OSError as error:
             self._log.rarely("copy_not_removed", error=str(error))
 
+    def await_removals(self) -> None:
+        self._closer.submit(int).result()
+
+    def probe(self, copies: list[Copy]) -> list[Copy]:
+        """Read the label from the disk itself, and give the copies whose files are not listed."""
+        absent: list[Copy] = []
+        with self.health.probing(), (self.folder / "store.json").open("rb", buffering=0) as label:
+            if not os.path.samestat(os.fstat(self._lock), self.folder.stat()):
+                raise OSError("another folder has taken its place")
+            os.posix_fadvise(label.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            label.read()
+            absent += layout.absent(self.folder, copies)
+        return absent
+
+    def stalled(self) -> bool:
+        return self.health.stalled
+
     def has_room(self) -> bool:
-        with contextlib.suppress(OSError), self.noting_failure():
-            return clock.now() - self._failed_at > DISTRUST_S and self.fits(0)
+        with contextlib.suppress(OSError), self.health.writing():
+            return self.health.writable and self.lacking_bytes(0) <= 0
         return False
 
-    def room(self) -> Room:
+    def room(self, spare_bytes: int = 0) -> Room:
         with contextlib.suppress(OSError):
-            free, size = self.free_bytes(), shutil.disk_usage(self.folder).total
+            free, size = self.free_bytes() + spare_bytes, shutil.disk_usage(self.folder).total
             return Room(*(max(x - RESERVE_BYTES, 0) / self._bytes_per_gb for x in (free, size)))
         return Room(0.0, 0.0)
 
-    def fits(self, size: int) -> bool:
-        return self.free_bytes() >= size + RESERVE_BYTES
+    def lacking_bytes(self, size: int) -> int:
+        """By how much a new copy would not fit, beside what open drafts have yet to write."""
+        promised = sum(draft.left for draft in self._promised.copy())
+        return size + promised + RESERVE_BYTES - self.free_bytes()
+
+    @contextlib.contextmanager
+    def draft(self, size: int) -> Iterator["Draft"]:
+        """Its room is taken from now on. The host begins one at a time."""
+        if self.lacking_bytes(size) > 0:
+            raise DiskFullError
+        draft = Draft(self, size)
+        self._promised[draft] = None
+        try:
+            yield draft
+        finally:
+            del self._promised[draft]
+            draft.close()
 
     def free_bytes(self) -> int:
         return shutil.disk_usage(self.folder).free
@@ -153,15 +177,6 @@ class ShardDisk:
         finally:
             os.close(descriptor)
 
-    @contextlib.contextmanager
-    def noting_failure(self) -> Iterator[None]:
-        try:
-            yield
-        except OSError as error:
-            self._failed_at = clock.now()
-            self._log.rarely("disk_failed", error=str(error))
-            raise
-
     def _claim(self, label: StoreLabel) -> None:
         """Another cluster's leader would have every copy here deleted as finished jobs'."""
         try:
@@ -180,64 +195,48 @@ class ShardDisk:
         if found != label:
             raise StoreFolderError(f"{self.folder} belongs to the cluster {found.cluster_id}")
 
-    def _open_fences(self) -> sqlite3.Connection:
-        """The leader sends every fence again after a restart, so damaged ones can be dropped."""
-        path = self.folder / "fences.db"
-        try:
-            return _connect(path)
-        except sqlite3.OperationalError:
-            raise
-        except sqlite3.DatabaseError as error:
-            self._log("fences_damaged", error=str(error))
-        for part in self.folder.glob("fences.db*"):
-            part.unlink()
-        return _connect(path)
-
-
-def _connect(path: Path) -> sqlite3.Connection:
-    database = sqlite3.connect(path, check_same_thread=False)
-    try:
-        database.executescript(
-            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-            "CREATE TABLE IF NOT EXISTS fences (job INTEGER PRIMARY KEY, token, number);"
-            "SELECT max(token) FROM fences;"
-        )
-    except sqlite3.Error:
-        database.close()
-        raise
-    return database
-
 
 class Draft:
     """A copy being written. Closed without `publish`, it leaves nothing behind."""
 
-    def __init__(self, disk: ShardDisk) -> None:
+    def __init__(self, disk: ShardDisk, size: int = 0) -> None:
         self._disk = disk
         self._hash = blake3()
-        self._size = self._flushed = 0
+        self.left = size
+        self._size = self._flushed = self._rechecked = 0
         self._published = False
-        with disk.noting_failure():
+        with disk.health.writing():
             self.file, self._path = tempfile.mkstemp(dir=disk.drafts)
 
     def write(self, chunk: bytes | memoryview) -> None:
         self._hash.update(chunk)
         self._size += len(chunk)
         left = memoryview(chunk)
-        with self._disk.noting_failure():
+        with self._disk.health.writing():
+            if self._size - self._rechecked >= RECHECK_BYTES:
+                self._rechecked = self._size
+                if self._disk.free_bytes() < RESERVE_BYTES:
+                    raise DiskFullError
             while left:
                 left = left[self._disk.write(self.file, left) :]
+        self.left -= len(chunk)
         if self._size - self._flushed >= WRITEBACK_BYTES:
             # On Linux this starts the writeback, so that the disk works while more arrives.
             os.posix_fadvise(self.file, 0, self._size, os.POSIX_FADV_DONTNEED)
             self._flushed = self._size
 
-    def publish(self, key: ShardKey, digest: bytes) -> None:
+    def publish(
+        self, key: ShardKey, digest: bytes, wanted: Callable[[], bool] = lambda: True
+    ) -> None:
         """A failed fsync is never retried: the kernel may have dropped the pages."""
         if self._hash.digest() != digest:
             raise OSError("the bytes that arrived do not match their digest")
         disk = self._disk
-        with disk.noting_failure():
+        with disk.health.writing():
             disk.sync(self.file)
+        if not wanted():
+            raise ConnectionError("the client left")
+        with disk.health.writing():
             os.rename(self._path, layout.path_of(disk.folder, key, digest))
             self._published = True
             disk.sync_folder(layout.bucket(disk.folder, key.job))

@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from blake3 import blake3
@@ -43,6 +44,15 @@ def copies_in(bucket_path: str) -> Iterator[Copy]:
     for name in os.listdir(bucket_path):
         if match := _NAME.fullmatch(name):
             yield ShardKey(int(match[1]), int(match[2]), int(match[3])), bytes.fromhex(match[4])
+
+
+def absent(folder: Path, copies: list[Copy]) -> list[Copy]:
+    """Those that their buckets do not list."""
+    paths: set[str] = set()
+    for path in {bucket(folder, key.job) for key, _ in copies}:
+        with suppress(OSError):
+            paths.update(f"{path}/{name}" for name in os.listdir(path))
+    return [copy for copy in copies if path_of(folder, *copy) not in paths]
 
 
 def read_checked(file: int, digest: bytes) -> Iterator[bytes]:

@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 from wattlease.shards.server import ShardServer
 from wattlease.store.core import Copy
 
+WATCH_S = 1.0
 RETRY_S = 60.0
 SEEK_S = 0.005
 """The least pause for each copy, which bounds the reads a second."""
@@ -29,6 +30,12 @@ def scrub(server: ShardServer, settings: StoreSettings, stop: threading.Event) -
         random.shuffle(copies)
         _read_back(copies, server, settings, stop)
         stop.wait(settings.scrub_rest_s)
+
+
+def watch(server: ShardServer, _: StoreSettings, stop: threading.Event) -> None:
+    """A disk or a file that has gone is not left for the next pass either."""
+    while not stop.wait(WATCH_S):
+        server.look_at_disk()
 
 
 def retry_suspects(server: ShardServer, settings: StoreSettings, stop: threading.Event) -> None:

@@ -1,7 +1,6 @@
 """A store's shard traffic: a thread for each connection, and one lock round the store's rules."""
 
 import contextlib
-import errno
 import os
 import secrets
 import socket
@@ -13,7 +12,8 @@ from wattlease.model.jobs import ShardKey
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
 from wattlease.shards import layout
-from wattlease.shards.disk import Draft, ShardDisk
+from wattlease.shards.disk import DiskFullError, Draft, ShardDisk
+from wattlease.shards.health import SHORTAGES
 from wattlease.shards.throttle import READ_SHARE, WRITE_SHARE, Throttle
 from wattlease.shards.wire import (
     Channel,
@@ -34,9 +34,6 @@ from wattlease.system.logs import Log
 
 KEEPALIVE_S = 1.0
 RETRIES = 5
-
-_SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN)
-"""These say nothing about a copy, however long they last."""
 
 
 def _refuse(reason: str | None) -> None:
@@ -65,6 +62,7 @@ class ShardServer:
         self._throttle = throttle
         self._log = Log(keys.name)
         self._lock = threading.Lock()
+        self._drafting = threading.Lock()
         self._store = StoreCore(disk, secrets.randbits(62), send, self._begin_fetch)
         self._suspects: dict[Copy, int] = {}
         """Copies whose last read failed, and how many times they have been due another."""
@@ -92,6 +90,9 @@ class ShardServer:
             channel.abort()
 
     def receive(self, controller: str, message: ToStore) -> None:
+        """A store that cannot read its disk is silent, so that its copies are replaced."""
+        if not self._disk.health.readable:
+            return
         with self._lock:
             self._store.receive(controller, message)
             if isinstance(message, Sync) and message.history < self._store.history:
@@ -100,6 +101,15 @@ class ShardServer:
     def copies(self) -> list[Copy]:
         with self._lock:
             return self._store.copies()
+
+    def look_at_disk(self) -> None:
+        """See that the disk answers, that no copy's file has gone, and that the reserve is free."""
+        for key, digest in self._disk.probe(self.copies()):
+            # It may only have been superseded, or written again, since the listing.
+            with contextlib.suppress(OSError), self._open_copy(key, digest):
+                pass
+        with contextlib.suppress(OSError):
+            self._make_room(0)
 
     def take_suspects(self) -> list[Copy]:
         """The copies to read again. Those that have had all their retries are reported as bad."""
@@ -195,14 +205,33 @@ class ShardServer:
         if self._throttle is not None:
             self._throttle.charge(file, share, lambda: not channel.broken)
 
+    def _make_room(self, size: int, job: int = 0) -> bool:
+        """Delete spare copies, if that lets a new one fit. Whether any was."""
+        if (lacking := self._disk.lacking_bytes(size)) <= 0:
+            return False
+        with self._lock:
+            return self._store.give_way(lacking, job, in_part=not size)
+
+    @contextlib.contextmanager
+    def _draft(self, size: int, job: int) -> Iterator[Draft]:
+        with contextlib.ExitStack() as stack:
+            with self._drafting:
+                if self._disk.lacking_bytes(size) > 0:
+                    self._disk.await_removals()
+                while self._make_room(size, job):
+                    self._disk.await_removals()
+                try:
+                    draft = stack.enter_context(self._disk.draft(size))
+                except DiskFullError as error:
+                    raise StoreRefusedError("the disk is full") from error
+            yield draft
+
     def _put(self, channel: Channel, put: Put) -> None:
         if min(put.key.job, put.key.number, put.key.rank) < 0:
             raise StoreRefusedError("the key has a negative number")
         with self._lock:
             _refuse(self._store.admit_write(put.key, put.token))
-        if not self._disk.fits(put.size):
-            raise StoreRefusedError("the disk is full")
-        with contextlib.closing(Draft(self._disk)) as draft:
+        with self._draft(put.size, put.key.job) as draft:
             channel.send(Ready())
             for chunk in channel.stream(put.size):
                 draft.write(chunk)
@@ -210,7 +239,7 @@ class ShardServer:
             with self._pulsing(channel):
                 self._charge(draft.file, WRITE_SHARE, channel)
                 try:
-                    draft.publish(put.key, digest)
+                    draft.publish(put.key, digest, lambda: not channel.broken)
                 except OSError as error:
                     raise StoreRefusedError(error.strerror or str(error)) from error
                 with self._lock:
@@ -262,7 +291,7 @@ class ShardServer:
                 self._condemn(key, digest, str(error))
             else:
                 self._log.rarely("copy_unreadable", key=key, error=str(error))
-                if error.errno not in _SHORTAGES:
+                if error.errno not in SHORTAGES:
                     self._suspects[key, digest] = retries
 
     def _condemn(self, key: ShardKey, digest: bytes, why: str) -> None:
@@ -277,21 +306,18 @@ class ShardServer:
         durable = False
         try:
             sources = [source for source in order.sources if source in self._addresses]
-            if self._disk.fits(order.size):
-                durable = any(self._fetch_from(source, order) for source in sources)
-            else:
-                self._log.rarely("fetch_failed", key=order.key, error="the disk is full")
+            durable = any(self._fetch_from(source, order) for source in sources)
         finally:
             with self._lock:
                 self._store.fetched(order, durable)
 
     def _fetch_from(self, source: str, order: FetchShard) -> bool:
         try:
-            channel = dial(self._addresses[source], self._keys, self._open_channel)
-            with contextlib.closing(channel):
-                channel.greet(source, Get(order.key, 0, order.size, order.digest))
-                channel.expect(Ready)
-                with contextlib.closing(Draft(self._disk)) as draft:
+            with self._draft(order.size, order.key.job) as draft:
+                channel = dial(self._addresses[source], self._keys, self._open_channel)
+                with contextlib.closing(channel):
+                    channel.greet(source, Get(order.key, 0, order.size, order.digest))
+                    channel.expect(Ready)
                     for chunk in channel.stream(order.size):
                         draft.write(chunk)
                     self._charge(draft.file, WRITE_SHARE, channel)

@@ -5,13 +5,14 @@ import errno
 import random
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import islice
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from typing import NamedTuple
 
 from blake3 import blake3
 
 from wattlease.model.jobs import Shard, ShardKey
 from wattlease.model.site import Site
+from wattlease.model.spread import Spread
 from wattlease.security.keys import Keyring
 from wattlease.shards import pack
 from wattlease.shards.wire import (
@@ -26,9 +27,14 @@ from wattlease.shards.wire import (
     StoreRefusedError,
     dial,
 )
+from wattlease.system import clock
 from wattlease.system.logs import Log
 
 COPIES = 2
+RECEIPT_S = 30.0
+"""Once a receipt is this late, the next store is tried too. The slow one may still come first."""
+LAG_S = 5.0
+"""In its place once one store has answered, beyond twice the time that that one took."""
 
 
 class _GivenUpError(Exception):
@@ -112,6 +118,15 @@ class StoreTransfer:
         return channel
 
 
+class _Sent(NamedTuple):
+    """A whole copy, which its store is making durable."""
+
+    channel: Channel
+    digest: bytes
+    began: float
+    ended: float
+
+
 class _Upload(StoreTransfer):
     def run(self, path: str, stores: tuple[str, ...], exact: bool) -> None:
         try:
@@ -124,30 +139,61 @@ class _Upload(StoreTransfer):
     def _upload(self, folder: int, stores: tuple[str, ...], extent: pack.Extent) -> None:
         if extent.size > MAX_SHARD_BYTES:
             raise _GivenUpError(f"a shard may have {MAX_SHARD_BYTES} bytes, not {extent.size}")
-        willing = self._willing(stores, Put(self._key, self._token, extent.size))
-        boots: dict[str, int] = {}
-        digests: set[bytes] = set()
-        while len(boots) < COPIES:
-            channels = list(islice(willing, COPIES - len(boots)))
-            if len(boots) + len(channels) < COPIES:
-                raise _GivenUpError("fewer than two stores would take the shard")
-            digest, channels = self._send(pack.pack(folder, extent), channels)
-            for channel in channels:
-                with self._trying(channel.peer):
-                    boots[channel.peer] = channel.expect(Receipt).boot
-                    digests.add(digest)
-        if len(digests) > 1:
-            raise _GivenUpError("the files changed between the first copy and the second")
-        self.boots = tuple(boots.values())
-        self.shard = Shard(extent.size, digests.pop(), tuple(boots))
+        put = Put(self._key, self._token, extent.size)
+        awaited: dict[Future[Receipt], _Sent] = {}
+        with ThreadPoolExecutor(len(stores) or 1) as pool:
+            try:
+                self._store_twice(folder, extent, put, list(dict.fromkeys(stores)), pool, awaited)
+            finally:
+                for sent in awaited.values():
+                    sent.channel.abort()
 
-    def _willing(self, stores: tuple[str, ...], put: Put) -> Iterator[Channel]:
-        for store in dict.fromkeys(stores):
-            channel = None
-            with self._trying(store):
-                channel = self._ask(store, put)
-            if channel is not None:
-                yield channel
+    def _store_twice(
+        self,
+        folder: int,
+        extent: pack.Extent,
+        put: Put,
+        untried: list[str],
+        pool: ThreadPoolExecutor,
+        awaited: dict[Future[Receipt], _Sent],
+    ) -> None:
+        stored: dict[str, tuple[int, bytes]] = {}
+        patience_s, order = RECEIPT_S, untried.copy()
+        while (pair := self._shipper.spread.pair(x for x in order if x in stored)) is None:
+            now = clock.now()
+            timely = [x for x in awaited.values() if now < x.ended + patience_s]
+            channels = self._recruit([*stored, *(x.channel.peer for x in timely)], untried, put)
+            hopes = [*stored, *(x.channel.peer for x in awaited.values())]
+            if self._shipper.spread.pair([*hopes, *(x.peer for x in channels)]) is None:
+                raise _GivenUpError("fewer than two stores would take the shard")
+            if channels:
+                digest, channels = self._send(pack.pack(folder, extent), channels)
+                for channel in channels:
+                    sent = _Sent(channel, digest, now, clock.now())
+                    awaited[pool.submit(channel.expect, Receipt)] = sent
+                continue
+            wait_s = min((x.ended + patience_s - now for x in timely), default=None)
+            for receipt in wait(awaited, wait_s, FIRST_COMPLETED).done:
+                sent = awaited.pop(receipt)
+                with self._trying(sent.channel.peer):
+                    stored[sent.channel.peer] = receipt.result().boot, sent.digest
+                    patience_s = LAG_S + 2 * (clock.now() - sent.began)
+        self.boots, (digest, other) = zip(*(stored[store] for store in pair), strict=True)
+        if digest != other:
+            raise _GivenUpError("the files changed between the first copy and the second")
+        self.shard = Shard(extent.size, digest, pair)
+
+    def _recruit(self, counted_on: list[str], untried: list[str], put: Put) -> list[Channel]:
+        """Ask stores in turn, until two machines can be counted on or no store is left."""
+        spread, channels = self._shipper.spread, []
+        while spread.pair(counted_on) is None:
+            if not (able := spread.partners(next(iter(counted_on), None), untried)):
+                break
+            untried.remove(able[0])
+            with self._trying(able[0]):
+                channels.append(self._ask(able[0], put))
+                counted_on.append(able[0])
+        return channels
 
     def _send(
         self, chunks: Iterator[bytes], channels: list[Channel]
@@ -246,6 +292,7 @@ class StoreShipper:
         on_stale: Callable[[ShardKey, int], None] | None = None,
     ) -> None:
         self.addresses = {store.name: store.address for store in site.stores}
+        self.spread = Spread(site.stores)
         self.keys = keys
         self.open_channel = open_channel
         self.on_stale = on_stale

@@ -17,14 +17,14 @@ from wattlease.model.copies import (
 )
 from wattlease.model.jobs import ShardKey
 from wattlease.model.release import THIS
+from wattlease.store.spares import Copy as Copy
+from wattlease.store.spares import Spares
 
 ENDED_KEPT = 100_000
 """A write for a job that ended longer ago is refused as unfenced, not as stale."""
 SPOILED_PER_ANSWER = 64
 MAX_FETCHES = 16
 
-Copy = tuple[ShardKey, bytes]
-"""A key and a digest. Copies that differ in either never replace each other."""
 Refusal = Literal["stale", "unfenced", "superseded", "absent"]
 
 
@@ -49,7 +49,10 @@ class Disk(Protocol):
 
     def has_room(self) -> bool: ...
 
-    def room(self) -> Room | None: ...
+    def stalled(self) -> bool: ...
+
+    def room(self, spare_bytes: int = 0) -> Room | None:
+        """As if that much more were free."""
 
 
 def _reach(void: tuple[int, int]) -> tuple[int, int]:
@@ -75,7 +78,10 @@ class StoreCore:
         self._send = send
         self._fetch = fetch
         self.history = self._saved_history = disk.history()
-        self._fences = {fence.job: fence for fence in disk.fences()}
+        # A saved number does not say which older checkpoint is kept, so it deletes nothing.
+        self._fences = {fence.job: Fence(fence.job, fence.token, 0) for fence in disk.fences()}
+        self._spares = Spares(disk.size)
+        self._newest_sync = 0, 0
         self._void: dict[int, tuple[int, int]] = {}
         """For each job that a leader has told of in this boot: its newest `Fence.void`."""
         self._unsaved: set[int] = set()
@@ -125,6 +131,15 @@ class StoreCore:
         elif self._listed(key, digest):
             self._spoiled[key, digest] = None
 
+    def give_way(self, size: int, job: int, in_part: bool = False) -> bool:
+        """Delete spare copies of this many bytes, that job's first. Whether any was."""
+        if size > self._spares.total_bytes and not in_part:
+            return False
+        copies = self._spares.take(size, job)
+        for copy in copies:
+            self._delete(copy)
+        return bool(copies)
+
     def receive(self, controller: str, message: ToStore) -> None:
         if isinstance(message, FetchShard):
             self._order(controller, message)
@@ -155,8 +170,10 @@ class StoreCore:
 
     def _superseded(self, key: ShardKey) -> bool:
         fence = self._fences.get(key.job)
-        if key.job in self._ended or (fence is not None and key.number < fence.number):
+        if key.job in self._ended:
             return True
+        if fence is not None and key.number < fence.number:
+            return not fence.previous or key.number != fence.previous
         first, end = self._void.get(key.job, (0, 0))
         return first <= key.number < end
 
@@ -171,8 +188,14 @@ class StoreCore:
         self.release.require(sync.format)
         if sync.history > self.history:
             self._begin_history(sync.history)
+        newest = (sync.term, sync.request) >= self._newest_sync
+        self._newest_sync = max(self._newest_sync, (sync.term, sync.request))
         for fence in sync.fences:
             self._raise_fence(fence)
+            # A late message may keep a copy that could have gone, but never the other way round.
+            spare = fence.previous if newest and not fence.claimed else None
+            held = self._held.get(fence.job, ()) if spare else ()
+            self._spares.set(fence.job, (copy for copy in held if copy[0].number == spare))
         for job in (*sync.ended, *self._left_out(sync)):
             self._end(job)
         self._save()
@@ -191,13 +214,14 @@ class StoreCore:
             self._disk.has_room(),
             self.release.build,
             self.history,
-            self._disk.room(),
-            tuple(self._survey(sync.fences)) if sync.survey else (),
+            self._disk.room(self._spares.total_bytes),
+            tuple(self._survey(x for x in sync.fences if sync.survey or x.claimed)),
+            self._disk.stalled(),
         )
 
     def _begin_history(self, history: int) -> None:
         """The log was restored, so what it once said may be untrue. The copies stay."""
-        self.history = history
+        self.history, self._newest_sync, self._spares = history, (0, 0), Spares(self._disk.size)
         for facts in (self._fences, self._void, self._ended, self._unsaved):
             facts.clear()
 
@@ -212,8 +236,9 @@ class StoreCore:
         if job in self._ended:
             return
         old = self._fences.get(job) or Fence(job, 0, 0)
-        self._fences[job] = Fence(job, max(old.token, news.token), max(old.number, news.number))
-        # Only a token is worth an fsync: an old number just leaves garbage for the audit.
+        kept = news if news.number > old.number else old
+        token = max(old.token, news.token)
+        self._fences[job] = Fence(job, token, kept.number, previous=kept.previous)
         if news.token > old.token:
             self._unsaved.add(job)
         self._void[job] = max(self._void.get(job, (0, 0)), news.void, key=_reach)
@@ -229,6 +254,7 @@ class StoreCore:
     def _end(self, job: int) -> None:
         self._ended[job] = None
         self._void.pop(job, None)
+        self._spares.set(job, ())
         if self._fences.pop(job, None) is not None:
             self._unsaved.add(job)
         self._sweep(job)
@@ -236,13 +262,16 @@ class StoreCore:
             del self._ended[next(iter(self._ended))]
 
     def _sweep(self, job: int) -> None:
-        held = self._held.get(job, {})
-        for copy in [copy for copy in held if self._superseded(copy[0])]:
-            del held[copy]
-            self._spoiled.pop(copy, None)
-            self._disk.remove(*copy)
+        for copy in [copy for copy in self._held.get(job, ()) if self._superseded(copy[0])]:
+            self._delete(copy)
+
+    def _delete(self, copy: Copy) -> None:
+        held = self._held[copy[0].job]
+        del held[copy]
         if not held:
-            self._held.pop(job, None)
+            del self._held[copy[0].job]
+        self._spoiled.pop(copy, None)
+        self._disk.remove(*copy)
 
     def _save(self) -> None:
         """A fence that cannot be saved still holds, and is sent again after a restart.

@@ -15,6 +15,7 @@ class MemoryDisk(Struct):
     saved_history: int = 0
     capacity_bytes: int | None = None
     bytes_per_gb: float = 1e9
+    hung: bool = False
 
     def clone(self) -> "MemoryDisk":
         return structs.replace(self, blobs=dict(self.blobs), saved=dict(self.saved))
@@ -45,6 +46,9 @@ class MemoryDisk(Struct):
     def remove(self, key: ShardKey, digest: bytes) -> None:
         self.blobs.pop((key, digest), None)
 
+    def stalled(self) -> bool:
+        return self.hung
+
     def has_room(self) -> bool:
         return self.fits(0)
 
@@ -55,8 +59,8 @@ class MemoryDisk(Struct):
     def used_bytes(self) -> int:
         return sum(self.size(*copy) for copy in self.blobs)
 
-    def room(self) -> Room | None:
+    def room(self, spare_bytes: int = 0) -> Room | None:
         if self.capacity_bytes is None:
             return None
-        free = max(self.capacity_bytes - self.used_bytes(), 0)
+        free = max(self.capacity_bytes - self.used_bytes() + spare_bytes, 0)
         return Room(free / self.bytes_per_gb, self.capacity_bytes / self.bytes_per_gb)

@@ -24,9 +24,12 @@ def digest_of(key):
 
 
 class World:
-    def __init__(self, halls="aabbcc", seed=0):
+    def __init__(self, halls="aabbcc", seed=0, hosts=None):
         self.rng = Random(seed)
-        self.site = site_with(site.Store(f"s{i}", "", hall) for i, hall in enumerate(halls))
+        self.site = site_with(
+            site.Store(f"s{i}", f"host{hosts[i] if hosts else i}:1", hall)
+            for i, hall in enumerate(halls)
+        )
         self.state = State()
         self.now = 0.0
         self.loss = self.repeat = self.delay_s = 0.0
@@ -156,7 +159,7 @@ class World:
         self._later(lambda: name in self.down or self.stores[name].receive("leader", message))
 
     def _fetch(self, name, store, order):
-        if store is not self.stores[name] or name in self.down:
+        if store is not self.stores[name] or name in self.down or self.disks[name].hung:
             return
         copy = order.key, order.digest
         sources = [source for source in order.sources if source not in self.down]

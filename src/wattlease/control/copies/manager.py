@@ -3,8 +3,8 @@
 A copy manager lives for one term and stores nothing. It rebuilds its view by auditing every store.
 """
 
-from collections.abc import Callable, Sequence
-from heapq import nlargest
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
 from math import inf
 from random import Random
 
@@ -14,6 +14,7 @@ from wattlease.control.copies.salvage import Salvage
 from wattlease.control.copies.store_link import (
     GONE_S,
     LIVE_S,
+    VOUCH_S,
     Facts,
     StoreLink,
     Walk,
@@ -23,10 +24,9 @@ from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import Fetched, FromStore, Relocation, Sync, ToStore
 from wattlease.model.jobs import Shard, ShardKey
 from wattlease.model.site import Site
+from wattlease.model.spread import Spread
 from wattlease.model.views import StorageView, StoreRoom
 
-VOUCH_S = 1.5
-CHOICES = 4
 TICK_BUDGET = 9000
 """Jobs and shards looked at in one tick, over all stores."""
 MESSAGE_BUDGET = 1500
@@ -51,16 +51,15 @@ class CopyManager:
         self._facts = Facts(state, term)
         self._send = send
         self._rng = rng
-        self._stores = [
-            StoreLink(store.name, store.hall, self._facts, now) for store in site.stores
-        ]
+        self._stores = [StoreLink(store.name, self._facts, now) for store in site.stores]
         self._links = {link.name: link for link in self._stores}
         """Also stores that the log names and the site no longer has."""
         self._budget = min(MESSAGE_BUDGET, 1 + TICK_BUDGET // max(1, len(self._stores)))
         self._first_look = Walk(state)
         self._census = Census(state)
         self.salvage = Salvage(state, [link.name for link in self._stores])
-        self._repairs = Repairs(self._census, self._links, send, relocate, rng)
+        self._spread = Spread(site.stores)
+        self._repairs = Repairs(self._census, self._links, self._spread, send, relocate, rng)
         self._chosen: dict[StoreLink, int] = {}
 
     def receive(self, store: str, message: FromStore, now: float) -> None:
@@ -77,6 +76,10 @@ class CopyManager:
             if unheard:  # It takes no write, and its copies are in doubt, until it is audited.
                 self._ask(link, link.news(self._budget, now), now)
             self._hurry(link, now)
+
+    def link_closed(self, peer: str) -> None:
+        if link := self._links.get(peer):
+            link.closed()
 
     def tick(self, now: float, yielding: bool) -> None:
         self._index(now)
@@ -129,21 +132,27 @@ class CopyManager:
             self._chosen = dict.fromkeys(able, 0)
         if len(able) < 2:
             return tuple(link.name for link in able)
-        first, *rest = sorted(able, key=lambda link: self._chosen[link] + self._rng.random())
-        second = next((link for link in rest if link.hall is None or link.hall != first.hall), None)
-        second = second or rest[0]
-        rest.remove(second)
-        rest.sort(key=lambda link: link.hall in (first.hall, second.hall))
-        self._chosen[first] += 1
-        self._chosen[second] += 1
-        # If any two stores have room for the shard, the two with the most do.
-        roomiest = nlargest(COPIES, (link for link in rest if link.room), key=_free_gb)
-        chosen = *(first, second, *rest)[:CHOICES], *roomiest
-        return tuple(dict.fromkeys(link.name for link in chosen))
+        able.sort(key=lambda link: self._chosen[link] + self._rng.random())
+        prompt = [link.name for link in able if not link.stalled]
+        stalled = [link.name for link in able if link.stalled]
+        chosen: list[str] = []
+        # The third is to stand in for the second, and the fourth for the first.
+        for holder in (None, 0, 0, 1):
+            beside = None if holder is None else chosen[min(holder, len(chosen) - 1)]
+            partners = [
+                x for some in (prompt, stalled) for x in self._spread.partners(beside, some)
+            ]
+            chosen += [name for name in partners if name not in chosen][:1]
+        for name in chosen[:COPIES]:
+            self._chosen[self._links[name]] += 1
+        # If any two machines have room for the shard, the two with the most do.
+        rest = [link for link in able if link.room and link.name not in chosen]
+        roomiest = [link.name for link in sorted(rest, key=_free_gb, reverse=True)]
+        return *chosen, *(self._spread.pair(roomiest) or roomiest[:1])
 
     def vouches(self, shard: Shard, boots: Sequence[int], now: float) -> bool:
-        """Whether two stores gave receipts, and neither has restarted or fallen silent since."""
-        if len(set(shard.stores)) < 2 or len(boots) != len(shard.stores):
+        """Whether two machines gave receipts, and neither has restarted or fallen silent since."""
+        if self._spread.pair(shard.stores) is None or len(boots) != len(shard.stores):
             return False
         links = [self._links.get(name) for name in shard.stores]
         return all(
@@ -168,7 +177,10 @@ class CopyManager:
 
     def room_gb(self, now: float) -> float:
         """How much more can be checkpointed, in two copies, with a store lost if none is yet."""
-        free_gb = sorted(map(_free_gb, self._able(now)))[: len(self._stores) - 1]
+        by_machine: defaultdict[str, float] = defaultdict(float)
+        for link in sorted(self._able(now), key=_free_gb)[: len(self._stores) - 1]:
+            by_machine[self._spread.machine(link.name)] += _free_gb(link)
+        free_gb = sorted(by_machine.values())
         return min(sum(free_gb) / COPIES, sum(free_gb[:-1]))
 
     def view(self, needed_gb: float, now: float) -> StorageView:
@@ -219,8 +231,17 @@ class CopyManager:
             self._ask(link, link.urgent_news(self._budget), now)
 
     def _record(self, link: StoreLink, question: Sync, missing: Sequence[ShardKey]) -> None:
+        if self._spread.shares_machines:
+            missing = [*missing, *self._doubled(link.name, question)]
         self._census.record(link.name, (fence.job for fence in question.fences), missing)
         self._repairs.want(missing)
+
+    def _doubled(self, store: str, question: Sync) -> Iterator[ShardKey]:
+        """A second copy on one machine counts as missing, so that it is made on another."""
+        for key in expected_keys(question):
+            shard = self._census.shard(key)
+            if shard and shard.stores[-1] == store and self._spread.pair(shard.stores) is None:
+                yield key
 
     def _index(self, now: float) -> None:
         """A store that the log names and the site file lacks counts as gone at once."""
@@ -229,4 +250,4 @@ class CopyManager:
         for number in self._first_look.page(MESSAGE_BUDGET)[0]:
             self._census.index(number)
         for name in sorted(self._census.named.keys() - self._links.keys()):
-            self._links[name] = StoreLink(name, None, self._facts, now - 2 * GONE_S)
+            self._links[name] = StoreLink(name, self._facts, now - 2 * GONE_S)

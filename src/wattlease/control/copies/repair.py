@@ -14,10 +14,16 @@ from wattlease.control.copies.census import COPIES, Census
 from wattlease.control.copies.store_link import LIVE_S, StoreLink
 from wattlease.model.copies import Fetched, FetchShard, Relocation, ToStore
 from wattlease.model.jobs import Shard, ShardKey
+from wattlease.model.spread import Spread
 
 FETCHES_PER_STORE = 4
 RESEND_S = 1.0
 RETRY_S = 2.0
+STALLED_S = 10.0
+"""After this a fetch by a store whose disk has stalled is given to another store too."""
+PATIENCE_S = 120.0
+SLOWEST_BYTES_PER_S = 10e6
+"""With `PATIENCE_S`: the same for a store that gives no reason."""
 LOOKS_PER_TICK = 500
 LOOKS_PER_ANSWER = 16
 
@@ -28,6 +34,11 @@ class _Attempt(Struct):
     boot: int | None
     due_at: float
     """When to repeat the order or, once the copy is made, the relocation."""
+    began: float
+
+    def overdue(self, now: float) -> bool:
+        patience_s = PATIENCE_S + self.order.size / SLOWEST_BYTES_PER_S
+        return now - self.began > (STALLED_S if self.target.stalled else patience_s)
 
     def stands(self, now: float) -> bool:
         return self.target.boot == self.boot and not self.target.silent(now)
@@ -40,12 +51,14 @@ class Repairs:
         self,
         census: Census,
         links: dict[str, StoreLink],
+        spread: Spread,
         send: Callable[[str, ToStore], None],
         relocate: Callable[[list[Relocation]], None],
         rng: Random,
     ) -> None:
         self._census = census
         self._links = links
+        self._spread = spread
         self._send = send
         self._relocate = relocate
         self._rng = rng
@@ -102,6 +115,10 @@ class Repairs:
             if not attempt.stands(now) or self._short(key) is None:
                 self._end_fetch(key)
                 self._queue.append(key)
+            elif attempt.overdue(now):
+                self._end_fetch(key)
+                self._failed.setdefault(key, set()).add(attempt.target.name)
+                self._queue.append(key)
             elif now >= attempt.due_at:
                 attempt.due_at = now + RESEND_S
                 self._send(attempt.target.name, attempt.order)
@@ -142,19 +159,23 @@ class Repairs:
         others = [link.name for link in live if link is not target]
         sources = tuple(sorted(others, key=lambda name: name not in holders))
         order = FetchShard(key, shard.size, shard.digest, sources)
-        self._fetching[key] = _Attempt(order, target, target.boot, now + RESEND_S)
+        self._fetching[key] = _Attempt(order, target, target.boot, now + RESEND_S, now)
         self._load[target.name] = self._load.get(target.name, 0) + 1
         self._send(target.name, order)
         return True
 
     def _target(self, key: ShardKey, holders: list[str], live: list[StoreLink]) -> StoreLink | None:
-        halls = {self._links[name].hall for name in holders if name in self._links} - {None}
-        able = [link for link in live if link.has_room and link.name not in holders]
+        holder = next(iter(holders), None)
+        allowed = self._spread.partners(holder, (link.name for link in live if link.has_room))
+        able = [link for link in live if link.name in allowed]
         if untried := [link for link in able if link.name not in self._failed.get(key, ())]:
             able = untried
         else:
             self._failed.pop(key, None)
-        apart = [link for link in able if link.hall not in halls] or able
+        able = [link for link in able if not link.stalled] or able
+        apart = [
+            x for x in able if not (holder and self._spread.share_hall(x.name, holder))
+        ] or able
         free = [link for link in apart if self._load.get(link.name, 0) < FETCHES_PER_STORE]
         return min(
             free, key=lambda link: self._load.get(link.name, 0) + self._rng.random(), default=None

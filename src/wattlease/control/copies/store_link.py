@@ -10,6 +10,8 @@ from wattlease.model.copies import Fence, Room, Sync, Synced, first_number
 from wattlease.model.jobs import ShardKey
 
 LIVE_S = 2.0
+VOUCH_S = 1.5
+"""A store's receipts and copies count for this long, so they stop before it shows as silent."""
 GONE_S = 20.0
 """Long enough for a restart, which is far cheaper than copying a store's shards."""
 UNHEARD_S = 5.0
@@ -83,15 +85,14 @@ class _Question(Struct, frozen=True):
 
 
 class StoreLink:
-    def __init__(self, name: str, hall: str | None, facts: Facts, now: float) -> None:
+    def __init__(self, name: str, facts: Facts, now: float) -> None:
         self.name = name
-        self.hall = hall
         self.boot: int | None = None
         self.heard_at = now
         """When the newest answered question was sent, so that a late answer proves little."""
         self.has_room = True
         self.room: Room | None = None
-        self.gone = self._overdue = False
+        self.stalled = self.gone = self._overdue = self._closed = False
         self.unchecked: set[int] | None = None
         """The jobs that it has not answered for in this boot. None for all."""
         self.tokens: dict[int, int] = {}
@@ -105,7 +106,7 @@ class StoreLink:
         self._audit_at = float("inf")
 
     def heard_within(self, age_s: float, now: float) -> bool:
-        return self.boot is not None and now - self.heard_at <= age_s
+        return self.boot is not None and not self._closed and now - self.heard_at <= age_s
 
     def silent(self, now: float) -> bool:
         """A new leader gives every store time to answer before it counts it silent."""
@@ -136,8 +137,14 @@ class StoreLink:
     def hurry(self, job: int) -> None:
         self._urgent[job] = None
 
+    def closed(self) -> None:
+        """Its connection has ended. It may be back in a moment, and on another disk."""
+        self._closed = self._overdue = True
+        while self._asked:
+            self._retell(self._asked.popleft().sync)
+
     def expire(self, now: float) -> None:
-        self._overdue = self.silent(now)
+        self._overdue = not self.heard_within(VOUCH_S, now)
         while self._asked and now - self._asked[0].sent_at > LIVE_S:
             self._retell(self._asked.popleft().sync)
         if not self.gone and now - self.heard_at > (UNHEARD_S if self.boot is None else GONE_S):
@@ -188,7 +195,7 @@ class StoreLink:
             self.boot, self.gone, self.tokens = answer.boot, False, {}
             self._doubt(now)
         self.heard_at, self.has_room, self.room = question.sent_at, answer.has_room, answer.room
-        self._overdue = False
+        self.stalled, self._overdue, self._closed = answer.stalled, False, False
         self._checked(question.sync)
         self._confirm(question.sync)
         return question.sync
