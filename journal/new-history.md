@@ -57,8 +57,8 @@ its restore for ever, which after a day-old backup is much of the site. The roll
 they hold, and not by the census, since repairs may have moved a shard to stores that the backup does not name. If a store is silent,
 the job keeps its manifest, and can be restarted.
 
-**Not saved:** a job that was submitted after the backup and is not running. Nothing but the lost log had its description.
-Keeping it beside the shards would put commands and secrets on every store.
+**Not saved, at first:** a job that was submitted after the backup and is not running. Nothing but the lost log had its description,
+and keeping it beside the shards puts commands and secrets on the stores. [Papers](papers.md) later paid that price.
 
 ## Wrong guesses
 

@@ -179,7 +179,7 @@ def test_a_failing_disk_gives_no_receipt_and_keeps_the_last_checkpoint(cluster, 
     assert not answer.has_room
     assert (NEXT, shard.digest) not in cluster.servers["a"].copies()
     assert cluster.holders(KEY) == ("a", "b")
-    assert eventually(lambda: not os.listdir(cluster.folders["a"] / "drafts"))
+    assert eventually(lambda: not os.listdir(cluster.folders["a"] / "incoming"))
 
 
 def test_a_stale_token_is_rejected_and_reported_once(cluster):

@@ -37,11 +37,11 @@ _LOSS = """\
 {contents}
 Whatever the cluster committed after that entry is lost, although it was acknowledged:
   - accepted events are no longer kept, and cancelled ones are in force again;
-  - jobs that were submitted since and are not running are gone, with their checkpoints;
+  - jobs that were submitted since are gone, unless they run or have a checkpoint;
   - jobs that ended since run again, or fail for want of a checkpoint;
   - API tokens revoked since work again, and so do enrolment tokens used since.
 Running jobs are adopted where they are. No other is started until every server has reported.
-The new history has format {format}, so daemons of an earlier release stop.
+The new history has format {format}, and daemons that cannot read it stop.
 Every other controller that hears from {name} gives up its own log. Stop them all first."""
 
 
@@ -66,7 +66,7 @@ def start_again(
     folder: Path,
     accept_loss: bool,
 ) -> None:
-    from wattlease.model.release import THIS
+    from wattlease.model.formats import format_of
     from wattlease.persistence import backups, genesis
     from wattlease.persistence.logdisk import LogDisk
     from wattlease.raft import Member
@@ -83,7 +83,8 @@ def start_again(
         founder, actor = Member(keys.name, addresses[keys.name]), f"an operator on {keys.name}"
         after = backups.history_in(folder)
         stored = backups.refound(backup, founder, now, action, actor, site.index_of, after)
-        warning = _LOSS.format(name=keys.name, contents=describe(backup), format=THIS.newest)
+        in_use = format_of(stored.snapshot.data)
+        warning = _LOSS.format(name=keys.name, contents=describe(backup), format=in_use)
         print(plain(warning, keep="\n"))
         if not accept_loss:
             fail("nothing was changed: repeat with --accept-loss to go ahead", Exit.REFUSED)

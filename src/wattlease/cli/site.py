@@ -12,6 +12,7 @@ from wattlease.cli.terminal import Exit, Format, FormatOption, fail, plain, show
 
 if TYPE_CHECKING:
     from wattlease.model.api import ApplySite
+    from wattlease.model.relay_pairs import Pair
     from wattlease.model.site import Site
     from wattlease.model.site_changes import SitePlan, SiteRevision
 
@@ -37,11 +38,13 @@ def apply(
     from msgspec.structs import replace
 
     from wattlease.config import sitefile
+    from wattlease.config.sitefile import pairs
 
     load_site(site_file)
     with connect(config, undecided=_AGAIN, timeout_s=CHANGE_S) as client:
         with explaining_errors():
-            site, request = proposal(sitefile.load_as_written(site_file), client.site())
+            written = sitefile.load_as_written(site_file)
+            site, request = proposal(written, client.site(), pairs.read(site_file))
         if revision is not None:
             request = replace(request, revision=revision)
         plan = client.apply_site(replace(request, dry_run=dry_run or revision is None))
@@ -71,14 +74,19 @@ def export(site_file: SiteArgument, config: ConfigOption = None) -> None:
     print(sitefile.dumps(packing.unpack(in_force.packed, rest)), end="")
 
 
-def proposal(written: "Site", in_force: "SiteRevision") -> "tuple[Site, ApplySite]":
-    """The site with every server's relays chosen, and the request for it."""
+def proposal(
+    written: "Site", in_force: "SiteRevision", noted: "dict[str, Pair] | None" = None
+) -> "tuple[Site, ApplySite]":
+    """The site with every server's relays chosen, and the request for it.
+
+    A restored log may lack servers that are running, with keys for the relays that are `noted`.
+    """
     from wattlease.model import packing
     from wattlease.model.api import ApplySite
     from wattlease.model.relay_pairs import pairs_of, with_relays
     from wattlease.model.site_changes import fixed_settings
 
-    site = with_relays(written, pairs_of(packing.unpack(in_force.packed, written)))
+    site = with_relays(written, pairs_of(packing.unpack(in_force.packed, written)), noted or {})
     return site, ApplySite(in_force.number, packing.pack(site), fixed_settings(site))
 
 

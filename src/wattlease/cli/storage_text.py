@@ -21,6 +21,11 @@ def storage_alarms(status: "Status") -> Iterator[str]:
             yield f"Copies on {names} are not counted until they have been seen again."
         if full := [store.name for store in storage.stores if store.full]:
             yield f"Stores that take no more checkpoints: {', '.join(full)}."
+        if unknown := storage.unknown_jobs:
+            yield (
+                f"The stores keep shards of jobs that the restored log lacks: {len(unknown)} "
+                f"(numbers {', '.join(map(str, unknown[:10]))}). A later backup may know them."
+            )
         if storage.room_gb is not None and storage.room_gb < storage.needed_gb:
             yield (
                 f"The stores have room for {_size(storage.room_gb)} of checkpoints, and the "
@@ -42,6 +47,13 @@ def _awaited(roll_call: "RollCallView") -> Iterator[str]:
         yield f"Stores not accounted for: {', '.join(roll_call.stores)}."
     if roll_call.unlisted:
         yield "The restored inventory lacks part of the site: run `wattlease site apply`."
+    if roll_call.missing:
+        yield (
+            f"It lacks {', '.join(roll_call.missing)}. Apply a site file that has them, or run "
+            "`wattlease node declare-dead` once they are surely dead."
+        )
+    if roll_call.awaits_upgrade:
+        yield "The stores hold jobs that the log lacks: finish the upgrade, so that they are kept."
 
 
 def _size(size_gb: float) -> str:

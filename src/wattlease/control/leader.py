@@ -350,6 +350,7 @@ class Leader:
     def on_digest(self, relay: str, digest: Digest, now: LeaseTime) -> None:
         if not self.grants.receive(relay, digest, now):
             return
+        self.roll_call.named.update(digest.former)
         if not self.ready:
             self._outage.hear(relay, digest.tallies, self.grants.offset_s(relay))
         for server, reply in digest.replies:

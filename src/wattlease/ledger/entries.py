@@ -238,6 +238,24 @@ class JobWrittenOff(_Entry, frozen=True):
 class RollCalled(_Entry, frozen=True):
     """Every server and store is accounted for, so the restored jobs may start."""
 
+    unknown: tuple[int, ...] = ()
+    """The jobs of which it found only shards."""
+
+
+class JobFound(_Entry, frozen=True):
+    """The stores hold a paper for this job of a replaced history, and it runs nowhere."""
+
+    job: int
+    id: str
+    spec: JobSpec
+    submitted_by: str
+
+
+class ServerExcused(_Entry, frozen=True):
+    """The roll call need not wait for this server, which the restored inventory lacks."""
+
+    server: str
+
 
 class CallAnswered(_Entry, frozen=True):
     """The record's call changed nothing, and no later copy of it may."""
@@ -281,6 +299,8 @@ Change = (
     | CheckpointFound
     | JobWrittenOff
     | RollCalled
+    | JobFound
+    | ServerExcused
     | CallAnswered
     | Noted
     | AccessChange

@@ -253,6 +253,10 @@ class RollCall(Struct):
     """Jobs up to this number are from a replaced history, which may have moved them."""
     unlisted: int = 0
     """Servers that the site file had and the restored inventory lacks, until it next changes."""
+    known_job: int = 0
+    """Up to this number, a job that the log lacks has ended. Later ones it never knew."""
+    excused: list[str] = []
+    """Servers that the restored inventory lacks, and that an operator has declared dead."""
 
 
 class State(Struct):
@@ -290,3 +294,6 @@ class State(Struct):
     refused_site_attempts: list[str] = []
     """The newest attempts at the inventory's next revision."""
     calls: DecidedCalls = field(default_factory=DecidedCalls)
+    unknown_jobs: list[int] = []
+    """A replaced history left shards of these, and no description. The shards are spared."""
+    unknown_until: datetime | None = None

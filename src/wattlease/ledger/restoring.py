@@ -1,16 +1,24 @@
 """What a restored ledger may no longer believe."""
 
 from collections.abc import Collection
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 from wattlease.ledger.records import RollCall, State
 from wattlease.model import packing
+from wattlease.model.failures import KEPT_FOR
 
 
-def doubt_servers(state: State, first_term: int, listed: Collection[str], age_s: float) -> None:
-    """Anything may have been started, stopped or switched on in the `age_s` that were lost."""
+def doubt_servers(
+    state: State, first_term: int, last_job: int, listed: Collection[str], age_s: float
+) -> None:
+    """Anything may have been started, stopped or switched on in the `age_s` that were lost.
+
+    Jobs may have been given numbers up to `last_job`.
+    """
+    known_job = state.roll_call.known_job if state.roll_call else state.last_job
+    state.last_job = last_job
     known = packing.contents(state.inventory.packed).servers if state.inventory else listed
-    state.roll_call = RollCall(first_term, state.last_job, len(set(listed).difference(known)))
+    state.roll_call = RollCall(first_term, last_job, len(set(listed).difference(known)), known_job)
     state.asleep = dict.fromkeys(state.asleep, "waking")
     # A server that was dead then may have been mended and given a job.
     state.service = {name: "drained" if x == "dead" else x for name, x in state.service.items()}
@@ -20,3 +28,16 @@ def doubt_servers(state: State, first_term: int, listed: Collection[str], age_s:
             job.lent_s += age_s
         if job.kept_until is not None:  # It may have been started again, and failed later.
             job.kept_until += timedelta(seconds=age_s)
+
+
+def end_roll_call(state: State, unknown: Collection[int], at: datetime) -> None:
+    state.roll_call = None
+    if unknown:
+        state.unknown_jobs = sorted({*state.unknown_jobs, *unknown} - state.jobs.keys())
+        state.unknown_until = at + KEPT_FOR
+
+
+def forget_unknown_jobs(state: State, at: datetime) -> None:
+    """Their shards are spared for as long as a failed job's."""
+    if state.unknown_until and at > state.unknown_until:
+        state.unknown_jobs, state.unknown_until = [], None

@@ -9,7 +9,7 @@ from math import inf
 
 import msgspec
 
-from wattlease.ledger import entries
+from wattlease.ledger import entries, restoring
 from wattlease.ledger.access import AccessEntry
 from wattlease.ledger.records import EventRecord, JobRecord, State
 from wattlease.ledger.stops import add_samples
@@ -112,6 +112,7 @@ class Ledger:
         """Apply one entry. Returns it, and the jobs that it changed."""
         record = release.decode(data, entries.Record)
         self.state.format = max(self.state.format, record.format)
+        restoring.forget_unknown_jobs(self.state, record.at)
         change = record.change
         changed: list[JobRecord] = []
         match change:
@@ -154,7 +155,13 @@ class Ledger:
             case entries.InstanceFound():
                 changed = self._adopt(change, record)
             case entries.RollCalled():
-                self.state.roll_call = None
+                restoring.end_roll_call(self.state, change.unknown, record.at)
+            case entries.JobFound():
+                changed = self._recover(change, record)
+            case entries.ServerExcused():
+                if self.state.roll_call:
+                    self.state.roll_call.excused.append(change.server)
+                self._audit(record, "server dead", change.server)
             case entries.Noted():
                 self._audit(record, change.action, change.subject)
             case AccessEntry():
@@ -285,10 +292,23 @@ class Ledger:
         self.job_counts[job.state] += 1
         self.spec_bytes += _spec_bytes(job)
 
+    def _found(self, found: entries.InstanceFound | entries.JobFound) -> JobRecord:
+        name = f"{found.id}.{found.job}" if found.id in self.job_named else found.id
+        return JobRecord(name, found.job, found.spec)
+
+    def _recover(self, found: entries.JobFound, record: entries.Record) -> list[JobRecord]:
+        job = self._found(found)
+        fits = not self._listed or _fits(job, (), self._listed)
+        if job.number in self.state.jobs or not (self.state.roll_call and fits):
+            return []
+        job.submitted_by = found.submitted_by
+        self._add(job)
+        self._audit(msgspec.structs.replace(record, actor=ADOPTER), "job found", job.id)
+        return [job]
+
     def _adopt(self, found: entries.InstanceFound, record: entries.Record) -> list[JobRecord]:
         state = self.state
-        name = f"{found.id}.{found.job}" if found.id in self.job_named else found.id
-        job = state.jobs.get(found.job) or JobRecord(name, found.job, found.spec)
+        job = state.jobs.get(found.job) or self._found(found)
         waits = job.state in ("queued", "parked") and job.token < found.token
         if not (state.roll_call and waits and self._can_place(job, found.servers)):
             return []

@@ -10,6 +10,7 @@ A fact is true only in its own history of the log. A store follows the latest th
 from msgspec import Struct
 
 from wattlease.model.jobs import ShardKey
+from wattlease.model.papers import PaperAnswer, PaperNews
 
 
 def first_number(term: int) -> int:
@@ -48,6 +49,7 @@ class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):
     history: int = 0
     survey: bool = False
     """Asks for `Synced.held`."""
+    papers: PaperNews | None = None
 
 
 class FetchShard(Struct, frozen=True, array_like=True, tag="s.fetch"):
@@ -87,6 +89,7 @@ class Synced(Struct, frozen=True, array_like=True, tag="s.synced"):
     """For each fence of a survey: its copies of that checkpoint, and of later attempts."""
     stalled: bool = False
     """A write or an fsync has been under way for some seconds."""
+    papers: PaperAnswer | None = None
 
 
 class Fetched(Struct, frozen=True, array_like=True, tag="s.fetched"):

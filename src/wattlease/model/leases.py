@@ -191,6 +191,8 @@ class Digest(Struct, array_like=True, tag=True):
     """For a new leader: the seconds since the last one was heard."""
     build: int = 0
     history: int = 0
+    former: list[str] = []
+    """For a new leader: servers that it served for the replaced history, and serves no longer."""
 
 
 class Grant(Struct, array_like=True, tag=True):

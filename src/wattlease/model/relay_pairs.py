@@ -14,10 +14,11 @@ def pairs_of(site: Site) -> dict[str, Pair]:
     return {server.name: site.relays_of(index) for index, server in enumerate(site.servers)}
 
 
-def with_relays(site: Site, known: Mapping[str, Pair]) -> Site:
-    """Each server gets those that it names, or else its known pair, or else the least loaded."""
-    usable = {pair for pair in set(known.values()) if site.relay_named.keys() >= set(pair)}
-    kept = {name: pair for name, pair in known.items() if pair in usable}
+def with_relays(site: Site, *known: Mapping[str, Pair]) -> Site:
+    """Each server gets those that it names, or its first known pair, or else the least loaded."""
+    noted = {pair for each in known for pair in each.values()}
+    usable = {pair for pair in noted if site.relay_named.keys() >= set(pair)}
+    kept = {name: pair for each in known[::-1] for name, pair in each.items() if pair in usable}
     pairs = [server.relays or kept.get(server.name) for server in site.servers]
     load = Counter(relay for pair in pairs if pair for relay in pair)
     names = list(site.relay_named)

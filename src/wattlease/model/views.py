@@ -336,6 +336,8 @@ class StorageView(Struct):
     """Those that are up."""
     unchecked: list[str]
     """Stores whose copies do not count: they are silent, or have yet to be audited."""
+    unknown_jobs: list[int] = []
+    """After a restore: the numbers of jobs whose shards are kept, though nothing describes them."""
 
 
 class RollCallView(Struct):
@@ -347,7 +349,11 @@ class RollCallView(Struct):
     """The first 10."""
     stores: list[str]
     unlisted: bool
-    """The restored inventory lacks a server of the site file, or a running job's workload."""
+    """The restored inventory lacks a server of the site, or a job's workload."""
+    missing: list[str] = []
+    """The first 10 of the servers that it lacks, and that stores or relays have named."""
+    awaits_upgrade: bool = False
+    """The stores hold shards of jobs that the log lacks, and the format in use is too old."""
 
 
 class FaultyServer(Struct):

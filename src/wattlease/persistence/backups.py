@@ -12,6 +12,7 @@ from wattlease import raft
 from wattlease.ledger import state
 from wattlease.ledger.records import State
 from wattlease.ledger.restoring import doubt_servers
+from wattlease.model.formats import ProductRelease
 from wattlease.model.release import THIS
 from wattlease.model.views import AuditLine
 from wattlease.persistence import genesis, logdisk
@@ -27,6 +28,7 @@ MAX_NUMBER = 2**31 - 1
 """Of a term or a token. Half their range is left for the new history, and names fit 63 bits."""
 TICKS_PER_S, RANDOM_BITS = 1024, 22
 """A history's name is the time at which it began, so that the later wins, and then chance."""
+FIRST_FORMAT_WITH_HISTORIES = 3
 CALENDAR_ZERO = datetime(2026, 1, 1, tzinfo=UTC)
 
 
@@ -70,12 +72,12 @@ def load(path: Path) -> Backup:
         raise ValueError(f"{path} is not a usable backup: {error}") from error
 
 
-def replay(stored: raft.Stored) -> State:
+def replay(stored: raft.Stored, release: ProductRelease = THIS) -> State:
     """Apply every entry. Any of them may have been committed without this member's knowing."""
-    ledger = state.Ledger(state.decode(stored.snapshot.data))
+    ledger = state.Ledger(state.decode(stored.snapshot.data, release))
     for entry in stored.entries:
         if entry.data:
-            ledger.apply(entry.data)
+            ledger.apply(entry.data, release)
     return ledger.state
 
 
@@ -88,6 +90,7 @@ def refound(
     listed: Collection[str] = (),
     after: int = 0,
     rng: Random | None = None,
+    release: ProductRelease = THIS,
 ) -> raft.Stored:
     """The log of a one-member cluster, which begins a new history.
 
@@ -99,7 +102,7 @@ def refound(
     """
     if now < max(backup.taken_at, CALENDAR_ZERO):
         raise ValueError(f"this machine's clock is wrong: it reads {now:%Y-%m-%d %H:%M:%S} UTC")
-    ledger, promised = replay(backup.stored), backup.stored.hard_state
+    ledger, promised = replay(backup.stored, release), backup.stored.hard_state
 
     def ahead(known: int, per_s: int) -> int:
         """A counter that had outrun the calendar still rises from one restore to the next."""
@@ -110,13 +113,18 @@ def refound(
     tick = max(ahead(promised.epoch >> RANDOM_BITS, TICKS_PER_S), (after >> RANDOM_BITS) + 1)
     ledger.history = tick << RANDOM_BITS | (rng or Random()).getrandbits(RANDOM_BITS)
     ledger.last_token = ahead(ledger.last_token + TOKEN_JUMP, 1)
-    ledger.last_job = ahead(ledger.last_job, JOBS_PER_S)
     if max(term, ledger.last_token) > MAX_NUMBER:
         raise ValueError("terms and job tokens would outgrow 32 bits: check this machine's clock")
-    ledger.format = THIS.newest
-    doubt_servers(ledger, term, listed, (now - backup.taken_at).total_seconds())
+    ledger.format = format_after(ledger)
+    age_s = (now - backup.taken_at).total_seconds()
+    doubt_servers(ledger, term, ahead(ledger.last_job, JOBS_PER_S), listed, age_s)
     ledger.audit.append(AuditLine(now, actor, action, _origin(backup, ledger.history)))
-    return raft.refound(backup.stored, founder, THIS.encode(ledger), ledger.history, term)
+    return raft.refound(backup.stored, founder, release.encode(ledger), ledger.history, term)
+
+
+def format_after(ledger: State) -> int:
+    """Of a new history. An upgrade may be under way, so it is raised only as far as it must be."""
+    return max(ledger.format, FIRST_FORMAT_WITH_HISTORIES)
 
 
 def _origin(backup: Backup, history: int) -> str:

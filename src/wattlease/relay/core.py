@@ -63,6 +63,7 @@ class RelayCore:
         self._born = now
         self._leader: str | None = None
         self._leader_term = self._format = self._history = 0
+        self._former: set[str] = set()
         self._release_terms = True, 0.0
         self._grant_end = -NEVER
         self._digest_at = now
@@ -105,6 +106,8 @@ class RelayCore:
 
     def _begin_history(self, history: int) -> None:
         """The log was restored, and its new terms may repeat old ones."""
+        if self._leader is not None:  # Otherwise its roster is only its site file's.
+            self._former = {row.name for row in self.roster.rows}
         self._history, self._leader_term = history, 0
         self._take_roster(self.roster)
         self._readings["term"] = self._readings["sequence"] = 0
@@ -300,4 +303,6 @@ class RelayCore:
             self.release.build,
             self._history,
         )
+        if self._former and self._leader_has == -NEVER:
+            digest.former = sorted(self._former.difference(row.name for row in self.roster.rows))
         self._to_controller(self._leader, digest)

@@ -6,7 +6,7 @@ import fcntl
 import os
 import shutil
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -62,7 +62,7 @@ class ShardDisk:
             os.close(self._lock)
             raise
         layout.make_buckets(folder)
-        self.drafts = folder / "drafts"
+        self.drafts = folder / "incoming"
         shutil.rmtree(self.drafts, ignore_errors=True)
         self.drafts.mkdir(mode=0o700, exist_ok=True)
         # The last run may have died between a rename and its fsync.
@@ -71,6 +71,7 @@ class ShardDisk:
             self.sync_folder(path)
         sync_folder(folder.parent)
         self._fences = FenceFile(folder, log)
+        self._follow_earlier_release()
         self._closer = ThreadPoolExecutor(1, "closer")
 
     def close(self) -> None:
@@ -96,6 +97,12 @@ class ShardDisk:
 
     def save_fences(self, fences: list[Fence], ended: list[int], history: int) -> bool:
         return self._fences.save(fences, ended, history)
+
+    def papers(self) -> dict[int, bytes]:
+        return self._fences.papers()
+
+    def save_papers(self, papers: Mapping[int, bytes | None]) -> bool:
+        return self._fences.save_papers(papers)
 
     def remove(self, key: ShardKey, digest: bytes) -> None:
         """Freeing a large file is slow and happens at its last close, so a thread does that."""
@@ -194,6 +201,14 @@ class ShardDisk:
             raise StoreFolderError(f"{path} has format {found.format}; this version reads {FORMAT}")
         if found != label:
             raise StoreFolderError(f"{self.folder} belongs to the cluster {found.cluster_id}")
+
+    def _follow_earlier_release(self) -> None:
+        """Its drafts show that it has run here. 0.2.0 may have followed a history that it began.
+
+        It names none, so the one noted here would shut the cluster's own leader out for good.
+        """
+        if (drafts := self.folder / "drafts").exists() and self._fences.forget_history():
+            shutil.rmtree(drafts, ignore_errors=True)
 
 
 class Draft:

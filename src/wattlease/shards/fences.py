@@ -1,7 +1,8 @@
-"""A store's fences, in SQLite. Any that is damaged is dropped, since the leader sends it again."""
+"""A store's fences and papers, in SQLite. The damaged are dropped, to be sent again."""
 
 import sqlite3
 import zlib
+from collections.abc import Mapping
 from pathlib import Path
 
 from wattlease.model.copies import Fence
@@ -62,6 +63,24 @@ class FenceFile:
             return False
         return True
 
+    def forget_history(self) -> bool:
+        return self.save([], [HISTORY_ROW], self.history())
+
+    def papers(self) -> dict[int, bytes]:
+        rows = self._database.execute("SELECT job, CAST(text AS BLOB), sum FROM papers")
+        return {job: text for job, text, checksum in rows if checksum == _checksum(job, text)}
+
+    def save_papers(self, papers: Mapping[int, bytes | None]) -> bool:
+        rows = [(job, it, _checksum(job, it)) for job, it in papers.items() if it is not None]
+        try:
+            with self._database as database:
+                database.executemany("DELETE FROM papers WHERE job = ?", [(job,) for job in papers])
+                database.executemany("INSERT INTO papers VALUES (?, ?, ?)", rows)
+        except sqlite3.Error as error:
+            self._log.rarely("papers_not_saved", error=str(error))
+            return False
+        return True
+
     def _open(self, path: Path) -> None:
         database = self._database = sqlite3.connect(path, check_same_thread=False)
         try:
@@ -70,10 +89,12 @@ class FenceFile:
                 "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
                 "PRAGMA synchronous = FULL;"
                 "CREATE TABLE IF NOT EXISTS fences (job INTEGER PRIMARY KEY, token, number);"
+                "CREATE TABLE IF NOT EXISTS papers (job INTEGER PRIMARY KEY, text, sum);"
             )
             if (found := database.execute("PRAGMA integrity_check").fetchone()[0]) != "ok":
                 raise sqlite3.DatabaseError(found)
             self._drop_wrong_rows()
+            self.papers()
         except BaseException:
             database.close()
             raise

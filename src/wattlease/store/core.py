@@ -16,7 +16,9 @@ from wattlease.model.copies import (
     ToStore,
 )
 from wattlease.model.jobs import ShardKey
+from wattlease.model.papers import PaperAnswer, PaperNews
 from wattlease.model.release import THIS
+from wattlease.store.papers import PaperDisk, PaperFile
 from wattlease.store.spares import Copy as Copy
 from wattlease.store.spares import Spares
 
@@ -28,7 +30,7 @@ MAX_FETCHES = 16
 Refusal = Literal["stale", "unfenced", "superseded", "absent"]
 
 
-class Disk(Protocol):
+class Disk(PaperDisk, Protocol):
     def history(self) -> int:
         """The one that its fences are from."""
 
@@ -77,6 +79,7 @@ class StoreCore:
         self._disk = disk
         self._send = send
         self._fetch = fetch
+        self._papers = PaperFile(disk)
         self.history = self._saved_history = disk.history()
         # A saved number does not say which older checkpoint is kept, so it deletes nothing.
         self._fences = {fence.job: Fence(fence.job, fence.token, 0) for fence in disk.fences()}
@@ -217,7 +220,11 @@ class StoreCore:
             self._disk.room(self._spares.total_bytes),
             tuple(self._survey(x for x in sync.fences if sync.survey or x.claimed)),
             self._disk.stalled(),
+            papers=self._file(sync.papers) if sync.papers else None,
         )
+
+    def _file(self, news: PaperNews) -> PaperAnswer:
+        return self._papers.answer(news, self._held.keys(), self._fences.keys())
 
     def _begin_history(self, history: int) -> None:
         """The log was restored, so what it once said may be untrue. The copies stay."""

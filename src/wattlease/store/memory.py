@@ -1,5 +1,7 @@
 """A store's disk held in memory, for simulation and tests."""
 
+from collections.abc import Mapping
+
 from msgspec import Struct, structs
 
 from wattlease.model.copies import Fence, Room
@@ -16,6 +18,8 @@ class MemoryDisk(Struct):
     capacity_bytes: int | None = None
     bytes_per_gb: float = 1e9
     hung: bool = False
+    filed: dict[int, bytes] = {}
+    """Replaced at each change, so that clones can share it."""
 
     def clone(self) -> "MemoryDisk":
         return structs.replace(self, blobs=dict(self.blobs), saved=dict(self.saved))
@@ -42,6 +46,14 @@ class MemoryDisk(Struct):
         for job in ended:
             self.saved.pop(job, None)
         return True
+
+    def papers(self) -> dict[int, bytes]:
+        return dict(self.filed)
+
+    def save_papers(self, papers: Mapping[int, bytes | None]) -> bool:
+        if not self.full:
+            self.filed = {job: it for job, it in {**self.filed, **papers}.items() if it is not None}
+        return not self.full
 
     def remove(self, key: ShardKey, digest: bytes) -> None:
         self.blobs.pop((key, digest), None)

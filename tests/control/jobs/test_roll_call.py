@@ -6,9 +6,11 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.control.simulated import SCENARIO, Simulated
-from wattlease.ledger.entries import JobStopping
+from wattlease.ledger.entries import JobStopping, Noted, Record
 from wattlease.model import api
+from wattlease.model.failures import KEPT_FOR
 from wattlease.model.jobs import JobSpec
+from wattlease.model.release import THIS
 from wattlease.model.views import RollCallView, Status
 from wattlease_lab import checks
 from wattlease_lab.backends.simulated.clients import Clients
@@ -25,12 +27,13 @@ SPEC = JobSpec("work", pause="freeze", checkpoint="api", checkpoint_gb=5)
 class Site(Simulated):
     """Eight servers in two halls, two of them busy, with a backup taken."""
 
-    def __init__(self):
+    def __init__(self, ownership=True):
         super().__init__(site=LAYOUT, jobs=(JobGroup("work", 2, checkpoint_gb=5),))
         cluster = self.cluster
         faults = ScenarioFaults(cluster, DiskFaults(cluster, careful=True))
         self._restorer = Restorer(cluster, faults, Clients(cluster))
-        OwnershipCheck(cluster)
+        if ownership:
+            OwnershipCheck(cluster)
         self.old, self.bystander = (job.id for job in cluster.genesis.running)
         self.back_up()
 
@@ -185,6 +188,62 @@ def test_a_job_that_was_cancelled_after_the_backup_can_checkpoint_again():
     site.do(api.CancelJob("job"), 15)
     site.restore(20)
     assert site.saves("job")
+
+
+def kept_on(site, job):
+    return [store for store in site.cluster.stores for key, _ in store.disk.blobs if key.job == job]
+
+
+def test_a_checkpoint_with_a_copy_on_a_late_store_wins_over_the_backups(site):
+    down = kept_on(site, 1)[0]
+    down.kill()
+    site.world.run_for(4)
+    assert site.saves(site.old)
+    place, late = site.place(site.old), next(it for it in kept_on(site, 1) if it is not down)
+    late.kill()
+    down.revive()
+    site.restore(15)
+    assert (site.place(site.old), site.status()["roll_call"]) == (place, None)
+
+
+def submit_and_save(site):
+    site.do(api.SubmitJob("later", SPEC))
+    assert site.saves("later")
+    place = site.place("later")
+    return place, site.ranks()[place[2][0]][0]
+
+
+def test_a_job_that_only_the_stores_know_goes_on_from_its_checkpoint(site):
+    (_, token, (server,), saved), _ = submit_and_save(site)
+    site.restore(0.1)
+    site.crash(server)
+    site.world.run_for(25)
+    state, new_token, _, number = site.place("later")
+    assert (state, new_token > token, number) == ("running", True, saved)
+    assert (site.audit().count("job found"), site.status()["roll_call"]) == (1, None)
+
+
+def test_shards_that_nothing_describes_are_kept_and_named_until_their_time_is_up():
+    site = Site(ownership=False)
+    (_, _, (server,), _), number = submit_and_save(site)
+    site.restore(0.1)
+    site.crash(server)
+    for store in site.cluster.stores:
+        store.kill()
+        store.disk.filed = {}
+        store.revive()
+    site.world.run_for(25)
+    status = site.status()
+    assert (status["roll_call"], status["storage"]["unknown_jobs"]) == (None, [number])
+    site.leader.kill()
+    site.world.run_for(10)
+    assert len(kept_on(site, number)) == 2
+    ledger = site.leader.core.ledger
+    late = site.world.calendar() + KEPT_FOR
+    ledger.apply(THIS.encode(Record(THIS.newest, late, "", Noted("", ""))))
+    site.leader.core.leader.copy_manager.audit(0)
+    site.world.run_for(2)
+    assert (ledger.state.unknown_jobs, kept_on(site, number)) == ([], [])
 
 
 @pytest.mark.parametrize("store_away", [False, True])

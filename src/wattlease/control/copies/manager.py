@@ -8,7 +8,10 @@ from collections.abc import Callable, Iterator, Sequence
 from math import inf
 from random import Random
 
+from msgspec.structs import replace
+
 from wattlease.control.copies.census import COPIES, Census
+from wattlease.control.copies.papers import Papers
 from wattlease.control.copies.repair import Repairs
 from wattlease.control.copies.salvage import Salvage
 from wattlease.control.copies.store_link import (
@@ -58,6 +61,7 @@ class CopyManager:
         self._first_look = Walk(state)
         self._census = Census(state)
         self.salvage = Salvage(state, [link.name for link in self._stores])
+        self.papers = Papers(state, [link.name for link in self._stores])
         self._spread = Spread(site.stores)
         self._repairs = Repairs(self._census, self._links, self._spread, send, relocate, rng)
         self._chosen: dict[StoreLink, int] = {}
@@ -73,6 +77,7 @@ class CopyManager:
         if (question := link.answered(message, now)) is not None:
             self._record(link, question, message.missing)
             self.salvage.hear(store, question, message.held)
+            self.papers.hear(store, question.papers, message.papers)
             if unheard:  # It takes no write, and its copies are in doubt, until it is audited.
                 self._ask(link, link.news(self._budget, now), now)
             self._hurry(link, now)
@@ -115,7 +120,11 @@ class CopyManager:
     def unsurveyed(self) -> list[str]:
         """The stores that have yet to say what they hold. One that is gone can be done without."""
         gone = [link.name for link in self._stores if link.gone]
-        late = [link.name for link in self._stores if not link.gone and link.unchecked != set()]
+        late = [
+            link.name
+            for link in self._stores
+            if not link.gone and (link.unchecked != set() or not self.papers.has_listed(link.name))
+        ]
         return late + gone * (len(gone) >= COPIES)
 
     def audit(self, now: float) -> None:
@@ -193,7 +202,12 @@ class CopyManager:
         unchecked = [link.name for link in self._stores if self._doubted(link)]
         kept_gb = self._census.kept_bytes() / 1e9
         return StorageView(
-            None if room_gb == inf else room_gb, needed_gb, kept_gb, stores, unchecked
+            None if room_gb == inf else room_gb,
+            needed_gb,
+            kept_gb,
+            stores,
+            unchecked,
+            self._state.unknown_jobs,
         )
 
     def counts(self) -> tuple[int, int]:
@@ -223,6 +237,7 @@ class CopyManager:
         return link.not_shown(self._census.named[link.name])
 
     def _ask(self, link: StoreLink, sync: Sync, now: float) -> None:
+        sync = replace(sync, papers=self.papers.news(link.name, now))
         link.sent(sync, now)
         self._send(link.name, sync)
 

@@ -33,11 +33,11 @@ class Salvage:
             if self._is_replaced(copy.key.number):
                 self._held[copy.key.job].setdefault(store, []).append(copy)
 
-    def whole(self) -> Iterator[tuple[int, Manifest]]:
+    def whole(self, all_heard: bool) -> Iterator[tuple[int, Manifest]]:
         """For each job: a whole checkpoint that is later than the log's, if there is one."""
         for number in list(self._unjudged):
             job = self._state.jobs.get(number)
-            if job is not None and not job.over and (manifest := self._best(job)):
+            if job is not None and not job.over and (manifest := self._best(job, all_heard)):
                 yield number, manifest
             else:
                 del self._unjudged[number]
@@ -51,14 +51,17 @@ class Salvage:
         roll_call = self._state.roll_call
         return roll_call is not None and number < first_number(roll_call.first_term)
 
-    def _best(self, job: JobRecord) -> Manifest | None:
-        """Logging one deletes the older ones, so a single copy is taken only as a last resort."""
+    def _best(self, job: JobRecord, all_heard: bool) -> Manifest | None:
+        """The newest, unless it was surely an upload cut short. Logging one deletes the older.
+
+        That is sure only if no store is silent, and an older one still has both of its copies.
+        """
         known = job.checkpoint or Manifest(0, 0, 0.0, ())
         attempts = {x: parts for x, parts in self._attempts(job) if x >= known.number}
         safe = [
             number
             for number, parts in attempts.items()
-            if number == known.number or min(map(len, parts.values())) >= COPIES
+            if all_heard and min(map(len, parts.values())) >= COPIES
         ]
         if (number := max(safe or attempts, default=known.number)) == known.number:
             return None

@@ -29,7 +29,7 @@ class Walk:
 
     def __init__(self, state: State) -> None:
         self._state = state
-        self._left = deque(sorted(state.jobs))
+        self._left = deque(sorted({*state.jobs, *state.unknown_jobs}))
         self._last = state.last_job
         self._next = 1
 
@@ -235,6 +235,8 @@ class StoreLink:
             job = state.jobs.get(number)
             if job is not None and not job.over:
                 fences.append(self._facts.fence(job, self.name))
+            elif job is None and number in state.unknown_jobs:
+                fences.append(Fence(number, 0, 0))  # This keeps all of its shards.
             elif number <= state.last_job:
                 ended.append(number)
         self._request += 1

@@ -12,6 +12,7 @@ from itertools import islice
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Mask
+from wattlease.control.copies import papers
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
@@ -46,12 +47,15 @@ class RollCaller:
 
     def __post_init__(self) -> None:
         self._state, self._inventory = self.allocations.ledger.state, self.allocations.inventory
+        self._papers = self.copy_manager.papers
         self._accounted = np.zeros(self._inventory.count, bool)
         """It has been seen with no instance but the ledger's, or proved off, in this term."""
         self._asked_at = np.full(self._inventory.count, LONG_AGO)
         self._described: dict[int, Described] = {}
         self._misfit = False
-        """An instance's workload is not in the restored inventory."""
+        """A job's workload is not in the restored inventory."""
+        self.named: set[str] = set()
+        """The servers that relays served for the replaced history, and serve no longer."""
 
     def described(self, server: int, reply: Described) -> None:
         self._described[server] = reply
@@ -62,7 +66,17 @@ class RollCaller:
         awaited = np.flatnonzero(~self._accounted).tolist()
         names = [self._inventory.names[server] for server in awaited[:NAMED]]
         stores = self.copy_manager.unsurveyed()
-        return RollCallView(len(awaited), names, stores, bool(roll_call.unlisted or self._misfit))
+        missing = self.missing()
+        unlisted = bool(roll_call.unlisted or missing or self._misfit)
+        upgrade = self._state.format < papers.FIRST_FORMAT and bool(self._papers.unknown())
+        return RollCallView(len(awaited), names, stores, unlisted, sorted(missing)[:NAMED], upgrade)
+
+    def missing(self) -> set[str]:
+        """Servers of the replaced history that the inventory lacks. Any job may be on one."""
+        if (roll_call := self._state.roll_call) is None:
+            return set()
+        known = self.named | self._papers.former.servers
+        return known.difference(self._inventory.names, roll_call.excused)
 
     def tick(self, snapshot: FleetSnapshot) -> None:
         if (roll_call := self._state.roll_call) is None:
@@ -78,17 +92,18 @@ class RollCaller:
         }
         self._ask(strange, snapshot.now)
         everyone = int(self._accounted.sum()) + len(self._described) == self._inventory.count
+        listed = not (roll_call.unlisted or self.missing() or self.copy_manager.unsurveyed())
         self._misfit = False
         for ranks in islice(self._instances(snapshot), MOST_A_ROUND):
-            self._adopt(ranks, everyone and not roll_call.unlisted)
-        complete = self._salvage() and self._accounted.all() and not roll_call.unlisted
-        if complete and self._write_off(snapshot):
-            self.decisions.decide("roll call", entries.RollCalled())
+            self._adopt(ranks, everyone and listed)
+        complete = self._salvage(snapshot.now) and self._accounted.all() and listed
+        if complete and self._recover() and self._write_off(snapshot):
+            self.decisions.decide("roll call", entries.RollCalled(tuple(self._papers.unknown())))
 
     def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
         if isinstance(change, entries.RollCalled):
             self.copy_manager.audit(now)
-        elif isinstance(change, entries.InstanceFound):
+        elif isinstance(change, entries.InstanceFound | entries.JobFound):
             for job in jobs:
                 self.copy_manager.survey(job)
 
@@ -161,6 +176,22 @@ class RollCaller:
             change = entries.JobStopping(job.number, job.token, "fenced", then, REPLACED)
         self.decisions.decide(job.number, change)
 
+    def _recover(self) -> bool:
+        """Queue the jobs that only the stores know. True if none with a usable paper is left."""
+        unknown, workloads = self._papers.unknown(), self._inventory.workload_index
+        if self._state.format < papers.FIRST_FORMAT:  # It can neither log nor spare them.
+            return not unknown
+        found = [
+            entries.JobFound(job, paper.id, paper.spec, paper.submitted_by)
+            for job, paper in unknown.items()
+            if paper and paper.spec.workload in {*workloads, *self._papers.former.workloads}
+        ]
+        fitting = [change for change in found if change.spec.workload in workloads]
+        self._misfit |= len(fitting) < len(found)
+        for change in fitting[:MOST_A_ROUND]:
+            self.decisions.decide(change.job, change)
+        return not found
+
     def _write_off(self, snapshot: FleetSnapshot) -> bool:
         """Fail the jobs that neither run nor left a shard. They would hold servers for ever.
 
@@ -183,11 +214,12 @@ class RollCaller:
                 )
         return not jobs
 
-    def _salvage(self) -> bool:
+    def _salvage(self, now: LeaseTime) -> bool:
         """Log the later checkpoints that the stores hold. True if none is left to find."""
         if self.copy_manager.unsurveyed():
             return False
-        found = list(islice(self.copy_manager.salvage.whole(), MOST_A_ROUND))
+        all_heard = all(self.copy_manager.up(now).values())
+        found = list(islice(self.copy_manager.salvage.whole(all_heard), MOST_A_ROUND))
         for job, manifest in found:
             self.decisions.decide(("salvage", job), entries.CheckpointFound(job, manifest))
         return not found

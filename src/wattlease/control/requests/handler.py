@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from wattlease.control.copies import papers
 from wattlease.control.events.views import event_view
 from wattlease.control.fleet.views import STATES
 from wattlease.control.jobs.sleep import check_drain
@@ -64,6 +65,10 @@ class RequestHandler(LedgerHandler):
                 return entries.Noted("checkpoint asked", job.id), lambda: jobs.view(job)
             case api.MoveJob():
                 return jobs.move(request), lambda: jobs.moving(request)
+            case api.DeclareDead(name=name) if name in self._leader.roll_call.missing():
+                if self._office.ledger.state.format < papers.FIRST_FORMAT:
+                    raise ProblemError("unavailable", "finish the upgrade first")
+                return entries.ServerExcused(name), lambda: self._node_view(name, now)
             case api.DrainNode() | api.DeclareDead():
                 change = self._service(request, self._server(request.name), now)
                 return change, lambda: self._node_view(request.name, now)
@@ -106,6 +111,8 @@ class RequestHandler(LedgerHandler):
         return self._leader.jobs.view(job)
 
     def _node_view(self, name: str, now: LeaseTime) -> views.NodeView:
+        if name not in self._office.site.index_of:  # It was excused, or has been removed since.
+            return views.NodeView(name, "", "", "", "silent", "dead", None, None, None, None)
         return self._reports.servers(now).node(self._server(name))
 
     def _subject(self, request: api.Request, now: LeaseTime) -> object:

@@ -23,6 +23,7 @@ from wattlease.model.site_diff import SiteDiff
 from wattlease.model.timing import LeaseTime
 
 MOST_SUMMARY = 500
+CONFIRMED = "the restored inventory is confirmed, though a controller's site file has more servers"
 
 
 def change_site(
@@ -36,29 +37,31 @@ def change_site(
     if isinstance(request, api.GetSite):
         return None, lambda: ledger.state.inventory or SiteRevision(0, packing.pack(site))
     diff, revision = SiteDiff(site, _read(request.packed, site)), ledger.revision
+    roll_call = ledger.state.roll_call
+    lines = diff.lines or ([CONFIRMED] if roll_call and roll_call.unlisted else [])
     refusals = [
         f"{key} cannot be changed while running: restart the daemons with this file first"
         for key, fingerprint in fixed_settings(site).items()
         if request.fixed.get(key) != fingerprint
     ]
-    if diff.lines:
+    if lines:
         _require_revision(request.revision, ledger)
         refusals += judge(diff)
         if not refusals and request.attempt in ledger.state.refused_site_attempts:
             refusals = ["this attempt was refused before"]
-    if request.dry_run or refusals or not diff.lines:
+    if request.dry_run or refusals or not lines:
         # A copy may still be on its way through another controller.
-        final = diff.lines and request.attempt and not request.dry_run
+        final = lines and request.attempt and not request.dry_run
         refused = SiteChangeRefused(request.attempt) if final else None
-        return refused, lambda: SitePlan(revision, diff.lines, refusals, applied=False)
+        return refused, lambda: SitePlan(revision, lines, refusals, applied=False)
     prepare(diff)
 
     def answer() -> SitePlan:
         if ledger.revision == revision:
             raise ProblemError("unavailable", "a job or an event came first")
-        return SitePlan(ledger.revision, diff.lines, [], applied=True)
+        return SitePlan(ledger.revision, lines, [], applied=True)
 
-    summary = "; ".join(diff.lines)[:MOST_SUMMARY]
+    summary = "; ".join(lines)[:MOST_SUMMARY]
     change = InventoryChanged(revision + 1, request.packed, start_caps_w(ledger, site), summary)
     return change, answer
 

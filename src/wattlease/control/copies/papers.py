@@ -1,0 +1,117 @@
+"""The leader's side of the papers: leaving them on the stores, and reading them after a restore."""
+
+import zlib
+from contextlib import suppress
+from dataclasses import dataclass
+
+from msgspec import DecodeError, Struct, msgpack
+
+from wattlease.ledger.records import State
+from wattlease.model import packing
+from wattlease.model.jobs import JobSpec
+from wattlease.model.papers import INVENTORY, PaperAnswer, PaperNews
+
+FIRST_FORMAT = 4
+RESEND_S = 2.0
+"""An inventory can be megabytes, and answers that were on their way still show the old one."""
+
+
+class JobPaper(Struct, frozen=True):
+    id: str
+    spec: JobSpec
+    submitted_by: str
+
+
+class InventoryPaper(Struct, frozen=True, order=True):
+    history: int
+    revision: int
+    packed: bytes
+
+
+@dataclass
+class _Shelf:
+    """What is known of one store's papers."""
+
+    answer: PaperAnswer | None = None
+    """Its last, until that has been acted on."""
+    inventory_at: float = float("-inf")
+    list_from: int | None = INVENTORY
+    """None once it has listed all."""
+
+
+class Papers:
+    def __init__(self, state: State, stores: list[str]) -> None:
+        self._state = state
+        self._shelves = {name: _Shelf() for name in stores}
+        self._own: tuple[int, bytes, int] | None = None
+        """The revision of the log's inventory, its paper and that paper's checksum."""
+        self._newest = InventoryPaper(-1, 0, b"")
+        self.former = packing.Contents(frozenset(), frozenset(), frozenset())
+        """The newest inventory that a store has, during a roll call."""
+        self._found: dict[int, JobPaper | None] = {}
+
+    def news(self, store: str, now: float) -> PaperNews | None:
+        state, shelf = self._state, self._shelves[store]
+        papers: dict[int, bytes] = {}
+        if state.format >= FIRST_FORMAT and (answer := shelf.answer):
+            shelf.answer, papers = None, self._describe(answer.wanted)
+            # Until the roll call is over, the store's inventory may be the better one.
+            if not state.roll_call and now > shelf.inventory_at + RESEND_S:
+                text, checksum = self._inventory()
+                if text and checksum != answer.inventory:
+                    papers[INVENTORY], shelf.inventory_at = text, now
+        if state.roll_call:
+            return PaperNews(papers, shelf.list_from)
+        return PaperNews(papers) if state.format >= FIRST_FORMAT else None
+
+    def hear(self, store: str, asked: PaperNews | None, answer: PaperAnswer | None) -> None:
+        """A store of an earlier release gives no answer, and has nothing to list."""
+        shelf, roll_call = self._shelves[store], self._state.roll_call
+        shelf.answer = answer
+        if not (roll_call and asked) or asked.list_from is None:
+            return
+        listed = answer.listed if answer else {}
+        if asked.list_from == shelf.list_from:
+            shelf.list_from = max(*listed, roll_call.known_job) + 1 if listed else None
+        for job, text in listed.items():
+            if job == INVENTORY:
+                self._read_inventory(text)
+            elif roll_call.known_job < job <= roll_call.last_job and not self._found.get(job):
+                self._found[job] = _decode_job(text)
+
+    def has_listed(self, store: str) -> bool:
+        return self._state.roll_call is None or self._shelves[store].list_from is None
+
+    def unknown(self) -> dict[int, JobPaper | None]:
+        """The jobs of a replaced history that have shards on the stores, and that the log lacks."""
+        return {job: paper for job, paper in self._found.items() if job not in self._state.jobs}
+
+    def _describe(self, numbers: tuple[int, ...]) -> dict[int, bytes]:
+        papers = {}
+        for number in numbers:
+            if job := self._state.jobs.get(number):
+                papers[number] = msgpack.encode(JobPaper(job.id, job.spec, job.submitted_by))
+            elif not self._state.roll_call:
+                papers[number] = b""
+        return papers
+
+    def _inventory(self) -> tuple[bytes, int]:
+        if (logged := self._state.inventory) is None:
+            return b"", 0
+        if self._own is None or self._own[0] != logged.number:
+            text = msgpack.encode(InventoryPaper(self._state.history, logged.number, logged.packed))
+            self._own = logged.number, text, zlib.crc32(text)
+        return self._own[1:]
+
+    def _read_inventory(self, text: bytes) -> None:
+        with suppress(DecodeError, zlib.error):
+            if (paper := msgpack.decode(text, type=InventoryPaper)) > self._newest:
+                self.former, self._newest = packing.contents(paper.packed), paper
+
+
+def _decode_job(text: bytes) -> JobPaper | None:
+    """A paper that is missing or damaged must not stop the roll call."""
+    try:
+        return msgpack.decode(text, type=JobPaper)
+    except DecodeError:
+        return None

@@ -1,0 +1,85 @@
+"""A restored log whose inventory is not the one that the site had."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.growing import GrowingSite
+from wattlease.cli.site import proposal
+from wattlease.model import api, packing
+from wattlease.model.relay_pairs import pairs_of
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
+from wattlease_lab.backends.simulated.restores import Restorer
+
+
+class Grown(GrowingSite):
+    """Servers were added after the backup, and no controller's file has them."""
+
+    def __init__(self):
+        super().__init__(servers=12, added=2, removed=0)
+        cluster = self.cluster
+        faults = ScenarioFaults(cluster, DiskFaults(cluster, careful=True))
+        self._restorer = Restorer(cluster, faults, Clients(cluster))
+        self._backup = self._restorer.back_up()
+
+    def grow(self, site):
+        assert self.apply(site).applied
+        self.switch(self.added, on=True)
+        self.wait(4)
+
+    def restore(self, listed=()):
+        self._restorer.restore(self._backup, listed)
+
+
+def restart(processes):
+    for process in processes:
+        process.kill()
+        process.revive()
+
+
+@pytest.mark.parametrize("witnesses", ["stores", "relays"])
+def test_the_roll_call_waits_by_name_for_servers_that_the_log_lacks(witnesses):
+    site = Grown()
+    servers = tuple(replace(server, relays=None) for server in site.after.servers)
+    site.grow(replace(site.after, servers=servers, relays=site.before.relays))
+    site.restore()
+    if witnesses == "stores":
+        restart(site.cluster.relays)
+    else:
+        for store in site.cluster.stores:
+            store.disk.filed = {}
+        restart(site.cluster.stores)
+    site.wait(10)
+    first, second = sorted(site.added)
+    assert site.status().roll_call.missing == [first, second]
+    assert site.apply(replace(site.before, ramp_mw_per_s=0.2)).applied
+    assert site.ask(api.DeclareDead(first)).service == "dead"
+    site.cluster.leader().kill()
+    site.wait(8)
+    assert site.status().roll_call.missing == [second]
+    site.ask(api.DeclareDead(second))
+    site.wait(3)
+    assert site.status().roll_call is None
+
+
+def test_the_same_site_file_settles_a_server_that_only_a_controllers_file_has():
+    site = Grown()
+    site.restore(listed=[*site.before.index_of, "removed-long-ago"])
+    site.wait(10)
+    assert site.status().roll_call.unlisted
+    assert site.apply(site.before).applied
+    site.wait(5)
+    assert (site.status().roll_call, site.apply(site.before).changes) == (None, [])
+
+
+def test_servers_that_the_log_lacks_get_back_the_relays_that_were_noted():
+    site = Grown()
+    pair = tuple(relay.name for relay in site.before.relays[:2])
+    noted = dict.fromkeys(site.after.index_of, pair[::-1])
+    written = replace(
+        site.after, servers=tuple(replace(x, relays=None) for x in site.after.servers)
+    )
+    in_force = site.ask(api.GetSite())
+    expected = noted | pairs_of(packing.unpack(in_force.packed, written))
+    assert pairs_of(proposal(written, in_force, noted)[0]) == expected
