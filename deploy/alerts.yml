@@ -100,6 +100,15 @@ groups:
           summary: "{{ $value }} leases ran out in {{ $labels.site }}, and their servers capped themselves"
           action: "Check the relays and the network: `wattlease node list --state silent`."
 
+      # A server that is cut off cannot report its lapse.
+      - alert: WattleaseServersSilent
+        expr: max by (site) (wattlease_servers{state="silent"}) > 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} servers in {{ $labels.site }} are silent, and have capped themselves"
+          action: "Check the relays and the network: `wattlease node list --state silent`."
+
       - alert: WattleaseSingleCopy
         expr: max by (site) (wattlease_single_copies) > 0
         for: 10m

@@ -93,3 +93,8 @@ def test_a_store_that_fills_is_named_before_it_is_full(expect):
         'wattlease_store_size_bytes{site="north",name="s1"}': "100x99",
     }
     expect(series, "WattleaseStoreFilling", {"80m": [], "92m": ["s1"]}, label="name")
+
+
+def test_servers_that_are_cut_off_raise_an_alert_before_they_are_back(expect):
+    series = {'wattlease_servers{site="north",state="silent"}': "0x4 8x5 0x5"}
+    expect(series, "WattleaseServersSilent", {"4m": [], "6m": ["north"], "13m": []})

@@ -1,12 +1,16 @@
 """No route that a role may use shows it what it must not see."""
 
+from datetime import UTC, datetime
+
 import msgspec
 import pytest
 
 from tests.control.simulated import Simulated
 from wattlease.api.routes import ROUTES
 from wattlease.control.requests.privacy import HIDDEN
+from wattlease.ledger.entries import ServiceChanged
 from wattlease.model import api
+from wattlease.model.failures import Blame
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
 
 SECRET, JOB, WEIGHT = "hunter2-hunter2", "project-x", 0.7310585
@@ -94,3 +98,14 @@ def test_a_grid_token_sees_no_job_and_no_weight(site):
 def test_the_cluster_is_told_the_tokens_role(cluster, http, role, path):
     http.get(f"/v1/events/e/{path}", headers={"Authorization": f"Bearer {cluster.secrets[role]}"})
     assert cluster.controllers[0].roles == [role]
+
+
+def test_a_grid_token_sees_no_job_in_the_text_of_a_fault():
+    site = Simulated()
+    leader, server = site.leader.core.leader, site.cluster.site.servers[-1].name
+    blame = Blame(f"job {JOB!r} failed here", datetime(2999, 1, 1, tzinfo=UTC), (1,))
+    leader.decisions.decide("blame", ServiceChanged(server, "faulty", blame))
+    leader.scheduler.fault = f"cannot hold {JOB}"
+    site.world.run_for(0.5)
+    for role, count in (("operator", 2), ("grid", 0), ("read", 2)):
+        assert str(site.ask(api.GetStatus(), role=role)).count(JOB) == count

@@ -174,3 +174,8 @@ def test_any_value_anywhere_gives_a_site_or_a_site_file_error(tmp_path_factory, 
         assert load(tmp_path_factory.mktemp("site"), "\n".join(lines)).servers
     except sitefile.SiteFileError as error:
         assert "site.toml" in str(error)
+
+
+def test_servers_that_were_sorted_above_the_header_are_read(tmp_path):
+    content = b"Our servers,,,\na,cpu,1,1\nname,type,hall,rack\nz,cpu,1,1\n"
+    assert [server.name for server in load_inventory(tmp_path, content)] == ["a", "z"]

@@ -1,6 +1,9 @@
 """Submitting and amending from the page, against controllers that keep events by their ids."""
 
+import json
+import time
 from datetime import UTC, datetime, timedelta
+from urllib.parse import urlencode
 
 import pytest
 from msgspec.structs import replace
@@ -273,3 +276,46 @@ def test_cancelling_an_event_that_has_ended_meanwhile_says_so(page, cluster):
     page.get_by_role("button", name="Cancel", exact=True).click()
     page.get_by_role("button", name="Cancel the event").click()
     wait_for(page, "#events-outcome", "“peak” had already ended")
+
+
+def test_a_submission_expires_long_before_the_page_calls_it_absent(page, cluster):
+    Book(cluster)
+    open_form(page, cluster)
+    preview(page)
+    with page.expect_request("**/v1/events") as sent:
+        send(page, "Accepted")
+    assert sent.value.headers["wattlease-call"]
+    assert 0 < float(sent.value.headers["wattlease-expires"]) - time.time() + 60 < 70
+
+
+def test_the_notice_is_of_the_last_lost_answer_whichever_controller_lost_it(page, cluster):
+    Book(cluster).losing = True
+    open_form(page, cluster)
+    preview(page, name="old")
+    send(page, "may have been accepted")
+    later = {"request": {"id": "new", "drop_mw": 7, "deadline_s": 10, "hold_s": 60}, "sentAt": 1e15}
+    link = urlencode({"token": cluster.secrets["operator"], "unanswered": json.dumps(later)})
+    page.goto(f"https://{cluster.addresses[0]}/?again#{link}")
+    wait_for(page, "#unanswered", "No answer came for “new”")
+
+
+def test_a_sooner_deadline_for_a_deeper_target_is_sent_with_a_new_hold(page, cluster):
+    fallen = replace(PEAK, fallen_mw=2.0)
+    script(cluster, GetStatus=status_with(fallen))
+    visit(page, cluster)
+    page.get_by_role("button", name="Amend", exact=True).click()
+    wait_for(page, "#amend-terms", "A drop counts from 36.00 MW")
+    amend(page, within="5", hold="45")
+    wait_for(page, "#events-outcome", "Amended")
+    assert asked(cluster, api.AmendEvent) == [api.AmendEvent("peak", 1, hold_s=2700, within_s=5)]
+
+
+def test_a_click_is_not_lost_when_its_event_changes_under_it(page, cluster):
+    script(cluster, GetStatus=status_with(PEAK))
+    visit(page, cluster)
+    page.locator("#events").get_by_role("button", name="Cancel", exact=True).hover()
+    page.mouse.down()
+    script(cluster, GetStatus=status_with(replace(PEAK, submitted_by="other")))
+    wait_for(page, "#events", "by other")
+    page.mouse.up()
+    page.wait_for_selector("#confirm")

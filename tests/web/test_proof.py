@@ -131,3 +131,20 @@ def test_another_sites_report_is_not_written_over(tmp_path):
     EventReport(replace(trace(), site="north")).write(tmp_path)
     with pytest.raises(FileExistsError, match="another site"):
         EventReport(replace(trace(), site="south")).write(tmp_path)
+
+
+def test_an_amendments_own_deadline_is_the_one_that_is_stated():
+    live = LiveSite()
+    live.ask(api.SubmitEvent(api.EventRequest("e", 10, 300, drop_mw=0.01)))
+    live.wait(15)
+    assert live.ask(api.AmendEvent("e", 1, drop_mw=0.02, within_s=60)).accepted
+    report = EventReport(live.ask(api.GetTrace("e")))
+    assert [row["within_s"] for row in rows(report.terms_csv())] == ["", "60"]
+    assert "20.000 kW, within 60 s of the amendment" in text_of(report)
+
+
+def test_saved_figures_of_each_set_of_terms_outlast_the_samples(tmp_path):
+    report = amended("alice", drop_mw=1)
+    saved = {path: path.read_bytes() for path in report.write(tmp_path).written}
+    EventReport(replace(report.trace, samples=[], figures=report.figures)).write(tmp_path)
+    assert [path.name for path in saved if path.read_bytes() != saved[path]] == []

@@ -123,7 +123,7 @@ def _add_site(scrape: _Scrape, status: Status) -> None:
     scrape.by("state", "servers", "Servers by state.", structs.asdict(status.servers))
     jobs = dict.fromkeys(get_args(JobState), 0) | status.jobs
     scrape.by("state", "jobs", "Jobs by state.", jobs)
-    events = Counter(event.state for event in status.events)
+    events = status.live_events or Counter(event.state for event in status.events)
     live: tuple[EventState, ...] = ("booked", "shedding", "holding")
     scrape.by("state", "events", "Live events by state.", {state: events[state] for state in live})
     missed = sum(event.verdict == "missed" and event.state in live for event in status.events)

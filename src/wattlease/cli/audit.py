@@ -13,7 +13,7 @@ def command(
 ) -> None:
     """Show who submitted, cancelled or changed what, newest first."""
     with connect(config) as client:
-        page = paging.collect(client.audit, count)
+        page = paging.collect(client.audit, lambda x: (x.at, x.actor, x.action, x.subject), count)
     paging.show_page(
         page,
         output,

@@ -56,7 +56,7 @@ def list_all(
 ) -> None:
     """List enrolment tokens, newest first, with the nodes that have yet to use them."""
     with connect(config) as client:
-        page = paging.collect(client.enrolments, count)
+        page = paging.collect(client.enrolments, lambda x: x.id, count)
     paging.show_page(page, output, _HEADINGS, _row)
 
 

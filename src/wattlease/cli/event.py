@@ -174,7 +174,9 @@ def list_all(
     """List events, newest first."""
     with connect(config) as client:
         page = paging.collect(
-            partial(client.events, prefix=prefix and name("--prefix", prefix)), count
+            partial(client.events, prefix=prefix and name("--prefix", prefix)),
+            lambda x: x.id,
+            count,
         )
     paging.show_page(page, output, HEADINGS, event_row)
 

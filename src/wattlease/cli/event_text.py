@@ -87,8 +87,11 @@ def render_amendment(asked: "AmendEvent", answer: "Amendment") -> "RenderableTyp
     )
 
 
-def _terms(request: "EventRequest", start: "datetime | None") -> Facts:
-    timing = f"within {duration(request.deadline_s)}, for {duration(request.hold_s)}"
+def _terms(
+    request: "EventRequest", start: "datetime | None", within_s: float | None = None
+) -> Facts:
+    within = f"{duration(within_s)} of the amendment" if within_s else duration(request.deadline_s)
+    timing = f"within {within}, for {duration(request.hold_s)}"
     return (
         ("asked", f"{_amount(request)} {timing}"),
         ("hall", request.hall or "all: the whole site"),
@@ -105,7 +108,8 @@ def _baseline(request: "EventRequest", baseline_mw: float) -> tuple[str, str]:
 
 def _asked(event: "EventView") -> Facts:
     request = event.request
-    return ("id", event.id), *_terms(request, event.start), _baseline(request, event.baseline_mw)
+    terms = _terms(request, event.start, event.terms[-1].within_s if event.terms else None)
+    return ("id", event.id), *terms, _baseline(request, event.baseline_mw)
 
 
 def _promise(event: "EventView") -> "RenderableType":

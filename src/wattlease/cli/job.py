@@ -32,7 +32,9 @@ def list_all(
 ) -> None:
     """List jobs."""
     with connect(config) as client:
-        page = paging.collect(partial(client.jobs, state=state, affected=affected), count)
+        page = paging.collect(
+            partial(client.jobs, state=state, affected=affected), lambda x: x.id, count
+        )
     paging.show_page(page, output, HEADINGS, job_row)
 
 

@@ -35,7 +35,9 @@ def list_all(
 ) -> None:
     """List servers."""
     with connect(config) as client:
-        page = paging.collect(partial(client.nodes, hall=hall, state=state), count)
+        page = paging.collect(
+            partial(client.nodes, hall=hall, state=state), lambda x: x.name, count
+        )
     paging.show_page(page, output, _HEADINGS, _row)
 
 

@@ -1,5 +1,6 @@
 """Options that several commands share, and the reading of their values."""
 
+import re
 import secrets
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
@@ -15,6 +16,8 @@ IdOption = Annotated[
     str | None,
     typer.Option("--id", help="A name of your own, which makes the command safe to run again."),
 ]
+_MISREAD_FRACTION = re.compile(r"(?<!\d\d:\d\d:\d\d)(?<!\d{6})[.,]")
+"""`fromisoformat` takes any for a fraction of a second, even one that follows the hour."""
 
 
 def quantity(read: Callable[[str], float], option: str, text: str) -> float:
@@ -47,6 +50,8 @@ def _read_instant(option: str, text: str) -> datetime:
             ahead_s = quantity(quantities.seconds, option, text[1:])
             return datetime.now(UTC) + timedelta(seconds=ahead_s)
         at = datetime.fromisoformat(text)
+        if _MISREAD_FRACTION.search(text):
+            fail(f"{option}: {text!r} has a dot or a comma in its time: write 17:30, with a colon")
         if at.tzinfo is None:
             fail(
                 f"{option}: {text!r} {_why_no_instant(at)}: end it with Z or an offset like +01:00"

@@ -1,6 +1,6 @@
 """Lists that the API gives out a page at a time."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
@@ -16,18 +16,12 @@ COUNT = 50
 CountOption = Annotated[int, typer.Option("--count", min=0, help="How many to list; 0 for all.")]
 
 
-def collect(fetch: "Callable[..., Page[Item]]", count: int) -> "Page[Item]":
-    """`fetch` takes `offset` and `limit`. Each page is read at its own moment."""
-    from wattlease.model.api import MAX_PAGE
-    from wattlease.model.views import Page
+def collect(
+    fetch: "Callable[..., Page[Item]]", key: Callable[[Item], Hashable], count: int
+) -> "Page[Item]":
+    from wattlease.client import paging  # Loaded late, so that `--help` is quick.
 
-    items: list[Item] = []
-    while True:
-        limit = min(MAX_PAGE, count - len(items)) if count else MAX_PAGE
-        page = fetch(offset=len(items), limit=limit)
-        items += page.items
-        if not page.items or len(items) >= min(page.total, count or page.total):
-            return Page(items, page.total)
+    return paging.collect(fetch, key, count)
 
 
 def show_page(

@@ -108,7 +108,7 @@ class ControllerDaemon:
     @property
     def token_news(self) -> TokenChanges | None:
         """What the tokens file has for the log, as far as this controller knows."""
-        return self.access.news_in(self._tokens_file.changes(self.name))
+        return self.access.news_in(self._tokens_file.changes(self.name, self.access.tokens))
 
     @property
     def wake_at(self) -> float:

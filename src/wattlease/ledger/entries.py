@@ -71,6 +71,8 @@ class EventWatched(_Entry, frozen=True):
     """Up to the last of the points. Without one, the ledger judges them as format 2 did."""
     traces: int = 1
     """How many are being kept at this time."""
+    costed_until: datetime | None = None
+    """Set if `lost_s` is all that was lost up to then."""
 
 
 class JobSubmitted(_Entry, frozen=True):

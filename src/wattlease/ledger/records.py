@@ -145,6 +145,10 @@ class EventRecord(Struct, gc=False):
     """Servers acknowledged orders that met its first target, before it was accepted."""
     refusals: dict[str, tuple[float, str]] = {}
     """For each of `refused_attempts` since format 4: the feasible watts, and the reason."""
+    forgotten_jobs: dict[int, tuple[str, int, float]] = {}
+    """The id, servers and weight of each job in `lost_s` that the ledger no longer has."""
+    costed_until: datetime | None = None
+    """How far `lost_s` reaches."""
 
     @property
     def floats(self) -> bool:
@@ -230,6 +234,10 @@ class JobRecord(Struct, gc=False):
     """The newest failures since its last checkpoint. From format 3 on."""
     kept_until: datetime | None = None
     """Once it has failed for good: when its checkpoint is to be deleted."""
+
+    @property
+    def cost_terms(self) -> tuple[str, int, float]:
+        return self.id, self.spec.servers, self.spec.weight
 
     @property
     def placed(self) -> bool:

@@ -101,6 +101,10 @@ class Ledger:
         """Refused events and those that are over, the latest answer first."""
         return _first_closed(reversed(self.state.events.values()), count)
 
+    def last_ended(self, count: int) -> list[EventRecord]:
+        """Of the events that were held, the latest end first."""
+        return self._traced[: -count - 1 : -1]
+
     def accepted_ids(self, closed: int) -> list[str]:
         """Of every open event, then of this many that are over, the latest answer first."""
         over = _first_closed(reversed(self._accepted), closed)
@@ -415,8 +419,12 @@ class Ledger:
 
         if not over(BATCH):
             return
+        costed = [*self._traced, *self.open_events.values()] if self.state.format >= 4 else []
+        costed = [event for event in costed if event.lost_s]
         while over(1.0):
             old = self.state.jobs.pop(finished[count])
+            for event in (event for event in costed if old.number in event.lost_s):
+                event.forgotten_jobs[old.number] = old.cost_terms
             del self.job_named[old.id]
             self.job_counts[old.state] -= 1
             self._finished_spec_bytes -= _spec_bytes(old)

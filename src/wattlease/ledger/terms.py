@@ -41,6 +41,7 @@ def terms_views(event: EventRecord) -> list[views.TermsView]:
 
 def _view(terms: Terms, event: EventRecord, until: datetime) -> views.TermsView:
     ruled = max(terms.since, event.due) < until
+    amended_open = terms.changed_at is not None and terms.changed_at >= event.due
     follows_load = terms.request.drop_mw and terms.start == event.start
     fallen_w = (event.fallen_w or 0.0) if follows_load else 0.0
     return views.TermsView(
@@ -53,4 +54,5 @@ def _view(terms: Terms, event: EventRecord, until: datetime) -> views.TermsView:
         changed_at=terms.changed_at,
         since=max(terms.since, event.due) if ruled else None,
         until=until if ruled else None,
+        within_s=terms.within_s if amended_open else None,
     )

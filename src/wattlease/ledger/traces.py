@@ -37,6 +37,7 @@ def add_points(event: EventRecord, watched: EventWatched) -> None:
         event.points = _thinned(event.points, *window_s, most)
     for job, lost_s in watched.lost_s.items():
         event.lost_s[job] = event.lost_s.get(job, 0.0) + lost_s
+    event.costed_until = watched.costed_until or event.costed_until
     event.departures = summed([*event.departures, *watched.departures])
     event.start_load = watched.start_load or event.start_load
     if event.recovery_s is None:
@@ -54,7 +55,7 @@ def _store(event: EventRecord, judgement: Ruling) -> None:
 def drop_trace(event: EventRecord) -> None:
     """Keep an old event's figures in place of its samples and its jobs' costs."""
     event.figures = figures_of(event, event.points, still_open=False)
-    event.points, event.lost_s = [], {}
+    event.points, event.lost_s, event.forgotten_jobs = [], {}, {}
 
 
 def summed(departures: list[Departures]) -> list[Departures]:

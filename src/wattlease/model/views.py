@@ -50,6 +50,8 @@ class TermsView(Struct):
     since: datetime | None
     until: datetime | None
     """Both None if it was replaced, or the event was cancelled, before it applied."""
+    within_s: float | None = None
+    """For an amendment in an open window: how soon its deeper target was to apply, if it said."""
 
 
 class EventView(Struct):
@@ -397,7 +399,7 @@ class Status(Struct):
     accepted_ids: list[str]
     """Every live accepted event, and the 1,000 newest of the others."""
     events: list[EventView]
-    """The 200 live events that are due first, and the 10 newest of the others."""
+    """The 200 live events that are due first, and of the others the 10 last asked and ended."""
     risks: list[Risk] = []
     unregistered_servers: int = 0
     """Those that draw power for no known job. Only caps can move that load."""
@@ -420,6 +422,8 @@ class Status(Struct):
     led_s: float | None = None
     """How long this leader has led. For its first seconds, verdicts lag the time with none."""
     refusals: RefusalsView | None = None
+    live_events: dict[str, int] | None = None
+    """How many are in each live state, those that `events` has no room for included."""
 
 
 class CheckpointView(Struct):

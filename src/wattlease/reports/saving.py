@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-PAGE, FIGURES = "report.html", "figures.csv"
+PAGE, FIGURES, TERMS = "report.html", "figures.csv", "terms.csv"
 SHRINKING = ("samples.csv", "jobs.csv")
 
 
@@ -24,6 +24,8 @@ def save(parts: Mapping[str, str], path_of: Callable[[str], Path]) -> SavedRepor
     """Raises `OSError`. A part that holds less goes beside the earlier one, as `latest-PART`."""
     _require_same_site(parts[FIGURES], path_of(FIGURES))
     poorer = {x for x in SHRINKING if len(_rows(parts[x])) < len(_rows(_saved(path_of(x))))}
+    if _measured(_saved(path_of(TERMS))) & _unmeasured(parts[TERMS]):
+        poorer |= {x for x in (TERMS, FIGURES) if path_of(x).exists()}
     if poorer and path_of(PAGE).exists():
         poorer.add(PAGE)
     written = []
@@ -33,6 +35,15 @@ def save(parts: Mapping[str, str], path_of: Callable[[str], Path]) -> SavedRepor
         elif part == PAGE or _rows(text):
             written.append(_replace(path_of(f"latest-{part}"), text))
     return SavedReport(written, [path_of(part) for part in parts if part in poorer])
+
+
+def _measured(terms: str) -> set[str]:
+    return {row["revision"] for row in _rows(terms) if row.get("revision") and row.get("mean_mw")}
+
+
+def _unmeasured(terms: str) -> set[str]:
+    """The sets of terms that were in force, and have no figures."""
+    return {row["revision"] for row in _rows(terms) if row["since"] and not row["mean_mw"]}
 
 
 def _require_same_site(figures: str, path: Path) -> None:
@@ -47,7 +58,7 @@ def _saved(path: Path) -> str:
 
 def _rows(text: str) -> list[dict[str, str]]:
     csv.field_size_limit(max(len(text), csv.field_size_limit()))
-    return list(csv.DictReader(io.StringIO(text, newline="")))
+    return list(csv.DictReader(io.StringIO(text.removeprefix("\ufeff"), newline="")))
 
 
 def _replace(path: Path, text: str) -> Path:

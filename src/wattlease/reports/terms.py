@@ -27,6 +27,8 @@ class JudgedTerms(Struct, frozen=True):
     mean_mw: float | None
     delivery: float | None
     delivered_mwh: float | None
+    within_s: float | None
+    """For an amendment in an open window: how soon its deeper target was to apply, if it said."""
 
     @property
     def due(self) -> datetime:
@@ -64,6 +66,7 @@ def judged_terms(event: EventView, series: Series, whole: Figures) -> list[Judge
                 mean_mw=figures.mean_mw,
                 delivery=figures.delivery,
                 delivered_mwh=figures.delivered_mwh,
+                within_s=terms.within_s,
             )
         )
     return rows

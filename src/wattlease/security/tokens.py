@@ -1,6 +1,8 @@
 """API tokens' secrets, and the file of hashes from which controllers adopt tokens into the log."""
 
 import secrets
+from collections.abc import Mapping
+from datetime import UTC, datetime
 from hashlib import sha256
 from pathlib import Path
 from typing import Literal, Self
@@ -8,11 +10,13 @@ from typing import Literal, Self
 import msgspec
 from msgspec import Struct
 
+from wattlease.ledger.access import TokenRecord
 from wattlease.model.access import Identity, TokenChanges
 from wattlease.system.files import CredentialError, read_private, write_private
 
 API_PREFIX = "wl_"
 SECRET_BYTES = 32
+_BEFORE = " before "
 
 
 class _File(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -21,6 +25,14 @@ class _File(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """Those that the cluster began with. Format 1 has nothing else."""
     added: dict[str, Identity] = {}
     revoked: list[str] = []
+    """Hashes, and for each revocation `NAME before TIME`, which 0.3.0 takes for an unknown hash."""
+
+    def __post_init__(self) -> None:
+        self.revoked_names()
+
+    def revoked_names(self) -> dict[str, datetime]:
+        lines = (line.partition(_BEFORE) for line in self.revoked)
+        return {name: datetime.fromisoformat(at).astimezone(UTC) for name, _, at in lines if at}
 
 
 def new_token() -> str:
@@ -47,9 +59,16 @@ class Tokens:
     def identities(self) -> list[Identity]:
         return list(self._listed().values())
 
-    def changes(self, controller: str) -> TokenChanges:
-        file = self._file
-        return TokenChanges(controller, file.by_hash, file.added, tuple(file.revoked))
+    def changes(self, controller: str, live: Mapping[str, TokenRecord] = {}) -> TokenChanges:
+        """`live` are the cluster's tokens: a name may have had a new one since this file's."""
+        file, listed, before = self._file, self._listed(), self._file.revoked_names()
+        renewed = (
+            key
+            for key, token in live.items()
+            if token.name in before and token.created_at < before[token.name] and key not in listed
+        )
+        hashes = (key for key in file.revoked if _BEFORE not in key)
+        return TokenChanges(controller, file.by_hash, file.added, (*hashes, *renewed))
 
     def reload(self, path: Path) -> None:
         try:
@@ -77,7 +96,7 @@ class Tokens:
                 f"this folder has no token named {name!r}: try `wattlease token revoke`"
             )
         self._file.format = 2
-        self._file.revoked += hashes
+        self._file.revoked += [*hashes, f"{name}{_BEFORE}{datetime.now(UTC).isoformat()}"]
 
     def _listed(self) -> dict[str, Identity]:
         file = self._file

@@ -59,7 +59,7 @@ export class AmendDialog {
     this.#open = event.state === "holding";
     this.#overtaken = event.revision !== this.#event.revision;
     setText("amend-id", event.id);
-    const terms = `${eventTerms(event)} A drop counts from ${power(event.baseline_mw)}.`;
+    const terms = `${eventTerms(event)} A drop counts from ${power(event.baseline_mw - event.fallen_mw)}.`;
     setText("amend-terms", isLive(event) ? terms : answerAbout(event)[1]);
     setText("amend-within", this.#open ? "Deeper within (seconds from now)" : "Within (seconds of the start)");
     for (const label of this.#form.querySelectorAll(".until-open")) label.hidden = this.#open;
@@ -74,7 +74,7 @@ export class AmendDialog {
     const newAmount = edited(mw) || this.#event.request[kind.value] == null;
     if (newAmount) changes[kind.value] = readNumber(mw, this.bounds.mw);
     if (edited(hold)) changes.hold_s = readNumber(hold, this.bounds.hold_s, 60);
-    if (this.#open ? newAmount : edited(within)) {
+    if (edited(within) || (this.#open && newAmount)) {
       changes[this.#open ? "within_s" : "deadline_s"] = readNumber(within, this.bounds.deadline_s);
     }
     const start = this.#open ? null : readStart(this.#fields, this.bounds);

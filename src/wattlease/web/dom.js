@@ -54,3 +54,17 @@ export function fill(parent, data, build) {
   shown.set(parent, key);
   parent.replaceChildren(...build(data));
 }
+
+// Replaces only the cells that differ, among rows with the same key. A button that is replaced while it is
+// pressed gets no click.
+export function update(body, rows) {
+  const old = new Map([...body.rows].map((each) => [each.dataset.key, each]));
+  const wanted = rows.map((made) => {
+    const kept = old.get(made.dataset.key);
+    if (kept?.cells.length !== made.cells.length) return made;
+    [...made.cells].forEach((each, index) => each.isEqualNode(kept.cells[index]) || kept.cells[index].replaceWith(each));
+    return kept;
+  });
+  [...body.rows].filter((each) => !wanted.includes(each)).forEach((each) => each.remove());
+  wanted.forEach((each, index) => body.rows[index] === each || body.insertBefore(each, body.rows[index] ?? null));
+}

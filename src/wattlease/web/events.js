@@ -1,6 +1,6 @@
 // The list of events, with cancelling and reports.
 import { download, eventPath, post } from "./api.js";
-import { byId, cell, chip, element, emptyRow, fill, linkButton, named, row } from "./dom.js";
+import { byId, cell, chip, element, emptyRow, linkButton, named, row, update } from "./dom.js";
 import { setOutcome, setText } from "./dom.js";
 import { amount, eventRefusal, isLive, neverOpened, quoted, scopeName } from "./terms.js";
 import { counted, duration, moment, power, seconds, spansOf } from "./units.js";
@@ -9,6 +9,9 @@ import { counted, duration, moment, power, seconds, spansOf } from "./units.js";
 const MOST_LIVE = 200;
 const VERDICT_TONES = { kept: "good", missed: "bad", unknown: "warn" };
 const CSV_TABLES = ["figures", "samples", "jobs", "terms"];
+
+// By id. A button outlasts the status that it was made from.
+let latest = new Map();
 
 const note = (...children) => element("div", "quiet", ...children);
 const say = (...outcome) => setOutcome("events-outcome", ...outcome);
@@ -28,6 +31,7 @@ export function confirmCancel(event, onChange) {
   dialog.returnValue = "keep";
   dialog.onclose = async () => {
     if (dialog.returnValue !== "cancel") return;
+    say("busy", `Cancelling ${name}…`);
     try {
       const { state } = await post(`${eventPath(event.id)}/cancel`);
       say("idle", state === "cancelled" ? `Cancelled ${name}.` : `${name} had already ended.`);
@@ -43,10 +47,11 @@ export function confirmCancel(event, onChange) {
 function termsCell(event) {
   const { deadline_s, hall } = event.request;
   const [first, last] = [event.terms[0]?.request, event.terms.at(-1)];
+  const within = last?.within_s ? `${duration(last.within_s)} of the amendment` : duration(deadline_s);
   const targets = spansOf(event).map(({ target_mw }) => power(target_mw));
   return cell(
     amount(event.request),
-    note(`within ${duration(deadline_s)}, for ${scopeName(hall)}`),
+    note(`within ${within}, for ${scopeName(hall)}`),
     targets.length ? note(`target ${targets.join(", then ")}`) : null,
     event.fallen_mw > 0 ? note(`${power(event.fallen_mw)} lower than booked, as the load fell`) : null,
     event.revision ? note(`amended ${counted(event.revision, "time")}`) : null,
@@ -74,7 +79,7 @@ function actionsCell(event, actions) {
   return element(
     "td",
     "number",
-    ...changes.map(([name, act]) => linkButton(name, () => act(event))),
+    ...changes.map(([name, act]) => linkButton(name, () => act(latest.get(event.id)))),
     linkButton("Report", () => save(event, "report.html")),
     note("CSV: ", ...tables),
   );
@@ -86,7 +91,9 @@ const refusalCell = (event) =>
 function eventRow(event, actions, meanings) {
   const name = cell(named(event.id), note("by ", named(event.submitted_by)));
   const rest = event.result === "refused" ? [refusalCell(event)] : [verdictCell(event, meanings), actionsCell(event, actions)];
-  return row(name, termsCell(event), windowCell(event), ...rest);
+  const made = row(name, termsCell(event), windowCell(event), ...rest);
+  made.dataset.key = event.id;
+  return made;
 }
 
 // `actions` are what this token may do to a live event, by the name of the button.
@@ -94,7 +101,7 @@ export function showEvents(events, actions, meanings) {
   const live = events.filter(isLive).sort((a, b) => seconds(a.due) - seconds(b.due));
   const sorted = [...live, ...events.filter((event) => !isLive(event))];
   setText("events-count", live.length < MOST_LIVE ? "" : `of the live ones, the ${live.length} that are due first`);
-  fill(byId("events"), sorted, () =>
-    sorted.length ? sorted.map((event) => eventRow(event, actions, meanings)) : [emptyRow("No events.")],
-  );
+  latest = new Map(sorted.map((event) => [event.id, event]));
+  const rows = sorted.map((event) => eventRow(event, actions, meanings));
+  update(byId("events"), rows.length ? rows : [emptyRow("No events.")]);
 }

@@ -34,7 +34,8 @@ function some(items, describe, noun) {
 }
 
 function risksSentence({ risks }) {
-  return risks.length ? `At risk: ${some(risks, ({ id, hall, why }) => `${eventName(id, hall)} (${why})`, "event")}.` : "";
+  const each = risks.filter(({ id }, index) => risks.findIndex((risk) => risk.id === id) === index);
+  return risks.length ? `At risk: ${some(each, ({ id, hall, why }) => `${eventName(id, hall)} (${why})`, "event")}.` : "";
 }
 
 function timing(event, nowS) {

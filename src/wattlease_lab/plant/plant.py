@@ -7,6 +7,7 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from wattlease.model.site import Workload
 from wattlease_lab.plant import board as at
 from wattlease_lab.plant.board import Board, SimLaunch
 from wattlease_lab.plant.files import shard_bytes
@@ -250,9 +251,17 @@ class Plant:
         self._occupied[column], self._pausable[column] = True, launch.pausable
         self._mid_step[column] = launch.steps
         self._unregistered.pop(column, None)
-        self.physics.load(column, self._hardware.site.workload_named[launch.workload], phase)
+        self.physics.load(column, self._profile(column, launch.workload), phase)
         self._pauses.load(column, launch.pattern, self._instances.program(launch).queue_s)
         self._instances.join(column, launch, progress_s, self._within_step(launch.at))
+
+    def _profile(self, column: int, workload: str) -> Workload:
+        """One that the scenario lacks draws halfway between the lowest cap and the peak."""
+        site = self._hardware.site
+        if workload in site.workload_named:
+            return site.workload_named[workload]
+        kind = site.type_named[site.servers[self._servers[column]].type]
+        return Workload(workload, kind.name, (kind.min_cap_w + kind.peak_w) / 2, slowdown=1.0)
 
     def _stop(self, column: int, number: int, when: float) -> None:
         ending = self._board.ending(column, number)

@@ -183,3 +183,10 @@ def test_a_fenced_upload_is_recorded_once():
     transfer.cancel()
     rig.run(1)
     assert rig.lines("type", "job")[1:] == [("checkpoint_rejected", "job-1")]
+
+
+def test_a_job_of_a_workload_that_was_added_later_runs():
+    rig = Rig()
+    rig.servers[0].launch(start(3, spec(workload="added")))
+    rig.run(5)
+    assert rig.servers[0].scan().exit_code is None and rig.plant.physics.running[0]

@@ -29,13 +29,17 @@ Row = tuple[int, list[str]]
 
 
 def read_inventory(path: Path, collector: ServerCollector) -> list[Server]:
-    """The servers by hall, rack and name, so that sorting the sheet moves none to another relay."""
+    """The servers by hall, rack and name, so that sorting the sheet moves none to another relay.
+
+    A sheet that was sorted with its header has servers above it, where a title could be.
+    """
     text = read_text(path)
     delimiter, (header_line, header) = _find_header(path, text)
     columns = _columns(header)
     servers: list[Server] = []
     for line, cells in _rows(path, text, delimiter, strict=True):
-        if line > header_line and any(cells) and cells != header:
+        is_server = line > header_line or _names_a_server(columns, cells, collector)
+        if is_server and any(cells) and cells != header:
             try:
                 servers += collector.admit(_block(columns, cells))
             except ValueError as error:
@@ -83,6 +87,13 @@ def _find_header(path: Path, text: str) -> tuple[str, Row]:
             both = [cell for cell, each in zip(header, columns, strict=True) if each == column]
             raise SiteFileError(path, line, f"the columns {both} all give the {column}: keep one")
     return delimiter, (line, header)
+
+
+def _names_a_server(
+    columns: list[str | None], cells: list[str], collector: ServerCollector
+) -> bool:
+    given = dict(zip(columns, cells, strict=False))
+    return collector.has_type(given.get("type", ""))
 
 
 def _block(columns: list[str | None], cells: list[str]) -> Block:

@@ -61,6 +61,9 @@ class ServerCollector:
         rows = zip(names, racks, addresses, strict=True)
         return [Server(name, kind, hall, rack, host, block.relays) for name, rack, host in rows]
 
+    def has_type(self, name: str) -> bool:
+        return name in self._types
+
     def _type(self, name: str) -> str:
         if name not in self._types:
             raise ValueError(f"unknown server type {name[:80]!r}: {hint(name, self._types)}")

@@ -1,5 +1,7 @@
 """Events as clients see them."""
 
+from collections import Counter
+from collections.abc import Iterable
 from datetime import datetime
 
 from wattlease.control.power.commitments import Commitments
@@ -12,6 +14,19 @@ from wattlease.model.timing import LeaseTime
 def event_view(event: EventRecord, commitments: Commitments, now: LeaseTime) -> views.EventView:
     acting = commitments.is_acting(event.request.id, now)
     return event_view_at(event, commitments.clock.calendar(now), acting)
+
+
+def live_counts(
+    events: Iterable[EventRecord], commitments: Commitments, now: LeaseTime
+) -> dict[str, int]:
+    at, near = commitments.clock.calendar(now), {limit.id for limit in commitments.near}
+    counts = Counter(
+        "booked"  # Most are far off, and this spares working out their times.
+        if at < event.start and not event.cancelled_at and event.request.id not in near
+        else _event_state(event, at, commitments.is_acting(event.request.id, now))
+        for event in events
+    )
+    return {state: counts[state] for state in views.LIVE_STATES}
 
 
 def event_view_at(event: EventRecord, at: datetime, acting: bool) -> views.EventView:

@@ -23,6 +23,7 @@ from wattlease.control.jobs.failures import describe
 from wattlease.control.jobs.instances import InstanceReconciler
 from wattlease.control.jobs.validation import check_job
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.limits import Limit
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.ledger import entries
 from wattlease.ledger.records import JobRecord
@@ -239,14 +240,15 @@ class JobRequestHandler:
             view.cause = setback.cause
 
     def _binding_event(self, hall: int, snapshot: FleetSnapshot) -> str | None:
-        """Of the events for which a hall's jobs are held back, the one with the lowest target."""
+        """Of the events that act on a hall, the one whose scope is closest to its target."""
         if snapshot is not self._binding_in:
             self._binding_in, self._binding = snapshot, {}
         if hall not in self._binding:
             commitments = self.commitments
             covering = (limit for limit in commitments.near if limit.covers(hall))
             acting = [limit for limit in covering if commitments.is_acting(limit.id, snapshot.now)]
-            self._binding[hall] = min(acting, key=lambda x: x.target_w).id if acting else None
+            tightest = min(acting, key=lambda x: _headroom(x, snapshot), default=None)
+            self._binding[hall] = tightest.id if tightest else None
         return self._binding[hall]
 
     def _check_saves(self, job: JobRecord) -> None:
@@ -291,6 +293,11 @@ def logged_view(job: JobRecord, copies: int) -> views.JobView:
     if job.failed_on:
         view.exit_code, view.cause = job.failed_on[-1].exit_code, job.failed_on[-1].cause
     return view
+
+
+def _headroom(limit: Limit, snapshot: FleetSnapshot) -> float:
+    """Its target over its scope's power."""
+    return limit.target_w / max(snapshot.inventory.total(snapshot.estimate_w, limit.scope), 1.0)
 
 
 def _launched(snapshot: FleetSnapshot, servers: Ints) -> bool:

@@ -40,6 +40,8 @@ MAX_RECOVERY_S = 1200.0
 WORK_BACK_S = 60.0
 """A trace waits this long for work that faults keep down once its scope has been let go."""
 SAME_S = 1e-3
+SLACK_SHARE = 0.9
+"""Power under this share of an event's target is being held down by something else."""
 STEP_S = 1.0
 """A smaller jump of the calendar moves a sample by less than its own age."""
 
@@ -63,6 +65,8 @@ class Recording:
     """The calendar has jumped, so its samples may bear the wrong times."""
     costs: Costs = field(default_factory=Costs)
     departures: list[Departures] = field(default_factory=list)
+    uncosted_s: float = 0.0
+    """The time since an earlier leader last logged costs. It is charged at today's speeds."""
 
 
 @dataclass(eq=False)
@@ -187,22 +191,36 @@ class TraceRecorder:
         if known := self._recordings.get(event.request.id):
             return known
         from_s = min(calendar, self._begins(event)).timestamp() - SAMPLE_S - BASELINE_S
-        return Recording(self.inventory.scope(event.request.hall), from_s, now)
+        recording = Recording(self.inventory.scope(event.request.hall), from_s, now)
+        if event.points and self.ledger.state.format >= 4:
+            since = event.costed_until or event.due
+            recording.uncosted_s = max((min(calendar, event.end) - since).total_seconds(), 0.0)
+        return recording
 
     def _charge(self, traced: list[EventRecord], calendar: datetime, now: LeaseTime) -> None:
-        """Each lost second goes to one event: a live one first, and a hall's before the site's."""
+        """Each lost second goes to one event."""
         if (progress := self._progress) is None:
             return
         (noted_at, so_far_s), self._lost = self._lost, (now, 0.0)
         lost_s = so_far_s + (1 - progress.speeds) * (now - noted_at)
         charged: set[int] = set()
-        for event in sorted(traced, key=lambda x: (x.end < calendar, x.request.hall is None)):
+        unpaid = np.ones(len(lost_s), bool)
+        for event in sorted(traced, key=lambda x: (x.end < calendar, self._turn_to_pay(x))):
             recording = self._recordings[event.request.id]
             if not charged & {recording.scope, WHOLE_SITE}:
                 charged.add(recording.scope)
                 within = (progress.halls == recording.scope) | (recording.scope == WHOLE_SITE)
-                recording.costs.add(progress.numbers, lost_s * within)
-                lost_s[within] = 0
+                unlogged_s = (1 - progress.speeds) * recording.uncosted_s * unpaid
+                recording.costs.add(progress.numbers, (lost_s + unlogged_s) * within)
+                lost_s[within], unpaid[within] = 0, False
+            recording.uncosted_s = 0.0
+
+    def _turn_to_pay(self, event: EventRecord) -> int:
+        """A hall's event pays before the site's, unless its target is too high to hold anything."""
+        scope, seconds = self._recordings[event.request.id].scope, self.history.seconds
+        if scope == WHOLE_SITE:
+            return 1
+        return 2 if seconds and seconds[-1].power_w[scope] < SLACK_SHARE * event.owed_w else 0
 
     def _note_departures(self, event: EventRecord, calendar: datetime) -> None:
         recording = self._recordings[event.request.id]
@@ -250,6 +268,7 @@ class TraceRecorder:
             recovery_s=self.recovery_s(event),
             judgement=self._judge(event, points, whole, calendar),
             traces=len(self._recordings),
+            costed_until=calendar if recording.costed_at == now else None,
         )
         self._decide(watched)
 

@@ -1,5 +1,7 @@
 """Takes each client's request, once a quorum has confirmed that this leader still leads."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from wattlease.control.copies import papers
@@ -9,6 +11,7 @@ from wattlease.control.jobs.sleep import check_drain
 from wattlease.control.leader import Leader
 from wattlease.control.requests.calls import RequestCopy
 from wattlease.control.requests.ledger_handler import LedgerHandler, Office, Step, encode
+from wattlease.control.requests.privacy import visible
 from wattlease.control.requests.site_changes import SiteJudge, change_site
 from wattlease.control.requests.status import Reports
 from wattlease.control.requests.traces import Traces
@@ -19,6 +22,13 @@ from wattlease.model.api import ProblemError
 from wattlease.model.timing import LeaseTime
 
 STATUS_FRESH_S = 0.1
+
+
+class _MadeStatus(NamedTuple):
+    news: int
+    at: LeaseTime
+    status: views.Status
+    bodies: dict[api.Role, bytes]
 
 
 class RequestHandler(LedgerHandler):
@@ -33,14 +43,14 @@ class RequestHandler(LedgerHandler):
             leader.commitments,
             leader.power_recorder,
         )
-        self._status = -1, 0.0, b""
+        self._status: _MadeStatus | None = None
 
     def _handle(self, request: api.Request, copy: RequestCopy, now: LeaseTime) -> None:
         leader, jobs = self._leader, self._leader.jobs
         actor, reply = copy.caller.name, copy.reply
         match request:
             case api.GetStatus():
-                reply(self._status_json(now))
+                reply(self._status_json(copy.caller.role, now))
             case api.SubmitEvent(event=event):
                 leader.submit(event, actor, reply, now)
             case api.AmendEvent():
@@ -119,14 +129,16 @@ class RequestHandler(LedgerHandler):
         self._leader.recent(now)
         return super()._subject(request, now)
 
-    def _status_json(self, now: LeaseTime) -> bytes:
+    def _status_json(self, role: api.Role, now: LeaseTime) -> bytes:
         """Readings may be a moment old, but any change to an event makes a new answer."""
-        applied, made_at, _ = self._status
-        if applied != self._leader.news or now - made_at > STATUS_FRESH_S:
+        made = self._status
+        if made is None or made.news != self._leader.news or now - made.at > STATUS_FRESH_S:
             status = self._reports.status(self._controllers(now), now)
             status.leader_fault = self._office.fault()
-            self._status = self._leader.news, now, encode(status)
-        return self._status[2]
+            made = self._status = _MadeStatus(self._leader.news, now, status, {})
+        if role not in made.bodies:
+            made.bodies[role] = encode(visible(made.status, role))
+        return made.bodies[role]
 
     def _event(self, name: str) -> EventRecord:
         if name not in self._office.ledger.state.events and name in self._leader.commitments:

@@ -15,7 +15,7 @@ _PATH = re.compile(r"[\w./+-]+")
 
 
 def visible(view: object, role: Role) -> object:
-    """The grid has no route to a job, so only traces could show it one."""
+    """The grid has no route to a job, so only traces and status could show it one."""
     match view:
         case _ if role == "operator":
             return view
@@ -25,7 +25,19 @@ def visible(view: object, role: Role) -> object:
             return replace(view, spec=_without_secrets(view.spec), cause=view.cause and HIDDEN)
         case views.Trace() if role == "grid":
             return replace(view, costs=[])
+        case views.Status() if role == "grid":
+            return _without_jobs(view)
     return view
+
+
+def _without_jobs(status: views.Status) -> views.Status:
+    """A fault's own words may name a job."""
+    return replace(
+        status,
+        faulty_servers=[replace(server, why=HIDDEN) for server in status.faulty_servers],
+        scheduler_fault=status.scheduler_fault and HIDDEN,
+        leader_fault=status.leader_fault and HIDDEN,
+    )
 
 
 def _without_secrets(spec: JobSpec) -> JobSpec:

@@ -6,7 +6,7 @@ from itertools import islice
 from msgspec.structs import astuple
 
 from wattlease.control.arrays import NEVER
-from wattlease.control.events.views import event_view
+from wattlease.control.events.views import event_view, live_counts
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
@@ -35,7 +35,8 @@ FRESH_S = 1.0
 
 def listed_events(ledger: Ledger) -> list[EventRecord]:
     live = nsmallest(LISTED_EVENTS, ledger.open_events.values(), key=lambda event: event.start)
-    return [*live, *ledger.newest_closed(RECENT_EVENTS)]
+    over = (*ledger.newest_closed(RECENT_EVENTS), *ledger.last_ended(RECENT_EVENTS))
+    return [*live, *{event.request.id: event for event in over}.values()]
 
 
 class Reports:
@@ -112,6 +113,7 @@ class Reports:
             accepted_ids=ledger.accepted_ids(RECENT_IDS),
             events=[event_view(x, leader.commitments, now) for x in listed_events(ledger)],
             risks=risks,
+            live_events=live_counts(ledger.open_events.values(), leader.commitments, now),
             unregistered_servers=int(leader.allocations.unregistered.sum()),
             scheduler_silent=snapshot.scheduler_silent,
             led_s=now - leader.fleet.since,

@@ -59,11 +59,10 @@ class Traces:
         )
 
     def _costs(self, event: EventRecord) -> list[views.JobCost]:
-        return [
-            views.JobCost(job.id, job.spec.servers, job.spec.weight, lost_s)
-            for number, lost_s in event.lost_s.items()
-            if (job := self.ledger.state.jobs.get(number))
-        ]
+        jobs = self.ledger.state.jobs
+        known = {number: jobs[number].cost_terms for number in event.lost_s if number in jobs}
+        known |= event.forgotten_jobs
+        return [views.JobCost(*terms, event.lost_s[number]) for number, terms in known.items()]
 
 
 def _sample(event: EventRecord, point: Point) -> views.Sample:

@@ -1,0 +1,82 @@
+"""Status and reports leave nothing out when there is much to list."""
+
+from datetime import timedelta
+
+import pytest
+
+from tests.control.live import LiveSite
+from wattlease.control.requests.status import LISTED_EVENTS, RECENT_EVENTS
+from wattlease.ledger import state
+from wattlease.model import api
+
+
+def calendar(live):
+    return live.leader.clock.calendar(live.cluster.leader().clock.read())
+
+
+def held_event(live, name="held"):
+    """Holds jobs back for a while, and waits until its trace is closed."""
+    assert live.ask(api.SubmitEvent(api.EventRequest(name, 5, 10, 0.03))).result == "accepted"
+    while name in live.leader.ledger.open_events:
+        live.wait(1)
+
+
+def test_every_live_event_is_counted():
+    live, count = LiveSite(4), LISTED_EVENTS + 5
+    for number in range(count):
+        start = calendar(live) + timedelta(days=1, hours=number)
+        live.ask(api.SubmitEvent(api.EventRequest(str(number), 10, 60, limit_mw=1, start=start)))
+    assert live.ask(api.GetStatus()).live_events == {"booked": count, "shedding": 0, "holding": 0}
+
+
+def test_an_event_that_has_just_ended_is_listed_though_many_were_asked_since():
+    live = LiveSite()
+    live.send(api.SubmitEvent(api.EventRequest("held", 5, 10, 0.03)))
+    live.wait(1)
+    for number in range(RECENT_EVENTS):
+        live.ask(api.SubmitEvent(api.EventRequest(str(number), 5, 10, drop_mw=99)))
+    held_event(live)
+    assert "held" in [event.id for event in live.ask(api.GetStatus()).events]
+
+
+def test_a_report_keeps_the_costs_of_jobs_that_the_ledger_has_forgotten(monkeypatch):
+    monkeypatch.setattr(state, "KEPT_FINISHED_JOBS", 1)
+    live = LiveSite()
+    held_event(live)
+    costs = live.ask(api.GetTrace("held")).costs
+    for cost in costs:
+        live.ask(api.CancelJob(cost.id))
+    live.wait(10)
+    assert len(costs) > 5 and len(live.leader.ledger.state.jobs) <= 21 - len(costs)
+    after = live.ask(api.GetTrace("held")).costs
+    assert sorted(after, key=lambda cost: cost.id) == sorted(costs, key=lambda cost: cost.id)
+
+
+@pytest.mark.parametrize("after_s", [17, 33])
+def test_a_failover_drops_no_costs(after_s):
+    def lost_s(fails_over):
+        live = LiveSite()
+        assert live.ask(api.SubmitEvent(api.EventRequest("e", 2, 40, 0.06))).result == "accepted"
+        live.wait(after_s)
+        if fails_over:
+            live.cluster.leader().kill()
+        live.wait(90)
+        return sum(cost.lost_s for cost in live.ask(api.GetTrace("e")).costs)
+
+    assert lost_s(fails_over=True) == pytest.approx(lost_s(fails_over=False), rel=0.1)
+
+
+def test_a_halls_event_that_holds_nothing_back_is_neither_blamed_nor_charged():
+    live = LiveSite(40, layout={"halls": 2})
+    hall = live.cluster.site.halls[0]
+    for request in (
+        api.EventRequest("slight", 5, 30, drop_mw=0.001, hall=hall),
+        api.EventRequest("deep", 5, 30, drop_mw=0.12),
+    ):
+        assert live.ask(api.SubmitEvent(request)).result == "accepted"
+    live.wait(20)
+    held = live.ask(api.ListJobs(affected=True)).items
+    assert {job.why for job in held if job.hall == hall} == {"to keep event deep"}
+    live.wait(90)
+    slight, deep = (live.ask(api.GetTrace(name)).costs for name in ("slight", "deep"))
+    assert sum(cost.lost_s for cost in slight) < 0.15 * sum(cost.lost_s for cost in deep)
