@@ -69,10 +69,21 @@ def cancel(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = No
 
 
 @app.command()
-def restart(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
+def restart(
+    id: Id,
+    previous: Annotated[
+        bool,
+        typer.Option(
+            "--previous",
+            help="Go back to the checkpoint before that one, if that one cannot be used.",
+        ),
+    ] = False,
+    output: FormatOption = Format.TEXT,
+    config: ConfigOption = None,
+) -> None:
     """Start a failed job again, from the checkpoint that it has kept."""
     with connect(config, undecided="It is safe to run this again.") as client:
-        show(client.restart_job(id), output, render_job)
+        show(client.restart_job(id, previous=previous), output, render_job)
 
 
 @app.command()

@@ -149,8 +149,8 @@ class AsyncClient:
     async def cancel_job(self, id: str) -> views.JobView:
         return await self._view(api.CancelJob(id), views.JobView)
 
-    async def restart_job(self, id: str) -> views.JobView:
-        return await self._view(api.RestartJob(id), views.JobView)
+    async def restart_job(self, id: str, *, previous: bool = False) -> views.JobView:
+        return await self._view(api.RestartJob(id, previous), views.JobView)
 
     async def finish_job(self, id: str) -> views.JobView:
         return await self._view(api.FinishJob(id), views.JobView)

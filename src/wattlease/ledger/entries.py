@@ -112,6 +112,19 @@ class JobCheckpointed(_Entry, frozen=True):
     job: int
     manifest: Manifest
     held: bool
+    asks: int = 0
+    """How many requests for a checkpoint came before it was begun."""
+
+
+class CheckpointAsked(_Entry, frozen=True):
+    job: int
+
+
+class SavesFailing(_Entry, frozen=True):
+    """Until this instance next checkpoints, no promise rests on parking it."""
+
+    job: int
+    token: int
 
 
 class JobStopping(_Entry, frozen=True):
@@ -142,6 +155,8 @@ class JobRestarted(_Entry, frozen=True):
 
     job: int
     token: int
+    previous: bool = False
+    """Its two checkpoints change places."""
 
 
 class CheckpointExpired(_Entry, frozen=True):
@@ -284,6 +299,8 @@ Change = (
     | JobLeaving
     | JobStaying
     | JobCheckpointed
+    | CheckpointAsked
+    | SavesFailing
     | JobStopping
     | JobStopped
     | JobCancelled

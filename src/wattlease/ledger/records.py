@@ -234,6 +234,14 @@ class JobRecord(Struct, gc=False):
     """The newest failures since its last checkpoint. From format 3 on."""
     kept_until: datetime | None = None
     """Once it has failed for good: when its checkpoint is to be deleted."""
+    previous: Manifest | None = None
+    """For an unmodified program, whose files may be torn: the one that `checkpoint` replaced.
+
+    It is the later of the two while the job has gone back.
+    """
+    asks: int = 0
+    """Requests for a checkpoint that none has met yet."""
+    saves_fail: bool = False
 
     @property
     def cost_terms(self) -> tuple[str, int, float]:

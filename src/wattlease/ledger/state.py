@@ -341,7 +341,12 @@ class Ledger:
                 job.hall = None
                 self._enter(job, "running")
             case entries.JobCheckpointed() as saved, "running" | "leaving":
-                return self._checkpoint(job, saved, record.at)
+                return self._checkpoint(job, saved, record)
+            case entries.CheckpointAsked(), _ if not job.finished:
+                job.asks += 1
+                self._audit(record, "checkpoint asked", job.id)
+            case entries.SavesFailing(token=job.token), "running" | "leaving":
+                job.saves_fail = True
             case entries.CheckpointFound(manifest=manifest), _ if not job.over:
                 if job.checkpoint and job.checkpoint.number >= manifest.number:
                     return False
@@ -360,13 +365,15 @@ class Ledger:
                     "its checkpoint is gone, so it probably ended before the log was restored"
                 )
                 self._enter(job, "failed")
-            case entries.JobRestarted(token=job.token), "failed" if not job.over:
+            case entries.JobRestarted(token=job.token) as again, "failed" if not job.over:
+                if again.previous and job.previous:
+                    job.checkpoint, job.previous = job.previous, job.checkpoint
                 job.failures, job.failed_on, job.kept_until, job.note = 0, (), None, ""
                 job.why, job.restarts = "crashed", job.restarts + 1
                 self._enter(job, "queued")
                 self._audit(record, "job restarted", job.id)
             case entries.CheckpointExpired(token=job.token), "failed" if not job.over:
-                job.checkpoint = job.kept_until = None
+                job.checkpoint = job.previous = job.kept_until = None
             case entries.JobCancelled(), _ if not job.over:
                 job.kept_until = None
                 job.why, job.then, job.note = "done", "cancelled", f"cancelled by {record.actor}"
@@ -394,8 +401,9 @@ class Ledger:
         self.job_counts[state] += 1
         job.state = state
         if job.finished and job.kept_until is None:
-            job.checkpoint = None
+            job.checkpoint = job.previous = None
         if job.finished:
+            job.asks = 0
             job.failed_on = job.failed_on[-1:] if state == "failed" else ()
 
     def _retire(self, job: JobRecord, record: entries.Record) -> None:
@@ -453,6 +461,7 @@ class Ledger:
         phase_s: float,
         record: entries.Record,
     ) -> None:
+        job.saves_fail = False
         job.token, job.servers, job.sessions, job.phase_s = token, servers, sessions, phase_s
         job.checkpoint_at, job.started_at, job.hall, job.lent_s = record.at, record.at, None, 0.0
         if record.format >= 3:
@@ -460,12 +469,16 @@ class Ledger:
         self.job_on.update(dict.fromkeys(job.servers, job))
         self._enter(job, "running")
 
-    def _checkpoint(self, job: JobRecord, saved: entries.JobCheckpointed, at: datetime) -> bool:
+    def _checkpoint(
+        self, job: JobRecord, saved: entries.JobCheckpointed, record: entries.Record
+    ) -> bool:
         manifest, last = saved.manifest, job.checkpoint
         if not self._is_current(job, manifest.token) or (last and last.number >= manifest.number):
             return False
-        job.checkpoint, job.checkpoint_at, job.failures = manifest, at, 0
-        job.failed_on = ()
+        job.checkpoint, job.checkpoint_at, job.failures = manifest, record.at, 0
+        job.failed_on, job.saves_fail, job.asks = (), False, max(job.asks - saved.asks, 0)
+        if job.spec.checkpoint == "exit" and record.format >= 4:
+            job.previous = last
         if saved.held and job.state == "leaving":
             self._enter(job, "stopping")
         return True

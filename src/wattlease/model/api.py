@@ -189,6 +189,8 @@ class RestartJob(_Request, frozen=True):
     """Queue a failed job again, from the checkpoint that it has kept. Answered by `JobView`."""
 
     id: str
+    previous: bool = False
+    """From the other of the two that an unmodified program keeps."""
 
 
 class FinishJob(_Request, frozen=True):

@@ -76,6 +76,7 @@ class CopyManager:
         unheard = link.boot != message.boot
         if (question := link.answered(message, now)) is not None:
             self._record(link, question, message.missing)
+            self._facts.claims.hear(store, question, message.held)
             self.salvage.hear(store, question, message.held)
             self.papers.hear(store, question.papers, message.papers)
             if unheard:  # It takes no write, and its copies are in doubt, until it is audited.
@@ -88,6 +89,8 @@ class CopyManager:
 
     def tick(self, now: float, yielding: bool) -> None:
         self._index(now)
+        for job in self._facts.claims.expire(now):
+            self._tell(job)
         for link in self._links.values():
             link.expire(now)
             if link.gone:
@@ -109,8 +112,15 @@ class CopyManager:
     def attempt_over(self, job: int, number: int) -> None:
         """This attempt and the job's earlier ones are in the ledger, or never will be."""
         self._facts.attempt_over(job, number)
-        for link in self._stores:
-            link.tell(job)
+        self._tell(job)
+
+    def claim_previous(self, job: JobRecord, now: float) -> bool | None:
+        """Whether the stores have all of its previous checkpoint. None until they have said."""
+        if job.previous is None:
+            return False
+        if self._facts.claims.make(job.number, job.previous.number, now):
+            self._tell(job.number)
+        return self._facts.claims.is_whole(job, (x.name for x in self._stores if not x.gone))
 
     def survey(self, job: JobRecord) -> None:
         """Look for the checkpoints of a job that the roll call has found."""
@@ -229,6 +239,10 @@ class CopyManager:
         links = [self._links.get(name) for name in names]
         sure = all(link and not link.not_shown({job.number}) for link in links)
         return min(self._census.least_copies(job.number), COPIES if sure else 1)
+
+    def _tell(self, job: int) -> None:
+        for link in self._stores:
+            link.tell(job)
 
     def _able(self, now: float) -> list[StoreLink]:
         return [link for link in self._stores if link.has_room and link.heard_within(LIVE_S, now)]

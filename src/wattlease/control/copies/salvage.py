@@ -73,6 +73,8 @@ class Salvage:
         attempts: defaultdict[int, Holders] = defaultdict(dict)
         for store, copies in self._held[job.number].items():
             for copy in copies:
+                if job.previous and copy.key.number == job.previous.number:
+                    continue  # The job may have gone back from it.
                 attempts[copy.key.number].setdefault(copy, []).append(store)
         for number, holders in attempts.items():
             copies = sorted(holders, key=lambda copy: copy.key.rank)

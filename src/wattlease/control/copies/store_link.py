@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
+from wattlease.control.copies.claims import Claims
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import Fence, Room, Sync, Synced, first_number
 from wattlease.model.jobs import ShardKey
@@ -56,6 +57,7 @@ class Facts:
 
     def __init__(self, state: State, term: int) -> None:
         self.state, self.term = state, term
+        self.claims = Claims()
         self._open_from: dict[int, int] = {}
 
     def attempt_over(self, job: int, number: int) -> None:
@@ -74,9 +76,11 @@ class Facts:
         )
         expected = [(rank, x.digest) for rank, x in enumerate(shards) if store in x.stores]
         roll_call = self.state.roll_call
-        first = max(number + 1, first_number(roll_call.first_term) if roll_call else 0)
+        other = job.previous.number if job.previous else 0
+        first = max(number + 1, other + 1, first_number(roll_call.first_term) if roll_call else 0)
         void = first, self._open_from.get(job.number, first_number(self.term))
-        return Fence(job.number, job.token, number, tuple(expected), void)
+        previous, claimed = other if other < number else 0, job.number in self.claims
+        return Fence(job.number, job.token, number, tuple(expected), void, previous, claimed)
 
 
 class _Question(Struct, frozen=True):

@@ -60,6 +60,7 @@ class Allocations:
         self.pausable = np.zeros(count, bool)
         self.movable = np.zeros(count, bool)
         self.parkable = np.zeros(count, bool)
+        self.saves_fail = np.zeros(count, bool)
         self.pause_s = np.zeros(count, np.float32)
         self.save_s = np.zeros(count)
         self.checkpoint_gb = np.zeros(count)
@@ -161,13 +162,16 @@ class Allocations:
             return
         if job.stop is not None:
             self._own_stop[:, servers[0]] = job.stop.values
+        self.saves_fail[servers] = job.saves_fail
         self.leaving[servers] = job.state == "leaving"
         self.stopping[servers] = job.state == "stopping"
         if job.spec.time_limit_s and job.started_at and not job.spec.external:
             self.ends_s[servers] = job.started_at.timestamp() + job.spec.time_limit_s + job.lent_s
         if job.spec.checkpoint != "none" and job.checkpoint_at is not None:
-            due = job.checkpoint_at.timestamp() + job.spec.checkpoint_every_s
-            self.checkpoint_due[servers[0]] = due
+            # Only a checkpoint can show that a job saves again.
+            wait_s = 0.0 if job.saves_fail else job.spec.checkpoint_every_s
+            due = job.checkpoint_at.timestamp() + wait_s
+            self.checkpoint_due[servers[0]] = -NEVER if job.asks else due
 
     def set_unregistered(self, busy: Mask) -> None:
         changed = np.flatnonzero(busy != self.unregistered)

@@ -47,6 +47,8 @@ class Traits(NamedTuple):
     checkpoint_gb: float = 0.0
     duty: float = 0.0
     """The share of the time for which it still runs while paused. 0 unless it is sliced."""
+    saves_fail: bool = False
+    """Its last tries at a checkpoint have failed, so parking it backs no promise."""
 
 
 def is_too_large_to_slice(spec: JobSpec, site: Site) -> bool:

@@ -1,10 +1,11 @@
 """Taking checkpoints: all shards or nothing, acknowledged only once the log has the manifest."""
 
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Mask, fitting
+from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting
 from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
@@ -15,13 +16,16 @@ from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.power.governor import Governor
-from wattlease.ledger.entries import JobCheckpointed, JobStaying
+from wattlease.ledger.entries import JobCheckpointed, JobStaying, SavesFailing
 from wattlease.ledger.records import JobRecord
 from wattlease.model.copies import first_number
 from wattlease.model.jobs import Manifest
 from wattlease.model.leases import Phase
+from wattlease.model.site import Site
 from wattlease.model.tasks import Release, Save, Saved
 from wattlease.model.timing import LeaseTime
+
+Size = TypeVar("Size", float, Floats)
 
 ASK_AGAIN_S = 0.5
 VOUCH_S = 2.0
@@ -38,6 +42,11 @@ SLOW_S = 10.0
 MAX_ATTEMPTS = 2000
 
 
+def transfer_s(size_gb: Size, site: Site) -> Size:
+    """The longest that a checkpoint should take to reach the stores."""
+    return 2 * len(site.stores) * size_gb / site.storage_gb_per_s
+
+
 @dataclass
 class Attempt:
     job: JobRecord
@@ -46,6 +55,7 @@ class Attempt:
     hold: bool
     began: LeaseTime
     servers: list[int]
+    asks: int
     asked: dict[int, Save] = field(default_factory=dict)
     saved: dict[int, Saved] = field(default_factory=dict)
     asked_at: LeaseTime = LONG_AGO
@@ -104,7 +114,8 @@ class Checkpoints:
         return any(attempt.hold for attempt in self._flying(now))
 
     def _flying(self, now: LeaseTime) -> list[Attempt]:
-        attempts = self.attempts.values()
+        """A job that tries to leave again after a failure holds up no other."""
+        attempts = [x for x in self.attempts.values() if not (x.hold and self.setback(x.job))]
         return [x for x in attempts if now - x.began < SLOW_S + self._transfer_s(x.job)]
 
     def resting(self, now: LeaseTime) -> Mask:
@@ -144,6 +155,8 @@ class Checkpoints:
             return
         if saved.shard is None:
             self._give_up(attempt, "a shard could not be written", now)
+            if (setback := self.setback(attempt.job)) and setback.count > 1:
+                self._distrust(attempt.job)
             self._explain(server, saved)
             return
         attempt.saved[server] = saved
@@ -161,7 +174,9 @@ class Checkpoints:
         self._number += 1
         servers = self.allocations.servers_of[job.number]
         hold = job.state == "leaving"
-        self.attempts[job.number] = Attempt(job, job.token, self._number, hold, now, servers)
+        self.attempts[job.number] = Attempt(
+            job, job.token, self._number, hold, now, servers, job.asks
+        )
         self._attempting[servers] = True
 
     def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask, owing: bool) -> None:
@@ -246,6 +261,7 @@ class Checkpoints:
             attempt.servers[0]
         ] + self._transfer_s(job):
             self._give_up(attempt, "it took too long", now)
+            self._distrust(job)
         elif now - attempt.asked_at > ASK_AGAIN_S:
             attempt.asked_at = now
             for server, save in attempt.asked.items():
@@ -253,8 +269,7 @@ class Checkpoints:
                     self.grants.give(server, save)
 
     def _transfer_s(self, job: JobRecord) -> float:
-        site = self.inventory.site
-        return 2 * len(site.stores) * job.spec.checkpoint_gb / site.storage_gb_per_s
+        return transfer_s(job.spec.checkpoint_gb, self.inventory.site)
 
     def _log(self, attempt: Attempt, now: LeaseTime) -> None:
         attempt.whole_at = attempt.whole_at or now
@@ -266,7 +281,7 @@ class Checkpoints:
         shards = tuple(part.shard for part in parts if part.shard)
         progress_s = min(part.progress_s for part in parts)
         manifest = Manifest(attempt.number, attempt.token, progress_s, shards)
-        change = JobCheckpointed(attempt.job.number, manifest, attempt.hold)
+        change = JobCheckpointed(attempt.job.number, manifest, attempt.hold, attempt.asks)
         attempt.logged = self.decisions.append(change, "", lambda: self._acknowledge(attempt))
 
     def _acknowledge(self, attempt: Attempt) -> None:
@@ -287,6 +302,10 @@ class Checkpoints:
             wait_s = min(rest_s * max(1, count - 1) ** 2, LONGEST_RETRY_S)
             self._routine_after[attempt.servers[0]] = now + wait_s
         self._release(job, attempt.servers, attempt.number)
+
+    def _distrust(self, job: JobRecord) -> None:
+        if not job.saves_fail and self.allocations.ledger.state.format >= 4:
+            self.decisions.decide((SavesFailing, job.number), SavesFailing(job.number, job.token))
 
     def _end(self, attempt: Attempt) -> None:
         del self.attempts[attempt.job.number]

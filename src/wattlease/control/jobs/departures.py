@@ -15,7 +15,10 @@ BACKLOG_S = 3.0
 class DepartureQueue:
     """Valid for one round of decisions. `leaving` is by server, and `able` by job."""
 
-    def __init__(self, decisions: Decisions, snapshot: FleetSnapshot, unfit: Mask) -> None:
+    def __init__(
+        self, decisions: Decisions, snapshot: FleetSnapshot, unfit: Mask, idle: Mask
+    ) -> None:
+        """The `idle` have been leaving for longer than their bytes would take."""
         self._decisions = decisions
         self._snapshot = snapshot
         allocations, gangs = snapshot.allocations, snapshot.gangs
@@ -23,20 +26,31 @@ class DepartureQueue:
         self.leaving = allocations.leaving & ~gangs.servers(gangs.tally(snapshot.silent) > 0)
         heads = gangs.heads[self.leaving[gangs.heads]]
         self._count = len(heads)
-        self._room_gb = BACKLOG_S * snapshot.inventory.site.storage_gb_per_s
-        self._room_gb -= float(allocations.checkpoint_gb[heads].sum())
+        whole_gb = BACKLOG_S * snapshot.inventory.site.storage_gb_per_s
+        self._room_gb = whole_gb - float(allocations.checkpoint_gb[heads].sum())
+        # The schedule allows for other jobs' bytes, but not for their waits for a safe point.
+        ahead = allocations.parkable & ~allocations.saves_fail & ~idle
+        for job in allocations.departing.values():
+            if job.why != "parked":
+                ahead[allocations.servers_of[job.number][0]] = False
+        self._promised_gb = whole_gb - float(allocations.checkpoint_gb[heads[ahead[heads]]].sum())
         unfit = unfit | allocations.leaving | allocations.stopping
         unfit |= ~(snapshot.controlled & snapshot.current)
         self.able = allocations.movable[gangs.heads] & (gangs.tally(unfit) == 0)
 
-    def has_room(self, job: JobRecord, whatever_its_size: bool = False) -> bool:
-        if job.number in self._decisions or self._count >= MOST_LEAVING:
-            return False
-        return whatever_its_size or self._room_gb > 0
+    def has_room(self, job: JobRecord) -> bool:
+        return self._may_ask(job) and self._room_gb > 0
+
+    def has_promised_room(self, job: JobRecord, whatever_its_size: bool) -> bool:
+        return self._may_ask(job) and (whatever_its_size or self._promised_gb > 0)
+
+    def _may_ask(self, job: JobRecord) -> bool:
+        return job.number not in self._decisions and self._count < MOST_LEAVING
 
     def send(self, job: JobRecord, why: StopReason, hall: int | None = None) -> None:
         snapshot = self._snapshot
         self._room_gb -= job.spec.checkpoint_gb
+        self._promised_gb -= job.spec.checkpoint_gb
         self._count += 1
         self.able[snapshot.gangs.row[snapshot.allocations.servers_of[job.number][0]]] = False
         to = None if hall is None else snapshot.inventory.site.halls[hall]

@@ -5,12 +5,13 @@ from dataclasses import InitVar, dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import Ints, Mask, fitting
+from wattlease.control.arrays import NEVER, Ints, Mask, fitting
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.capacity import Capacity
+from wattlease.control.jobs.checkpoints import SLOW_S, transfer_s
 from wattlease.control.jobs.departures import DepartureQueue, jobs_in
 from wattlease.control.jobs.promised_parking import PromisedParking
 from wattlease.control.jobs.savings import find_halls, worthwhile
@@ -52,6 +53,7 @@ class Evacuation:
         self.promised = PromisedParking(self.commitments, governor, count)
         self.sleepy: Mask = np.zeros(count, bool)
         """The servers to switch off whenever they are empty."""
+        self._leaving_since = np.full(count, NEVER)
         self._slept_for: dict[str, Mask] = {}
         self._parked_for: dict[int, str] = {}
         """By job: the event for whose sake it was parked, where no promise needed that."""
@@ -76,14 +78,22 @@ class Evacuation:
     def tick(self, snapshot: FleetSnapshot, resting: Mask) -> None:
         drained = self.allocations.withdrawn & self.allocations.movable
         self.promised.rest()
+        idle = self._idle(snapshot.now)
         if self.commitments.near or drained.any():
             schedule = self.schedules.current(snapshot)
             no_stores = sum(self.copy_manager.up(snapshot.now).values()) < 2
-            queue = DepartureQueue(self.decisions, snapshot, resting | no_stores)
+            queue = DepartureQueue(self.decisions, snapshot, resting | no_stores, idle)
             self.promised.tick(schedule, queue)
             if not self.parking:
                 self._use_spare_storage(schedule, queue, drained)
         self.sleepy = self.promised.sleepy | self._kept_asleep()
+
+    def _idle(self, now: LeaseTime) -> Mask:
+        allocations = self.allocations
+        since = np.minimum(self._leaving_since, now)
+        self._leaving_since = np.where(allocations.leaving, since, NEVER)
+        bytes_s = transfer_s(allocations.checkpoint_gb, allocations.inventory.site)
+        return now - self._leaving_since > SLOW_S + bytes_s
 
     def _use_spare_storage(self, schedule: Schedule, queue: DepartureQueue, drained: Mask) -> None:
         snapshot, capacity = schedule.floor_cache.snapshot, Capacity(schedule)

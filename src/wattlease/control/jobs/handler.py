@@ -32,6 +32,7 @@ from wattlease.model import api, views
 from wattlease.model.api import ProblemError
 from wattlease.model.leases import PAUSING, Phase
 from wattlease.model.tasks import LogText, ReadLog
+from wattlease.model.timing import LeaseTime
 
 MAX_LOG_READS = 100
 FULL_SPEED = 0.999
@@ -81,7 +82,7 @@ class JobRequestHandler:
     def submitted(self, request: api.SubmitJob) -> views.JobView:
         return self.view(as_submitted(self.find(request.id), request))
 
-    def restart(self, job: JobRecord) -> entries.Change | None:
+    def restart(self, job: JobRecord, previous: bool, now: LeaseTime) -> entries.Change | None:
         """None if it is under way already."""
         if not job.finished:
             return None
@@ -90,11 +91,18 @@ class JobRequestHandler:
                 "conflict", f"job {job.id!r} is {job.state} and has no checkpoint: submit a new job"
             )
         check_job(api.SubmitJob(job.id, job.spec), self.inventory)
-        return entries.JobRestarted(job.number, job.token)
+        if previous and (whole := self.copy_manager.claim_previous(job, now)) is not True:
+            if whole is None:
+                raise ProblemError("unavailable", "the stores have yet to say what they hold")
+            raise ProblemError("conflict", f"the stores hold no previous checkpoint of {job.id!r}")
+        return entries.JobRestarted(job.number, job.token, previous)
 
-    def checkpoint(self, job: JobRecord) -> None:
+    def checkpoint(self, job: JobRecord) -> entries.Change:
         self._check_saves(job)
         self.checkpoints.request(job)
+        if self.ledger.state.format < 4:
+            return entries.Noted("checkpoint asked", job.id)
+        return entries.CheckpointAsked(job.number)
 
     def move(self, request: api.MoveJob) -> entries.Change | None:
         job = self.find(request.id)
@@ -185,6 +193,7 @@ class JobRequestHandler:
             self._add_trouble(job, view)
         elif job.kept_until is not None:
             view.why += ". `wattlease job restart` goes on from its checkpoint"
+            view.why += ", and with `--previous` from the one before" * bool(job.previous)
         elif not job.finished and self.ledger.state.awaits_roll_call(job):
             view.why = "the log was restored, and it may be on a server that has not reported"
         elif job.state == "queued" and job.failed_on:

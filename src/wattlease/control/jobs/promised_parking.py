@@ -56,6 +56,6 @@ class PromisedParking:
         slow_ones = False
         for row, job in jobs_in(snapshot, rows[queue.able[rows]]):
             slow = snapshot.allocations.save_s[gangs.heads[row]] > PROMPT_S
-            if queue.has_room(job, whatever_its_size=slow and slow_ones):
+            if queue.has_promised_room(job, whatever_its_size=slow and slow_ones):
                 slow_ones |= slow
                 queue.send(job, "parked")

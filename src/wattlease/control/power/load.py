@@ -54,6 +54,7 @@ class Load:
     save_s: Floats
     checkpoint_gb: Floats
     duty: Floats
+    saves_fail: Mask
 
     @classmethod
     def of(cls, snapshot: FleetSnapshot) -> "Load":

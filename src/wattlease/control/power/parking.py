@@ -73,6 +73,7 @@ class Parking:
             -firm_w / (storage_s + 1e-9),
             np.searchsorted(DELAY_CLASSES_S, delay_s),
             ~load.leaving[heads],
+            load.saves_fail[heads],
         )
         rows = rows[np.lexsort([key[rows] for key in keys])]
 
@@ -83,9 +84,10 @@ class Parking:
             levels_w += ripple.after_parking_w(rows, levels_w, gangs.size[rows], self._budget)
         self.power_w = np.minimum.accumulate(levels_w)
         self._rising_w = -self.power_w
-        # Jobs past the stores' sure room are still parked if a promise needs it, but back none.
+        # Jobs that cannot save, or are past the stores' sure room, are tried but back no promise.
         with_room = fitting(load.checkpoint_gb[self.heads], rates.room_gb)
-        self.power_w[with_room:] = self.power_w[with_room]
+        sure = min(with_room, int((~load.saves_fail[self.heads]).sum()))
+        self.power_w[sure:] = self.power_w[sure]
         rise_s = gangs.sum(inventory.checkpoint_w) / rates.ramp_w_per_s
         self.work_s = _totals((storage_s + rise_s)[rows])
         self.work_s[1:] += np.maximum.accumulate(delay_s[rows])

@@ -69,10 +69,10 @@ class RequestHandler(LedgerHandler):
                 return jobs.submission(request), lambda: jobs.submitted(request)
             case api.RestartJob():
                 job = jobs.find(request.id)
-                return jobs.restart(job), lambda: jobs.view(job)
+                return jobs.restart(job, request.previous, now), lambda: jobs.view(job)
             case api.CheckpointJob():
-                jobs.checkpoint(job := jobs.find(request.id))
-                return entries.Noted("checkpoint asked", job.id), lambda: jobs.view(job)
+                job = jobs.find(request.id)
+                return jobs.checkpoint(job), lambda: jobs.view(job)
             case api.MoveJob():
                 return jobs.move(request), lambda: jobs.moving(request)
             case api.DeclareDead(name=name) if name in self._leader.roll_call.missing():

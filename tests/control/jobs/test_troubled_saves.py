@@ -1,0 +1,76 @@
+"""One job's slow or failing saves cost no other job, and no promise."""
+
+from tests.control.jobs.test_checkpoint_turns import checkpoints, site
+from tests.control.jobs.test_failures import afflict
+from tests.control.live import LiveSite
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
+
+
+def fail_over(live):
+    leader = live.cluster.leader()
+    leader.kill()
+    leader.revive()
+    live.wait(5)
+
+
+def firm_mw(live):
+    return live.ask(api.GetOffer()).firm[-1].firm_mw
+
+
+def test_a_checkpoint_that_was_asked_for_is_taken_by_the_next_leader():
+    live = LiveSite(2, jobs=(JobGroup("work", 1, pause_s=10, checkpoint_every_s=1e6),))
+    before = live.ask(api.CheckpointJob("job-1")).checkpoint
+    fail_over(live)
+    live.wait(25)
+    after = live.ask(api.GetJob("job-1")).checkpoint
+    live.wait(25)
+    assert before != after == live.ask(api.GetJob("job-1")).checkpoint
+
+
+def test_jobs_whose_saves_fail_back_no_offer_until_they_save_again():
+    live = LiveSite(6, jobs=(JobGroup("work", 6, checkpoint_every_s=1e6),))
+    whole_mw = firm_mw(live)
+    afflict(live, "failed_save", range(3))
+    for job in live.cluster.genesis.running[:3]:
+        live.ask(api.CheckpointJob(job.id))
+    live.wait(10)
+    fail_over(live)
+    assert firm_mw(live) < whole_mw - 0.002
+    afflict(live, "failed_save", range(3), begins=False)
+    live.wait(60)
+    assert firm_mw(live) > whole_mw - 0.0005
+
+
+def test_a_large_job_that_waits_to_move_holds_up_no_promised_parking():
+    jobs = (
+        JobGroup("work", 1, checkpoint_gb=40, pause_s=3000),
+        JobGroup("work", 5, checkpoint_gb=1),
+    )
+    live = LiveSite(7, jobs=jobs, layout={"storage_gb_per_s": 10})
+    large = live.cluster.genesis.running[0]
+    waiting = live.cluster.servers[large.servers[0]]
+    waiting.hardware.snapshot = waiting.orders.delivered = lambda *_: None
+    paused, parked = (live.event(f"{s}", s, drop_mw=99).feasible_mw for s in (20, 300))
+    assert parked > paused + 0.002
+    assert live.event("e", 300, drop_mw=parked - (parked - paused) / 5).result == "accepted"
+    live.ask(api.DrainNode(live.cluster.site.servers[large.servers[0]].name))
+    live.wait(5)
+    assert live.state(large.id) == "leaving"
+    live.wait(335)
+    assert live.ask(api.GetEvent("e")).verdict == "kept"
+
+
+def test_a_leaving_job_whose_save_has_failed_no_longer_has_the_storage_to_itself():
+    world, cluster, clients = site(5, JobGroup("work", 4, checkpoint_every_s=2), 200)
+    bad = cluster.genesis.running[0]
+    cluster.servers[bad.servers[0]].files.afflict("failed_save", True)
+    clients.ask(api.MoveJob(bad.id))
+    world.run_for(2)
+    cluster.servers[bad.servers[0]].files.afflict("failed_save", False)
+    cluster.agents[bad.servers[0]].hardware.snapshot = lambda _: None
+    world.run_for(4)
+    before = checkpoints(cluster)
+    world.run_for(5)
+    assert cluster.leader().core.leader._checkpoints.attempts[bad.number].hold
+    assert sum(number > before[job] for job, number in checkpoints(cluster).items()) == 3
