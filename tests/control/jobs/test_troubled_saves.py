@@ -4,6 +4,7 @@ from tests.control.jobs.test_checkpoint_turns import checkpoints, site
 from tests.control.jobs.test_failures import afflict
 from tests.control.live import LiveSite
 from wattlease.model import api
+from wattlease.model.ports import DeviceError
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -49,7 +50,7 @@ def test_a_large_job_that_waits_to_move_holds_up_no_promised_parking():
     )
     live = LiveSite(7, jobs=jobs, layout={"storage_gb_per_s": 10})
     large = live.cluster.genesis.running[0]
-    waiting = live.cluster.servers[large.servers[0]]
+    waiting = live.cluster.agents[large.servers[0]]
     waiting.hardware.snapshot = waiting.orders.delivered = lambda *_: None
     paused, parked = (live.event(f"{s}", s, drop_mw=99).feasible_mw for s in (20, 300))
     assert parked > paused + 0.002
@@ -74,3 +75,45 @@ def test_a_leaving_job_whose_save_has_failed_no_longer_has_the_storage_to_itself
     world.run_for(5)
     assert cluster.leader().core.leader._checkpoints.attempts[bad.number].hold
     assert sum(number > before[job] for job, number in checkpoints(cluster).items()) == 3
+
+
+def drained_site():
+    live = LiveSite(2, jobs=(JobGroup("work", 1, checkpoint_every_s=1e6),))
+    server = live.cluster.servers[live.cluster.genesis.running[0].servers[0]]
+    return live, server, lambda: live.ask(api.DrainNode(server.name))
+
+
+def test_no_job_is_stopped_for_a_save_that_the_stores_cannot_take():
+    live, server, drain = drained_site()
+    saves = []
+    server.agent.hardware.save = lambda *order: saves.append(order)
+    for store in live.cluster.stores[1:]:
+        store.disk.full = True
+    live.wait(1)
+    drain()
+    live.wait(10)
+    assert (live.state("job-1"), saves) == ("leaving", [])
+
+
+def test_a_drain_is_not_begun_again_until_its_job_can_save():
+    live, server, drain = drained_site()
+    server.files.afflict("failed_save", True)
+    drain()
+    live.wait(80)
+    assert live.state("job-1") == "running"
+    server.files.afflict("failed_save", False)
+    live.wait(70)
+    assert live.ask(api.GetJob("job-1")).servers not in ([], [server.name])
+
+
+def test_a_drain_moves_the_job_off_a_server_whose_meter_has_failed():
+    def no_reading():
+        raise DeviceError("the BMC is down")
+
+    live, server, drain = drained_site()
+    server.agent.hardware.read_w = no_reading
+    live.wait(10)
+    assert live.snapshot().draws.blind.any()
+    drain()
+    live.wait(15)
+    assert live.ask(api.GetJob("job-1")).servers not in ([], [server.name])

@@ -169,6 +169,9 @@ class CopyManager:
         roomiest = [link.name for link in sorted(rest, key=_free_gb, reverse=True)]
         return *chosen, *(self._spread.pair(roomiest) or roomiest[:1])
 
+    def takes_shards(self, now: float) -> bool:
+        return self._spread.pair(link.name for link in self._able(now)) is not None
+
     def vouches(self, shard: Shard, boots: Sequence[int], now: float) -> bool:
         """Whether two machines gave receipts, and neither has restarted or fallen silent since."""
         if self._spread.pair(shard.stores) is None or len(boots) != len(shard.stores):

@@ -184,13 +184,14 @@ class Checkpoints:
         leaving = [job for job in self.allocations.departing.values() if job.state == "leaving"]
         since = self._leaving_since
         self._leaving_since = {job.number: since.get(job.number, now) for job in leaving}
+        stores = bool(leaving) and self.copy_manager.takes_shards(now)
         for job in leaving:
             if job.number in self.attempts or job.number in self.decisions:
                 continue
             servers = self.allocations.servers_of[job.number]
             if job.why == "parked" and not owing:
                 self.decisions.decide(job.number, JobStaying(job.number, job.token))
-            elif not unfit[servers[0]] and self._not_before[servers[0]] <= now:
+            elif stores and not unfit[servers[0]] and self._not_before[servers[0]] <= now:
                 self._begin(job, now)
             elif now - self._leaving_since[job.number] > RESUME_PATIENCE_S or (
                 job.why == "parked" and snapshot.silent[servers].any()

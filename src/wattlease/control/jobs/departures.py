@@ -13,7 +13,10 @@ BACKLOG_S = 3.0
 
 
 class DepartureQueue:
-    """Valid for one round of decisions. `leaving` is by server, and `able` by job."""
+    """Valid for one round of decisions. `leaving` is by server, and `able` by job.
+
+    A job that is `able` can be counted on to save power. A drain needs only that it is `heard`.
+    """
 
     def __init__(
         self, decisions: Decisions, snapshot: FleetSnapshot, unfit: Mask, idle: Mask
@@ -35,8 +38,9 @@ class DepartureQueue:
                 ahead[allocations.servers_of[job.number][0]] = False
         self._promised_gb = whole_gb - float(allocations.checkpoint_gb[heads[ahead[heads]]].sum())
         unfit = unfit | allocations.leaving | allocations.stopping
-        unfit |= ~(snapshot.controlled & snapshot.current)
-        self.able = allocations.movable[gangs.heads] & (gangs.tally(unfit) == 0)
+        unfit |= ~(snapshot.responsive & snapshot.current)
+        self.heard = allocations.movable[gangs.heads] & (gangs.tally(unfit) == 0)
+        self.able = self.heard & (gangs.tally(~snapshot.controlled) == 0)
 
     def has_room(self, job: JobRecord) -> bool:
         return self._may_ask(job) and self._room_gb > 0
@@ -52,7 +56,8 @@ class DepartureQueue:
         self._room_gb -= job.spec.checkpoint_gb
         self._promised_gb -= job.spec.checkpoint_gb
         self._count += 1
-        self.able[snapshot.gangs.row[snapshot.allocations.servers_of[job.number][0]]] = False
+        row = snapshot.gangs.row[snapshot.allocations.servers_of[job.number][0]]
+        self.able[row] = self.heard[row] = False
         to = None if hall is None else snapshot.inventory.site.halls[hall]
         self._decisions.decide(job.number, JobLeaving(job.number, job.token, why, to))
 

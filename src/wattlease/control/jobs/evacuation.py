@@ -76,7 +76,10 @@ class Evacuation:
         return ParkingNeeds(self.promised.spared, next_up, starved and self.parking)
 
     def tick(self, snapshot: FleetSnapshot, resting: Mask) -> None:
-        drained = self.allocations.withdrawn & self.allocations.movable
+        # A job whose saves fail is tried ever less often where it is, and leaves once one works.
+        drained = (
+            self.allocations.withdrawn & self.allocations.movable & ~self.allocations.saves_fail
+        )
         self.promised.rest()
         idle = self._idle(snapshot.now)
         if self.commitments.near or drained.any():
@@ -104,7 +107,7 @@ class Evacuation:
                 self._save_throughput(limit, schedule, capacity, queue)
         halls = list(range(snapshot.inventory.halls))
         for _, job in jobs_in(
-            snapshot, np.flatnonzero(queue.able & (snapshot.gangs.tally(drained) > 0))
+            snapshot, np.flatnonzero(queue.heard & (snapshot.gangs.tally(drained) > 0))
         ):
             if (
                 queue.has_room(job)
