@@ -23,7 +23,7 @@ class _Claim(Struct):
     """By store."""
 
 
-class Claims:
+class PreviousClaims:
     def __init__(self) -> None:
         self._claims: dict[int, _Claim] = {}
 

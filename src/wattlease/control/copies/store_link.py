@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from wattlease.control.copies.claims import Claims
+from wattlease.control.copies.claims import PreviousClaims
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import Fence, Room, Sync, Synced, first_number
 from wattlease.model.jobs import ShardKey
@@ -57,7 +57,7 @@ class Facts:
 
     def __init__(self, state: State, term: int) -> None:
         self.state, self.term = state, term
-        self.claims = Claims()
+        self.claims = PreviousClaims()
         self._open_from: dict[int, int] = {}
 
     def attempt_over(self, job: int, number: int) -> None:
