@@ -11,6 +11,8 @@ from wattlease.model.calls import Call
 from wattlease.model.jobs import JobSpec, Name
 
 MAX_PAGE = 1000
+LOAN_SLACK_S = 600.0
+"""For each event, another scheduler's job may be lent this much more than the event lasts."""
 MAX_FAULT_CHARS = 500
 MAX_NOTICE_S = 366 * 86_400
 MAX_LIVE_EVENTS = 2000

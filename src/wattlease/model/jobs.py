@@ -4,6 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, StructMeta, field
 
+LEAST_WEIGHT, MOST_WEIGHT = 1e-6, 1e9
 MAX_GANG = 512
 MAX_SPEC_BYTES = 16_384
 
@@ -50,7 +51,7 @@ class JobSpec(
     workload: Name
     command: tuple[Argument, ...] = ()
     servers: Annotated[int, Meta(ge=1, le=MAX_GANG)] = 1
-    weight: Annotated[float, Meta(ge=1e-6, le=1e9)] = 1.0
+    weight: Annotated[float, Meta(ge=LEAST_WEIGHT, le=MOST_WEIGHT)] = 1.0
     pause: PauseMode = field(default_factory=lambda: "never")
     """A job that is never paused is never parked or moved by the planner either.
 

@@ -53,6 +53,8 @@ class FakeSlurm:
         self.settings = Policy()
         self.timed_out: list[str] = []
         self.unstartable: set[str] = set()
+        self.needs_nodes: dict[str, int] = {}
+        """Jobs that gave no `--nodes`, and that take more than Slurm's estimate says."""
         self.unchangeable: set[str] = set()
         self.failure = SlurmError("Access/permission denied")
         self.down = False
@@ -81,8 +83,8 @@ class FakeSlurm:
         ):
             nodes = tuple(node.name for node in self._nodes() if self._may_use(job, node))
             ready = job.reason == "None" and job.id not in self.unstartable
-            if ready and len(nodes) >= job.node_count:
-                nodes = nodes[: job.node_count]
+            if ready and len(nodes) >= (count := self.most_nodes(job)):
+                nodes = nodes[:count]
                 self.change(job.id, state="RUNNING", nodes=nodes, started_at=self.now)
 
     def _is_overdue(self, job: QueueEntry) -> bool:
@@ -129,6 +131,9 @@ class FakeSlurm:
     def pending(self, asked=True):
         jobs = [job for job in self.jobs.values() if job.state == "PENDING"]
         return self._answer(jobs) if asked else jobs
+
+    def most_nodes(self, job):
+        return self.needs_nodes.get(job.id, job.node_count)
 
     def steps(self):
         return self._answer([step for step in self.step_list if step.job in self.jobs])
@@ -179,6 +184,9 @@ class FakeCluster:
         self.fault = None
         self.format = 3
         self.shown_as = "running"
+        self.silent: set[str] = set()
+        """A job that is let go on one of these stays `stopping`."""
+        self.refusal: ApiError | None = None
 
     def begin_event(self, for_s: float) -> None:
         self.windows = [(self._slurm.now, self._slurm.now + for_s)]
@@ -196,6 +204,8 @@ class FakeCluster:
             raise ApiError("unavailable", "no controller answers")
         holding = any(since <= self._slurm.now < until for since, until in self.windows)
         for view in self.views.values():
+            if view.state == "stopping" and self.silent.isdisjoint(view.servers):
+                view.state = "done"
             view.action = "capped" if self.capped.intersection(view.servers) else "none"
             if holding and view.spec.pause != "never":
                 view.action = "paused"
@@ -224,20 +234,28 @@ class FakeCluster:
     def jobs(self, *, state=None, affected=False, offset=0, limit=100):
         self._reach()
         views = [view for view in self.live if state in (None, self.shown_as)]
-        if self.shown_as == "queued":
+        if state == "stopping":
+            views = [view for view in self.views.values() if view.state == state]
+        elif self.shown_as == "queued":
             views = [SimpleNamespace(**vars(view) | {"servers": []}) for view in views]
         views = [view for view in views if not affected or view.action != "none"]
         return Page(views[offset : offset + 2], len(views))
 
     def submit_job(self, id, spec, servers=()):
         self._reach()
+        holders = (view for view in self.views.values() if view.state != "done")
+        if any(set(view.servers) & set(servers) for view in holders):
+            raise ApiError("conflict", "a server runs another job")
+        if self.refusal:
+            raise self.refusal
         self.views[id] = SimpleNamespace(id=id, spec=spec, servers=servers, state="running")
         if self.lose_answers:
             raise ApiError("unavailable", "the leader died")
 
     def finish_job(self, id):
         self._reach()
-        self.views[id].state = "done"
+        self.views[id].state = "stopping"
+        self._reach()
 
     def reserve_start(self, workload, servers, **terms):
         self.asked.append((servers, *terms.values()))

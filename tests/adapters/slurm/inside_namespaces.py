@@ -178,7 +178,8 @@ def test_granted_jobs_keep_to_their_own_reservations_and_out_of_others(yard):
     jobs = {job.id: job for job in SlurmCommands().placed()}
     assert (jobs[member].nodes, jobs[member].reservation) == (("g2",), "class")
     assert {jobs[id].nodes[0] for id in (outsider, het, str(int(het) + 1))} == {"g3", "g4", "g5"}
-    assert {job.admin_comment for job in jobs.values()} == {""}
+    assert jobs.pop(member).admin_comment == "wattlease-excluded=g1"
+    assert {job.admin_comment for job in jobs.values()} == {"wattlease-excluded="}
 
 
 @contextmanager

@@ -119,7 +119,8 @@ def test_a_job_that_may_share_keeps_off_the_nodes_of_jobs_that_can_be_frozen(boo
     booked.cluster.grants = 1
     booked.slurm.add(2, exclusive=False)
     booked.run(3)
-    assert (booked.slurm.jobs["2"].nodes, booked.slurm.jobs["2"].admin_comment) == (("g3",), "")
+    job = booked.slurm.jobs["2"]
+    assert (job.nodes, job.admin_comment) == (("g3",), "wattlease-excluded=")
 
 
 def test_joining_a_job_that_can_be_frozen_is_asked_for_as_such(booked):
@@ -154,8 +155,8 @@ def test_a_job_of_another_reservation_is_admitted_and_then_is_its_own_again(book
     booked.run()
     booked.restart()
     booked.run(2)
-    job = booked.slurm.jobs["1"]
-    assert (job.reservation, job.admin_comment) == ("a class", "ours")
+    job, note = booked.slurm.jobs["1"], " wattlease-excluded=g2" * starts
+    assert (job.reservation, job.admin_comment) == ("a class", "ours" + note)
     assert job.nodes == ("g4",) if starts else job.excluded == {"g2"}
 
 

@@ -2,7 +2,10 @@
 
 import pytest
 
+from tests.adapters.slurm.fakes import DAY_S, EPOCH
 from wattlease.adapters.slurm.ports import JobStep, Policy, SlurmSilentError
+from wattlease.api.errors import ApiError
+from wattlease.model.api import LOAN_SLACK_S
 
 NEVER = "wattlease:pause=never"
 
@@ -148,3 +151,55 @@ def test_a_change_that_times_out_is_no_refusal_and_thaws_nothing(world):
     world.cluster.begin_event(600)
     world.run(10)
     assert world.registered() == [("slurm:1", "g1", "freeze")]
+
+
+def test_a_booking_is_lent_at_once_and_kills_no_job_if_the_adapter_never_returns(world):
+    world.slurm.add(1, "g1", limit_min=125)
+    world.slurm.add(2, "g2", limit_min=100)
+    world.slurm.step_list = [JobStep("1", "0", 124, EPOCH), JobStep("1", "1", 60, EPOCH)]
+    world.cluster.book(7200, 1800)
+    world.run(3)
+    assert [job.limit_min for job in world.slurm.placed()] == [125 + 40, 100]
+    assert [step.limit_min > 124 + 30 for step in world.slurm.steps()] == [True, False]
+
+
+def test_bookings_are_lent_their_lengths_and_not_the_days_between(world):
+    world.slurm.add(1, "g1", limit_min=4000)
+    for day in (1, 2, 3):
+        world.cluster.book(day * DAY_S, 1800)
+    world.run(2)
+    assert 2 * 30 < world.slurm.jobs["1"].limit_min - 4000 <= 2 * (30 + LOAN_SLACK_S / 60)
+    assert world.cluster.occupied[-1]["g1"] == pytest.approx(60 * 4000, rel=0.01)
+    del world.cluster.windows[0]
+    world.run()
+    assert world.slurm.jobs["1"].limit_min == 4000 + 40
+    world.cluster.windows.clear()
+    world.run()
+    assert (world.slurm.jobs["1"].limit_min, world.slurm.jobs["1"].admin_comment) == (4000, "")
+
+
+def test_the_next_booking_stays_lent_through_an_event_and_its_settling(world):
+    world.slurm.add(1, "g1", limit_min=600)
+    world.slurm.step_list = [JobStep("1", "0", 500, EPOCH)]
+    world.cluster.begin_event(110)
+    world.cluster.book(5 * 3600, 3600)
+    world.run(2)
+    for _ in range(120):
+        world.run()
+        assert world.slurm.jobs["1"].limit_min >= 600 + 2 + 60
+    assert world.slurm.jobs["1"].limit_min == 600 + 2 + 70
+    world.cluster.windows.clear()
+    world.run(3)
+    assert (world.slurm.jobs["1"].limit_min, world.slurm.steps()[0].limit_min) == (602, 502)
+
+
+def test_limits_keep_ahead_while_the_list_of_slowed_jobs_cannot_be_read(world):
+    def jobs(**_):
+        raise ApiError("unavailable", "the leader is busy")
+
+    world.slurm.add(1, "g1", limit_min=2)
+    world.run()
+    world.cluster.jobs = jobs
+    world.cluster.begin_event(600)
+    world.run(300)
+    assert world.running() == ["1"]

@@ -109,6 +109,30 @@ def test_who_may_preempt_whom_is_read():
     assert parsing.qos_preemption("normal|\nowner|guest,normal\n") == {"owner": {"guest", "normal"}}
 
 
+def test_grace_times_are_read_from_partitions_and_qos():
+    listing = "normal||00:00:00\nguest||1-00:02:03\nowner|guest|00:01:00\n"
+    assert parsing.qos_grace_s(listing) == {"guest": 86_523, "owner": 60}
+    assert parsing.qos_preemption(listing) == {"owner": {"guest"}}
+    partitions = "PartitionName=a Default=NO GraceTime=120\nPartitionName=b Default=NO GraceTime=0"
+    policy = parsing.policy(CONFIG + "PreemptType = preempt/partition_prio", partitions, "")
+    assert policy.partition_grace_s == {"a": 120}
+
+
+@pytest.mark.parametrize(
+    ("shown", "most"),
+    [
+        (" NumNodes=2-2 NumCPUs=256 NumTasks=256 CPUs/Task=1", 2),
+        (" NumNodes=1 NumCPUs=112 NumTasks=56 CPUs/Task=2", 56),
+        (" NumNodes=1 NumCPUs=8 NumTasks=N/A CPUs/Task=1", 8),
+        (" NumNodes=1 NumCPUs=1 NumTasks=1 CPUs/Task=1 TresPerJob=gres:gpu:16", float("inf")),
+        ("JobName=x NumNodes=1-1 NumCPUs=1 NumTasks=1 NumNodes=1 NumCPUs=9 NumTasks=9", 9),
+        ("something new", float("inf")),
+    ],
+)
+def test_a_job_with_no_most_nodes_may_get_one_for_each_task(shown, most):
+    assert parsing.most_nodes(shown) == most
+
+
 def test_a_nodes_features_and_gres_are_read_by_name():
     node = parsing.node("n1|a|mix-|3/5/0/8|fast,ib|gpu:a100:4(S:0,1),nic:2")
     assert (node.up, node.cpus, node.idle_cpus) == (True, 8, 5)

@@ -24,7 +24,7 @@ from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError
 from wattlease.model.api import MAX_FAULT_CHARS, Occupied
 from wattlease.model.site import Site
-from wattlease.model.views import Status
+from wattlease.model.views import JobView, Status
 
 OUTAGE_S = 30.0
 """With the cluster silent for this long, every job counts as held back: leases have lapsed."""
@@ -45,7 +45,7 @@ class SlurmAdapter:
         self._log = log
         self._registry = Registry(site, rules, cluster, log)
         self._gate = ReservationGate(slurm, log)
-        self._starts = Starts(site, slurm, self._gate, StartGrants(site, rules, cluster), log)
+        self._starts = Starts(site, slurm, self._gate, StartGrants(site, rules, cluster, log), log)
         self._limits = TimeLimits(slurm, log)
         self._slowing = Slowing()
         self._policy: tuple[float, Policy] | None = None
@@ -53,12 +53,12 @@ class SlurmAdapter:
         """The latest stretch in which we have kept hearing from both sides."""
         self._complained_at: dict[str, float] = {}
         self._faults: dict[str, str] = {}
-        """By step: what Slurm refused, or said that we did not understand, when it last ran."""
+        """By step: what was refused, or was not understood, when it last ran."""
 
     def step(self, now: float) -> None:
         """`now` is in Unix seconds, as Slurm's times are.
 
-        While a step fails on Slurm's side, reports say so, and the cluster stops counting on us.
+        While a step is refused, reports say so, and the cluster stops counting on us.
         """
         with self._trying("read_slurm", now):
             view = self._look(now)
@@ -80,17 +80,18 @@ class SlurmAdapter:
 
     def _follow(self, view: SlurmView) -> None:
         now = view.now
-        status = holds = None
+        status = holds = affected = None
         with self._trying("send_home", now):
             self._gate.send_home(view)
         with self._trying("hold_starts", now):
             holds = self._starts.hold(self._report(view), view)
         with self._trying("read_status", now):
             status = self._cluster.status()
+            affected = slurm_jobs(self._cluster, affected=True)
         with self._trying("extend_limits", now):
-            if status is None:
+            if status is None or affected is None:
                 self._lend_blindly(view)
-            elif self._lend(view, status):
+            elif self._lend(view, status, affected):
                 self._report(view)  # A hundred loans take long enough to be taken for silence.
         if status is None:
             return
@@ -99,7 +100,7 @@ class SlurmAdapter:
             self._registry.update(view.jobs, self._limits.spared(view), self._starts.in_event, now)
         if holds is not None:
             with self._trying("admit_jobs", now):
-                self._starts.admit(holds, self._registry.freezable, view)
+                self._starts.admit(holds, self._registry.registered(), view)
 
     def _report(self, view: SlurmView) -> list[HoldSpan]:
         answer = self._cluster.report_occupancy(view.occupancy(self._site.index_of), self._fault())
@@ -110,9 +111,8 @@ class SlurmAdapter:
             for hold in answer.holds
         ]
 
-    def _lend(self, view: SlurmView, status: Status) -> bool:
+    def _lend(self, view: SlurmView, status: Status, affected: list[JobView]) -> bool:
         now, watched = view.now, self._watched
-        affected = slurm_jobs(self._cluster, affected=True)
         unbroken = watched is not None and now - watched.until <= self._gap_s
         self._watched = HoldSpan(watched.since if watched and unbroken else now, now)
         upcoming = upcoming_of(status, self._watched.since, now)
@@ -139,7 +139,7 @@ class SlurmAdapter:
         try:
             yield
         except (ApiError, SlurmError) as error:
-            if isinstance(error, SlurmError):
+            if isinstance(error, SlurmError) or error.code != "unavailable":
                 self._faults[step] = str(error).encode(errors="replace").decode()
             if abs(now - self._complained_at.get(step, 0.0)) >= REPEAT_S:
                 self._complained_at[step] = now

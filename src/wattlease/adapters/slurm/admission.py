@@ -10,10 +10,11 @@ from dataclasses import dataclass, field
 
 from wattlease.adapters.slurm.availability import NodeAvailability
 from wattlease.adapters.slurm.gate import ReservationGate, is_let_in
-from wattlease.adapters.slurm.grants import StartGrants
+from wattlease.adapters.slurm.grants import Question, StartGrants
 from wattlease.adapters.slurm.holds import NodeHold, is_place
-from wattlease.adapters.slurm.ports import QueueEntry, SlurmReservation
-from wattlease.adapters.slurm.turns import Turn, Turns
+from wattlease.adapters.slurm.ports import QueueEntry, Slurm, SlurmReservation
+from wattlease.adapters.slurm.registry import Registered
+from wattlease.adapters.slurm.turns import TURN_S, Turn, Turns
 from wattlease.adapters.slurm.view import SlurmView
 
 TURNS_PER_PASS = 50
@@ -32,7 +33,8 @@ _WAITS_FOR_NODES = re.compile(
 class QueueAdmission:
     view: SlurmView
     holds: list[SlurmReservation]
-    freezable: set[str]
+    slurm: Slurm
+    registered: Registered
     holding: bool
     """An event is near, in force or being recovered from."""
     availability: NodeAvailability
@@ -74,22 +76,24 @@ class QueueAdmission:
 
     def _start(self, job: QueueEntry) -> bool:
         """False if the next job of its shape would come away with nothing."""
-        now = self.view.now
+        now, freezable = self.view.now, self.registered.freezable
         held = self._is_held(job, now)
-        barred = self.availability.barred(job, now)
+        barred = self.availability.barred(job, now) | (self._forbidden(job) if held else set())
         nodes = self.availability.open_to(job, barred)
-        if held and not job.exclusive and not self.freezable.isdisjoint(nodes):
+        if held and not job.exclusive and not freezable.isdisjoint(nodes):
             # A job that it joins can no longer be frozen, so it joins none unless it has to.
-            others = self.availability.open_to(job, barred | self.freezable)
+            others = self.availability.open_to(job, barred | freezable)
             if others or self.holding:
-                barred, nodes = barred | self.freezable, others
+                barred, nodes = barred | freezable, others
         preempts = not nodes
         if preempts and not (nodes := self.availability.preemptible(job, barred)):
             return self._keep_place(job)
-        if held and not self._is_granted(job, nodes, preempts):
-            return (self.holding or self._has_place(nodes)) and self._keep_place(job)
         if held:
-            self.gate.let_in(job, self.holds[-1].name, barred & self.availability.within_reach(job))
+            bounds = self._granted_bounds(job, nodes, barred, preempts)
+            if bounds is None:
+                return (self.holding or self._has_place(nodes)) and self._keep_place(job)
+            self.gate.let_in(job, self.holds[-1].name, bounds & self.availability.within_reach(job))
+            nodes = [node for node in nodes if node not in bounds]
         self.turns.give(Turn(job, nodes[: job.node_count], now, held, preempts))
         self.availability.take(job, nodes[: job.node_count])
         return True
@@ -97,14 +101,45 @@ class QueueAdmission:
     def _is_held(self, job: QueueEntry, starts_by: float) -> bool:
         return any(hold.overlaps(self.view.now, starts_by + job.limit_s) for hold in self.holds)
 
-    def _is_granted(self, job: QueueEntry, nodes: list[str], preempts: bool) -> bool:
-        shares = preempts or not self.freezable.isdisjoint(nodes)
-        question = self.grants.question(job, nodes, shares, self.view.policy)
-        if question is not None and self.grants.granted(question, self.view.now):
-            return True
-        self.turns.refuse(job, self.view.now)
-        self.refused |= question is not None
-        return False
+    def _forbidden(self, job: QueueEntry) -> set[str]:
+        """Where it could not be registered, or would leave a victim that an event may not slow."""
+        now = self.view.now
+        near = any(hold.overlaps(now, now + TURN_S) for hold in self.holds)
+        return self.registered.blocked | (self.availability.graced(job) if near else set())
+
+    def _granted_bounds(
+        self, job: QueueEntry, nodes: list[str], barred: set[str], preempts: bool
+    ) -> set[str] | None:
+        """The nodes that it must keep off for its grant to be true. None if it is refused."""
+        now, grants = self.view.now, self.grants
+        shares = preempts or not self.registered.freezable.isdisjoint(nodes)
+
+        def question(servers: int) -> Question | None:
+            return grants.question(job, nodes, servers, shares, self.view.policy)
+
+        def granted(servers: int) -> bool:
+            return (asked := question(servers)) is not None and grants.granted(asked, now)
+
+        least = question(job.node_count)
+        if least is not None and grants.is_worth_asking(least, now):
+            most = self._most_nodes(job, barred)
+            if granted(most):
+                return barred
+            few = nodes if preempts else self.availability.fewest(job, nodes)
+            # A job that gave a range takes the most that it can, which is its owner's choice.
+            if len(few) < most and job.most_nodes <= job.node_count and granted(len(few)):
+                return self.availability.within_reach(job) - set(few)
+        self.turns.refuse(job, now)
+        self.refused |= least is not None
+        return None
+
+    def _most_nodes(self, job: QueueEntry, barred: set[str]) -> int:
+        most: float = max(job.node_count, job.most_nodes)
+        if most == job.node_count and (job.cpus > most or job.gres):
+            most = self.slurm.most_nodes(job)
+        if most <= job.node_count:
+            return job.node_count
+        return int(min(most, len(self.availability.ever_open_to(job, barred))))
 
     def _has_place(self, nodes: list[str]) -> bool:
         places = filter(is_place, self.view.reservations)

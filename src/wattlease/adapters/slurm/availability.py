@@ -5,8 +5,10 @@ Slurm still chooses the nodes. This only has to be right often enough not to was
 
 import math
 import re
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection
+from itertools import accumulate
 
 from wattlease.adapters.slurm.holds import HoldSpan, NodeHold
 from wattlease.adapters.slurm.ports import QueueEntry, SlurmNode
@@ -29,7 +31,7 @@ class NodeAvailability:
                 self._ever_free[node.partition].append(node)
         self._idle_cpus = {node.name: node.idle_cpus for node in nodes}
         self._free_at = dict(view.free_at)
-        self._given_up: dict[tuple[int, str], set[str]] = {}
+        self._victims_of: dict[tuple[int, str], list[QueueEntry]] = {}
         self._taken: set[str] = set()
         self._places: list[NodeHold] = []
 
@@ -58,13 +60,31 @@ class NodeAvailability:
 
     def preemptible(self, job: QueueEntry, barred: Collection[str]) -> list[str]:
         """The same, once Slurm has removed the jobs that must give way to it."""
-        freed = self._given_up_to(job) - self._taken
+        freed = {node for victim in self._victims(job) for node in victim.nodes} - self._taken
         for partition in job.partitions if freed else ():
             nodes = self._in_partition[partition]
             nodes = [node for node in nodes if node.name in freed or self._has_cpus(node, job)]
             if names := _suitable(job, nodes, barred):
                 return names
         return []
+
+    def graced(self, job: QueueEntry) -> set[str]:
+        """The nodes of the jobs that it may preempt, and that would then run on for a while."""
+        policy = self._view.policy
+        if not policy.longest_grace_s:
+            return set()
+        return {node for it in self._victims(job) if policy.has_grace(it) for node in it.nodes}
+
+    def ever_open_to(self, job: QueueEntry, barred: Collection[str]) -> set[str]:
+        """With those that are busy now, since any may be free by the time that Slurm starts it."""
+        nodes = (node for name in job.partitions for node in self._in_partition[name])
+        return {node.name for node in nodes if node.name not in barred and _suits(job, node)}
+
+    def fewest(self, job: QueueEntry, nodes: list[str]) -> list[str]:
+        """Of these, as few as have the CPUs that it needs."""
+        ranked = sorted(nodes, key=lambda name: (name not in job.required, -self._idle_cpus[name]))
+        cpus = list(accumulate(self._idle_cpus[name] for name in ranked))
+        return ranked[: max(job.node_count, bisect_left(cpus, job.cpus) + 1)]
 
     def take(self, job: QueueEntry, nodes: Collection[str]) -> None:
         ends_at = self._view.now + job.limit_s
@@ -88,15 +108,14 @@ class NodeAvailability:
         self._places.append(NodeHold(frozenset(names), HoldSpan(since, since)))
         return self._places[-1]
 
-    def _given_up_to(self, job: QueueEntry) -> set[str]:
+    def _victims(self, job: QueueEntry) -> list[QueueEntry]:
         policy = self._view.policy
         if not (policy.preemptible_partitions or policy.preempts_qos):
-            return set()
+            return []
         rank = policy.tier(job), job.qos
-        if rank not in self._given_up:
-            victims = (each for each in self._view.jobs if policy.may_preempt(job, each))
-            self._given_up[rank] = {node for victim in victims for node in victim.nodes}
-        return self._given_up[rank]
+        if rank not in self._victims_of:
+            self._victims_of[rank] = [x for x in self._view.jobs if policy.may_preempt(job, x)]
+        return self._victims_of[rank]
 
     def _free(self, name: str) -> float:
         return max(self._free_at.get(name, 0.0), self._view.now)

@@ -1,5 +1,6 @@
 """Slurm, through its own commands, which find the cluster by SLURM_CONF or their defaults."""
 
+import math
 import os
 import re
 import secrets
@@ -42,6 +43,7 @@ class SlurmCommands:
     def __init__(self) -> None:
         self._columns: Sequence[str] = ()
         self._preempts_qos: dict[str, frozenset[str]] = {}
+        self._qos_grace_s: dict[str, float] = {}
 
     def placed(self) -> list[QueueEntry]:
         return self._queue(PLACED)
@@ -60,6 +62,14 @@ class SlurmCommands:
                     replace(job, excluded=parsing.node_set(excluded[job.id]))
                 )
             ]
+
+    def most_nodes(self, job: QueueEntry) -> float:
+        try:
+            return parsing.most_nodes(_show("job", job.handle))
+        except SlurmSilentError:
+            raise
+        except SlurmError:  # It may have just been cancelled.
+            return math.inf
 
     def steps(self) -> list[JobStep]:
         with _reading("squeue"):
@@ -85,9 +95,10 @@ class SlurmCommands:
             return policy
         # slurmctld goes on from its cache while the database is down, and so do we.
         with suppress(SlurmError), _reading("sacctmgr"):
-            listing = _run("sacctmgr", "-nP", "show", "qos", "format=Name,Preempt")
+            listing = _run("sacctmgr", "-nP", "show", "qos", "format=Name,Preempt,GraceTime")
             self._preempts_qos = parsing.qos_preemption(listing)
-        return replace(policy, preempts_qos=self._preempts_qos)
+            self._qos_grace_s = parsing.qos_grace_s(listing)
+        return replace(policy, preempts_qos=self._preempts_qos, qos_grace_s=self._qos_grace_s)
 
     def reserve(self, name: str, nodes: Collection[str], starts_at: float, ends_at: float) -> None:
         create = (

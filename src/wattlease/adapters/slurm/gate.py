@@ -1,7 +1,8 @@
 """Lets a granted job past our reservations by putting it into one, and takes that back.
 
 A job in a reservation of ours overlooks other people's too, so it is told to exclude their nodes.
-Its own reservation and exclusions are noted in its AdminComment by the same request.
+Its own reservation and exclusions are noted in its AdminComment by the same request. Slurm changes
+exclusions only while a job waits, so those stay noted while it runs, in case it is requeued.
 """
 
 import re
@@ -19,10 +20,12 @@ from wattlease.adapters.slurm.ports import (
 from wattlease.adapters.slurm.view import SlurmView
 
 _ASKED = re.compile(r" ?wattlease-was=([^\s;]*);(\S*)")
+_STARTED = re.compile(r" ?wattlease-excluded=(\S*)")
 
 
 def is_let_in(job: QueueEntry) -> bool:
-    return job.reservation.startswith(OUR_PREFIX) or bool(_ASKED.search(job.admin_comment))
+    noted = _ASKED.search(job.admin_comment) or _STARTED.search(job.admin_comment)
+    return job.reservation.startswith(OUR_PREFIX) or bool(noted)
 
 
 class ReservationGate:
@@ -41,15 +44,18 @@ class ReservationGate:
     def take_back(self, job: QueueEntry, view: SlurmView) -> None:
         change = JobChange(reservation="")
         if asked := _ASKED.search(job.admin_comment):
-            excluded = frozenset(filter(None, asked[2].split(",")))
-            change = JobChange(_without_note(job), None, _home(asked, view), excluded)
+            change = JobChange(_without_note(job), None, _home(asked, view), _names(asked[2]))
+        elif started := _STARTED.search(job.admin_comment):
+            reservation = "" if job.reservation.startswith(OUR_PREFIX) else None
+            change = JobChange(_without_note(job), None, reservation, _names(started[1]))
         self._change(job, change, "admission_withdrawn")
 
     def send_home(self, view: SlurmView) -> None:
         """Put jobs that have started back into their own reservations."""
         for job in view.jobs:
             if not job.suspended and (asked := _ASKED.search(job.admin_comment)):
-                change = JobChange(_without_note(job), reservation=_home(asked, view) or None)
+                comment = f"{_without_note(job)} wattlease-excluded={asked[2]}".lstrip()
+                change = JobChange(comment, reservation=_home(asked, view) or None)
                 self._change(job, change, "admitted_job_started")
 
     def _change(self, job: QueueEntry, change: JobChange, event: str) -> None:
@@ -64,7 +70,11 @@ class ReservationGate:
 
 
 def _without_note(job: QueueEntry) -> str:
-    return _ASKED.sub("", job.admin_comment)
+    return _STARTED.sub("", _ASKED.sub("", job.admin_comment))
+
+
+def _names(listed: str) -> frozenset[str]:
+    return frozenset(filter(None, listed.split(",")))
 
 
 def _home(asked: re.Match[str], view: SlurmView) -> str:

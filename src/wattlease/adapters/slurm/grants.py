@@ -5,8 +5,9 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from wattlease.adapters.slurm.limits import is_budgeted
-from wattlease.adapters.slurm.ports import ClusterApi, Policy, QueueEntry
+from wattlease.adapters.slurm.ports import ClusterApi, LogPort, Policy, QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
+from wattlease.api.errors import ApiError
 from wattlease.model.api import ExternalPause
 from wattlease.model.site import Site
 
@@ -28,19 +29,25 @@ class Question(NamedTuple):
 
 
 class StartGrants:
-    def __init__(self, site: Site, rules: JobRules, cluster: ClusterApi) -> None:
+    def __init__(self, site: Site, rules: JobRules, cluster: ClusterApi, log: LogPort) -> None:
         self._site = site
         self._rules = rules
         self._cluster = cluster
+        self._log = log
         self._refused_at: dict[Question, float] = {}
+        self._registering = False
 
-    def begin_pass(self, holding: bool, now: float) -> None:
-        """Room under the ramp comes back within seconds, and room under a booking slowly."""
+    def begin_pass(self, holding: bool, registering: bool, now: float) -> None:
+        """Unless the cluster is `registering` our jobs, it can only cap those that start.
+
+        Room under the ramp comes back within seconds, and room under a booking slowly.
+        """
+        self._registering = registering
         recent = {each: at for each, at in self._refused_at.items() if 0 <= now - at < ASK_AGAIN_S}
         self._refused_at = {} if holding else recent
 
     def question(
-        self, job: QueueEntry, nodes: Collection[str], shares: bool, policy: Policy
+        self, job: QueueEntry, nodes: Collection[str], servers: int, shares: bool, policy: Policy
     ) -> Question | None:
         """None if no node that it could get is a server with a workload."""
         site = self._site
@@ -49,26 +56,35 @@ class StartGrants:
         if not specs:
             return None
         spec = max(specs, key=lambda spec: site.workload_named[spec.workload].busy_w)
-        pause = self._rules.surest_pause(job) if job.exclusive else "never"
-        servers = min(max(job.node_count, job.most_nodes), len(nodes))
+        pause = self._rules.surest_pause(job) if job.exclusive and self._registering else "never"
         if is_budgeted(job, policy):  # It will not be capped, so it counts as more that are.
             pause = "never"
             servers = min(math.ceil(servers * self._uncapped_ratio(kinds)), len(site.servers))
         for_s = job.limit_s + policy.overrun_s
         return Question(spec.workload, servers, pause, for_s, shares)
 
-    def granted(self, question: Question, now: float) -> bool:
+    def is_worth_asking(self, question: Question, now: float) -> bool:
         refusals = sum(at == now for at in self._refused_at.values())
-        if refusals >= REFUSALS_PER_PASS or any(map(question.exceeds, self._refused_at)):
-            return False
+        return refusals < REFUSALS_PER_PASS and not any(map(question.exceeds, self._refused_at))
+
+    def granted(self, question: Question, now: float) -> bool:
+        return self.is_worth_asking(question, now) and self._ask(question, now)
+
+    def _ask(self, question: Question, now: float) -> bool:
         workload, servers, pause, for_s, shares = question
         limit_s = for_s if 0 < for_s < math.inf else None
-        answer = self._cluster.reserve_start(
-            workload, servers, pause=pause, time_limit_s=limit_s, shares=shares
-        )
-        if not answer.granted:
+        try:
+            granted = self._cluster.reserve_start(
+                workload, servers, pause=pause, time_limit_s=limit_s, shares=shares
+            ).granted
+        except ApiError as error:
+            if error.code != "invalid":
+                raise
+            granted = False
+            self._log("not_granted", workload=workload, why=error.message)
+        if not granted:
             self._refused_at[question] = now
-        return answer.granted
+        return granted
 
     def _uncapped_ratio(self, kinds: Collection[str]) -> float:
         """What a server adds to idle power at its peak, over what it adds at its lowest cap."""

@@ -28,6 +28,8 @@ CHANGES_PER_PASS = 100
 REFUSALS = 3
 """After this many in a row, Slurm is taken to mean it."""
 RETRY_S = 60.0
+LEAVE_S = 3600.0
+"""A job is taken out of its reservation no sooner before a booking, since that is not undone."""
 LIFT_MIN = 300 * 24 * 60
 """Added to a step's limit during a loan. A step has no comment, so the sum is its own record."""
 LIFTED = range(LIFT_MIN + 1, 360 * 24 * 60)
@@ -118,9 +120,12 @@ class TimeLimits:
         loan = loans.as_it_stands(noted, upcoming)
         ends_at = min(job.ends_at - 60 * loans.lent_min(job), view.evicted_at(job))
         wanted = loans.wanted_loan(loan, HoldSpan(job.started_at, ends_at), slowed_since, upcoming)
-        of_steps = list(self._step_changes(job, steps, loan, wanted, view.now)) if loan else []
+        if wanted and wanted.began > view.now + LEAVE_S and _must_leave(job, wanted, view):
+            wanted = None
+        going_on = None if _is_settled(loan, wanted) else wanted
+        of_steps = list(self._step_changes(job, steps, loan, going_on, view.now)) if loan else []
         yield from of_steps
-        if wanted is None and of_steps:
+        if going_on is None and of_steps:
             return  # The note has to outlast the last lifted step.
         unlimited = job.limit_min is None and math.isinf(ends_at) and not steps
         if (change := _job_change(job, loan, wanted, view)) and (noted or not unlimited):
@@ -134,8 +139,8 @@ class TimeLimits:
         for step in filter(lambda step: step.name.isdecimal(), steps):
             lifted = step.limit_min in LIFTED
             own_min = step.limit_min - LIFT_MIN * lifted
-            overdue = wanted is not None and step.started_at + 60 * own_min <= now
-            if wanted is None or (wanted.early and overdue):
+            own_end = step.started_at + 60 * own_min
+            if wanted is None or (wanted.early and own_end <= max(now, wanted.began)):
                 limit_min = own_min + loan.earned_min(step.started_at, now) * lifted
             else:
                 limit_min = own_min + LIFT_MIN * (own_min + LIFT_MIN in LIFTED)
@@ -158,6 +163,11 @@ class TimeLimits:
         else:
             del self._refusals[id]
             self._log("limit_set", slurm_job=id, **change.facts)
+
+
+def _is_settled(loan: Loan | None, wanted: Loan | None) -> bool:
+    """Whether the job now keeps what it has earned. A loan for the next booking may follow."""
+    return loan is not None and (wanted is None or (wanted.early and not loan.early))
 
 
 def _step_end(step: JobStep) -> float:
@@ -189,9 +199,11 @@ def _job_change(
         # Some partitions take no job without a reservation, and a hold ends none.
         holds = (each for each in view.reservations if is_hold(each) and each.ends_at > view.now)
         reservation = next((hold.name for hold in holds), "")
-    earned_min = min(lent_min, loan.earned_min(job.started_at, view.now)) if loan else 0
-    total_min = max(1, job.least_limit_min, own_min + (wanted.minutes if wanted else earned_min))
-    if loan and not wanted and math.isfinite(total_min) and (notice := loan.notice_min(own_min)):
+    added_min = wanted.minutes if wanted else 0
+    if loan and _is_settled(loan, wanted):
+        added_min += min(lent_min, loan.earned_min(job.started_at, view.now))
+    total_min = max(1, job.least_limit_min, own_min + added_min)
+    if loan and math.isfinite(total_min) and (notice := loan.notice_min(own_min)):
         warned_min = math.ceil((view.now - job.started_at) / 60 + notice)
         total_min = max(total_min, min(warned_min, own_min + lent_min))
     limit_min = int(total_min) if math.isfinite(total_min) else None

@@ -11,9 +11,12 @@ from typing import NamedTuple
 
 from wattlease.adapters.slurm.holds import HoldSpan
 from wattlease.adapters.slurm.ports import QueueEntry
+from wattlease.model.api import LOAN_SLACK_S
 
-AHEAD_MIN = 5
-"""A loan reaches at least this far past the expected end, and is renewed by as much again."""
+AHEAD_MIN = int(LOAN_SLACK_S / 60 / 2)
+"""A loan has at least this to spare for each event, and is renewed by as much again."""
+DRIFT_S = 30.0
+"""A booking whose start seems to have moved by less has not."""
 LONGEST_WARNING_MIN = 60
 """Slurm does not show how long before its limit a job has asked to be warned with `--signal`."""
 
@@ -36,13 +39,24 @@ class Loan(NamedTuple):
         """The time that the job must have left once this is taken back, to be warned in full."""
         return min(own_min, LONGEST_WARNING_MIN) if self.unwarned else 0.0
 
-    def reaching(self, until: float) -> "Loan":
+    def covering(self, until: float, booked: list[HoldSpan], own_end: float) -> "Loan":
+        """With time for an event that lasts until then, and for each booking that the job reaches.
+
+        `own_end` is when its limit would end it with no loan.
+        """
         needed_min = math.ceil((until - self.began) / 60) + AHEAD_MIN
-        return self._replace(minutes=needed_min + AHEAD_MIN) if needed_min > self.minutes else self
+        for span in sorted(booked):
+            if span.until > until and span.since < own_end + 60 * (needed_min + AHEAD_MIN):
+                lasts_s = span.until - max(span.since, until)
+                needed_min += math.ceil(lasts_s / 60) + AHEAD_MIN
+                until = span.until
+        too_long = self.early and self.minutes > needed_min + 2 * AHEAD_MIN
+        wrong = needed_min > self.minutes or too_long
+        return self._replace(minutes=needed_min + AHEAD_MIN) if wrong else self
 
 
 class UpcomingEvents(NamedTuple):
-    """The events that are in force or booked soon, on our own clock."""
+    """The events that are in force or booked, on our own clock."""
 
     now: float
     in_force: HoldSpan | None
@@ -85,16 +99,20 @@ def wanted_loan(
     """For a job that has this loan, and without it would run for the span `own`."""
     now, in_force = upcoming.now, upcoming.in_force
     until = in_force.until if in_force else now
-    if loan is not None and not loan.early:
-        return loan.reaching(until) if in_force or slowed_since is not None else None
+    if loan and not loan.early and (in_force or slowed_since is not None):
+        return loan.covering(until, upcoming.booked, own.until)
     if slowed_since is not None:
         began = max(in_force.since if in_force else slowed_since, own.since)
-        return Loan(loan.minutes if loan else 0, int(began), False, bool(loan)).reaching(until)
-    ahead = [span for span in upcoming.booked if span.since < own.until]
-    if own.until <= now or not (ahead or (loan and in_force)):
+        first = Loan(loan.minutes if loan else 0, int(began), False, bool(loan))
+        return first.covering(until, upcoming.booked, own.until)
+    own_end = own.until + 60 * (loan.earned_min(own.since, now) if loan else 0)
+    if own_end <= now:
         return None
-    if loan and (in_force or loan.began > now):
-        first = loan
-    else:
-        first = Loan(0, int(min(ahead).since), early=True, unwarned=True)
-    return first.reaching(max([until, *(span.until for span in ahead)]))
+    if loan and in_force and loan.began < until:
+        return loan.covering(until, upcoming.booked, own_end)
+    following = min(upcoming.booked, default=None)
+    if following is None or following.since >= own_end:
+        return None
+    if not (loan and loan.early and abs(loan.began - following.since) < DRIFT_S):
+        loan = Loan(0, int(following.since), early=True, unwarned=True)
+    return loan.covering(following.until, upcoming.booked, own_end)

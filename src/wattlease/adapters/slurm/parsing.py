@@ -33,6 +33,7 @@ _GRES_NAME = re.compile(r"(?:^|,)(?:gres[:/])?([A-Za-z]\w*)")
 _RESERVATION = re.compile(
     r"ReservationName=(.+?) StartTime=(\d+) EndTime=(\d+) .*? Nodes=(\S*) .*? Flags=(\S*)"
 )
+_COUNTS = re.compile(r" NumNodes=(\d+)(?:-(\d+))? NumCPUs=(\d+)\S* NumTasks=(\S+)")
 _TASKS = re.compile(r"(\d+)(?:-(\d+)(?::(\d+))?)?")
 _NO_TIME = ("", "NONE", "None", "Unknown", "UNLIMITED", "NOT_SET")
 _NO_LIMIT = (*_NO_TIME, "INVALID", "Partition_Limit")
@@ -136,7 +137,30 @@ def preempts_by(config: str) -> str:
 def qos_preemption(output: str) -> dict[str, frozenset[str]]:
     """From sacctmgr's lines of a name, a bar and the names that it preempts."""
     pairs = (line.split("|") for line in output.splitlines())
-    return {name: frozenset(victims.split(",")) for name, victims in pairs if victims}
+    return {name: frozenset(victims.split(",")) for name, victims, *_ in pairs if victims}
+
+
+def qos_grace_s(output: str) -> dict[str, float]:
+    """From the same lines, which go on with a bar and the `GraceTime`."""
+    times = re.findall(r"^([^|\n]+)\|.*\|(?:(\d+)-)?(\d+):(\d+):(\d+)$", output, re.MULTILINE)
+    graces = {
+        name: 86_400.0 * _number(days) + 3600 * int(hours) + 60 * int(minutes) + int(seconds)
+        for name, days, hours, minutes, seconds in times
+    }
+    return {name: grace_s for name, grace_s in graces.items() if grace_s}
+
+
+def most_nodes(shown: str) -> float:
+    """From `scontrol show job`, since squeue gives Slurm's lower estimate for a missing maximum.
+
+    Each node gets a task, but a job that asks for GPUs in all may get as many tasks as it needs.
+    """
+    spread = "TresPerJob=" in shown
+    counts = [
+        int(most) if most else math.inf if spread else max(int(least), _number(tasks) or int(cpus))
+        for least, most, cpus, tasks in _COUNTS.findall(shown)
+    ]
+    return max(counts, default=math.inf)
 
 
 def enforces_budgets(config: str) -> bool:
@@ -154,7 +178,10 @@ def policy(config: str, partitions: str, associations: str) -> Policy:
     partition_qos = re.findall(r"PartitionName=(\S+) .*\bQoS=(\S+)", partitions)
     tiers = re.findall(r"PartitionName=(\S+) .*\bPriorityTier=(\d+)", partitions)
     giving_way = re.findall(r"PartitionName=(\S+) .*\bPreemptMode=\S*(?:CAN|REQ|SUS)", partitions)
+    graces = re.findall(r"PartitionName=(\S+) .*\bGraceTime=([1-9]\d*)", partitions)
+    preempts = preempts_by(config) in ("qos", "partition_prio")
     return Policy(
+        partition_grace_s={name: float(grace_s) for name, grace_s in graces if preempts},
         tiers={name: int(tier) for name, tier in tiers},
         preemptible_partitions=frozenset(giving_way * (preempts_by(config) == "partition_prio")),
         overrun_s=max(map(_overrun_s, over)) + dying_s,

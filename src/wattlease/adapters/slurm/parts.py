@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from wattlease.adapters.slurm.ports import QueueEntry
-from wattlease.adapters.slurm.rules import JobRules
+from wattlease.adapters.slurm.rules import JobRules, within_bounds
 from wattlease.model.jobs import MAX_GANG, JobSpec
 from wattlease.model.site import Site
 from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
@@ -111,7 +111,7 @@ def _sliced_together(unit: list[QueueEntry], site: Site, rules: JobRules) -> Ite
         stall_s = min(stalls_s, default=LONGEST_STALL_S)
         spec = replace(
             max((spec for spec, _ in here), key=lambda it: site.workload_named[it.workload].busy_w),
-            weight=min(sum(spec.weight * count for spec, count in here) / len(servers), 1e9),
+            weight=within_bounds(sum(spec.weight * count for spec, count in here) / len(servers)),
             pause="slice",
             external=external,
             least_run=None if least_run == LEAST_RUN else least_run,

@@ -140,6 +140,18 @@ class Policy(Struct, frozen=True):
     preemptible_partitions: frozenset[str] = frozenset()
     """Their jobs give way to those of a higher tier."""
     preempts_qos: dict[str, frozenset[str]] = field(default_factory=dict)
+    partition_grace_s: dict[str, float] = field(default_factory=dict)
+    qos_grace_s: dict[str, float] = field(default_factory=dict)
+    """`GraceTime`, where there is one: how long a preempted job runs on."""
+
+    @property
+    def longest_grace_s(self) -> float:
+        return max([0.0, *self.partition_grace_s.values(), *self.qos_grace_s.values()])
+
+    def has_grace(self, job: QueueEntry) -> bool:
+        return job.qos in self.qos_grace_s or any(
+            x in self.partition_grace_s for x in job.partitions
+        )
 
     def tier(self, job: QueueEntry) -> int:
         return max((self.tiers.get(name, 0) for name in job.partitions), default=0)
@@ -167,6 +179,9 @@ class Slurm(Protocol):
 
     def pending(self) -> list[QueueEntry]:
         """Of an array, only the tasks that are next."""
+
+    def most_nodes(self, job: QueueEntry) -> float:
+        """That a waiting job could start on. Without `--nodes`, `node_count` is only the least."""
 
     def steps(self) -> list[JobStep]: ...
 

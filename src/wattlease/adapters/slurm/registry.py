@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 from wattlease.adapters.slurm.parts import JobPart, parts_of
 from wattlease.adapters.slurm.ports import ClusterApi, LogPort, QueueEntry
@@ -17,21 +18,41 @@ CHANGES_PER_PASS = 200
 """So that a long backlog does not delay the next look at whether starts must be held."""
 
 
+class Registered(NamedTuple):
+    """What a grant has to know of the cluster's list."""
+
+    freezable: set[str]
+    """The servers of the jobs that the cluster counts on being able to freeze or slice."""
+    blocked: set[str]
+    """Servers that an old registration still holds, so that a new job could not be registered."""
+    sound: bool
+    """The last pass was not turned away."""
+
+
 def slurm_jobs(
     cluster: ClusterApi, state: str | None = None, affected: bool = False
 ) -> list[JobView]:
-    views: list[JobView] = []
+    """Pages overlap, since a job that leaves the list moves the later ones to an earlier page."""
+    views: dict[str, JobView] = {}
+    offset = 0
     while True:
-        page = cluster.jobs(state=state, affected=affected, offset=len(views), limit=MAX_PAGE)
-        views += page.items
-        if not page.items or len(views) >= page.total:
-            return [view for view in views if (view.spec.external or "").startswith(PREFIX)]
+        page = cluster.jobs(state=state, affected=affected, offset=offset, limit=MAX_PAGE)
+        if offset and not (page.items and page.items[0].id in views):
+            offset = max(min(offset, page.total) - MAX_PAGE // 2, 0)
+            continue
+        views |= {view.id: view for view in page.items}
+        if offset + len(page.items) >= page.total:
+            return [x for x in views.values() if (x.spec.external or "").startswith(PREFIX)]
+        offset += len(page.items) - 1
 
 
-def _still_there(part: JobPart, nodes_of: dict[str, tuple[str, ...]]) -> bool:
-    nodes = (nodes_of.get(id, ()) for id in job_ids(part.spec.external or ""))
-    busy = set[str]().union(*nodes)
-    return bool(busy) and busy.issuperset(part.servers)
+def _in_use(
+    part: JobPart, nodes_of: dict[str, tuple[str, ...]], spared: Collection[str]
+) -> set[str]:
+    """Those of its servers on which one of its jobs still runs. None if one must not be slowed."""
+    ids = job_ids(part.spec.external or "")
+    nodes = () if any(id in spared for id in ids) else (nodes_of.get(id, ()) for id in ids)
+    return set[str]().union(*nodes).intersection(part.servers)
 
 
 class Registry:
@@ -41,14 +62,18 @@ class Registry:
         self._cluster = cluster
         self._log = log
         self._registered: dict[str, JobPart] = {}
-        self._refused: set[tuple[str, ...]] = set()
+        self._refused: dict[tuple[str, ...], str] = {}
+        """By their servers: the parts that the cluster turned away last time, with the code."""
+        self._stopping: set[str] | None = None
+        """The servers of the jobs that have been let go, and have yet to answer. None: unknown."""
+        self._emptied: set[str] = set()
         self._reread_at = 0.0
 
-    @property
-    def freezable(self) -> set[str]:
-        """The servers of the jobs that the cluster counts on being able to freeze or slice."""
+    def registered(self) -> Registered:
         parts = (part for part in self._registered.values() if part.spec.pause != "never")
-        return {server for part in parts for server in part.servers}
+        freezable = {server for part in parts for server in part.servers}
+        sound = bool(self._reread_at) and "invalid" not in self._refused.values()
+        return Registered(freezable, self._emptied.union(self._stopping or ()), sound)
 
     def unregistered(self, busy: Iterable[str]) -> set[str]:
         """Empty until the cluster's list has been read."""
@@ -66,7 +91,10 @@ class Registry:
             if not 0 < self._reread_at - now <= REREAD_S:
                 self._reread(wanted, now)
             by_id = {job.id: job for job in jobs}
-            self._let_go(wanted, [job for job in jobs if holding and job.id not in spared])
+            self._let_go(wanted, {job.id: job.nodes for job in jobs if holding}, spared)
+            if self._stopping != set():
+                stopping = slurm_jobs(self._cluster, "stopping")
+                self._stopping = {server for view in stopping for server in view.servers}
             self._register(wanted, by_id)
         except ApiError:
             self._reread_at = 0.0  # A change may have been made although it got no answer.
@@ -84,31 +112,34 @@ class Registry:
             )
             known.setdefault(view.id, self._registered.get(view.id, guess))
         self._registered = known
-        self._refused.clear()
+        self._stopping = None
         self._reread_at = now + REREAD_S
 
-    def _let_go(self, wanted: dict[tuple[str, ...], JobPart], unchanging: list[QueueEntry]) -> None:
-        """Letting go thaws a job, so during an event a mere change of its rule has to wait."""
-        nodes_of = {job.id: job.nodes for job in unchanging}
-        stale = [
-            id
-            for id, part in self._registered.items()
-            if wanted.get(part.servers) != part and not _still_there(part, nodes_of)
-        ]
-        for id in stale[:CHANGES_PER_PASS]:
+    def _let_go(
+        self,
+        wanted: dict[tuple[str, ...], JobPart],
+        nodes_of: dict[str, tuple[str, ...]],
+        spared: Collection[str],
+    ) -> None:
+        """Letting go thaws every job of a part, so in an event it waits for the last to end."""
+        stale = {id: it for id, it in self._registered.items() if wanted.get(it.servers) != it}
+        in_use = {id: _in_use(part, nodes_of, spared) for id, part in stale.items()}
+        self._emptied = {x for id, part in stale.items() for x in set(part.servers) - in_use[id]}
+        for id in [id for id in stale if not in_use[id]][:CHANGES_PER_PASS]:
+            self._stopping = None
             self._cluster.finish_job(id)
             self._log("let_go", job=id)
-            del self._registered[id]
+            self._emptied.difference_update(self._registered.pop(id).servers)
 
     def _register(
         self, wanted: dict[tuple[str, ...], JobPart], jobs: dict[str, QueueEntry]
     ) -> None:
         busy = {server for part in self._registered.values() for server in part.servers}
-        missing = [
-            part
-            for part in wanted.values()
-            if busy.isdisjoint(part.servers) and part.servers not in self._refused
-        ]
+        busy.update(self._stopping or ())
+        missing = [part for part in wanted.values() if busy.isdisjoint(part.servers)]
+        refused = self._refused
+        self._refused = {it.servers: refused[it.servers] for it in missing if it.servers in refused}
+        missing.sort(key=lambda part: part.servers in refused)
         for part in missing[:CHANGES_PER_PASS]:
             self._submit(part, jobs[job_ids(part.spec.external or "")[0]])
 
@@ -120,9 +151,11 @@ class Registry:
         except ApiError as error:
             if error.code not in ("conflict", "invalid"):
                 raise
-            self._refused.add(part.servers)
-            self._log("not_registered", slurm_job=job.id, why=error.message)
+            if part.servers not in self._refused:
+                self._log("not_registered", slurm_job=job.id, why=error.message)
+            self._refused[part.servers] = error.code
             return
+        self._refused.pop(part.servers, None)
         self._registered[id] = part
         self._log("registered", job=id, servers=len(part.servers), pause=part.spec.pause)
         if complaint := self._rules.complaint(job):

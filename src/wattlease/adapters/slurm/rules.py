@@ -10,12 +10,12 @@ from msgspec import Meta, Struct, field
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.config.sitefile import section
 from wattlease.model.api import ExternalPause
-from wattlease.model.jobs import JobSpec, Name
+from wattlease.model.jobs import LEAST_WEIGHT, MOST_WEIGHT, JobSpec, Name
 from wattlease.model.site import Site
 from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
 from wattlease.runner.slurm import PREFIX
 
-Weight = Annotated[float, Meta(gt=0, le=1e9)]
+Weight = Annotated[float, Meta(gt=0, le=MOST_WEIGHT)]
 DEFAULT_PAUSE: ExternalPause = "slice"
 
 _COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
@@ -61,6 +61,11 @@ def read_comment(comment: str) -> Rule:
     return msgspec.convert({name: value for name, _, value in pairs}, Rule, strict=False)
 
 
+def within_bounds(weight: float) -> float:
+    """The nearest weight that the cluster takes."""
+    return min(max(weight, LEAST_WEIGHT), MOST_WEIGHT)
+
+
 class JobRules:
     def __init__(self, site: Site, settings: SlurmSettings) -> None:
         self._site = site
@@ -82,7 +87,7 @@ class JobRules:
         return JobSpec(
             workload,
             servers=servers,
-            weight=rule.weight or 1.0,
+            weight=within_bounds(rule.weight or 1.0),
             pause=pause,
             external=PREFIX + job.id,
             least_run=rule.least_run if pause == "slice" else None,

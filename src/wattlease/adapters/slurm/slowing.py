@@ -5,10 +5,6 @@ from wattlease.adapters.slurm.loans import UpcomingEvents
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.views import JobView, Status
 
-SOON_S = 900.0
-"""An event that starts within this of a slowed job is taken for part of the reason."""
-EARLY_S = 3600.0
-"""Time is lent this long before a booked event."""
 PASSING_S = 30.0
 """Outside an event, a cap that lasts less is a job's ordinary ramp up, and earns no time."""
 
@@ -23,14 +19,12 @@ def upcoming_of(status: Status, watched_since: float, now: float) -> UpcomingEve
             event.state == "booked" and span.since <= now
         ):
             begun.append(span)
-        elif event.state == "booked" and span.since < now + EARLY_S:
+        elif event.state == "booked":
             booked.append(span)
-    if not begun:
-        return UpcomingEvents(now, None, booked, watched_since)
-    ends = [span.until for span in begun + booked if span.since < now + SOON_S or span in begun]
-    return UpcomingEvents(
-        now, HoldSpan(min(min(begun).since, now), max(ends)), booked, watched_since
-    )
+    in_force = None
+    if begun:
+        in_force = HoldSpan(min(min(begun).since, now), max(span.until for span in begun))
+    return UpcomingEvents(now, in_force, booked, watched_since)
 
 
 class Slowing:

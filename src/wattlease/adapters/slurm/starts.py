@@ -1,5 +1,6 @@
 """Holds the starts that could run into an event, and lets granted jobs through one by one."""
 
+import math
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 from wattlease.adapters.slurm.admission import QueueAdmission
@@ -17,12 +18,15 @@ from wattlease.adapters.slurm.holds import (
     is_place,
 )
 from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, QueueEntry, Slurm, SlurmReservation
+from wattlease.adapters.slurm.registry import Registered
 from wattlease.adapters.slurm.turns import Turns
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.site import Site
 
 QUEUE_WAIT_S = 1.0
 """A longer reading of the queue goes on beside later passes, and so delays no report or loan."""
+IDLE_S = 15.0
+"""With no hold, the queue is still read this often, for granted jobs that have been requeued."""
 
 
 class BacklogRelease:
@@ -71,8 +75,8 @@ class Starts:
         self._reader = ThreadPoolExecutor(1, thread_name_prefix="queue")
         self._reading: Future[list[QueueEntry]] | None = None
         self.in_event = False
-        self._idle = False
-        """No hold is on, and no waiting job is left altered."""
+        self._idle_at = -math.inf
+        """When last no hold was on, and no waiting job was left altered."""
 
     def hold(self, spans: list[HoldSpan], view: SlurmView) -> list[SlurmReservation]:
         now, made = view.now, list(filter(is_hold, view.reservations))
@@ -83,15 +87,15 @@ class Starts:
         self._backlog.resume(made, now)
         if in_event:
             self._backlog.begin(now)
-        padded = [
-            HoldSpan(max(since - view.policy.overrun_s, now), until) for since, until in spans
-        ]
+        # A job outlasts its limit, and one that is preempted runs on for its grace time.
+        early_s = view.policy.overrun_s + view.policy.longest_grace_s
+        padded = [HoldSpan(max(since - early_s, now), until) for since, until in spans]
         padded += [HoldSpan(now, now)] * self._backlog.waits(now)
         nodes = self._servers() if padded else frozenset()
         return self._holds.keep([NodeHold(nodes, span) for span in bounded(padded)], made, now)
 
-    def admit(self, holds: list[SlurmReservation], freezable: set[str], view: SlurmView) -> None:
-        if self._idle and not holds and self._reading is None:
+    def admit(self, holds: list[SlurmReservation], registered: Registered, view: SlurmView) -> None:
+        if 0 <= view.now - self._idle_at < IDLE_S and not holds and self._reading is None:
             return
         now, pending = view.now, self._pending(view)
         if pending is None:
@@ -102,16 +106,24 @@ class Starts:
             if not holds or job.handle not in self._turns.open:
                 self._gate.take_back(job, view)
         holding = self._backlog.waits(now)
-        self._grants.begin_pass(holding, now)
+        self._grants.begin_pass(holding, registered.sound, now)
         availability = NodeAvailability(self._slurm.nodes(), view)
         admission = QueueAdmission(
-            view, holds, freezable, holding, availability, self._turns, self._grants, self._gate
+            view,
+            holds,
+            self._slurm,
+            registered,
+            holding,
+            availability,
+            self._turns,
+            self._grants,
+            self._gate,
         )
         admission.walk(pending if holds else [])
         self._places.keep(admission.places, list(filter(is_place, view.reservations)), now)
         if not (self.in_event or let_in or self._turns.open or admission.refused):
             self._backlog.end()
-        self._idle = not (holds or let_in)
+        self._idle_at = -math.inf if holds or let_in else now
 
     def _pending(self, view: SlurmView) -> list[QueueEntry] | None:
         """None until it has been read. Only `admit` changes waiting jobs, so it stays true."""

@@ -2,10 +2,11 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 from functools import cached_property
 
+from wattlease.adapters.slurm import loans
 from wattlease.adapters.slurm.ports import JobStep, Policy, QueueEntry, SlurmReservation
 from wattlease.model.api import Occupied
 
@@ -28,12 +29,11 @@ class SlurmView:
     @cached_property
     def free_at(self) -> dict[str, float]:
         """For each busy node, the last of its jobs' limits."""
-        jobs = sorted(self.jobs, key=lambda job: job.ends_at)
-        return {node: job.ends_at for job in jobs for node in job.nodes}
+        return _last_by_node(self.jobs, lambda job: job.ends_at)
 
     def occupancy(self, servers: Container[str]) -> list[Occupied]:
         groups: dict[float | None, list[str]] = defaultdict(list)
-        for node, free_at in self.free_at.items():
+        for node, free_at in _last_by_node(self.jobs, _end_unless_slowed).items():
             if node in servers:
                 groups[_rounded(max(free_at - self.now, 0) + self.policy.overrun_s)].append(node)
         return [Occupied(tuple(nodes), left_s) for left_s, nodes in groups.items()]
@@ -49,6 +49,17 @@ class SlurmView:
         """Their ids, and those of the other components of any heterogeneous job among them."""
         wholes = {job.whole for job in jobs}
         return {job.id for job in self.jobs if job.whole in wholes}
+
+
+def _last_by_node(jobs: list[QueueEntry], end: Callable[[QueueEntry], float]) -> dict[str, float]:
+    ends = sorted(((end(job), job.nodes) for job in jobs), key=lambda each: each[0])
+    return {node: at for at, nodes in ends for node in nodes}
+
+
+def _end_unless_slowed(job: QueueEntry) -> float:
+    """Without a loan for events to come, since the leader allows for those itself."""
+    loan = loans.loan_of(job)
+    return job.ends_at - 60 * loans.lent_min(job) * bool(loan and loan.early)
 
 
 def _rounded(left_s: float) -> float | None:

@@ -1,0 +1,68 @@
+"""The cluster's list follows Slurm's jobs, and no change to it frees a job in an event."""
+
+import msgspec
+import pytest
+
+from wattlease.adapters.slurm.registry import slurm_jobs
+from wattlease.model.jobs import JobSpec
+
+
+@pytest.fixture
+def tied(world):
+    world.slurm.add(1, "g1", "g2", exclusive=False)
+    world.slurm.add(2, "g2", "g3", exclusive=False)
+    world.run()
+    world.cluster.begin_event(30)
+    world.run()
+    return world
+
+
+def test_a_job_that_ends_in_an_event_frees_none_that_was_tied_to_it(tied):
+    [before] = tied.cluster.live
+    del tied.slurm.jobs["2"]
+    tied.run(20)
+    assert tied.cluster.live == [before]
+    tied.run(12)
+    assert tied.registered() == [("slurm:1", "g1", "g2", "freeze")]
+
+
+def test_a_tied_job_that_is_preempted_is_not_kept_sliced(tied):
+    tied.slurm.change("2", preempted=True)
+    tied.run(2)
+    assert {view.spec.full_speed for view in tied.cluster.live} == {True}
+
+
+def test_a_job_is_registered_as_soon_as_the_last_on_its_server_has_gone(world):
+    world.slurm.add(1, "g1")
+    world.run()
+    world.cluster.silent = {"g1"}
+    del world.slurm.jobs["1"]
+    world.slurm.add(2, "g1")
+    world.run()
+    world.cluster.silent.clear()
+    world.run()
+    assert world.registered() == [("slurm:2", "g1", "freeze")]
+
+
+@pytest.mark.parametrize("tied", [False, True])
+def test_the_smallest_weight_is_one_that_the_cluster_takes(world, tied):
+    for id in (1, 2)[: 1 + tied]:
+        world.slurm.add(id, "g1", comment="wattlease:weight=1e-7")
+    world.run()
+    [view] = world.cluster.live
+    assert msgspec.json.decode(msgspec.json.encode(view.spec), type=JobSpec).weight < 1e-5
+
+
+def test_a_job_that_ends_between_two_pages_hides_no_other(world):
+    for id in range(1, 6):
+        world.slurm.add(id, f"g{id}")
+    world.run()
+    jobs, first = world.cluster.jobs, world.cluster.live[0]
+
+    def page(**terms):
+        listed = jobs(**terms)
+        first.state = "done"
+        return listed
+
+    world.cluster.jobs = page
+    assert len(slurm_jobs(world.cluster, "running")) == 5
