@@ -152,8 +152,8 @@ class AsyncClient:
     async def restart_job(self, id: str, *, previous: bool = False) -> views.JobView:
         return await self._view(api.RestartJob(id, previous), views.JobView)
 
-    async def finish_job(self, id: str) -> views.JobView:
-        return await self._view(api.FinishJob(id), views.JobView)
+    async def finish_job(self, id: str, servers: tuple[str, ...] = ()) -> views.JobView:
+        return await self._view(api.FinishJob(id, servers), views.JobView)
 
     async def checkpoint_job(self, id: str) -> views.JobView:
         return await self._view(api.CheckpointJob(id), views.JobView)

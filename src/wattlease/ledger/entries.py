@@ -172,6 +172,16 @@ class JobFinished(_Entry, frozen=True):
     job: int
 
 
+FREED_FROM_FORMAT = 4
+
+
+class ServersFreed(_Entry, frozen=True):
+    """Another scheduler's job no longer has these servers. It keeps at least one."""
+
+    job: int
+    servers: tuple[str, ...]
+
+
 class TimeLeft(Struct, frozen=True, array_like=True, gc=False):
     """What is left of an instance's time limit."""
 
@@ -305,6 +315,7 @@ Change = (
     | JobStopped
     | JobCancelled
     | JobFinished
+    | ServersFreed
     | JobRestarted
     | CheckpointExpired
     | CopiesMoved

@@ -379,11 +379,22 @@ class Ledger:
                 job.why, job.then, job.note = "done", "cancelled", f"cancelled by {record.actor}"
                 self._enter(job, "stopping" if job.placed else "cancelled")
                 self._audit(record, "job cancelled", job.id)
+            case entries.ServersFreed() as freed, "running" | "stopping":
+                return self._free(job, set(freed.servers))
             case entries.JobFinished(), "queued" | "running":
                 job.why = job.then = "done"
                 self._enter(job, "stopping" if job.placed else "done")
             case _:
                 return False
+        return True
+
+    def _free(self, job: JobRecord, freed: set[str]) -> bool:
+        kept = tuple(name for name in job.servers if name not in freed)
+        if not job.spec.external or len(kept) in (0, len(job.servers)):
+            return False
+        for name in freed.intersection(job.servers):
+            del self.job_on[name]
+        job.servers, job.sessions = kept, ()
         return True
 
     def _stop(self, job: JobRecord, stopping: entries.JobStopping, record: entries.Record) -> None:

@@ -199,6 +199,8 @@ class FinishJob(_Request, frozen=True):
     """Another scheduler says that its job is over. Answered by `JobView`."""
 
     id: str
+    servers: tuple[str, ...] = ()
+    """If any are named, it is over only on these, and stays as it is on the others."""
 
 
 class CheckpointJob(_Request, frozen=True):

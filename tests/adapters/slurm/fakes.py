@@ -182,7 +182,7 @@ class FakeCluster:
         self.down = False
         self.lose_answers = False
         self.fault = None
-        self.format = 3
+        self.format = 4
         self.shown_as = "running"
         self.silent: set[str] = set()
         """A job that is let go on one of these stays `stopping`."""
@@ -252,9 +252,11 @@ class FakeCluster:
         if self.lose_answers:
             raise ApiError("unavailable", "the leader died")
 
-    def finish_job(self, id):
+    def finish_job(self, id, servers=()):
         self._reach()
-        self.views[id].state = "stopping"
+        view = self.views[id]
+        view.servers = tuple(name for name in view.servers if name not in servers)
+        view.state = view.state if servers else "stopping"
         self._reach()
 
     def reserve_start(self, workload, servers, **terms):

@@ -26,6 +26,16 @@ def test_a_job_that_ends_in_an_event_frees_none_that_was_tied_to_it(tied):
     assert tied.registered() == [("slurm:1", "g1", "g2", "freeze")]
 
 
+@pytest.mark.parametrize("format", [3, 4])
+def test_the_server_that_it_leaves_gets_a_job_only_if_that_can_be_registered(tied, format):
+    tied.cluster.format, tied.cluster.grants = format, 1
+    del tied.slurm.jobs["2"]
+    tied.slurm.add(3, excluded=frozenset({"g4", "g5"}))
+    tied.run(3)
+    assert tied.running() == ["1", "3"][: format - 2]
+    assert (("slurm:3", "g3", "freeze") in tied.registered()) == (format == 4)
+
+
 def test_a_tied_job_that_is_preempted_is_not_kept_sliced(tied):
     tied.slurm.change("2", preempted=True)
     tied.run(2)

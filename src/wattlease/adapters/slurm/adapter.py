@@ -1,5 +1,6 @@
 """One pass over both sides. A step that fails is logged, and the others still run."""
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -31,6 +32,7 @@ OUTAGE_S = 30.0
 POLICY_S = 60.0
 REPEAT_S = 30.0
 SLICES_FROM_FORMAT = 3
+SHRINKING_FROM_FORMAT = 4
 
 
 class SlurmAdapter:
@@ -95,7 +97,9 @@ class SlurmAdapter:
                 self._report(view)  # A hundred loans take long enough to be taken for silence.
         if status is None:
             return
-        self._rules.may_slice = not status.versions or status.versions.format >= SLICES_FROM_FORMAT
+        in_use = status.versions.format if status.versions else math.inf
+        self._rules.may_slice = in_use >= SLICES_FROM_FORMAT
+        self._registry.may_shrink = in_use >= SHRINKING_FROM_FORMAT
         with self._trying("register_jobs", now):
             self._registry.update(view.jobs, self._limits.spared(view), self._starts.in_event, now)
         if holds is not None:

@@ -68,6 +68,8 @@ class Registry:
         """The servers of the jobs that have been let go, and have yet to answer. None: unknown."""
         self._emptied: set[str] = set()
         self._reread_at = 0.0
+        self.may_shrink = True
+        """False during an upgrade from a release that finishes a job only whole."""
 
     def registered(self) -> Registered:
         parts = (part for part in self._registered.values() if part.spec.pause != "never")
@@ -130,6 +132,22 @@ class Registry:
             self._cluster.finish_job(id)
             self._log("let_go", job=id)
             self._emptied.difference_update(self._registered.pop(id).servers)
+        shrunk = [id for id, part in stale.items() if 0 < len(in_use[id]) < len(part.servers)]
+        for id in shrunk[: CHANGES_PER_PASS * self.may_shrink]:
+            self._shrink(id, in_use[id])
+
+    def _shrink(self, id: str, in_use: set[str]) -> None:
+        part = self._registered[id]
+        emptied = tuple(server for server in part.servers if server not in in_use)
+        try:
+            self._cluster.finish_job(id, emptied)
+        except ApiError as error:
+            if error.code != "conflict":  # It has yet to be placed.
+                raise
+            return
+        self._registered[id] = part._replace(servers=tuple(sorted(in_use)))
+        self._emptied.difference_update(emptied)
+        self._log("shrunk", job=id, servers=len(in_use))
 
     def _register(
         self, wanted: dict[tuple[str, ...], JobPart], jobs: dict[str, QueueEntry]

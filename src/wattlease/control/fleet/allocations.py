@@ -158,6 +158,8 @@ class Allocations:
             self._misfits.pop(job.number, None)
             self._vacate(job)
             return
+        if len(self.servers_of.get(job.number, ())) > len(job.servers):
+            self._vacate(job)
         if not (servers := self.servers_of.get(job.number) or self._occupy(job)):
             return
         if job.stop is not None:

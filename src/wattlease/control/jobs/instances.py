@@ -21,7 +21,7 @@ from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.jobs.failures import Failures
 from wattlease.control.power.governor import Governor
-from wattlease.ledger.entries import JobStopped, JobStopping
+from wattlease.ledger.entries import FREED_FROM_FORMAT, JobStopped, JobStopping, ServersFreed
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
 from wattlease.model.slices import pattern_of
@@ -113,6 +113,7 @@ class InstanceReconciler:
         for server in proof.missing:
             self.grants.give(server, stop)
         self._conclude(job, proof)
+        self._free(job, set(self.allocations.servers_of[job.number]) - proof.missing)
 
     def forget(self, job: JobRecord) -> None:
         self._proofs.pop(job.number, None)
@@ -124,6 +125,22 @@ class InstanceReconciler:
     def _conclude(self, job: JobRecord, proof: Proof) -> None:
         if not proof.missing:
             self.decisions.decide(job.number, JobStopped(job.number, job.token))
+
+    def _free(self, job: JobRecord, servers: set[int]) -> bool:
+        """Another scheduler's job is never started again, so it can give up a server at a time."""
+        allocations = self.allocations
+        able = job.spec.external and allocations.ledger.state.format >= FREED_FROM_FORMAT
+        if not (able and 0 < len(servers) < len(allocations.servers_of[job.number])):
+            return False
+        names = tuple(self.inventory.names[server] for server in sorted(servers))
+        self.decisions.decide(job.number, ServersFreed(job.number, names))
+        return True
+
+    def _lose(self, job: JobRecord, server: int, how: str) -> None:
+        """To end another scheduler's job would thaw it on the servers where it goes on."""
+        lost = {x for x in self.allocations.servers_of[job.number] if self._is_gone(x, job.token)}
+        if not self._free(job, lost):
+            self._break(job, f"{self.inventory.names[server]} {how}")
 
     def _jobs_on(self, servers: Mask) -> list[tuple[int, JobRecord]]:
         allocations = self.allocations
@@ -143,12 +160,12 @@ class InstanceReconciler:
 
     def _end_broken(self, snapshot: FleetSnapshot) -> None:
         gangs = snapshot.gangs
-        allocations, names = self.allocations, self.inventory.names
+        allocations = self.allocations
         live = (allocations.number > 0) & ~allocations.stopping
         for server, job in self._jobs_on(live & (self._gone_token == allocations.token)):
-            self._break(job, f"{names[server]} lost power")
+            self._lose(job, server, "lost power")
         for server, job in self._jobs_on(live & allocations.dead):
-            self._break(job, f"{names[server]} was declared dead")
+            self._lose(job, server, "was declared dead")
         reporting = live & snapshot.current & snapshot.responsive
         self._end_failed(reporting & (snapshot.phase == Phase.FAILED), snapshot.now)
         done = reporting & (snapshot.phase == Phase.DONE)

@@ -140,11 +140,18 @@ class LedgerHandler(ABC):
                 job = self._job(request.id)
                 if not job.spec.external:
                     raise ProblemError("conflict", f"job {job.id!r} is no other scheduler's")
-                return entries.JobFinished(job.number), lambda: self._job_view(job)
+                return self._finishing(job, request.servers), lambda: self._job_view(job)
             case api.AddMember() | api.RemoveMember():
                 noted = change_members(request, self._office.node, self._office.site, now)
                 return noted, lambda: self._controllers(now)
         return None, lambda: self._read(request, now)
+
+    def _finishing(self, job: JobRecord, servers: tuple[str, ...]) -> entries.Change:
+        if not servers or set(servers).issuperset(job.servers):
+            return entries.JobFinished(job.number)
+        if not job.placed or self._office.ledger.state.format < entries.FREED_FROM_FORMAT:
+            raise ProblemError("conflict", f"job {job.id!r} can only be finished whole for now")
+        return entries.ServersFreed(job.number, servers)
 
     def _read(self, request: api.Request, now: LeaseTime) -> object:
         match request:

@@ -89,7 +89,8 @@ class WatchedServer(PlantServer):
 
     def launch(self, start: Start) -> None:
         self._effect("launch", job=start.job_id, token=start.token, rank=start.rank)
-        self._oracle.rose(f"launched {start.job_id}")
+        if not start.spec.external:  # Another scheduler has started it, and this only adopts it.
+            self._oracle.rose(f"launched {start.job_id}")
         super().launch(start)
 
     def pause(self) -> None:
