@@ -195,7 +195,7 @@ class RestartJob(_Request, frozen=True):
     """From the other of the two that an unmodified program keeps."""
 
 
-class FinishJob(_Request, frozen=True):
+class FinishJob(_Request, frozen=True, forbid_unknown_fields=True):
     """Another scheduler says that its job is over. Answered by `JobView`."""
 
     id: str

@@ -2,13 +2,15 @@
 
 import secrets
 from collections.abc import Collection, Iterable
+from functools import partial
+from operator import attrgetter
 from typing import NamedTuple
 
 from wattlease.adapters.slurm.parts import JobPart, parts_of
 from wattlease.adapters.slurm.ports import ClusterApi, LogPort, QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
 from wattlease.api.errors import ApiError
-from wattlease.model.api import MAX_PAGE
+from wattlease.client.paging import collect
 from wattlease.model.site import Site
 from wattlease.model.views import JobView
 from wattlease.runner.slurm import PREFIX, job_ids
@@ -32,18 +34,8 @@ class Registered(NamedTuple):
 def slurm_jobs(
     cluster: ClusterApi, state: str | None = None, affected: bool = False
 ) -> list[JobView]:
-    """Pages overlap, since a job that leaves the list moves the later ones to an earlier page."""
-    views: dict[str, JobView] = {}
-    offset = 0
-    while True:
-        page = cluster.jobs(state=state, affected=affected, offset=offset, limit=MAX_PAGE)
-        if offset and not (page.items and page.items[0].id in views):
-            offset = max(min(offset, page.total) - MAX_PAGE // 2, 0)
-            continue
-        views |= {view.id: view for view in page.items}
-        if offset + len(page.items) >= page.total:
-            return [x for x in views.values() if (x.spec.external or "").startswith(PREFIX)]
-        offset += len(page.items) - 1
+    views = collect(partial(cluster.jobs, state=state, affected=affected), attrgetter("id")).items
+    return [view for view in views if (view.spec.external or "").startswith(PREFIX)]
 
 
 def _in_use(
