@@ -145,3 +145,48 @@ def test_no_flipped_bit_in_the_fences_is_believed_or_stops_the_store(tmp_path):
         with contextlib.closing(FenceFile(tmp_path, Log("a"))) as file:
             assert set(file.fences()) <= set(fences) and file.history() in (0, 77), at
             assert file.save(fences, [], 77), at
+
+
+def test_a_disk_that_takes_no_writes_offers_no_room_until_it_does(cluster, monkeypatch):
+    disk = cluster.disks["a"]
+    disk.drafts.rmdir()
+    disk.try_writing()
+    assert not cluster.ask("a", Sync(1, 1)).has_room
+    disk.drafts.mkdir()
+    disk.try_writing()
+    monkeypatch.setattr(health, "DISTRUST_S", 0)
+    assert cluster.ask("a", Sync(1, 1)).has_room and not os.listdir(disk.drafts)
+
+
+def slow_down(cluster, monkeypatch, stores):
+    """Every frame to or from these stores is as late as a trickle's. Gives those that are asked."""
+    asked = []
+
+    class Slow(wire.Channel):
+        def greet(self, store, request):
+            asked.append(store)
+            super().greet(store, request)
+
+        def _pace(self, size, began):
+            super()._pace(size, began - 9 * (self.peer in stores))
+
+    monkeypatch.setattr(cluster.shipper, "open_channel", Slow)
+    return asked
+
+
+@pytest.mark.parametrize(
+    ("slow", "choices", "stores"), [("a", "abc", "bc"), ("a", "ab", "ab"), ("abc", "abc", "ac")]
+)
+def test_a_store_that_trickles_takes_a_shard_only_if_no_other_will(
+    cluster, monkeypatch, slow, choices, stores
+):
+    slow_down(cluster, monkeypatch, slow)
+    assert cluster.upload(stores=tuple(choices)).shard.stores == tuple(stores)
+
+
+def test_a_restore_leaves_a_store_that_trickles_and_comes_back_if_it_must(cluster, monkeypatch):
+    shard = cluster.upload().shard
+    cluster.kill("b")
+    asked = slow_down(cluster, monkeypatch, "a")
+    assert cluster.download(shard).shard == shard
+    assert asked == ["a", "c", "a"]

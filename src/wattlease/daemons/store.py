@@ -12,7 +12,7 @@ from wattlease.model.members import Members
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
 from wattlease.shards.disk import ShardDisk
-from wattlease.shards.scrub import StoreSettings, retry_suspects, scrub, watch
+from wattlease.shards.scrub import StoreSettings, retry_suspects, scrub, try_writing, watch
 from wattlease.shards.server import ShardServer
 from wattlease.shards.throttle import Throttle
 from wattlease.store.controllers import KnownControllers
@@ -60,6 +60,7 @@ def run_store(
         stopped = threading.Event()
         for task in (scrub, retry_suspects, watch):
             threading.Thread(target=task, args=(server, settings, stopped), daemon=True).start()
+        threading.Thread(target=try_writing, args=(disk, stopped), daemon=True).start()
         log("store_started", copies=len(server.copies()))
         await stop.wait()
         stopped.set()

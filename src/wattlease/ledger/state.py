@@ -19,6 +19,7 @@ from wattlease.model import packing
 from wattlease.model.copies import Relocation
 from wattlease.model.failures import KEPT_FOR, MOST_FAILURES
 from wattlease.model.formats import FIRST_ROLLING_FORMAT, ProductRelease
+from wattlease.model.jobs import Manifest
 from wattlease.model.release import THIS
 from wattlease.model.site_changes import SiteRevision
 from wattlease.model.views import AuditLine, JobState
@@ -350,7 +351,7 @@ class Ledger:
             case entries.CheckpointFound(manifest=manifest), _ if not job.over:
                 if job.checkpoint and job.checkpoint.number >= manifest.number:
                     return False
-                job.checkpoint = manifest
+                self._keep_checkpoint(job, manifest, record)
             case entries.JobStopping(token=job.token) as stopping, "running" | "leaving":
                 self._stop(job, stopping, record)
             case entries.JobStopped(token=job.token), "stopping":
@@ -486,13 +487,17 @@ class Ledger:
         manifest, last = saved.manifest, job.checkpoint
         if not self._is_current(job, manifest.token) or (last and last.number >= manifest.number):
             return False
-        job.checkpoint, job.checkpoint_at, job.failures = manifest, record.at, 0
+        self._keep_checkpoint(job, manifest, record)
+        job.checkpoint_at, job.failures = record.at, 0
         job.failed_on, job.saves_fail, job.asks = (), False, max(job.asks - saved.asks, 0)
-        if job.spec.checkpoint == "exit" and record.format >= 4:
-            job.previous = last
         if saved.held and job.state == "leaving":
             self._enter(job, "stopping")
         return True
+
+    def _keep_checkpoint(self, job: JobRecord, manifest: Manifest, record: entries.Record) -> None:
+        if job.spec.checkpoint == "exit" and record.format >= 4:
+            job.previous = job.checkpoint
+        job.checkpoint = manifest
 
     def _is_current(self, job: JobRecord, token: int) -> bool:
         return token == job.token

@@ -133,6 +133,14 @@ class ShardDisk:
             absent += layout.absent(self.folder, copies)
         return absent
 
+    def try_writing(self) -> None:
+        """A disk that takes no writes offers no room, even while nobody sends it a shard."""
+        with contextlib.suppress(OSError), contextlib.closing(Draft(self)) as draft:
+            if not self.health.writable:
+                draft.write(b"\0")
+                with self.health.writing():
+                    self.sync(draft.file)
+
     def stalled(self) -> bool:
         return self.health.stalled
 

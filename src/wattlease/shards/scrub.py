@@ -7,6 +7,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from wattlease.shards.disk import ShardDisk
 from wattlease.shards.server import ShardServer
 from wattlease.store.core import Copy
 
@@ -36,6 +37,11 @@ def watch(server: ShardServer, _: StoreSettings, stop: threading.Event) -> None:
     """A disk or a file that has gone is not left for the next pass either."""
     while not stop.wait(WATCH_S):
         server.look_at_disk()
+
+
+def try_writing(disk: ShardDisk, stop: threading.Event) -> None:
+    while not stop.wait(WATCH_S):
+        disk.try_writing()
 
 
 def retry_suspects(server: ShardServer, settings: StoreSettings, stop: threading.Event) -> None:

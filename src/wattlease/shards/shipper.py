@@ -25,6 +25,7 @@ from wattlease.shards.wire import (
     Receipt,
     ShardDigest,
     StoreRefusedError,
+    TrickleError,
     dial,
 )
 from wattlease.system import clock
@@ -54,6 +55,9 @@ class StoreTransfer:
         self._cancelled = False
         self._channels: list[Channel] = []
         self._failures: list[str] = []
+        self._untried: list[str] = []
+        self._slow: list[str] = []
+        """Each gets a second, patient try. If two are slow, it may be this server's own link."""
         self._finished = threading.Event()
 
     @property
@@ -102,6 +106,9 @@ class StoreTransfer:
             if error.errno in (errno.ENOSPC, errno.EDQUOT):
                 raise _GivenUpError(f"this server's disk is full: {error.strerror}") from error
             self._failures.append(f"{store}: {error}")
+            if isinstance(error, TrickleError):
+                self._slow.append(store)
+                self._untried.append(store)
             if isinstance(error, StoreRefusedError) and error.reason == "stale":
                 self.fenced = True
                 raise _GivenUpError("a newer instance of the job exists, or it ended") from error
@@ -115,6 +122,7 @@ class StoreTransfer:
         self._check_wanted()
         channel.greet(store, request)
         channel.expect(Ready)
+        channel.impatient = store not in self._slow and len(self._slow) < COPIES
         return channel
 
 
@@ -140,10 +148,11 @@ class _Upload(StoreTransfer):
         if extent.size > MAX_SHARD_BYTES:
             raise _GivenUpError(f"a shard may have {MAX_SHARD_BYTES} bytes, not {extent.size}")
         put = Put(self._key, self._token, extent.size)
+        self._untried += dict.fromkeys(stores)
         awaited: dict[Future[Receipt], _Sent] = {}
         with ThreadPoolExecutor(len(stores) or 1) as pool:
             try:
-                self._store_twice(folder, extent, put, list(dict.fromkeys(stores)), pool, awaited)
+                self._store_twice(folder, extent, put, pool, awaited)
             finally:
                 for sent in awaited.values():
                     sent.channel.abort()
@@ -153,16 +162,15 @@ class _Upload(StoreTransfer):
         folder: int,
         extent: pack.Extent,
         put: Put,
-        untried: list[str],
         pool: ThreadPoolExecutor,
         awaited: dict[Future[Receipt], _Sent],
     ) -> None:
         stored: dict[str, tuple[int, bytes]] = {}
-        patience_s, order = RECEIPT_S, untried.copy()
+        patience_s, order = RECEIPT_S, self._untried.copy()
         while (pair := self._shipper.spread.pair(x for x in order if x in stored)) is None:
             now = clock.now()
             timely = [x for x in awaited.values() if now < x.ended + patience_s]
-            channels = self._recruit([*stored, *(x.channel.peer for x in timely)], untried, put)
+            channels = self._recruit([*stored, *(x.channel.peer for x in timely)], put)
             hopes = [*stored, *(x.channel.peer for x in awaited.values())]
             if self._shipper.spread.pair([*hopes, *(x.peer for x in channels)]) is None:
                 raise _GivenUpError("fewer than two stores would take the shard")
@@ -183,13 +191,14 @@ class _Upload(StoreTransfer):
             raise _GivenUpError("the files changed between the first copy and the second")
         self.shard = Shard(extent.size, digest, pair)
 
-    def _recruit(self, counted_on: list[str], untried: list[str], put: Put) -> list[Channel]:
+    def _recruit(self, counted_on: list[str], put: Put) -> list[Channel]:
         """Ask stores in turn, until two machines can be counted on or no store is left."""
         spread, channels = self._shipper.spread, []
         while spread.pair(counted_on) is None:
-            if not (able := spread.partners(next(iter(counted_on), None), untried)):
+            able = spread.partners(next(iter(counted_on), None), self._untried)
+            if not (able := sorted(able, key=self._slow.__contains__)):
                 break
-            untried.remove(able[0])
+            self._untried.remove(able[0])
             with self._trying(able[0]):
                 channels.append(self._ask(able[0], put))
                 counted_on.append(able[0])
@@ -252,7 +261,9 @@ class _Download(StoreTransfer):
         self._check_wanted()
         holders = random.sample(shard.stores, len(shard.stores))
         with pack.open_folder(path) as folder:
-            for store in dict.fromkeys([*holders, *self._shipper.addresses]):
+            self._untried += dict.fromkeys([*holders, *self._shipper.addresses])
+            while self._untried:
+                store = self._untried.pop(0)
                 try:
                     with self._trying(store):
                         self._download(store, shard, folder)

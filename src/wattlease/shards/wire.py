@@ -22,6 +22,9 @@ HANDSHAKE_S = 3.0
 CLIENT_PATIENCE_S = 10.0
 STORE_PATIENCE_S = 30.0
 """Longer than the client's, which may be held up by its other store."""
+TRICKLE_BYTES_PER_S = 1e6
+TRICKLE_S = 15.0
+"""An impatient client leaves a store whose bytes have fallen this far behind that rate."""
 
 
 _Size = Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
@@ -76,6 +79,10 @@ class WireError(OSError):
     """The peer broke the protocol."""
 
 
+class TrickleError(OSError):
+    """The store works, but another may be much quicker."""
+
+
 class StoreRefusedError(OSError):
     def __init__(self, reason: str) -> None:
         super().__init__(f"refused: {reason}")
@@ -88,7 +95,8 @@ class Channel:
     def __init__(self, connection: socket.socket, keys: Keyring) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.peer = ""
-        self.broken = False
+        self.broken = self.impatient = False
+        self._behind_s = 0.0
         self._socket = connection
         self._keys = keys
         self._patience_s = HANDSHAKE_S
@@ -133,14 +141,17 @@ class Channel:
     def write(self, data: bytes) -> None:
         with self._busy:
             for at in range(0, len(data), FRAME_BYTES):
-                self._transmit(self._session.seal(data[at : at + FRAME_BYTES]))
+                began, frame = clock.now(), data[at : at + FRAME_BYTES]
+                self._transmit(self._session.seal(frame))
+                self._pace(len(frame), began)
 
     def read(self, count: int) -> bytes:
         return b"".join(self.stream(count))
 
     def stream(self, size: int) -> Iterator[memoryview]:
         while size:
-            chunk = self._frame()
+            began, chunk = clock.now(), self._frame()
+            self._pace(min(len(chunk), size), began)
             if len(chunk) > size:
                 self._frames.appendleft(chunk[size:])
                 chunk = chunk[:size]
@@ -154,6 +165,11 @@ class Channel:
 
     def close(self) -> None:
         self._socket.close()
+
+    def _pace(self, size: int, began: float) -> None:
+        self._behind_s = max(self._behind_s + clock.now() - began - size / TRICKLE_BYTES_PER_S, 0)
+        if self.impatient and self._behind_s > TRICKLE_S:
+            raise TrickleError("it is too slow")
 
     def _allow(self, timeout_s: float) -> None:
         """Every system call hands the interpreter to another thread, so none is made in vain."""
