@@ -12,8 +12,6 @@ from wattlease.model.slices import PERIOD_S
 
 ERROR_SAMPLES = 10
 """A server's error is the mean of about this many readings."""
-TRUSTED_SHORTFALL = 0.015
-"""Jobs that draw less than usual can take it back at any time, so little of that is lent out."""
 TRIM = 0.02
 """After a change smaller than this share, a server's last reading still stands."""
 DATED_S = 0.1
@@ -138,14 +136,16 @@ class Changes:
         # Its level is unknown until its cap is seen to work, so there is no error to learn.
         self._error_w[capless] = self._error_samples[capless] = 0
 
-    def errors_w(self, standing: Standing, level_w: Floats, stray: Mask) -> tuple[Floats, Floats]:
-        """By hall: what meters show beyond the levels, and the part of it on stopped servers."""
+    def errors_w(self, standing: Standing, stray: Mask) -> tuple[Floats, Floats]:
+        """By hall: what meters show beyond the levels, and the part of it on stopped servers.
+
+        Jobs that draw less than usual can take it back at any time, so a shortfall counts as none.
+        """
         by_hall, error_w = self._inventory.by_hall, self._error_w * standing.responsive
         all_w = by_hall(error_w)
         if stray.any():  # Unknown load may be at its cap at any time, so it lends nothing.
             all_w = all_w - np.minimum(by_hall(error_w * stray), 0)
-        trusted_w = np.maximum(all_w, -TRUSTED_SHORTFALL * by_hall(level_w))
-        return trusted_w, by_hall(error_w * ~standing.running)
+        return np.maximum(all_w, 0), by_hall(error_w * ~standing.running)
 
     def likely_w(self, standing: Standing, draws: Draws, metered: Mask) -> Floats:
         """Readings are a second old, so a server that is changing is placed by the model."""
@@ -157,7 +157,9 @@ class Changes:
         left = np.where(
             capped, cap_course(self._ratings, elapsed_s)[0], pause_course(self._ratings, elapsed_s)
         )
-        likely_w[at] += (self.was_w[at] - likely_w[at]) * left
+        # The level that it left is a bound, which a job that wants less than declared is under.
+        was_w = np.where(draws.empty[at], self.was_w[at], np.minimum(self.was_w, draws.high_w)[at])
+        likely_w[at] += (was_w - likely_w[at]) * left
         return likely_w
 
     def take_overcount_j(self) -> Floats:

@@ -1,5 +1,8 @@
 """Turns readings into a snapshot of the fleet."""
 
+from dataclasses import replace
+from typing import NamedTuple
+
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Mask
@@ -29,6 +32,13 @@ ENDLESS_S = 1e6
 """The lag of a stop that will not come."""
 
 
+class _Wants(NamedTuple):
+    """By server: the bottom and the top of its job's swing, with no cap."""
+
+    low_w: Floats
+    high_w: Floats
+
+
 class Estimator:
     envelope_type = Envelope
     muster_type = Muster
@@ -51,29 +61,30 @@ class Estimator:
         self.profiles = Profiles(inventory)
         self._muster = self.muster_type(allocations, fleet, self.occupancy)
         self._changes = Changes(inventory)
-        self._learned: tuple[LeaseTime, Gangs, Floats, Floats, Floats] | None = None
+        self._learned: tuple[LeaseTime, Gangs, _Wants, _Wants] | None = None
 
     def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:
         self._changes.note_raises(self._fleet.rise_cap_w)
         self._fleet.reconcile(now)
         standing = self._muster.take(now)
         measured = standing.current & (self._fleet.readings["want_w"] > 0)
-        job_want_w, low_w, high_w = self._wants(measured, now)
-        draws = self._draws(standing, low_w, high_w)
+        seen, most = self._wants(measured, now)
+        draws = self._draws(standing, seen, most)
+        likely = replace(draws, low_w=seen.low_w, high_w=seen.high_w)
         level_w = draws.level_w(standing.cap_w, standing.running)
         self._changes.note(standing, draws, level_w, self._fleet.readings["draw_w"])
         self._changes.date_freezes(standing, draws, self._fleet.readings["stopped_s"])
-        envelope = self._envelope(standing, draws, level_w, overhead_w)
-        likely_w = self._changes.likely_w(standing, draws, envelope.metered)
+        envelope = self._envelope(standing, draws, likely, level_w, overhead_w)
+        likely_w = self._changes.likely_w(standing, likely, envelope.metered)
         estimate_w = np.where(envelope.metered, envelope.mean_w, likely_w)
-        return self._snapshot(envelope, job_want_w, measured, estimate_w, meter_fault)
+        return self._snapshot(envelope, likely, measured, estimate_w, meter_fault)
 
     def take_overcount_j(self) -> Floats:
         return self._changes.take_overcount_j()
 
     def learn(self, snapshot: FleetSnapshot) -> None:
         """Correct the model from the capped jobs that report their own speed."""
-        gangs, draws, cap_w = snapshot.gangs, snapshot.draws, snapshot.envelope.standing.cap_w
+        gangs, draws, cap_w = snapshot.gangs, snapshot.likely, snapshot.envelope.standing.cap_w
         reported = self._fleet.readings["speed"][gangs.heads]
         if not ((reported > 0) & (cap_w[gangs.heads] < snapshot.job_want_w)).any():
             return
@@ -85,7 +96,7 @@ class Estimator:
         np.minimum.at(share, gangs.row, (draws.running_w(cap_w) - draws.rest_w) / wanted_w)
         self.profiles.learn_slowdown(self._allocations, share[:-1], reported, sure)
 
-    def _draws(self, standing: Standing, low_w: Floats, high_w: Floats) -> Draws:
+    def _draws(self, standing: Standing, seen: _Wants, most: _Wants) -> Draws:
         allocations, inventory, off = self._allocations, self._inventory, standing.off
         has_job, phase = allocations.head >= 0, standing.phase
         blind = (standing.flagged(leases.BLIND) | standing.overdue) & has_job & ~off
@@ -93,11 +104,12 @@ class Estimator:
         at_work = launched | standing.doubted | standing.rising | standing.running
         dark = (off & self._fleet.switches.dark) | standing.kept_off
         draw_w = self._fleet.readings["draw_w"]
+        failing = self._changes.failing(standing, seen.low_w, allocations.duty > 0, draw_w)
         return Draws(
             rest_w=np.where(dark, inventory.off_w, inventory.idle_w),
-            low_w=low_w,
-            high_w=high_w,
-            capless=self._changes.failing(standing, low_w, allocations.duty > 0, draw_w) | blind,
+            low_w=most.low_w,
+            high_w=most.high_w,
+            capless=failing | blind,
             blind=blind,
             empty=off | ~at_work | ~has_job,
             duty=allocations.duty,
@@ -119,16 +131,17 @@ class Estimator:
         )
 
     def _envelope(
-        self, standing: Standing, draws: Draws, level_w: Floats, overhead_w: float
+        self, standing: Standing, draws: Draws, likely: Draws, level_w: Floats, overhead_w: float
     ) -> Envelope:
         changes, timing = self._changes, self._site.timing
         verified = changes.verified(standing, draws)
-        metered, mean_w = self._readings(standing, draws, verified)
-        steady = metered & verified
+        metered, mean_w = self._readings(standing, likely, verified)
+        steady, usual_w = metered & verified, likely.level_w(standing.cap_w, standing.running)
         if standing.now < self._fleet.since + self._site.ratings.cap_check_s + timing.renew_s:
             # A low reading may be of a server that the last leader had just raised.
-            steady &= mean_w > level_w * (1 - JUST_RAISED)
-        self._learn_from(standing, draws, steady, mean_w - level_w)
+            steady &= mean_w > usual_w * (1 - JUST_RAISED)
+        # Anywhere between what it was seen to draw and what it may, a reading shows no error.
+        self._learn_from(standing, draws, steady, mean_w - np.clip(mean_w, usual_w, level_w))
         return self.envelope_type(
             self._inventory,
             self._fleet,
@@ -140,7 +153,7 @@ class Estimator:
             metered,
             mean_w,
             self._grants.quiet_since(standing.now) + timing.lease_s + timing.guard_s,
-            *changes.errors_w(standing, level_w, self._allocations.unregistered),
+            *changes.errors_w(standing, self._allocations.unregistered),
             overhead_w,
         )
 
@@ -172,7 +185,7 @@ class Estimator:
     def _snapshot(
         self,
         envelope: Envelope,
-        job_want_w: Floats,
+        likely: Draws,
         measured: Mask,
         estimate_w: Floats,
         meter_fault: str | None,
@@ -182,15 +195,17 @@ class Estimator:
         claimable = fleet.raise_from != 0
         runs = (standing.running & ~standing.pausing) | claimable
         booting, lost = allocations.waking & ~switches.dark, off & ~allocations.asleep
+        draws, heads = envelope.draws, allocations.gangs.heads
         return FleetSnapshot(
             now=now,
             inventory=self._inventory,
             allocations=allocations,
             gangs=allocations.gangs,
             profiles=self.profiles,
-            draws=envelope.draws,
+            draws=draws,
+            likely=likely,
             envelope=envelope,
-            job_want_w=job_want_w,
+            job_want_w=(draws.low_w[heads] + draws.high_w[heads]).astype(np.float64) / 2,
             measured=measured,
             responsive=standing.responsive,
             silent=standing.silent,
@@ -213,18 +228,26 @@ class Estimator:
             scheduler_silent=self.occupancy.scheduler_silent(now),
         )
 
-    def _wants(self, measured: Mask, now: LeaseTime) -> tuple[Floats, Floats, Floats]:
-        allocations, inventory = self._allocations, self._inventory
+    def _wants(self, measured: Mask, now: LeaseTime) -> tuple[_Wants, _Wants]:
+        """As seen, and at most. A job that draws less than declared may only be reading input."""
+        allocations = self._allocations
         gangs, learned = allocations.gangs, self._learned
         if learned is None or learned[1] is not gangs or now - learned[0] > RELEARN_S:
-            want_w = self.profiles.want_w(allocations, self._fleet.readings, measured)
-            swing = self.profiles.swing[allocations.workload[gangs.heads]]
-            # What runs on a server with no job in the ledger is unknown, and counts at the peak.
-            low_w, high_w = (
-                np.clip(gangs.spread(each_w, np.inf), inventory.idle_w + 1, inventory.peak_w)
-                for each_w in (want_w * (1 - swing), want_w * (1 + swing))
-            )
-            job_want_w = ((low_w + high_w) / 2)[gangs.heads].astype(np.float64)
+            seen_w = self.profiles.want_w(allocations, self._fleet.readings, measured)
+            declared_w = self.profiles.declared_w[allocations.workload[gangs.heads]]
+            wants = self._swinging(seen_w), self._swinging(np.maximum(seen_w, declared_w))
             warm = now - self._fleet.since > RELEARN_S
-            self._learned = learned = now if warm else LONG_AGO, gangs, job_want_w, low_w, high_w
+            self._learned = learned = now if warm else LONG_AGO, gangs, *wants
         return learned[2:]
+
+    def _swinging(self, job_want_w: Floats) -> _Wants:
+        """What runs on a server with no job in the ledger is unknown, and counts at the peak."""
+        allocations, inventory, gangs = self._allocations, self._inventory, self._allocations.gangs
+        swing = self.profiles.swing[allocations.workload[gangs.heads]]
+        low_w, high_w = (
+            np.clip(
+                gangs.spread(job_want_w * share, np.inf), inventory.idle_w + 1, inventory.peak_w
+            )
+            for share in (1 - swing, 1 + swing)
+        )
+        return _Wants(low_w, high_w)

@@ -25,6 +25,9 @@ class FleetSnapshot:
     gangs: Gangs
     profiles: Profiles
     draws: Draws
+    """For bounds: no job wants less than it is declared to."""
+    likely: Draws
+    """For estimates: each job wants what it has been seen to."""
     envelope: Envelope
     job_want_w: Floats
     measured: Mask

@@ -41,7 +41,7 @@ class ServerViews:
             & (snapshot.phase > Phase.READY)
             & (snapshot.phase < Phase.DONE),
             "capped": (snapshot.flags & leases.LEASED == 0)
-            | (snapshot.running & (cap_w < 0.99 * snapshot.draws.high_w)),
+            | (snapshot.running & (cap_w < 0.99 * snapshot.likely.high_w)),
         }
         codes = [STATES.index(name) for name in tests]
         return np.select(list(tests.values()), codes, STATES.index("leased"))

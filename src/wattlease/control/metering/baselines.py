@@ -22,5 +22,5 @@ def baseline_now_w(
             return limit.baseline_w
     inventory, now_w = snapshot.inventory, snapshot.estimate_w
     if history.held.any():
-        now_w = snapshot.draws.occupied_w(inventory.peak_w, snapshot.has_job)
+        now_w = snapshot.likely.occupied_w(inventory.peak_w, snapshot.has_job)
     return inventory.total(now_w, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)

@@ -212,18 +212,21 @@ class StopProber:
         return [int(rows[at]) for at in self._rng.sample(range(len(rows)), min(len(rows), AT_ONCE))]
 
     def _ask(self, snapshot: FleetSnapshot, row: int, pause: bool) -> None:
-        allocations, draws, now = self._allocations, snapshot.draws, snapshot.now
+        allocations, draws, now = self._allocations, snapshot.likely, snapshot.now
         head = int(snapshot.gangs.heads[row])
         job = int(allocations.number[head])
         servers = allocations.servers_of[job]
         server = self._rng.choice(servers)
         low_w, high_w = float(draws.low_w[server]), float(draws.high_w[server])
+        # A share of too large a draw would read too small, once the true draw has been learned.
+        seen_w = float(snapshot.envelope.fleet.readings["want_w"][server])
+        busy_w = min((low_w + high_w) / 2, seen_w or np.inf)
         token, challenge = int(allocations.token[head]), self._rng.getrandbits(63)
         self._tried_at[head] = now
         self._open[server] = StopQuestion(
             job,
             int(self._stops.kinds[row]),
-            MeasureStop(token, challenge, (low_w + high_w) / 2, low_w),
+            MeasureStop(token, challenge, busy_w, min(low_w, busy_w)),
             np.array(servers * pause, int),
             now,
             now + float(allocations.pause_s[head]) + ANSWER_S,
@@ -253,7 +256,7 @@ def _lone(snapshot: FleetSnapshot, steps_w: Floats) -> Mask:
 
 def _steady(snapshot: FleetSnapshot) -> Mask:
     """The jobs whose readings would show a stop and nothing else."""
-    draws, noise = snapshot.draws, snapshot.ratings.meter_noise
+    draws, noise = snapshot.likely, snapshot.ratings.meter_noise
     fit = snapshot.controlled & snapshot.measured & snapshot.staying
     fit &= snapshot.phase == Phase.RUNNING
     fit &= draws.low_w - draws.rest_w > LEAST_SPAN * noise * draws.low_w

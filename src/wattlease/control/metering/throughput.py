@@ -79,7 +79,7 @@ class Throughput:
 
     def _server_speeds(self, snapshot: FleetSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""
-        draws, phase, envelope = snapshot.draws, snapshot.phase, snapshot.envelope
+        draws, phase, envelope = snapshot.likely, snapshot.phase, snapshot.envelope
         cap_w = envelope.changes.likely_cap_w(envelope.standing, draws)
         # A save ends by itself, so a silent server's last word of one is soon out of date.
         saving = (phase == Phase.SAVING) & ~snapshot.silent & saves_stall

@@ -13,6 +13,7 @@ from wattlease.control.fleet.state import Fleet
 from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.power import balance
 from wattlease.control.power.evening import fill_gaps, hold_back
+from wattlease.control.power.launches import half_launched, in_one_go, unlaunched
 from wattlease.control.power.limits import REPAY_S, Levels, Limit, binding, levels
 from wattlease.control.power.planner import Plan, Planner
 from wattlease.control.power.raising import (
@@ -175,11 +176,12 @@ class Governor:
     ) -> None:
         now, gangs = snapshot.now, snapshot.gangs
         wanted = [levels(limit, snapshot) for limit in binding(limits, now)]
-        shed = Shed(snapshot)
+        shed, launching = Shed(snapshot), half_launched(snapshot)
+        first = parking.next_up | (launching & unlaunched(snapshot))
         if wanted:
             limited = np.any([snapshot.jobs_within(each.limit.scope) for each in wanted], axis=0)
             at = min(each.at for each in wanted)
-            planner = Planner(snapshot, at, spared=parking.spared, limited=limited)
+            planner = Planner(snapshot, at, spared=parking.spared | launching, limited=limited)
             plan, wanted = _best_plan(snapshot, planner, wanted)
             self._probe(snapshot, plan, shed)
             for each in wanted:
@@ -193,10 +195,10 @@ class Governor:
         ]
         halls = range(self._inventory.halls)
         fine = np.array([hall for hall in halls if any(x.covers(hall) for x in under_aim)], int)
-        raises = wanted_raises(snapshot, self._fleet, plan, fine, parking.next_up)
+        raises = wanted_raises(snapshot, self._fleet, plan, fine, first)
         raises = raises[~self.measuring[raises.servers]]
         for each in wanted:
-            self._lower(shed, planner, plan, each, wanted, raises)
+            self._lower(shed, planner, plan, each, wanted, self._next_w(snapshot, raises, each))
         if wanted:
             fill_gaps(snapshot, shed, plan, planner)
             hold_back(snapshot, shed, wanted)
@@ -213,7 +215,7 @@ class Governor:
         ripple_w = self._leave_room(snapshot, shed)
         raises = in_balance(raises[~_crowding(raises, snapshot, shed)], snapshot, ripple_w)
         raises = self._within_limits(raises, snapshot, shed, wanted)
-        resuming = (parking.next_up & ~snapshot.run)[raises.servers]
+        resuming = (first & ~snapshot.run)[raises.servers]
         if parking.starved or resuming.any():
             raises = raises[resuming]
         if may_raise and len(raises.servers):
@@ -256,6 +258,15 @@ class Governor:
             plan.cap_w[probes] = self._inventory.min_cap_w[snapshot.gangs.heads[probes]]
             shed.take(plan, probes)
 
+    def _next_w(self, snapshot: FleetSnapshot, raises: Raises, these: Levels) -> float:
+        """Room is made for only a second's worth of raises, or a handover would overshoot."""
+        raises = raises[self._inventory.within(these.limit.scope)[raises.servers]]
+        if not len(raises.servers):
+            return 0.0
+        sums_w = np.cumsum(raises.level_w)
+        least_w = sums_w[in_one_go(snapshot, raises.servers)[0]]
+        return float(max(min(sums_w[-1], self._ramp.budget_w), least_w))
+
     def _lower(
         self,
         shed: Shed,
@@ -263,12 +274,8 @@ class Governor:
         plan: Plan,
         these: Levels,
         wanted: list[Levels],
-        raises: Raises,
+        next_w: float,
     ) -> None:
-        # Room is made for only a second's worth of raises, or a handover would overshoot.
-        inside = self._inventory.within(these.limit.scope)[raises.servers]
-        next_w = min(float(raises.level_w[inside].sum()), self._ramp.budget_w)
-        next_w = max(next_w, float(raises.level_w[inside][:1].sum()))
         needed_w = shed.settled_w(these) + next_w - these.aim_w
         if needed_w > these.band_w:
             shed.toward(plan, these, needed_w, urgent=False)
@@ -367,7 +374,7 @@ class Governor:
             peak_w = ripple_peak_change_w(raises, snapshot, scope)
             most_w = np.minimum(room_w + np.clip(-peak_w, 0, each.rippled_w), safe_w - peak_w)
             fits = np.logical_and.accumulate(np.cumsum(raises.level_w * inside) <= most_w)
-            raises = raises[fits | ~inside]
+            raises = raises[fits[in_one_go(snapshot, raises.servers)] | ~inside]
         return raises
 
     def _raise(self, raises: Raises, rippled_w: Floats, now: LeaseTime) -> None:

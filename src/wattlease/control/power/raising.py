@@ -11,6 +11,7 @@ from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.power.balance import release_order
+from wattlease.control.power.launches import half_launched, unlaunched
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan
 from wattlease.model import leases
 from wattlease.model.leases import Phase
@@ -54,7 +55,8 @@ def wanted_raises(
     goal_w = gangs.spread(plan.cap_w)
     below = ~snapshot.run | (goal_w > snapshot.cap_w + 1)
     below &= snapshot.responsive & snapshot.current & (snapshot.flags & leases.LEASED != 0)
-    below &= ~gangs.servers(plan.paused) & ~snapshot.allocations.stopping & (fleet.rise_cap_w == 0)
+    below &= ~gangs.servers(plan.paused) | (unlaunched(snapshot) & half_launched(snapshot))
+    below &= ~snapshot.allocations.stopping & (fleet.rise_cap_w == 0)
     launched = (snapshot.phase >= Phase.READY) & (snapshot.phase <= Phase.HELD)
     below &= launched | (snapshot.allocations.unregistered & (snapshot.phase == Phase.EMPTY))
     # Raising a cap that does not work would only hide that it does not.

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterator
 from random import Random
 from typing import get_args
 
+import msgspec
 from msgspec.structs import replace
 
 from wattlease_lab.backends.simulated.plan import Order, SimFault, SimFaultKind, SimPlan
@@ -82,7 +83,7 @@ def draw_plan(seed: int, without: Collection[str] = ()) -> SimPlan:
     )
     if wild:
         plan = with_store_faults(plan)
-    return finish(replace(plan, standard="wild" if wild else "budget"))
+    return _as_stored(finish(replace(plan, standard="wild" if wild else "budget")))
 
 
 def draw_month(seed: int) -> SimPlan:
@@ -98,7 +99,12 @@ def draw_month(seed: int) -> SimPlan:
         ends_s.append(end_s(event) + _RECOVERY_S)
     skips = tuple((at_s, (MONTH_S - ends_s[-1]) / MONTH_EVENTS) for at_s in ends_s[1:])
     scenario = replace(scenario, events=tuple(events), faults=tuple(faults))
-    return finish(SimPlan(scenario, "budget", orders=tuple(orders), skips=skips))
+    return _as_stored(finish(SimPlan(scenario, "budget", orders=tuple(orders), skips=skips)))
+
+
+def _as_stored(plan: SimPlan) -> SimPlan:
+    """A whole number comes back from a file as a float, which changes messages, and so the run."""
+    return msgspec.json.decode(msgspec.json.encode(plan), type=SimPlan)
 
 
 def finish(plan: SimPlan) -> SimPlan:

@@ -1,0 +1,29 @@
+"""A gang's ranks wait for each other only briefly, so a launch that has begun is finished."""
+
+import numpy as np
+
+from wattlease.control.arrays import Ints, Mask
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.model.leases import Phase
+
+
+def unlaunched(snapshot: FleetSnapshot) -> Mask:
+    return (snapshot.phase == Phase.READY) & snapshot.current & ~snapshot.run
+
+
+def half_launched(snapshot: FleetSnapshot) -> Mask:
+    """Every server of the gangs that have some ranks launched, and others ready to be."""
+    gangs, waits = snapshot.gangs, unlaunched(snapshot)
+    if not waits.any():
+        return waits
+    launched = snapshot.current & (snapshot.phase >= Phase.READY) & ~waits
+    return gangs.servers((gangs.tally(waits) > 0) & (gangs.tally(launched) > 0))
+
+
+def in_one_go(snapshot: FleetSnapshot, servers: Ints) -> Ints:
+    """For each of these raises, in their order: the last one that must have room with it."""
+    places, row = np.arange(len(servers)), snapshot.gangs.row[servers]
+    begins = (unlaunched(snapshot) & ~half_launched(snapshot))[servers]
+    last = np.zeros(snapshot.gangs.count + 1, int)
+    last[row[begins]] = places[begins]
+    return np.where(begins, last[row], places)
