@@ -51,16 +51,22 @@ class LiveSite:
 
     def ask(self, request):
         """The view that answers it, or the problem."""
-        outcomes = []
-        self._clients.ask(request, outcomes.append)
+        return self.ask_together([request])[0]
+
+    def ask_together(self, requests):
+        outcomes = [[] for _ in requests]
+        for request, its in zip(requests, outcomes, strict=True):
+            self._clients.ask(request, its.append)
         for _ in range(3000):
-            if outcomes:
+            if all(outcomes):
                 break
             self.wait(0.005)
-        [outcome] = outcomes
-        if isinstance(outcome, api.Problem):
-            return outcome
-        return msgspec.json.decode(outcome, type=ROUTE_OF[type(request)].view)
+        return [
+            outcome
+            if isinstance(outcome, api.Problem)
+            else msgspec.json.decode(outcome, type=ROUTE_OF[type(request)].view)
+            for request, [outcome] in zip(requests, outcomes, strict=True)
+        ]
 
     def event(self, name, deadline_s, hold_s=30, notice_s=0, **terms):
         start = self.world.calendar(notice_s)

@@ -8,12 +8,15 @@ from wattlease.model.timing import LeaseTime
 
 CLOCK_SAMPLE_S = 0.5
 TOLERANCE_S = 0.1
+KEPT_LEAPS = 16
 
 
 class CalendarClock:
     def __init__(self, calendar: datetime, now: LeaseTime) -> None:
         self._offset_s = calendar.timestamp() - now
         self._peers: dict[str, deque[float]] = {}
+        self.leaps: deque[tuple[LeaseTime, float]] = deque(maxlen=KEPT_LEAPS)
+        """When it stepped ahead, and `seconds(0)` until then."""
 
     def hear(self, peer: str, calendar_s: float, now: LeaseTime) -> None:
         self._peers.setdefault(peer, deque(maxlen=4)).append(calendar_s - now)
@@ -25,7 +28,10 @@ class CalendarClock:
         votes = sorted([own_s, *(max(s) for name, s in self._peers.items() if name in members)])
         middle = votes[(len(votes) - 1) // 2], votes[len(votes) // 2]
         median_s = min(middle, key=lambda offset_s: abs(offset_s - self._offset_s))
-        self._offset_s = own_s if abs(own_s - median_s) < TOLERANCE_S else median_s
+        offset_s = own_s if abs(own_s - median_s) < TOLERANCE_S else median_s
+        if offset_s > self._offset_s + 2 * TOLERANCE_S:
+            self.leaps.append((now, self._offset_s))
+        self._offset_s = offset_s
 
     def seconds(self, at: LeaseTime) -> float:
         return at + self._offset_s

@@ -32,6 +32,7 @@ from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.metering.stop_probes import StopProber
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.gate import GATED
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.ramp import Ramp
 from wattlease.control.power.schedules import ScheduleSource
@@ -80,12 +81,13 @@ class Leader:
         host: Host,
         rng: Random,
         append: Append,
+        gated: Callable[[], bool],
         tell_followers: Callable[[], None],
         now: LeaseTime,
     ) -> None:
         allocations.check()
         self._node = node
-        self._tell_followers = tell_followers
+        self._gated, self._tell_followers = gated, tell_followers
         inventory, ledger = allocations.inventory, allocations.ledger
         self._timing = inventory.site.timing
         self.term = node.term
@@ -220,9 +222,13 @@ class Leader:
         self._evacuated_at = self._governed_at = LONG_AGO
         self._answered = 0, now
         self._snapshot: FleetSnapshot | None = None
+        self._outdated = False
+        """A gated change has been applied since the last look."""
+        self._put_off = False
+        """The last round's moves or starts wait for one."""
         self._speeds: tuple[FleetSnapshot, Floats] | None = None
         self.news = 0
-        """Counts the answers and cancellations that have been applied."""
+        """Counts the changes to events, their verdicts included, that have been applied."""
         self.ready = False
         """Enough servers have answered this term for requests to be judged."""
         self.settled = False
@@ -283,7 +289,7 @@ class Leader:
             self.grants.chase(now)
 
     def look(self, now: LeaseTime) -> FleetSnapshot:
-        meter = self.site_meter
+        meter, self._outdated = self.site_meter, False
         self._snapshot = self._estimator.look(now, meter.most_overhead_w, meter.fault(now))
         return self._snapshot
 
@@ -294,7 +300,7 @@ class Leader:
     def recent(self, now: LeaseTime) -> FleetSnapshot:
         """A snapshot that is good enough to show."""
         snapshot = self._snapshot
-        if snapshot is None or snapshot.gangs is not self.allocations.gangs:
+        if snapshot is None or self._outdated or snapshot.gangs is not self.allocations.gangs:
             return self.look(now)
         return snapshot if now - snapshot.now < 2 * self._round_s else self.look(now)
 
@@ -333,9 +339,10 @@ class Leader:
 
     def _answer(self, judge: Callable[[FleetSnapshot], None], now: LeaseTime) -> None:
         snapshot = self.look(now)
-        self.power_recorder.note_demand(snapshot)
+        self.power_recorder.note_demand(snapshot, afresh=True)
         if self.settled:
             self.sample(snapshot)
+        self.events.follow_load(snapshot)
         judge(snapshot)
         self.evacuation.promised.spare(self.schedules.current(snapshot))
         self.govern(snapshot)
@@ -379,7 +386,13 @@ class Leader:
             else:
                 self._instances.forget(job)
         self.roll_call.applied(change, jobs, now)
+        if isinstance(change, GATED):
+            self._outdated = True
+            if self._put_off:
+                self._round_at = min(self._round_at, now)
         match change:
+            case entries.EventWatched():
+                self.news += 1
             case entries.JobPlaced():
                 self.arrivals.applied(change.job)
             case entries.EventAnswered():
@@ -412,6 +425,7 @@ class Leader:
         snapshot = self.look(now)
         self.power_recorder.note_demand(snapshot)
         self.events.follow_load(snapshot)
+        self.events.log_falls(now)
         self.events.settle(snapshot)
         self.govern(snapshot)
         self.roll_call.tick(snapshot)
@@ -420,14 +434,24 @@ class Leader:
         self.prober.tick(snapshot)
         limited = bool(self.commitments.begun(now))
         self._checkpoints.tick(snapshot, limited, self.evacuation.parking, bool(self.commitments))
-        if now - self._evacuated_at >= EVACUATE_S:
-            self._evacuated_at = now
-            self.evacuation.tick(snapshot, self._checkpoints.resting(now))
-        self._placement.tick(snapshot, self.evacuation.parking, self.evacuation.staying_parked)
+        self._move_and_start(snapshot)
         self.sleep.tick(snapshot, self.evacuation.sleepy, self.may_raise(now))
         self.sample(snapshot)
         self.grants.flush(now)
         self.power_recorder.trace(now)
+
+    def _move_and_start(self, snapshot: FleetSnapshot) -> None:
+        """Each is judged only with every earlier change applied."""
+        now, evacuation = snapshot.now, self.evacuation
+        evacuating = now - self._evacuated_at >= EVACUATE_S
+        self._put_off = evacuating and self._gated()
+        if evacuating and not self._put_off:
+            self._evacuated_at = now
+            evacuation.tick(snapshot, self._checkpoints.resting(now))
+        if self._gated():
+            self._put_off |= bool(self.allocations.waiting)
+        else:
+            self._placement.tick(snapshot, evacuation.parking, evacuation.staying_parked)
 
     def sample(self, snapshot: FleetSnapshot) -> None:
         self.history.correct(self._estimator.take_overcount_j())

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from wattlease import raft
 from wattlease.control.clock import CalendarClock
 from wattlease.control.host import Host
+from wattlease.control.power.gate import GATED
 from wattlease.control.requests.ledger_handler import REQUEST_CRASHED
 from wattlease.ledger import entries
 from wattlease.model.calls import Call
@@ -43,6 +44,12 @@ class Proposals:
         self._held_back: set[type] = set()
         self._by_index: dict[int, _Proposal] = {}
         self._client_bytes = 0
+        self._gated: set[int] = set()
+
+    @property
+    def gated(self) -> bool:
+        """A change that passed the gate is on its way, so that nothing else can be judged."""
+        return bool(self._gated)
 
     @property
     def full(self) -> bool:
@@ -82,6 +89,8 @@ class Proposals:
             return False
         proposal = self._by_index[index] = _Proposal(applied, len(data) if actor else 0)
         self._client_bytes += proposal.client_bytes
+        if isinstance(change, GATED):
+            self._gated.add(index)
         return True
 
     def _hold_back(self, change: entries.Change) -> None:
@@ -93,6 +102,7 @@ class Proposals:
         if (proposal := self._by_index.pop(index, None)) is None:
             return
         self._client_bytes -= proposal.client_bytes
+        self._gated.discard(index)
         try:
             proposal.applied()
         except Exception:
@@ -103,6 +113,7 @@ class Proposals:
 
     def clear(self) -> None:
         self._by_index.clear()
+        self._gated.clear()
         self._client_bytes = self._raised_to = 0
 
     def _append_in_halves(

@@ -339,6 +339,7 @@ class Replica:
                 self._requests.confirmed(number, now)
             if not (effects.committed or rerouted):
                 self._requests.backlog.log_full = self._proposals.full
+                self._requests.backlog.gated = self._proposals.gated
                 return
 
     def _leave_office(self) -> None:
@@ -470,6 +471,7 @@ class Replica:
             self._host,
             self._rng,
             self._append,
+            lambda: self._proposals.gated,
             lambda: self._tell_peers(self._history.baseline_sync(node.term)),
             now,
         )

@@ -138,7 +138,7 @@ class EventRecord(Struct, gc=False):
     terms: list[Terms] = []
     """Once amended: every set, the first included."""
     withheld_w: float = 0.0
-    """How much lower its baseline was for servers that had capped themselves."""
+    """Only 0.3.0 sets or reads it."""
     findings: list[Stretch] = []
     """The evidence for its verdict."""
     confirmed: bool = False

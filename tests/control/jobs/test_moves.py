@@ -126,9 +126,9 @@ def watched(ambush):
             for reply in replies:
                 ambush.reach(self.process, "heard", reply)
 
-        def _append(self, change, actor, applied):
+        def _append(self, change, *rest):
             ambush.reach(self.process, "proposing", change)
-            return super()._append(change, actor, applied)
+            return super()._append(change, *rest)
 
         def _apply(self, entry, now):
             if self.leader and entry.data:

@@ -48,6 +48,11 @@ CASES = {
     "a mean in doubt": (guessed(range(33), 102, 95, 102), "unknown", {"mean_in_doubt"}),
     "nothing read": (guessed(range(33), 90, 30, inf), "unknown", {"unread"}),
     "a failover": (without(15, 16, 17), "kept", set()),
+    "a gap after a sample that holds the ramp": (
+        [*read(range(29), 99), *read([29.4], 110), *read([34], 150)],
+        "kept",
+        set(),
+    ),
     "an outage": (without(*range(15, 22)), "unknown", {"unread"}),
     "mostly gaps": (read(range(0, 33, 4), 99), "unknown", {"unread"}),
     "a gap at the end, and then an excess": (

@@ -55,6 +55,22 @@ def test_slices_are_held_back_until_they_are_measured():
     assert firm_mw(run) > 0.1
 
 
+def test_freezes_are_held_back_until_they_are_measured():
+    run = started(4, pause="freeze")
+    assert stops(run)[0].samples == 0
+    assert firm_mw(run) < 0.01
+    run.world.run_for(20)
+    assert stops(run)[0].samples >= 4
+    assert firm_mw(run) > 0.15
+
+
+@pytest.mark.parametrize("pause", ["default", "freeze"])
+def test_the_largest_job_of_a_kind_is_in_its_first_sample(pause):
+    run = started(25, jobs=(JobGroup("work", 37, pause=pause), JobGroup("work", 1, 3, pause=pause)))
+    allocations = run.cluster.leader().core.leader.allocations
+    assert allocations.stops.own[allocations.gangs.size.argmax()]
+
+
 def test_a_new_leader_knows_what_was_measured_and_stops_nothing_again():
     run = started(25, queue_s=0.3, paused_w=1650)
     [before] = stops(run)

@@ -8,6 +8,7 @@ from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
 JOB_MW = 0.00495
+LAPSE_MW = 0.00145
 
 
 def fallen_mw(live, name):
@@ -80,7 +81,9 @@ def test_an_operator_may_not_move_away_the_load_that_a_booked_drop_needs():
 
 @pytest.mark.parametrize("failover", [False, True])
 @pytest.mark.parametrize("cut_first", [False, True])
-def test_what_servers_lose_by_capping_themselves_is_no_fall_in_load(cut_first, failover):
+def test_a_drop_is_owed_from_the_metered_load_though_servers_have_capped_themselves(
+    cut_first, failover
+):
     live = LiveSite(40)
 
     def cut():
@@ -96,7 +99,64 @@ def test_what_servers_lose_by_capping_themselves_is_no_fall_in_load(cut_first, f
     if failover:
         live.cluster.leader().kill()
     live.wait(10)
-    assert fallen_mw(live, "e") == pytest.approx(JOB_MW, abs=0.0007)
+    capped_mw = 0 if cut_first else 2 * LAPSE_MW
+    assert fallen_mw(live, "e") == pytest.approx(JOB_MW + capped_mw, abs=0.0007)
+
+
+def test_a_whole_offer_is_delivered_though_servers_cap_themselves_before_its_start():
+    live = LiveSite(40, jobs=(JobGroup("work", 40, pausable=False),))
+    event = live.take_offer("e", 10, notice_s=30)
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers[-2:])
+    live.wait(20)
+    load_mw = live.power_mw()
+    live.wait(25)
+    assert live.power_mw() <= load_mw - event.request.drop_mw
+    assert live.ask(api.GetEvent("e")).fallen_mw == pytest.approx(2 * LAPSE_MW, abs=0.0007)
+
+
+def test_waiting_jobs_replace_the_load_that_a_booked_drop_has_lost():
+    live = LiveSite()
+    live.take_offer("e", 10, notice_s=60)
+    live.end_jobs(6)
+    live.wait(15)
+    for number in range(6):
+        live.submit(f"new{number}", pause="freeze", checkpoint="none")
+    live.wait(50)
+    assert fallen_mw(live, "e") < 0.001
+
+
+def test_jobs_that_would_restore_the_load_stay_out_if_the_stated_target_cannot_bear_them():
+    live = LiveSite()
+    event = live.take_offer("e", 10, notice_s=60)
+    live.end_jobs(6)
+    live.wait(15)
+    for number in range(6):
+        live.submit(f"new{number}", pause="never")
+    live.wait(60)
+    assert live.power_mw() <= event.target_mw
+
+
+def test_a_hall_whose_booked_drop_has_lost_load_gets_the_next_jobs():
+    live = LiveSite(40, layout={"halls": 2}, jobs=(JobGroup("work", 20),))
+    live.event("e", 10, notice_s=600, hall="0", drop_mw=0.005)
+    for job in [job for job in live.ask(api.ListJobs()).items if job.hall == "0"][:4]:
+        live.ask(api.CancelJob(job.id))
+    live.wait(5)
+    for number in range(4):
+        live.submit(f"new{number}", pause="freeze")
+    live.wait(3)
+    assert {live.ask(api.GetJob(f"new{number}")).hall for number in range(4)} == {"0"}
+
+
+def test_a_booking_that_is_brought_forward_is_confirmed_with_its_fall():
+    live = LiveSite()
+    booked = live.event("e", 1, notice_s=3000, drop_mw=0.02)
+    live.end_jobs(6)
+    live.wait(15)
+    assert live.ask(api.AmendEvent("e", 1, start=live.world.calendar(0))).accepted
+    live.cluster.leader().kill()
+    live.wait(0.6)
+    assert live.power_mw() <= 1.03 * (booked.target_mw - 6 * JOB_MW)
 
 
 def test_jobs_moved_out_for_it_just_before_a_failover_are_no_fall_in_load():
@@ -179,4 +239,4 @@ def test_jobs_that_have_moved_out_of_a_hall_that_is_let_go_count_once(after_s):
     while history.held[0]:
         live.wait(0.1)
     live.wait(2)
-    assert history.load_w(0) / 1e6 == pytest.approx(live.status().halls[0].power_mw, rel=0.01)
+    assert history.load(0).power_w / 1e6 == pytest.approx(live.status().halls[0].power_mw, rel=0.01)

@@ -39,7 +39,7 @@ def test_a_job_that_was_reading_its_input_is_not_held_below_its_declared_draw():
     assert live.state("timed") == "running"
 
 
-@pytest.mark.parametrize("limit_mw", [0.08, 0.1])
+@pytest.mark.parametrize("limit_mw", [0.09, 0.1])
 def test_an_event_leaves_no_gang_half_launched(limit_mw):
     live = LiveSite(
         24, jobs=(JobGroup("work", 8, pause="default"),), layout={"ramp_mw_per_s": 0.06}
@@ -63,3 +63,13 @@ def test_an_event_leaves_no_gang_half_launched(limit_mw):
     for _ in range(20):
         live.wait(1)
         assert launched() <= {0, 6}
+
+
+def test_jobs_that_wait_for_a_slow_ramp_are_not_let_in_on_their_time_limits():
+    live = LiveSite(40, jobs=(JobGroup("work", 0),), layout={"ramp_mw_per_s": 0.002})
+    assert live.event("e", 10, notice_s=140, limit_mw=0.06).result == "accepted"
+    for number in range(40):
+        live.submit(f"job{number}", pause="never", time_limit_s=20)
+    live.wait(151)
+    assert live.status().jobs["failed"] > 0
+    assert live.power_mw() <= 0.06

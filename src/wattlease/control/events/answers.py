@@ -1,13 +1,13 @@
 """Answering grid events. One that is due soon is shed first, and promised once servers confirm."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from functools import cache
-from typing import NamedTuple
+from itertools import islice
 
 import msgspec
 
-from wattlease.control.arrays import NEVER
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions, Reply
 from wattlease.control.events.amending import amended, asks_more, is_repeat, was_overtaken
@@ -17,14 +17,14 @@ from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.metering.baselines import baseline_now_w
-from wattlease.control.metering.history import History
+from wattlease.control.metering.history import History, ScopeLoad
 from wattlease.control.metering.leavers import Leavers
 from wattlease.control.power import gate
 from wattlease.control.power.admission import Admission, FirmOffer, harm
 from wattlease.control.power.commitments import LINGER_S, Commitments
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.floors import watts
-from wattlease.control.power.limits import Limit, levels
+from wattlease.control.power.limits import BASELINE_S, Limit, levels
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.ledger import entries
@@ -41,22 +41,12 @@ MAX_WAITING_CLIENTS = 100
 MAX_UNCONFIRMED = 20
 MOST_REBASED = 200
 """In one round. Every controller applies their entries in one step."""
+REFILL_S = BASELINE_S + 5.0
+"""A job that starts this long before a booking does is at full power throughout its baseline."""
 MOST_BASELINE = 2.0
 """Times the most that a scope's servers can draw. Cooling and losses do not double a site."""
 REFUSED_BEFORE = "this attempt was refused before"
 encode = msgspec.json.Encoder().encode
-
-
-class ScopeLoad(NamedTuple):
-    power_w: float | None
-    withheld_w: float
-
-    def fall_w(self, event: EventRecord) -> float:
-        """Since a booking. What servers have lost meanwhile by capping themselves is no fall."""
-        if not self.power_w:
-            return 0.0
-        capped_w = max(self.withheld_w - event.withheld_w, 0.0)
-        return max(event.baseline_w - self.power_w - capped_w, 0.0)
 
 
 @dataclass
@@ -99,18 +89,29 @@ class Events:
                 limit.waits_until = self.schedules.current(snapshot).waits_until(limit)
 
     def follow_load(self, snapshot: FleetSnapshot) -> None:
-        """A booked drop is owed from the load at its start, which the log is then told."""
-        now = snapshot.now
-        load_at, logged = cache(self._load), 0
-        for event, limit in self.commitments.unstarted(now):
-            fall_w = load_at(limit.scope, self.clock.seconds(min(limit.start, now))).fall_w(event)
-            self.commitments.follow_fall(event, limit, fall_w)
-            if limit.start <= now and limit.id not in self._pending and logged < MOST_REBASED:
-                logged += 1
-                self.decisions.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
+        """A booked drop is owed from the load at its start. Terms that are being decided too."""
+        self._follow(self.commitments.unstarted(snapshot.now), snapshot.now)
 
-    def _load(self, scope: int, at_s: float = NEVER) -> ScopeLoad:
-        return ScopeLoad(self.history.load_w(scope, at_s), self.history.withheld_w(scope, at_s))
+    def log_falls(self, now: LeaseTime) -> None:
+        started = (
+            (event, limit)
+            for event, limit in self.commitments.unstarted(now)
+            if limit.start <= now and limit.id not in self._pending
+        )
+        for event, limit in islice(started, MOST_REBASED):
+            fall_w = _fall_w(event, self.history.load(limit.scope, event.start.timestamp()))
+            self.decisions.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
+
+    def _follow(self, bookings: Iterable[tuple[EventRecord, Limit]], now: LeaseTime) -> None:
+        load_at = cache(self.history.load)
+        for event, limit in bookings:
+            if event.request.drop_mw:
+                load = load_at(limit.scope, self.clock.seconds(min(limit.start, now)))
+                fall_w = refill_w = _fall_w(event, load)
+                if limit.start < now + REFILL_S or not self.history.is_free(limit.scope):
+                    # No reading will show new jobs, so they only make up for those that ended.
+                    refill_w = min(fall_w, load.ended_w) if load and now < limit.start else 0.0
+                limit.follow(fall_w, refill_w)
 
     def answer_again(self, request: EventRequest, reply: Reply, now: LeaseTime) -> bool:
         """Deal with an id that is already known. False if it is new."""
@@ -153,7 +154,6 @@ class Events:
             _check_baseline(baseline_w, scope, snapshot)
         else:
             event.baseline_periods = self.history.baseline_periods(scope, start.timestamp())
-            event.withheld_w = self.history.withheld_w(scope, start.timestamp())
         self._check_times(event, now)
         event.target_w = request.target_w(baseline_w)
         if request.baseline_mw or start <= calendar + timedelta(seconds=RECHECK_S):
@@ -226,6 +226,7 @@ class Events:
         event, now = pending.event, snapshot.now
         self._pending[event.request.id] = pending
         self.commitments.propose(event, now)
+        self.follow_load(snapshot)
         self.time_shedding(snapshot)
         limit = self._asked(pending)
         if not (pending.confirm and limit and self.commitments.has_begun(limit, now)):
@@ -240,13 +241,13 @@ class Events:
         if event.revision or limit.id in self._pending:
             beside = _replaced(schedule, limit.id, self.commitments.parts(event)[:-1])
         fall_w = self._fall_to_come_w(event, limit, schedule) if limit.floating else 0.0
-        return Admission(schedule, limit, fall_w, beside)
+        return Admission(schedule, limit.stated if limit.fall_w else limit, fall_w, beside)
 
     def _fall_to_come_w(self, event: EventRecord, limit: Limit, schedule: Schedule) -> float:
         """So far, and once its hall is let go, unless it is this event that goes on holding it."""
-        fall_w, snapshot = self._load(limit.scope).fall_w(event), schedule.floor_cache.snapshot
-        logged = self.ledger.open_events.get(limit.id)
-        holds_on = logged and limit.id in self.commitments.acting and event.due <= logged.due
+        fall_w = _fall_w(event, self.history.load(limit.scope))
+        logged, snapshot = self.ledger.open_events.get(limit.id), schedule.floor_cache.snapshot
+        holds_on = limit.id in self.commitments.acting and event.due <= (logged or event).due
         if limit.scope == WHOLE_SITE or holds_on:
             return fall_w
         return fall_w + Leavers(snapshot.allocations, self.history).lost_w(limit.scope, snapshot)
@@ -272,6 +273,8 @@ class Events:
     def _admit_reached(self, old: EventRecord, event: EventRecord, snapshot: FleetSnapshot) -> None:
         """Terms with no target that has yet to be promised."""
         schedule, parts = self.schedules.current(snapshot), self.commitments.parts(event)
+        if any(limit.fall_w for limit in self.commitments.of(event.request.id)):
+            self._follow(((event, limit) for limit in parts if limit.floating), snapshot.now)
         if event.end > old.end and (fault := snapshot.unmetered(parts[-1].scope)):
             self._refuse(event, 0.0, fault)
         elif other := gate.objection(schedule, _replaced(schedule, event.request.id, parts)):
@@ -328,6 +331,11 @@ class Events:
         self.host.log("amendment answered", id=name, accepted=accepted, reason=reason)
         feasible_mw = None if accepted else (event.feasible_w or 0.0) / 1e6
         return encode(views.Amendment(accepted, feasible_mw, reason, view))
+
+
+def _fall_w(event: EventRecord, load: ScopeLoad | None) -> float:
+    """Since a booking, as the grid's meter sees it."""
+    return max(event.baseline_w - load.power_w, 0.0) if load else 0.0
 
 
 def _replaced(schedule: Schedule, name: str, parts: list[Limit]) -> Schedule:

@@ -73,7 +73,7 @@ class Allocations:
         """For the parts of one job: the number of the first. Else the job's own."""
         self._own_stop = np.full((len(StopCurve._fields), count), np.nan)
         """At a job's first server: what its own stop gave, if that has been measured."""
-        self._stops_version = ledger.stops_version
+        self._stops_version = ledger.stops_version, ledger.state.format
         self.ends_s = np.full(count, NEVER)
         """When its time limit ends it, on the calendar."""
         self.unregistered = np.zeros(count, bool)
@@ -115,14 +115,18 @@ class Allocations:
     def stops(self) -> StopProfiles:
         heads = self.gangs.heads
         jobs = self.workload[heads], self.duty[heads] > 0, self.gangs.size, self._own_stop[:, heads]
-        return StopProfiles(self.inventory.site, self.ledger.state.stops, *jobs)
+        return StopProfiles(self.inventory.site, self.ledger.state, *jobs)
 
     @cached_property
     def stop_curve(self) -> StopCurve:
         return StopCurve(*map(self.gangs.spread, self.stops.by_job))
 
+    def follow_stops(self) -> None:
+        if self._stops_version != (self.ledger.stops_version, self.ledger.state.format):
+            self._forget_stops()
+
     def _forget_stops(self) -> None:
-        self._stops_version = self.ledger.stops_version
+        self._stops_version = self.ledger.stops_version, self.ledger.state.format
         self.__dict__.pop("stops", None)
         self.__dict__.pop("stop_curve", None)
 
@@ -141,8 +145,7 @@ class Allocations:
             )
 
     def job_changed(self, job: JobRecord) -> None:
-        if self._stops_version != self.ledger.stops_version:
-            self._forget_stops()
+        self.follow_stops()
         waits = job.state in ("queued", "parked")
         for jobs, belongs in (
             (self.waiting, waits),

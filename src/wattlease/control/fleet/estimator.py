@@ -64,6 +64,7 @@ class Estimator:
         self._learned: tuple[LeaseTime, Gangs, _Wants, _Wants] | None = None
 
     def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:
+        self._allocations.follow_stops()
         self._changes.note_raises(self._fleet.rise_cap_w)
         self._fleet.reconcile(now)
         standing = self._muster.take(now)

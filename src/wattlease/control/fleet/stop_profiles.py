@@ -3,10 +3,14 @@
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, sum_by
-from wattlease.ledger.stops import Samples, StopSample, stop_kind
+from wattlease.ledger.records import State
+from wattlease.ledger.stops import StopSample, stop_kind
 from wattlease.model.site import Site
 from wattlease.model.stop_curves import NO_FALL, READ_EVERY_S, StopMeasure
 
+FIRST_FORMAT = 3
+NO_FREEZE = StopMeasure(left=1.0)
+"""A freeze takes nothing from it."""
 SPREADS = 3.0
 """Jobs that have not been measured count this many standard errors worse than the sample."""
 WIDTH_NOISE_S = 0.015
@@ -42,9 +46,11 @@ class StopProfiles:
     """A kind is a workload's sliced jobs, or its other ones. Arguments have one element a job."""
 
     def __init__(
-        self, site: Site, logged: Samples, workload: Ints, sliced: Mask, size: Floats, own: Floats
+        self, site: Site, state: State, workload: Ints, sliced: Mask, size: Floats, own: Floats
     ) -> None:
         self._site = site
+        self._measurable = state.format >= FIRST_FORMAT
+        """Else no stop can be logged, and promises rest on a freeze's rating."""
         self.names = [
             stop_kind(each.server_type, each.name, slices)
             for each in site.workloads
@@ -55,7 +61,7 @@ class StopProfiles:
         """By job. Load that belongs to no known job has one more, the last."""
         self.own: Mask = ~np.isnan(own[0])
         """By job: it has been measured itself."""
-        self.samples = [logged.get(name, []) for name in self.names]
+        self.samples = [state.stops.get(name, []) for name in self.names]
         self.known: Mask = np.array([*map(bool, self.samples), True])
         # A few large gangs among many small jobs average out no better than a few jobs do.
         size = size * ~self.own
@@ -85,5 +91,6 @@ class StopProfiles:
     def _expected(self, kind: int, jobs: float) -> StopMeasure:
         if self.samples[kind]:
             return expected(self.samples[kind], jobs)
-        # Only an owner can ask for a freeze, and promises of earlier releases rest on its rating.
-        return NO_FALL if is_sliced(kind) else StopMeasure()
+        if is_sliced(kind):
+            return NO_FALL
+        return NO_FREEZE if self._measurable else StopMeasure()

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Sequence, Set
 from dataclasses import replace
 from datetime import datetime
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -31,6 +31,8 @@ class Capacity:
         free &= ~allocations.asleep & ~allocations.withdrawn & (snapshot.flags & leases.LEASED != 0)
         if schedule.limits:
             free &= snapshot.flags & leases.BLIND == 0
+        for placing in schedule.floor_cache.arrivals(WHOLE_SITE):
+            free[placing.servers] &= bool(placing.spec.external)
         self._homes = self._set_homes_aside(free) if free.any() else {}
         self._free: dict[tuple[int, int], list[int]] = {}
         for server in np.flatnonzero(free).tolist():
@@ -39,6 +41,9 @@ class Capacity:
         self._promised: Counter[tuple[int, int]] = Counter()
         self.near = schedule.near
         self._limited = {limit.scope for limit in self.near}
+        self._lacking_w = np.zeros(inventory.halls)
+        for limit in (x for x in self.near if x.scope != WHOLE_SITE):
+            self._lacking_w[limit.scope] = max(self._lacking_w[limit.scope], limit.refill_w)
 
     @property
     def empty(self) -> bool:
@@ -63,6 +68,10 @@ class Capacity:
     def limited(self, hall: int) -> bool:
         return not self._limited.isdisjoint((hall, WHOLE_SITE))
 
+    def lacking_w(self, hall: int) -> float:
+        """The load that its booked drops have lost, and new jobs could give back."""
+        return max(float(self._lacking_w[hall]), 0.0)
+
     def kept_down(self, hall: int) -> bool:
         """Whether parked jobs must stay away."""
         return not self._schedule.kept_down.isdisjoint((hall, WHOLE_SITE))
@@ -75,7 +84,13 @@ class Capacity:
         """Set aside the servers that jobs already on the move are heading for."""
         allocations, halls = self._allocations, self._inventory.hall_index
         for job in (*allocations.departing.values(), *allocations.interrupted.values()):
-            if job.hall in halls and job.spec.workload in self._inventory.workload_index:
+            known = job.hall in halls and job.spec.workload in self._inventory.workload_index
+            # Servers that are too few for it are kept by turns, as for any waiting gang.
+            if (
+                job.hall
+                and known
+                and self.spare(job.spec.workload, halls[job.hall]) >= job.spec.servers
+            ):
                 self.keep(job, halls[job.hall])
 
     def keep(self, job: JobRecord, hall: int) -> None:
@@ -110,7 +125,8 @@ class Capacity:
 
     @cached_property
     def _staying_w(self) -> Floats:
-        return self._snapshot.staying_w.copy()
+        snapshot = self._snapshot
+        return snapshot.likely.occupied_w(self._inventory.peak_w, snapshot.staying)
 
     def _spare_load_w(self, hall: int, for_event: str) -> float:
         """The load that a hall can lose and still give its booked drops: moved jobs stay away."""
@@ -119,6 +135,7 @@ class Capacity:
         if not drops_w:
             return NEVER
         floor_w = self._schedule.floor_cache.floor(hall, False).power_w
+        floor_w += self._snapshot.lapsing_w(hall)
         return self._inventory.total(self._staying_w, hall) - max(drops_w) - floor_w
 
     def take(self, job: JobRecord, halls: list[int], at: datetime) -> Arrival | None:
@@ -149,6 +166,7 @@ class Capacity:
                     if names[free[count - 1]] in shunned:
                         continue
                 servers, self._free[key] = free[:count], free[count:]
+                self._lacking_w[hall] -= self._snapshot.demand_w(job.spec, servers[0])
                 return self.arrival(job, servers)
         return None
 
@@ -168,7 +186,17 @@ class Capacity:
             schedule = schedule.under(floor_cache)
         restoring_gb = 0.0 if returning else sum(x.spec.checkpoint_gb for x in arrivals)
         proposed = schedule.under(floor_cache.beside(arrivals, gone), restoring_gb)
-        return gate.objection(schedule, proposed)
+        if gone is not None or not returning:
+            return gate.objection(schedule, proposed)
+        return gate.objection_to_starts(schedule, proposed, partial(self._demand_w, arrivals))
+
+    def _demand_w(self, arrivals: Sequence[Arrival], limit: Limit) -> float:
+        """What these jobs add to a booking's load at its start."""
+        return sum(
+            self._snapshot.demand_w(spec, servers[0])
+            for spec, servers, end in arrivals
+            if end > limit.start and limit.covers(int(self._inventory.hall[servers[0]]))
+        )
 
     def type_of(self, workload: str) -> int:
         inventory = self._inventory

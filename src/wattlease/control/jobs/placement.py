@@ -200,7 +200,7 @@ class Placement:
             self.schedules.current(snapshot),
             snapshot.allocations.number > job.number,
         )
-        last_end = next(end for each, end in schedule.last_ends() if each is limit)
+        last_end = next(end for each, end in schedule.last_ends() if each.key == limit.key)
         last_end = min(last_end, arrival.ends_at)  # It may outstay its limit, if cut off.
         queue = in_turn and bool(passed.any()) and not capacity.objection([arrival], gone=passed)
         self._backoffs.append(
@@ -235,6 +235,7 @@ class Placement:
             ),
             key=lambda hall: (
                 hall != home and job.hall is not None,
+                0.0 if job.token else -capacity.lacking_w(hall),
                 capacity.limited(hall),
                 hall != home,
                 -capacity.spare(job.spec.workload, hall),

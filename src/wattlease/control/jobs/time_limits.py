@@ -14,6 +14,7 @@ from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.power.load import SLIP_S
 from wattlease.ledger.entries import JobStopping, TimeCounted, TimeLeft
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase
@@ -29,8 +30,6 @@ FREE_CAP = 0.99
 """A cap at this share of a job's peak holds nothing back: the peak is no better known."""
 CLEAR_OF_CAP = 0.95
 """A server at its cap reads above this share of it, whatever its meter's error."""
-SLIP_S = 30.0
-"""Launches and failovers make a job end a little late. Up to this, `ENDING_S` has room for it."""
 UNLOGGED_S = 30.0
 """Format 2 logged the time that events cost a job up to this late."""
 SAME_S = 1e-3

@@ -3,6 +3,7 @@
 from collections import deque
 from datetime import UTC, datetime
 from itertools import islice, takewhile
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -16,8 +17,6 @@ from wattlease.model.views import Period
 KEPT_SECONDS = 900
 REPEATED_SECONDS = 5
 KEPT_SPANS = 1000
-KEPT_CHANGES = 15
-"""At one a second, these cover a baseline and `SPARE_S`."""
 SPARE_S = 2.0
 """A request may have been sent this long before a successor takes it."""
 JOINED_S = 0.01
@@ -71,9 +70,16 @@ class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     contact: Contact | None = None
     moved_w: list[float] = []
     withheld: list[list[tuple[float, float]]] = []
+    """Only 0.3.0 fills or reads it."""
     left: list[tuple[int, int]] = []
     inherited_w: list[float] = []
     acting: list[tuple[str, int]] = []
+
+
+class ScopeLoad(NamedTuple):
+    power_w: float
+    """A scope's baseline, less the jobs that have ended since."""
+    ended_w: float
 
 
 class History:
@@ -89,8 +95,6 @@ class History:
         self._understated = 1.0
         self._moved_w = np.zeros(halls + 1)
         """By scope: the demand that events have moved out, which is no fall in its load."""
-        self._withheld = [deque[tuple[float, float]](maxlen=KEPT_CHANGES) for _ in self._free]
-        """By scope: from each calendar time, what servers that had capped themselves lacked."""
         self.left: set[tuple[int, int]] = set()
         """Jobs, and the halls that they left while those were held."""
         self.acting: list[tuple[str, int]] = []
@@ -111,31 +115,20 @@ class History:
         )  # What came before is taken to be like the oldest.
         return float((spans_s * power_w).sum() / BASELINE_S)
 
-    def load_w(self, scope: int, at_s: float = NEVER) -> float | None:
-        """Its baseline at a calendar time, less the jobs that have ended since; None if unknown."""
+    def load(self, scope: int, at_s: float = NEVER) -> ScopeLoad | None:
+        """At a calendar time. None if it is unknown."""
         if not self._free[scope]:
             return None
         _, spans_s, power_w, demand_w = self._counted(scope, at_s)
         if not spans_s.any():
             return None
         ended_w = np.average(demand_w, weights=spans_s) - self._demand_w[scope]
-        return float(np.average(power_w, weights=spans_s) - max(ended_w, 0.0) * self._understated)
+        ended_w = max(float(ended_w), 0.0) * self._understated
+        return ScopeLoad(float(np.average(power_w, weights=spans_s)) - ended_w, ended_w)
 
-    def withheld_w(self, scope: int, before_s: float = NEVER) -> float:
-        """How much lower that baseline is for servers that had capped themselves."""
-        if not (self._free[scope] and self._withheld[scope]):
-            return 0.0
-        ends_s, spans_s, _, _ = self._counted(scope, before_s)
-        since_s, withheld_w = np.array(self._withheld[scope]).T
-        then_w = np.append(0.0, withheld_w)[np.searchsorted(since_s, ends_s)]
-        return float(np.average(then_w, weights=spans_s)) if spans_s.any() else 0.0
-
-    def note_withheld(self, by_hall_w: Floats) -> None:
-        withheld_w = with_site(by_hall_w)
-        for scope in np.flatnonzero(self._is_free()).tolist():
-            changes = self._withheld[scope]
-            if withheld_w[scope] != (changes[-1][1] if changes else 0.0):
-                changes.append((self.last_s, float(withheld_w[scope])))
+    def is_free(self, scope: int) -> bool:
+        """Whether its readings count for baselines now."""
+        return bool(self._is_free()[scope])
 
     def note_demand(self, by_hall_w: Floats, moved_w: Floats, understated: float) -> None:
         """What the jobs are declared to draw beyond idle, and by what factor that may be low.
@@ -212,9 +205,10 @@ class History:
         free = [_last(each, NEVER) for each in self._free]
         seconds = self.recent(REPEATED_SECONDS)
         held, moved_w = self.held.tolist(), self._moved_w.tolist()
-        withheld = [list(each) for each in self._withheld]
-        moves = moved_w, withheld, sorted(self.left), self._inherited_w.tolist(), self.acting
-        return BaselineSync(term, seconds, free, held, self.meter, self.contact, *moves)
+        moves = sorted(self.left), self._inherited_w.tolist(), self.acting
+        return BaselineSync(
+            term, seconds, free, held, self.meter, self.contact, moved_w, [], *moves
+        )
 
     def follow(self, baseline_sync: BaselineSync) -> None:
         if baseline_sync.term < self._term or len(baseline_sync.held) != len(self.held):
@@ -226,8 +220,6 @@ class History:
             baseline_sync.meter,
             baseline_sync.contact,
         )
-        withheld = baseline_sync.withheld or [[] for _ in self._free]
-        self._withheld = [deque(each, KEPT_CHANGES) for each in withheld]
         self._moved_w[:], self.left = baseline_sync.moved_w or 0.0, set(baseline_sync.left)
         self.acting = baseline_sync.acting
         self._inherited_w[:] = baseline_sync.inherited_w or self._moved_w

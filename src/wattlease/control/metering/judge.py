@@ -123,6 +123,8 @@ class Judge:
             confirmed = self._event.confirmed and not self._event.revision
             enters = from_w <= part.limit_w or (opening and confirmed)
             enters |= opening and at_s - part.since_s <= EDGE_S
+            # A sample that reaches past the end may hold the ramp, and is not weighed.
+            enters |= part.until_s - from_s < HALF_S
             leaves = high_w is None or high_w <= part.limit_w or part.until_s - from_s <= EDGE_S
             if length_s > 0 and not (length_s <= UNWATCHED_S and enters and leaves):
                 self._find("unread", gap)

@@ -30,17 +30,6 @@ IDLE_WORK_S = 1.0
 """How often jobs' speeds are worked out while no event is being traced."""
 
 
-def _withheld_w(snapshot: FleetSnapshot) -> Floats:
-    """By hall: what jobs lack. With no event, their leases have lapsed or they are yet to rise."""
-    inventory, draws = snapshot.inventory, snapshot.draws
-    free = snapshot.running & snapshot.verified & (snapshot.cap_w >= draws.high_w)
-    held = snapshot.staying & (snapshot.phase < Phase.DONE) & (snapshot.silent | ~free)
-    if not held.any():
-        return np.zeros(inventory.halls)
-    lacking_w = draws.level_w(inventory.peak_w, held) - snapshot.estimate_w
-    return inventory.by_hall(lacking_w * held).clip(0)
-
-
 @dataclass(eq=False)
 class PowerRecorder:
     inventory: Inventory
@@ -120,8 +109,7 @@ class PowerRecorder:
             )
             if any(was_held[hall] and not history.held[hall] for _, hall in history.left):
                 # A free reading lacks the moved jobs' power, so it must lack their demand too.
-                self._demanded_at = LONG_AGO
-                self.note_demand(snapshot)
+                self.note_demand(snapshot, afresh=True)
         news = self._leavers.note(afresh=begins) or begins
         emptied, was = {hall for _, hall in history.left}, history.acting
         history.acting = sorted(
@@ -143,14 +131,13 @@ class PowerRecorder:
                 demand_w[inventory.hall[home]] += snapshot.demand_w(job.spec, home)
         return demand_w
 
-    def note_demand(self, snapshot: FleetSnapshot) -> None:
-        """A new leader must, before it says how far any load has fallen."""
+    def note_demand(self, snapshot: FleetSnapshot, afresh: bool = False) -> None:
+        """An answer needs it `afresh`, so that its fall in load and its floor are of one moment."""
         history, now = self.history, snapshot.now
-        if now - self._demanded_at >= IDLE_WORK_S:
+        if afresh or now - self._demanded_at >= IDLE_WORK_S:
             self._demanded_at = now
             demand_w, moved_w = self._demand_w(snapshot), self._leavers.moved_w(snapshot)
             history.note_demand(demand_w, moved_w, snapshot.profiles.understated)
-            history.note_withheld(_withheld_w(snapshot))
 
     def sample(self, snapshot: FleetSnapshot) -> bool:
         """True if that completes a second."""

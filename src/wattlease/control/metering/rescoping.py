@@ -41,7 +41,6 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
             moved_w=moved(told.moved_w),
             inherited_w=moved(told.inherited_w),
             left=[(job, was_at.index(hall)) for job, hall in told.left if hall in was_at],
-            withheld=[[] if at is None else told.withheld[at] for at in was_at],
             held=[all(told.held) if at is None else told.held[at] for at in was_at[:-1]],
             contact=told.contact and replace(told.contact, power_w=moved(told.contact.power_w)),
         )

@@ -11,7 +11,7 @@ from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.grants import Grants
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.stop_profiles import StopProfiles, is_sliced
+from wattlease.control.fleet.stop_profiles import FIRST_FORMAT, StopProfiles
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.ramp import SUSTAINED
@@ -23,9 +23,8 @@ from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import MeasureStop, StopMeasured
 from wattlease.model.timing import LeaseTime
 
-FIRST_FORMAT = 3
 FIRST_SAMPLE = 8
-"""How many jobs of a new sliced kind are tried at once, if the ramp has room for them."""
+"""How many jobs of a new kind are tried at once, if the ramp has room for them."""
 ENOUGH = 4
 """It is logged, and so offered, once it has this many samples or no more jobs to try."""
 ROUTINE_S = 600.0
@@ -170,10 +169,10 @@ class StopProber:
         self._routine_at = snapshot.now + ROUTINE_S
         self._failures.clear()
         room_w = min(room_w, ROUTINE_SHARE * float(snapshot.top_w.sum()))
-        self._try(snapshot, self._drawn(jobs & ~self._stops.own), steps_w, room_w)
+        self._try(snapshot, self._drawn(jobs & ~self._stops.own, steps_w), steps_w, room_w)
 
     def _watch(self, snapshot: FleetSnapshot, jobs: Mask) -> None:
-        for row in self._drawn(jobs):
+        for row in self._drawn(jobs, snapshot.gangs.size):
             self._ask(snapshot, row, pause=False)
 
     def _try_new(self, snapshot: FleetSnapshot, jobs: Mask, steps_w: Floats, room_w: float) -> None:
@@ -183,18 +182,17 @@ class StopProber:
             (turn, row)
             for kind in np.unique(kinds[jobs]).tolist()
             if not self._has_enough(kind)
-            for turn, row in enumerate(self._first_sample(jobs & (kinds == kind), kind, steps_w))
+            for turn, row in enumerate(self._first_sample(jobs & (kinds == kind), steps_w))
         ]
         self._try(snapshot, [row for _, row in sorted(turns)], steps_w, room_w)
 
-    def _first_sample(self, jobs: Mask, kind: int, steps_w: Floats) -> list[int]:
-        """No offer waits for a frozen kind, so the load is disturbed as little as can be."""
-        if is_sliced(kind):
-            return self._drawn(jobs)[:FIRST_SAMPLE]
-        return [int(np.argmin(np.where(jobs, steps_w, np.inf)))]
+    def _first_sample(self, jobs: Mask, steps_w: Floats) -> list[int]:
+        """A mistake about the largest would cost the most, so it is never left to chance."""
+        drawn, largest = self._drawn(jobs, steps_w), int(np.argmax(steps_w * jobs))
+        return [largest, *(row for row in drawn if row != largest)][:FIRST_SAMPLE]
 
     def _has_enough(self, kind: int) -> bool:
-        return len(self._found.get(kind, ())) >= (ENOUGH if is_sliced(kind) else 1)
+        return len(self._found.get(kind, ())) >= ENOUGH
 
     def _try(
         self, snapshot: FleetSnapshot, rows: list[int], steps_w: Floats, room_w: float
@@ -206,10 +204,10 @@ class StopProber:
                 room_w, count = room_w - steps_w[row], count + 1
                 self._ask(snapshot, row, pause=True)
 
-    def _drawn(self, jobs: Mask) -> list[int]:
-        """At random: the cheapest jobs of a workload need not run the same program as the rest."""
-        rows = np.flatnonzero(jobs)
-        return [int(rows[at]) for at in self._rng.sample(range(len(rows)), min(len(rows), AT_ONCE))]
+    def _drawn(self, jobs: Mask, weights: Floats) -> list[int]:
+        """At random, by size: the cheapest jobs need not run the same program as the rest."""
+        rows = np.flatnonzero(jobs).tolist()
+        return sorted(rows, key=lambda row: self._rng.expovariate(float(weights[row])))[:AT_ONCE]
 
     def _ask(self, snapshot: FleetSnapshot, row: int, pause: bool) -> None:
         allocations, draws, now = self._allocations, snapshot.likely, snapshot.now

@@ -61,7 +61,7 @@ class Admission:
         self._sure_s = max(self._left_s - timing.failover_s, quickest_s)
         self._fall_w = self._wander_w = 0.0
         if asked.floating:
-            self._fall_w = fall_w + self._ending_w()
+            self._fall_w = fall_w + self._ending_w() + snapshot.lapsing_w(asked.scope)
             self._wander_w = self._baseline_swing_w()
 
     def accepts(self, drop: bool) -> bool:

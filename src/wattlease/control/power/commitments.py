@@ -43,6 +43,8 @@ class Commitments:
         """The events for which jobs have left or servers slept."""
         self.version = 0
         self._room: tuple[LeaseTime, dict[int, float]] = now, {}
+        for event in ledger.open_events.values() if clock.leaps else ():
+            self._parts[event.request.id] = self._begun_before_a_leap(event)
         self._rebuild(list(ledger.open_events), now)
 
     def __contains__(self, name: str) -> bool:
@@ -118,13 +120,10 @@ class Commitments:
         """The bookings that start soon, or have, whose load at the start is not yet in the log."""
         for limit in self.limits:
             if limit.floating and (limit.start < now + NEAR_S or limit.id in self.acting):
-                event = self._ledger.open_events.get(limit.id)
-                if event and event.revision == limit.revision:
-                    yield event, limit
-
-    def follow_fall(self, event: EventRecord, limit: Limit, fall_w: float) -> None:
-        if event.request.drop_mw:
-            limit.target_w, limit.baseline_w = event.owed_w - fall_w, event.baseline_w - fall_w
+                for event in (self._ledger.open_events.get(limit.id), self._proposed.get(limit.id)):
+                    if event and event.revision == limit.revision:
+                        yield event, limit
+                        break
 
     def parts(self, event: EventRecord) -> list[Limit]:
         """An event's window on this leader's clock: one limit for each target in it."""
@@ -164,6 +163,16 @@ class Commitments:
         self.version += 1
         self._find_near(now)
 
+    def _begun_before_a_leap(self, event: EventRecord) -> list[Limit]:
+        """Its parts as the last leader had them, if the calendar leapt ahead while it held them."""
+        agreed = event.terms[-1].changed_at if event.terms else event.asked_at
+        for at, offset_s in self.clock.leaps if event.target_w is not None else ():
+            by_s, parts = self._offset_s - offset_s, self.parts(event)
+            known = agreed is not None and agreed.timestamp() <= at + offset_s
+            if known and parts and parts[0].due + by_s - self.lead_s <= at:
+                return [replace(x, due=x.due + by_s, end=x.end + by_s) for x in parts]
+        return []
+
     def _carried_on(self, new: list[Limit], old: list[Limit], now: LeaseTime) -> list[Limit]:
         """Once shedding has begun, not even a step of every calendar ends a window early."""
         for back, limit in enumerate(reversed(new), 1):
@@ -171,6 +180,8 @@ class Commitments:
             if len(same_terms) >= back:
                 known = same_terms[-back]
                 limit.credit_j, limit.waits_until = known.credit_j, known.waits_until
+                if limit.floating:
+                    limit.follow(known.fall_w, known.refill_w)
                 if known.due - self.lead_s <= now:
                     # A calendar that goes back and then returns must not leave a later end behind.
                     ends = self._ends.setdefault(limit.id, {})

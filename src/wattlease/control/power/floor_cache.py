@@ -49,6 +49,16 @@ class FloorCache:
         site = self.snapshot.inventory.site
         return lead_s(site.timing, site.ratings) - 2 * site.timing.failover_s
 
+    @cached_property
+    def ramp_times_s(self) -> tuple[float, float]:
+        """How long the ramp needs to bring every job to full power: from here, and from idle."""
+        load, inventory = self._load(WHOLE_SITE, True), self.snapshot.inventory
+        full_w = (load.draws.running_w(inventory.peak_w) - inventory.idle_w) * load.busy
+        held_w = load.draws.running_w(self.snapshot.cap_w) - inventory.idle_w
+        to_come_w = full_w - held_w * (load.busy & ~load.paused)
+        pace_w = self.rates.ramp_w_per_s
+        return float(to_come_w.sum()) / pace_w, float(full_w.sum()) / pace_w
+
     def beside(self, arrivals: Sequence[Arrival], gone: Mask | None = None) -> "FloorCache":
         return replace(self, arrivals=lambda scope: [*self.arrivals(scope), *arrivals], gone=gone)
 

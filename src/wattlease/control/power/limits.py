@@ -49,6 +49,21 @@ class Limit:
     """It is within its lead, but to shed before this is needless."""
     credit_j: float = 0.0
     """The energy by which the window so far has been under the aim."""
+    fall_w: float = 0.0
+    """How far the load has fallen since such a drop was booked. Target and baseline have too."""
+    refill_w: float = 0.0
+    """The part of that which jobs that start now would give back."""
+
+    @property
+    def stated(self) -> "Limit":
+        """As it was promised, whatever the load has done."""
+        target_w, baseline_w = self.target_w + self.fall_w, self.baseline_w + self.fall_w
+        return replace(self, target_w=target_w, baseline_w=baseline_w, fall_w=0.0, refill_w=0.0)
+
+    def follow(self, fall_w: float, refill_w: float) -> None:
+        self.target_w += self.fall_w - fall_w
+        self.baseline_w += self.fall_w - fall_w
+        self.fall_w, self.refill_w = fall_w, refill_w
 
     @property
     def key(self) -> tuple[str, float]:

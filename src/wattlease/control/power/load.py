@@ -17,6 +17,8 @@ from wattlease.model.timing import LeaseTime
 
 ENDING_S = 90.0
 """A job is gone this long after its time limit: schedulers warn, kill and clean up."""
+SLIP_S = 30.0
+"""Launches and failovers make a job end a little late. Up to this, `ENDING_S` has room for it."""
 LINGER_S = 3600.0
 """A cut-off server may keep its job past its limit for this long. The alarm rings meanwhile."""
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.limits import Limit, lead_s, quick_s
-from wattlease.control.power.load import ENDING_S
+from wattlease.control.power.load import ENDING_S, SLIP_S
 from wattlease.control.power.slots import (
     NEAR_S,
     PARK_FINISH_S,
@@ -28,7 +28,7 @@ from wattlease.control.power.slots import (
 from wattlease.model.timing import LeaseTime
 
 RECOVERY_S = 60.0
-"""How long jobs are taken to be held back after a window."""
+"""How long jobs are taken to be held back after a window, unless the ramp is slower."""
 WAIT_SLACK = 0.003
 
 
@@ -181,15 +181,20 @@ class Schedule:
 
         Earlier events hold jobs back, and jobs get that time back. Even a limit that is above the
         load does so: more jobs may start, and each is capped at what is thought to be its peak.
+        Nor does a time limit run down while its job waits for the ramp.
         """
-        lent_s, held_until, delay = 0.0, self.now, self._delay
+        if not self.limits:
+            return
+        backlog_s, recovery_s = self.floor_cache.ramp_times_s
+        lent_s, recovery_s = max(backlog_s - SLIP_S, 0.0), max(recovery_s, RECOVERY_S)
+        held_until, delay = self.now + lent_s, self._delay
         ending_s = ENDING_S + self._site.power_off_s * self.floor_cache.snapshot.inventory.may_sleep
         for limit in sorted([*self.limits, delay], key=lambda x: x.due) if delay else self.limits:
             begin = limit.due - self.lead_s
             if limit is not delay:
                 yield limit, begin - ending_s - lent_s + max(held_until - max(begin, self.now), 0)
-            lent_s += max(limit.end + RECOVERY_S - max(begin, held_until), 0)
-            held_until = max(held_until, limit.end + RECOVERY_S)
+            lent_s += max(limit.end + recovery_s - max(begin, held_until), 0)
+            held_until = max(held_until, limit.end + recovery_s)
 
     def _parked_by(self, limit: Limit) -> LeaseTime:
         return limit.due - self.lead_s - PARK_FINISH_S

@@ -81,8 +81,19 @@ class Shed:
         ):
             if self._lower_cheapest(planner, levels, servers, lowest_w, lower):
                 return
-        # The promise outranks a job's wish for full speed.
-        self._pause(inside)
+        full_speed = snapshot.allocations.full_speed & inside
+        self._pause(inside & ~full_speed)
+        if full_speed.any() and not self._can_wait(levels):
+            # The promise outranks a job's wish for full speed.
+            least_w = snapshot.draws.level_w(snapshot.inventory.min_cap_w, snapshot.top_run)
+            if not self._lower_cheapest(planner, levels, full_speed, least_w, self._pause):
+                self._pause(full_speed)
+
+    def _can_wait(self, levels: Levels) -> bool:
+        """For caps that were ignored to be tried again. Others could still land after that."""
+        site = self._snapshot.inventory.site
+        needed_s = quick_s(site.timing, site.ratings) + site.timing.failover_s
+        return levels.at - self._snapshot.now > needed_s
 
     def _lower_cheapest(
         self,

@@ -25,6 +25,7 @@ BUDGETS: dict[Lane, Budget] = {
     "read": Budget(0.10, 0.5),
 }
 
+JUDGED: tuple[Lane, ...] = "event", "change", "preview"
 BATCH = 16
 """Light requests in one step."""
 STEP_S = 300e-6
@@ -76,6 +77,8 @@ class Backlog:
         self._last: Lane | None = None
         self.log_full = False
         """Holds back the `change` lane, so that little lies in the log ahead of an acceptance."""
+        self.gated = False
+        """Holds back the lanes whose requests must be judged with all earlier changes made."""
 
     @property
     def wake_at(self) -> LeaseTime:
@@ -116,5 +119,6 @@ class Backlog:
 
     def _waiting(self) -> Iterator[tuple[Lane, _Queue]]:
         for lane, queue in self._queues.items():
-            if queue.callers and not (lane == "change" and self.log_full):
+            held = (lane == "change" and self.log_full) or (lane in JUDGED and self.gated)
+            if queue.callers and not held:
                 yield lane, queue

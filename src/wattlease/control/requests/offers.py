@@ -39,6 +39,7 @@ class Offers:
 
     def preview(self, request: api.EventRequest, now: LeaseTime) -> views.Preview:
         events, snapshot = self._leader.events, self._leader.recent(now)
+        self._leader.power_recorder.note_demand(snapshot, afresh=True)
         event, limit = events.judge(request, "", snapshot)
         feasible_w, reason = event.feasible_w or 0.0, event.reason or ""
         accepted = event.target_w is not None

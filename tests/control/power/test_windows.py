@@ -1,0 +1,42 @@
+"""What holds from an event's acceptance to its verdict."""
+
+import pytest
+
+from tests.control.live import LiveSite
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
+
+
+def test_a_new_leader_holds_a_window_in_which_every_calendar_leapt_ahead():
+    live = LiveSite()
+    event = live.event("e", 5, hold_s=30, drop_mw=0.03)
+    live.wait(8)
+    live.world.skip(120)
+    live.wait(5)
+    live.cluster.leader().kill()
+    live.wait(20)
+    assert live.power_mw() <= event.target_mw
+    live.wait(15)
+    assert live.power_mw() > 0.99 * event.baseline_mw
+
+
+def test_status_shows_a_verdict_as_soon_as_the_event_does():
+    live = LiveSite()
+    live.event("e", 2, hold_s=4, drop_mw=0.03)
+    live.wait(7)
+    while (verdict := live.ask(api.GetEvent("e")).verdict) == "pending":
+        live.status()
+    assert [event.verdict for event in live.status().events] == [verdict]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_cap_that_is_ignored_once_costs_no_job_its_full_speed(seed):
+    jobs = (JobGroup("work", 34, pausable=False),)
+    live = LiveSite(40, seed=seed, jobs=jobs, physics=PhysicsSettings(cap_fail_rate=0.15))
+    live.submit("urgent", servers=6, full_speed=True)
+    live.wait(15)
+    live.take_offer("e", 14)
+    for _ in range(50):
+        live.wait(0.2)
+        snapshot = live.snapshot()
+        assert snapshot.cap_w[snapshot.allocations.full_speed].min() >= 6100
