@@ -29,6 +29,7 @@ class Changes:
         count = inventory.count
         self._cap_w = np.zeros(count, np.float32)
         self._running = np.zeros(count, bool)
+        self._rise_cap_w: Floats = np.zeros(count, np.float32)
         self._by_stop = np.zeros(count, bool)
         """Its last change may have been a stop, and not a new cap on a job that was stopped."""
         self._last_w: Floats = np.zeros(count, np.float32)
@@ -54,6 +55,7 @@ class Changes:
         """One that was sent since the last look may be acknowledged, and over, by this one."""
         self._rising = rise_cap_w > 0
         self._last_w = np.maximum(self._last_w, rise_cap_w)
+        self._rise_cap_w = rise_cap_w.copy()
 
     def note(self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats) -> None:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
@@ -66,7 +68,7 @@ class Changes:
             self.proved_cap_w[at] = np.where(
                 running[at] & ~ran[at],
                 self._inventory.peak_w[at],
-                np.maximum(self.proved_cap_w[at], cap_w[at]),
+                np.maximum(self.proved_cap_w[at], np.maximum(cap_w[at], self._rise_cap_w[at])),
             )
             self._cap_w[at], self._running[at] = cap_w[at], running[at]
         self._silent, self._last_w = standing.silent, level_w
@@ -102,7 +104,8 @@ class Changes:
         """Its agent knows when a job was frozen, which a new leader would take to be just now."""
         at = np.flatnonzero((stopped_s > 0) & (self.at > standing.heard - stopped_s + DATED_S))
         at = at[~standing.running[at] & ~draws.sliced[at] & self._by_stop[at]]
-        self.at[at], self.was_w[at] = standing.heard[at] - stopped_s[at], draws.high_w[at]
+        frozen_at = standing.heard[at] - stopped_s[at] + DATED_S / 2
+        self.at[at], self.was_w[at] = frozen_at, draws.high_w[at]
 
     def verified(self, standing: Standing, draws: Draws) -> Mask:
         """The servers whose meters have been read since their last change settled."""
@@ -190,9 +193,12 @@ class Changes:
         """A change can come before the last one has run its course. This sets the cap's anew."""
         heard, to_w, cap_w = standing.heard[at], standing.cap_w[at], standing.cap_w.copy()
         from_w = np.where(self._cap_w[at] > 0, self.falling_cap_w(at, heard), to_w)
+        # It may have taken a raise that it never reported, and be falling from that.
+        unreported = self._rise_cap_w[at] > to_w + 1
+        from_w = np.where(unreported, np.maximum(from_w, self._rise_cap_w[at]), from_w)
         # One that was silent capped itself some time ago, and its meter shows how far it has got.
         lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
-        cap_w[at] = from_w = np.where(self._silent[at] & ran[at], lapsed_w, from_w)
+        cap_w[at] = from_w = np.where(self._silent[at] & ran[at] & ~unreported, lapsed_w, from_w)
         moved = to_w != self._cap_w[at]
         self._from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
         self._capped_at[at[moved]] = heard[moved]

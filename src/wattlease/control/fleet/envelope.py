@@ -16,6 +16,7 @@ from wattlease.control.fleet.allowances import Risks
 from wattlease.control.fleet.changes import Changes
 from wattlease.control.fleet.descent import Draws, cap_course, pause_course
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.fleet.occupancy import WARM_SHARE
 from wattlease.control.fleet.standing import Standing
 from wattlease.control.fleet.state import Fleet
 from wattlease.model.leases import Phase
@@ -60,7 +61,7 @@ class Envelope:
         granted_w = np.maximum(standing.cap_w, self.fleet.rise_cap_w)
         self.top_cap_w = np.where(standing.doubted, peak_w, granted_w)
         self.copying = np.flatnonzero(self._may_copy())
-        self.top_w = self._most_w(self.top_cap_w)
+        self.top_w = np.maximum(self._most_w(self.top_cap_w), self._unexplained_w())
         """The highest level that it has reported or may have been granted."""
 
     def high(self, at: LeaseTime) -> Outlook:
@@ -88,7 +89,7 @@ class Envelope:
         draws, unsure, inventory = self.draws, self._unsure, self.inventory
         late_w, at = np.zeros(inventory.count, np.float32), self.standing.now
         if not len(unsure):
-            return late_w
+            return late_w + self._first_slices_w
         ratings, cap_w = inventory.site.ratings, self.changes.proved_cap_w[unsure]
         low_w, high_w = draws.low_w[unsure], draws.high_w[unsure]
         above_w = np.minimum(cap_w, high_w + inventory.checkpoint_w[unsure])
@@ -100,7 +101,19 @@ class Envelope:
         lapsing_w = self.top_w[unsure] - self.leaseless_w[unsure] if lapsed.any() else 0
         fall_w = np.where(lapsed, lapsing_w, self._falls_w[1])
         late_w[unsure] = np.minimum(above_w * left, fall_w * (1 - left))
-        return late_w
+        return late_w + self._first_slices_w
+
+    @property
+    def _first_slices_w(self) -> Floats:
+        """Until its cap has settled, a slice need not have the shape or the partners planned."""
+        standing, draws, ratings = self.standing, self.draws, self.inventory.site.ratings
+        young = draws.sliced & ~standing.running
+        young &= self.changes.at > standing.now - ratings.cap_settle_s
+        at = np.flatnonzero(young)
+        first_w = np.zeros(self.inventory.count, np.float32)
+        top_w = np.minimum(draws.high_w[at], self.changes.falling_cap_w(at, standing.now))
+        first_w[at] = np.maximum(top_w - self.high(standing.now).level_w[at], 0)
+        return first_w
 
     @cached_property
     def swing_w(self) -> Floats:
@@ -144,6 +157,16 @@ class Envelope:
     def loosest_cap_w(self) -> Floats:
         """The highest cap that may be in force. One that is new may not have taken hold."""
         return np.where(self.verified, self.top_cap_w, self.inventory.peak_w)
+
+    def _unexplained_w(self) -> Floats:
+        """A server that does not run the ledger's job may go on drawing what it was read at."""
+        standing, readings = self.standing, self.fleet.readings
+        vacant = (self.gangs.row >= self.gangs.count) & (readings["token"] == 0)
+        other = (readings["token"] != 0) & ~standing.current & standing.running
+        warm = readings["draw_w"] > self.inventory.idle_w * (1 + WARM_SHARE)
+        shown = standing.responsive & warm & (vacant | other)
+        unexplained_w: Floats = np.minimum(readings["draw_w"], self.top_cap_w) * shown
+        return unexplained_w
 
     def _may_copy(self) -> Mask:
         """It reads or writes a checkpoint, or may have been told to."""

@@ -66,6 +66,8 @@ class Occupancy:
         warm = np.flatnonzero(hot & (readings["draw_w"] <= self._taken_w))
         left_at = np.where(self._lately_ours[warm], self._fleet.since, LONG_AGO)
         hot[warm] = readings["heard"][warm] > np.maximum(self._ours_at[warm], left_at) + COOLING_S
+        # Other load that has been seen there is not taken for fans while it is quiet.
+        hot[warm] |= readings["heard"][warm] < self._busy_until[warm]
         return hot
 
     def taken(self) -> Mask:

@@ -16,6 +16,9 @@ from wattlease.control.fleet.ripple import Pulses
 from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime, Ratings
 
+USABLE = 0.95
+"""Of the ramp limit. The rest covers what estimates miss."""
+
 
 @dataclass
 class FleetSnapshot:
@@ -195,6 +198,26 @@ class FleetSnapshot:
         return self.gangs.sum(
             self.draws.swing_w(cap_w, np.where(self.silent, self.top_run, self.run))
         )
+
+    @cached_property
+    def step_w(self) -> Floats:
+        """How far each server can step up by itself. A want that is put too high hides none."""
+        swing = self.profiles.swing[self.allocations.workload]
+        high_w = self.draws.high_w
+        low_w = np.minimum(self.draws.low_w, high_w * (1 - swing) / (1 + swing))
+        step_w: Floats = high_w - np.maximum(low_w, self.inventory.idle_w)
+        return step_w
+
+    @cached_property
+    def slices_room_w(self) -> float:
+        """What slices may have of the ramp limit, beside the widest step and one resume."""
+        return self.room_beside_w(self.gangs.sum(self.step_w))
+
+    def room_beside_w(self, job_steps_w: Floats) -> float:
+        inventory = self.inventory
+        widest_w = float(job_steps_w.max(initial=self.envelope.fleet.stray_step_w))
+        resume_w = float((inventory.min_cap_w - inventory.idle_w).max(initial=0))
+        return max(USABLE * inventory.site.ramp_mw_per_s * 1e6 - widest_w - resume_w, 0.0)
 
     @cached_property
     def job_hall(self) -> Ints:

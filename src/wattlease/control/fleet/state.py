@@ -25,6 +25,8 @@ class Fleet:
         count = inventory.count
         self.readings = np.zeros(count, READING)
         self.readings["heard"] = LONG_AGO
+        self.stray_step_w = 0.0
+        """The largest step that load of no known job may take."""
         self.via = inventory.first_relay.copy()
         # Without `raise_from` a lease cannot raise, so these first orders only extend leases.
         self.cap_w = inventory.peak_w.copy()

@@ -222,7 +222,9 @@ class Checkpoints:
         room_gb = ROUTINE_S * self.inventory.site.storage_gb_per_s
         room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
         count = max(fitting(allocations.checkpoint_gb[heads], room_gb), not flying)
-        for head in heads[: min(count, MAX_ATTEMPTS - len(self.attempts))].tolist():
+        heads = heads[: min(count, MAX_ATTEMPTS - len(self.attempts))]
+        pressing = requested[heads] | (overdue_s > 2 * allocations.checkpoint_every_s)[heads]
+        for head in self.governor.admit_saves(heads, snapshot, pressing).tolist():
             if (job := allocations.job_on(head)) and job.spec.checkpoint != "none":
                 self._begin(job, now)
 

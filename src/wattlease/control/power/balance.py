@@ -24,18 +24,21 @@ LOOK_AHEAD = 200
 """Of jobs in their own order, in each pass. Most passes end well before that."""
 
 
-def tolerated_w(site: Site) -> float:
-    return TOLERATED * site.ramp_mw_per_s * 1e6
+def tolerated_w(site: Site, room_w: float = NEVER) -> float:
+    """`room_w` is what other rises leave of the ramp limit."""
+    return min(TOLERATED * site.ramp_mw_per_s * 1e6, room_w)
 
 
-def most_w(site: Site) -> float:
-    return MOST * site.ramp_mw_per_s * 1e6
+def most_w(site: Site, room_w: float = NEVER) -> float:
+    return min(MOST * site.ramp_mw_per_s * 1e6, room_w)
 
 
-def too_uneven(pulses: Pulses, ripple_w: Floats, site: Site) -> Mask:
+def too_uneven(pulses: Pulses, ripple_w: Floats, site: Site, room_w: float = NEVER) -> Mask:
     """Which of these pulses to leave out of a ripple that is too large. Jobs' ends can do that."""
-    everyone = np.ones(len(pulses.height_w), bool)
-    return flips(pulses, everyone, ripple_w, np.ones(len(everyone)), most_w(site))
+    # However even a group of slices is, the last one to be released rises alone.
+    if (tall := pulses.height_w > room_w).any():
+        ripple_w = ripple_w - pulses.ripple_w(tall)
+    return tall | flips(pulses, ~tall, ripple_w, np.where(tall, NEVER, 1.0), most_w(site, room_w))
 
 
 def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_w: float) -> Mask:
@@ -55,7 +58,9 @@ def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_
     return flipped
 
 
-def release_order(pulses: Pulses, ripple_w: Floats, site: Site, must: bool = False) -> Ints:
+def release_order(
+    pulses: Pulses, ripple_w: Floats, site: Site, must: bool = False, room_w: float = NEVER
+) -> Ints:
     """The first of these jobs to release: in their own order, but that others may clear the way.
 
     None if any of them would make the ripple too large, unless one `must` go.
@@ -66,7 +71,7 @@ def release_order(pulses: Pulses, ripple_w: Floats, site: Site, must: bool = Fal
     for _ in range(PASSES):
         if not waiting.any() or len(order) >= MOST_A_PASS or pulses.height_w[order].sum() > round_w:
             break
-        rows = _next_released(pulses, waiting, ripple_w, site, must and not order)
+        rows = _next_released(pulses, waiting, ripple_w, site, must and not order, room_w)
         if not len(rows):
             break
         order += rows.tolist()
@@ -74,18 +79,20 @@ def release_order(pulses: Pulses, ripple_w: Floats, site: Site, must: bool = Fal
     return np.array(order, np.intp)
 
 
-def _next_released(pulses: Pulses, waiting: Mask, ripple_w: Floats, site: Site, must: bool) -> Ints:
+def _next_released(
+    pulses: Pulses, waiting: Mask, ripple_w: Floats, site: Site, must: bool, room_w: float
+) -> Ints:
     ahead, size_w = np.flatnonzero(waiting)[:LOOK_AHEAD], float(np.ptp(ripple_w))
     each_w = pulses[ahead].each_w()
     sizes_w = np.ptp(ripple_w - np.cumsum(each_w, axis=0), axis=1)
-    if count := _first(sizes_w > max(tolerated_w(site), size_w)):
+    if count := _first(sizes_w > max(tolerated_w(site, room_w), size_w)):
         return ahead[:count]
     sign = np.full(len(waiting), -1.0)
     rows, after_w = _evening(pulses, sign, ripple_w, np.where(waiting, 1, NEVER))
-    if count := _first(np.ptp(after_w, axis=1) > max(most_w(site), size_w)):
+    if count := _first(np.ptp(after_w, axis=1) > max(most_w(site, room_w), size_w)):
         return rows[:count]
     alone_w = np.ptp(ripple_w - each_w, axis=1)
-    return ahead[alone_w <= max(most_w(site), must * alone_w.min())][:1]
+    return ahead[alone_w <= max(most_w(site, room_w), must * alone_w.min())][:1]
 
 
 def _evening(pulses: Pulses, sign: Floats, ripple_w: Floats, cost: Floats) -> tuple[Ints, Floats]:

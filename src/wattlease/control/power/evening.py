@@ -15,7 +15,8 @@ def fill_gaps(snapshot: FleetSnapshot, shed: Shed, plan: Plan, planner: Planner)
     draws, gangs = snapshot.draws, snapshot.gangs
     if not (snapshot.run & ~shed.run & draws.sliced).any():
         return
-    allowed_w = max(tolerated_w(snapshot.inventory.site), float(np.ptp(snapshot.pulses.ripple_w())))
+    allowed_w = tolerated_w(snapshot.inventory.site, snapshot.slices_room_w)
+    allowed_w = max(allowed_w, float(np.ptp(snapshot.pulses.ripple_w())))
     if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
         return
     pulses = draws.pulses(gangs, snapshot.top_cap_w, shed.run & snapshot.controlled)
@@ -33,7 +34,8 @@ def hold_back(snapshot: FleetSnapshot, shed: Shed, wanted: list[Levels]) -> None
     pulses = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, new & snapshot.controlled)
     sliced = ~np.where(snapshot.silent, snapshot.top_run, shed.run)
     ripple_w = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, sliced).ripple_w()
-    if (uneven := too_uneven(pulses, ripple_w, snapshot.inventory.site)).any():
+    uneven = too_uneven(pulses, ripple_w, snapshot.inventory.site, snapshot.slices_room_w)
+    if uneven.any():
         run, excesses_w = shed.run, [max(shed.excess_w(each), 0.0) for each in wanted]
         shed.run = run | (new & snapshot.gangs.servers(uneven))
         if any(shed.excess_w(x) > most_w for x, most_w in zip(wanted, excesses_w, strict=True)):

@@ -64,7 +64,10 @@ class Floor:
         if spared is not None:
             pauses &= ~spared
         pulses = draws.pulses(load.gangs, least_cap_w, pauses & inside)
-        if (uneven := too_uneven(pulses, pulses.ripple_w(), inventory.site)).any():
+        steps_w = load.gangs.sum((draws.high_w - draws.low_w) * busy)
+        self._room_w = min(snapshot.slices_room_w, snapshot.room_beside_w(steps_w))
+        uneven = too_uneven(pulses, pulses.ripple_w(), inventory.site, self._room_w)
+        if uneven.any():
             pauses &= ~load.gangs.servers(uneven)
             pulses = replace(pulses, height_w=pulses.height_w * ~uneven)
         reached_w = np.where(pauses, paused_w, capped_w)
@@ -133,7 +136,7 @@ class Floor:
         # At its worst, slicing is no worse than capping.
         all_w = float(np.maximum(cap_w - self._reached_w, 0)[sliced].sum(dtype=float))
         top_w, cut_w = min(top_w, all_w), min(cut_w, max(all_w - top_w, 0.0))
-        return RippleCover(pulses, top_w, cut_w, most_w(inventory.site))
+        return RippleCover(pulses, top_w, cut_w, most_w(inventory.site, self._room_w))
 
     @cached_property
     def parking(self) -> Parking:

@@ -26,6 +26,7 @@ from wattlease.control.power.raising import (
     wanted_raises,
 )
 from wattlease.control.power.ramp import Ramp
+from wattlease.control.power.save_returns import SHARE, SaveReturns
 from wattlease.control.power.shedding import Shed
 from wattlease.control.power.stray_swings import MEMORY_S, StraySwings
 from wattlease.model.leases import Phase
@@ -110,9 +111,7 @@ def _settled_plan(
 def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
     """A gang that is asked for a checkpoint steps up too, whenever it reaches a safe point."""
     waiting = (snapshot.phase == Phase.SAVING) & (snapshot.allocations.save_s > 0)
-    steps_w = (
-        snapshot.draws.high_w - snapshot.draws.low_w + snapshot.inventory.checkpoint_w * waiting
-    )
+    steps_w = snapshot.step_w + snapshot.inventory.checkpoint_w * waiting
     return snapshot.gangs.size * steps_w[snapshot.gangs.heads] / 2
 
 
@@ -154,6 +153,7 @@ class Governor:
         self._fleet = fleet
         self._ramp = ramp
         self._strays = StraySwings(inventory)
+        self._saves = SaveReturns(inventory.count)
         self._cycled_at = now
         self._unseen: list[tuple[LeaseTime, float]] = []
         self._spare_w: dict[int, float] = {}
@@ -219,7 +219,9 @@ class Governor:
         if parking.starved or resuming.any():
             raises = raises[resuming]
         if may_raise and len(raises.servers):
-            self._raise(raises, ripple_growth_w(raises, snapshot, ripple_w), now)
+            # A promise to park, or a gang's launch, cannot wait for a slow program.
+            held_w = 0.0 if resuming.any() else self._saves.held_w
+            self._raise(raises, ripple_growth_w(raises, snapshot, ripple_w), held_w, now)
         self._cycled_at = now
 
     def sure_ramp_w(self, snapshot: FleetSnapshot) -> float:
@@ -235,6 +237,17 @@ class Governor:
         for scope in self._spare_w:
             self._spare_w[scope] -= float((each_w * inside[scope])[:count].sum())
         return count
+
+    def admit_saves(self, heads: Ints, snapshot: FleetSnapshot, pressing: Mask) -> Ints:
+        """The jobs, by their first servers, that the ramp has room to bring back from a save.
+
+        Raises go first, unless a save is `pressing`.
+        """
+        if self._ramp.room_w(snapshot.now) < SHARE * self._ramp.budget_w:
+            heads, pressing = heads[pressing], pressing[pressing]
+        return self._saves.admit(
+            heads, snapshot, self._ramp.budget_w, pressing | (not self.waiting)
+        )
 
     def claim_anywhere(self, rise_w: float, now: LeaseTime, within_s: float) -> bool:
         """The same for a start that another scheduler will place, and we will see only later."""
@@ -307,7 +320,9 @@ class Governor:
         ripple_w = (snapshot.pulses_under(shed.run) if changed else snapshot.pulses).ripple_w()
         all_w = ripple_w + _unmeasured_ripple_w(snapshot, shed.run)
         self._ramp.patient = bool(self.measuring.any() and all_w.any())
+        self._saves.watch(snapshot)
         self._strays.watch(snapshot, self._fleet.readings["draw_w"])
+        self._fleet.stray_step_w = self._strays.step_w
         swings_w = _full_swings_w(snapshot)
         self._ramp.leave_room(*self._with_strays(swings_w, snapshot))
         if all_w.any():
@@ -377,8 +392,8 @@ class Governor:
             raises = raises[fits[in_one_go(snapshot, raises.servers)] | ~inside]
         return raises
 
-    def _raise(self, raises: Raises, rippled_w: Floats, now: LeaseTime) -> None:
-        raises = raises[: self._ramp.take(raises.quick_w, raises.slow_w, now, rippled_w)]
+    def _raise(self, raises: Raises, rippled_w: Floats, held_w: float, now: LeaseTime) -> None:
+        raises = raises[: self._ramp.take(raises.quick_w, raises.slow_w, now, rippled_w, held_w)]
         if not len(raises.servers):
             return
         self._fleet.order_raise(raises.servers, raises.cap_w, now)

@@ -46,6 +46,16 @@ class Plan:
     """Value a second for each watt; 0 where no limit binds."""
 
 
+def unsliceable(snapshot: FleetSnapshot) -> Mask:
+    """By job: the ramp has no room for its slices, or they count as giving nothing."""
+    draws, gangs, inventory = snapshot.draws, snapshot.gangs, snapshot.inventory
+    if not draws.sliced.any():
+        return np.zeros(gangs.count, bool)
+    pulses = draws.pulses(gangs, inventory.min_cap_w, draws.sliced)
+    tall = pulses.height_w > snapshot.slices_room_w
+    return (gangs.tally(draws.sliced) > 0) & (tall | (pulses.height_w == 0))
+
+
 class Planner:
     """The jobs, as the planner sees them at `at`, and as if those `gone` had left.
 
@@ -119,7 +129,8 @@ class Planner:
         if len(ties.rows):
             self.pause_price = ties.total(self.pause_price * stake_w) / ties.total(stake_w)
         useless = self._paused_off_w(self._least) < WORTH_A_PAUSE * self._cappable_w
-        self.pause_price[useless | ~allocations.pausable[heads]] = NEVER
+        self.unsliceable = unsliceable(snapshot)
+        self.pause_price[useless | ~allocations.pausable[heads] | self.unsliceable] = NEVER
 
     def _slice_share(self) -> Floats:
         """The share of the time in which a paused job makes progress."""
@@ -188,7 +199,8 @@ class Planner:
         cost = np.abs(job_price - self.pause_price) + STICKINESS
         cost = np.where(free, cost * np.where(paused == self._was_paused, 1, SETTLED), NEVER)
         ripple_w = pulses.ripple_w(paused) + unheard.ripple_w()
-        return flips(pulses, paused, ripple_w, cost, tolerated_w(snapshot.inventory.site))
+        allowed_w = tolerated_w(snapshot.inventory.site, snapshot.slices_room_w)
+        return flips(pulses, paused, ripple_w, cost, allowed_w)
 
     @cached_property
     def _slices(self) -> tuple[Pulses, Pulses]:

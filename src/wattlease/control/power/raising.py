@@ -124,7 +124,8 @@ def in_balance(
     if (released := _released(raises, snapshot)) is None:
         return raises
     pulses, job = released
-    if not len(order := release_order(pulses, ripple_w, snapshot.inventory.site, must=split)):
+    order = release_order(pulses, ripple_w, snapshot.inventory.site, split, snapshot.slices_room_w)
+    if not len(order):
         # The same share of every gang takes the same share off the ripple.
         rank = np.arange(len(job)) - np.searchsorted(job, job)
         return in_balance(raises[rank < SPLIT * np.bincount(job)[job]], snapshot, ripple_w, True)

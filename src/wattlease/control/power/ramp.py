@@ -11,13 +11,12 @@ from math import ceil, sqrt
 import numpy as np
 
 from wattlease.control.arrays import Floats
+from wattlease.control.fleet.snapshot import USABLE
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 
 SLOT_S = 0.025
 SECOND = round(1 / SLOT_S)
-USABLE = 0.95
-"""The rest covers what estimates miss."""
 SUSTAINED = 0.5
 """Rises come in whole servers and whole rounds, which can waste up to the rest of the budget."""
 LEAST = 0.2
@@ -45,15 +44,14 @@ def _unseen_w(site: Site, limit_w: float) -> float:
     return min(worst_w, limit_w / 2)
 
 
-def _shares(soonest_s: float, latest_s: float, spans: tuple[int, int], length: int) -> Floats:
+def _shares(latest_s: float, spans: tuple[int, int], length: int) -> Floats:
     """The most of a rise that can land within each span, by the slot in which the span ends.
 
-    The rise is a straight line that takes `soonest_s`, `latest_s` or anything between.
+    The rise is a straight line that takes anything up to `latest_s`: a rating is only the slowest.
     """
     ends_s = np.arange(length) * SLOT_S
     starts_s = ends_s - np.array(spans)[:, None] * SLOT_S
-    by_end = np.clip(ends_s / soonest_s, 0, 1) if soonest_s else 1.0
-    shares: Floats = by_end - np.clip(starts_s / max(latest_s, SLOT_S), 0, 1)
+    shares: Floats = 1 - np.clip(starts_s / max(latest_s, SLOT_S), 0, 1)
     return shares
 
 
@@ -71,11 +69,7 @@ class Ramp:
         )
         landing = ceil(max(quick_s, slow_s) / SLOT_S)
         length = self._past + landing + 1
-        # A resume moves what a job wants, and its draw may stop early, at the lowest cap.
-        shares = [(x.min_cap_w - x.idle_w) / (x.peak_w - x.idle_w + 1) for x in site.server_types]
-        self._quick = _shares(min(shares, default=1) * quick_s, quick_s, spans, length)
-        self._sudden = _shares(0.0, quick_s, spans, length)
-        self._slow = _shares(slow_s, slow_s, spans, length)
+        self._quick, self._slow = (_shares(each_s, spans, length) for each_s in (quick_s, slow_s))
         self._slot = int(now / SLOT_S)
         self.budget_w = self._late_budget_w = LEAST * self._limit_w
         # The last leader may have been spending the whole budget until this one took over.
@@ -127,34 +121,52 @@ class Ramp:
         return budget_w, max(self._limit_w - min(wild_w, most_w), budget_w)
 
     def take(
-        self, quick_w: Floats, slow_w: Floats, now: LeaseTime, rippled_w: Floats | None = None
+        self,
+        quick_w: Floats,
+        slow_w: Floats,
+        now: LeaseTime,
+        rippled_w: Floats | None = None,
+        held_w: float = 0.0,
     ) -> int:
         """Spend the budget on as many of these rises as fit, from the front.
 
         `rippled_w` is what the ripple has grown by after each, which every later second bears.
+        `held_w` is kept clear for rises that may come at any moment.
         """
         quick_sums_w, slow_sums_w = np.cumsum(quick_w), np.cumsum(slow_w)
         return self._book(
             lambda last: quick_sums_w[last] * self._quick + slow_sums_w[last] * self._slow,
             np.zeros(len(quick_w)) if rippled_w is None else rippled_w,
             now,
+            held_w,
         )
+
+    def room_w(self, now: LeaseTime) -> float:
+        """What the fullest of the coming seconds has left."""
+        self._advance(now)
+        return self.budget_w - float(self._booked_w[0].max())
 
     def take_sudden(self, each_w: Floats, now: LeaseTime) -> int:
         """The same for rises that may come all at once, such as boots and checkpoints."""
         sums_w = np.cumsum(each_w)
-        return self._book(lambda last: sums_w[last] * self._sudden, np.zeros(len(each_w)), now)
+        return self._book(lambda last: sums_w[last] * self._quick, np.zeros(len(each_w)), now)
 
-    def _book(self, rise_w: Callable[[int], Floats], rippled_w: Floats, now: LeaseTime) -> int:
+    def _book(
+        self,
+        rise_w: Callable[[int], Floats],
+        rippled_w: Floats,
+        now: LeaseTime,
+        held_w: float = 0.0,
+    ) -> int:
         self._advance(now)
         budgets_w = np.array([[self.budget_w], [self._late_budget_w]])
-        room_w = (budgets_w - self._booked_w).clip(0)
+        room_w = (budgets_w - held_w - self._booked_w).clip(0)
 
         def too_much(last: int) -> bool:
             return bool((rise_w(last) + rippled_w[last] > room_w).any())
 
         count = bisect_left(range(len(rippled_w)), True, key=too_much)
-        if count == 0 and len(rippled_w) and not (self.patient or self._booked_w.any()):
+        if count == 0 and len(rippled_w) and not (self.patient or held_w or self._booked_w.any()):
             count = 1  # One server's rise is over the whole budget, and cannot be split.
         if count:
             self._booked_w += rise_w(count - 1)

@@ -1,6 +1,7 @@
 """Choosing what to lower, so that each limit is met in time even if the fault budget is spent."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 import numpy as np
 
@@ -69,6 +70,7 @@ class Shed:
         snapshot = self._snapshot
         inside = snapshot.inventory.within(levels.limit.scope)
         pausable = snapshot.allocations.pausable & inside
+        pausable &= ~snapshot.gangs.servers(planner.unsliceable)
         spared = snapshot.gangs.servers(planner.spared)
         descent = self._descent(levels)
         paused_w = self._paused_w(descent)
@@ -81,13 +83,21 @@ class Shed:
         ):
             if self._lower_cheapest(planner, levels, servers, lowest_w, lower):
                 return
+        self._pause(pausable)
+        self._cap(inside)
+        if self._can_wait(levels):
+            return
+        # The promise outranks a job's wish for full speed, and then the ramp limit.
         full_speed = snapshot.allocations.full_speed & inside
-        self._pause(inside & ~full_speed)
-        if full_speed.any() and not self._can_wait(levels):
-            # The promise outranks a job's wish for full speed.
-            least_w = snapshot.draws.level_w(snapshot.inventory.min_cap_w, snapshot.top_run)
-            if not self._lower_cheapest(planner, levels, full_speed, least_w, self._pause):
-                self._pause(full_speed)
+        least_w = snapshot.draws.level_w(snapshot.inventory.min_cap_w, snapshot.top_run)
+        if full_speed.any() and self._lower_cheapest(
+            planner, levels, full_speed, least_w, self._pause
+        ):
+            return
+        self._pause(full_speed)
+        if (too_tall := snapshot.allocations.pausable & inside & ~pausable).any():
+            broken = replace(levels, ceiling_w=max(levels.top_w, levels.ceiling_w))
+            self._lower_cheapest(planner, broken, too_tall, paused_w, self._pause)
 
     def _can_wait(self, levels: Levels) -> bool:
         """For caps that were ignored to be tried again. Others could still land after that."""

@@ -29,6 +29,8 @@ class StraySwings:
         self._shown: deque[tuple[LeaseTime, float]] = deque()
         """Steps in order of time, each larger than all that came after it."""
         self._watched_s: Floats = np.zeros(inventory.count, np.float32)
+        self._guesses_w: deque[float] = deque(maxlen=APART + 2)
+        """A guess stands until the step that ends it has been seen in full."""
         self.step_w = 0.0
 
     def watch(self, snapshot: FleetSnapshot, draw_w: Floats) -> None:
@@ -44,7 +46,8 @@ class StraySwings:
         self._remember(float(np.ptp(sums_w)), now)
         free = steady & (snapshot.cap_w >= inventory.peak_w)
         self._watched_s = (self._watched_s + np.float32(every_s) * free) * stray
-        self.step_w = max(self._shown[0][1], self._guess_w(stray * draw_w))
+        self._guesses_w.append(self._guess_w(stray * draw_w))
+        self.step_w = max(self._shown[0][1], *self._guesses_w)
         if not stray.any():
             self._samples_w.clear()
             self.step_w = 0.0

@@ -61,7 +61,7 @@ class RestartingLeader(Leader):
 
 
 class BoundlessRamp(Ramp):
-    def take(self, quick_w, slow_w, now, rippled_w=None):
+    def take(self, quick_w, *_):
         return len(quick_w)
 
 

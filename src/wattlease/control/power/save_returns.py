@@ -1,0 +1,65 @@
+"""Room in the ramp for jobs to come back from a save.
+
+A program that saves may fall to idle, and rises again when it likes: no order marks that moment.
+So its whole draw is kept clear in the budget, until a reading shows it at work again.
+"""
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, fitting
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.model.leases import Phase
+from wattlease.model.stop_curves import AT_WORK
+
+SHARE = 0.5
+"""Of the budget: the most that routine saves may hold, unless one job alone needs more."""
+PROMPT_S = 10.0
+"""A job that is still at work this long after it was asked holds nothing until it is seen to stop.
+Those that wait minutes for a safe point would otherwise keep all others from their checkpoints."""
+PATIENCE_S = 60.0
+"""A job that stays low for this long after its save is taken to want no more."""
+
+
+class SaveReturns:
+    def __init__(self, servers: int) -> None:
+        self._token = np.zeros(servers, np.uint32)
+        """Of the instance that has yet to come back; 0 if none."""
+        self._asked_at, self._saving_at = np.full((2, servers), LONG_AGO)
+        self.held_w = 0.0
+
+    def watch(self, snapshot: FleetSnapshot) -> None:
+        allocations, now = snapshot.allocations, snapshot.now
+        saving = (snapshot.phase == Phase.SAVING) & snapshot.responsive & snapshot.current
+        self._open(saving & (self._token != allocations.token), snapshot)
+        self._saving_at[saving], self.held_w = now, 0.0
+        if not len(at := np.flatnonzero(self._token)):
+            return
+        readings, idle_w = snapshot.envelope.fleet.readings[at], snapshot.inventory.idle_w[at]
+        usual_w = np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at])
+        at_work = readings["draw_w"] - idle_w >= AT_WORK * (usual_w - idle_w)
+        shown = readings["heard"] > self._saving_at[at] + snapshot.ratings.meter_lag_s
+        # One that is leaving does not come back, and a paused one only by a raise.
+        stays = (allocations.token == self._token) & snapshot.staying & snapshot.top_run
+        out = stays[at] & ~(at_work & shown) & (now < self._saving_at[at] + PATIENCE_S)
+        self._token[at[~out]] = 0
+        held = out & ~(at_work & (now > self._asked_at[at] + PROMPT_S))
+        self.held_w = float(_rise_w(snapshot)[at[held]].sum())
+
+    def admit(self, heads: Ints, snapshot: FleetSnapshot, budget_w: float, alone: Mask) -> Ints:
+        """Those of these jobs that may begin a save. One that is too large goes only if `alone`."""
+        gangs = snapshot.gangs
+        rises_w = gangs.sum(_rise_w(snapshot))[gangs.row[heads]]
+        small = rises_w <= SHARE * budget_w
+        heads, rises_w = heads[small | alone], rises_w[small | alone]
+        count = max(fitting(rises_w, SHARE * budget_w - self.held_w), not self.held_w)
+        self._open(np.isin(gangs.head, heads[:count]), snapshot)
+        self.held_w += float(rises_w[:count].sum())
+        return heads[:count]
+
+    def _open(self, servers: Mask, snapshot: FleetSnapshot) -> None:
+        self._token[servers] = snapshot.allocations.token[servers]
+        self._asked_at[servers] = self._saving_at[servers] = snapshot.now
+
+
+def _rise_w(snapshot: FleetSnapshot) -> Floats:
+    return np.minimum(snapshot.draws.high_w, snapshot.top_cap_w) - snapshot.inventory.idle_w
