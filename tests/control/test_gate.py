@@ -258,7 +258,7 @@ def play(seed):
         raise
 
 
-FULL_SEEDS = *range(8), 110, 142, 21200, 22106
+FULL_SEEDS = *range(8), 110, 142, 18508, 20115, 21200, 22106, 27318
 
 
 @pytest.mark.parametrize(

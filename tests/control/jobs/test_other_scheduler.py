@@ -76,7 +76,8 @@ def test_a_granted_start_raises_no_alarm_once_it_is_seen_too(live):
 def test_grants_add_up_before_their_jobs_are_seen(live):
     report(live)
     offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
-    live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw - 0.01)
+    lapsing_mw = live.snapshot().lapsing_w(-1) / 1e6
+    live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw + lapsing_mw - 0.01)
     assert [live.ask(api.ReserveStart("work", 1)).granted for _ in range(4)] == [1, 1, 0, 0]
 
 

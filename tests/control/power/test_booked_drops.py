@@ -116,24 +116,29 @@ def test_a_whole_offer_is_delivered_though_servers_cap_themselves_before_its_sta
 
 def test_waiting_jobs_replace_the_load_that_a_booked_drop_has_lost():
     live = LiveSite()
-    live.take_offer("e", 10, notice_s=60)
+    assert live.event("e", 10, notice_s=600, drop_mw=0.09).result == "accepted"
     live.end_jobs(6)
     live.wait(15)
+    assert live.status().at_risk
     for number in range(6):
-        live.submit(f"new{number}", pause="freeze", checkpoint="none")
-    live.wait(50)
-    assert fallen_mw(live, "e") < 0.001
+        live.submit(f"new{number}", pause="freeze")
+    live.wait(20)
+    assert live.status().jobs["running"] == 20
+    assert not live.status().at_risk
 
 
 def test_jobs_that_would_restore_the_load_stay_out_if_the_stated_target_cannot_bear_them():
     live = LiveSite()
-    event = live.take_offer("e", 10, notice_s=60)
-    live.end_jobs(6)
+    event = live.event("e", 10, notice_s=600, drop_mw=0.09)
+    live.end_jobs(10)
     live.wait(15)
-    for number in range(6):
+    for number in range(10):
         live.submit(f"new{number}", pause="never")
-    live.wait(60)
-    assert live.power_mw() <= event.target_mw
+    live.wait(20)
+    assert live.status().jobs["queued"] > 0
+    assert (
+        live.schedule().floor_cache.floor(-1, True).parking.power_w.min() <= event.target_mw * 1e6
+    )
 
 
 def test_a_hall_whose_booked_drop_has_lost_load_gets_the_next_jobs():

@@ -76,7 +76,10 @@ def random_site(seed):
         JobGroup("work", 1, size, pausable=rng.random() < 0.8, checkpoint_gb=rng.uniform(1, 90))
         for size in sizes
     )
-    return LiveSite(max(40, sum(sizes)), seed=seed, physics=EXACT, jobs=jobs)
+    live = LiveSite(max(40, sum(sizes)), seed=seed, physics=EXACT, jobs=jobs)
+    while not live.status().steady:
+        live.wait(1)
+    return live
 
 
 @pytest.mark.parametrize("seed", range(6))

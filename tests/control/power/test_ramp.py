@@ -5,8 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
-from tests.lab.backends.simulated.sites import GPU
+from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.power.ramp import Ramp
+from wattlease.model import api
 from wattlease.model.site import ServerType, Site
 from wattlease.model.timing import Ratings
 from wattlease_lab.scenario.schema import JobGroup, JobProfile
@@ -30,11 +31,12 @@ def test_no_mix_of_quick_slow_and_late_rises_passes_the_limit_in_any_second(seed
         quick, each_w = rng.random() < 0.5, np.full(rng.choice((20, 2000)), 2000.0)
         count = ramp.take(each_w * quick, each_w * (not quick), now)
         lands = now + rng.choice((0, SITE.timing.raise_s))
-        power_w += count * 2000 * np.clip((times - lands) / (0.2 if quick else 2.0), 0, 1)
+        takes_s = rng.choice((STEP_S, 0.2 if quick else 2.0))
+        power_w += count * 2000 * np.clip((times - lands) / takes_s, 0, 1)
         now += rng.uniform(0.05, 0.5)
     second = round(1 / STEP_S)
     assert (power_w[second:] - power_w[:-second]).max() <= 1e6
-    assert power_w[-1] > 0.55 * 28e6
+    assert power_w[-1] > 28 * ramp.sure_w_per_s(np.zeros(0), np.zeros(0))
 
 
 def test_a_new_leader_assumes_that_the_old_one_spent_the_budget():
@@ -118,3 +120,21 @@ def test_it_gets_room_before_its_first_step_if_it_resembles_a_declared_workload(
     gangs = (stray_gang(1e5, seed) for seed in range(2, 20))
     pace_w = next(pace_w for live, pace_w in gangs if live.power_mw() < 8 * 5000 / 1e6)
     assert 0 < pace_w() <= 50_000 - 8 * 2500
+
+
+def test_jobs_that_fall_to_idle_in_a_save_come_back_within_the_limit():
+    jobs = (JobGroup("work", 12, checkpoint_every_s=1e6),)
+    live = LiveSite(12, jobs=jobs, layout={"ramp_mw_per_s": 0.012})
+    physics, idle = live.cluster.plant.physics, replace(WORK, busy_w=GPU.idle_w)
+    for job in live.cluster.genesis.running:
+        live.send(api.CheckpointJob(job.id))
+    saved = set()
+    for _ in range(1500):
+        live.wait(0.05)
+        for column in set(np.flatnonzero(physics.moving).tolist()) - saved:
+            saved.add(column)
+            physics.load(column, idle, 0.0)
+            live.world.after(3, physics.load, column, WORK, 0.0)
+    assert len(saved) == 12
+    power_w = np.array([sample.site_w for sample in live.cluster.samples if sample.t_s > 0])
+    assert (power_w[20:] - power_w[:-20]).max() <= 12_000

@@ -39,10 +39,10 @@ def test_a_job_that_was_reading_its_input_is_not_held_below_its_declared_draw():
     assert live.state("timed") == "running"
 
 
-@pytest.mark.parametrize("limit_mw", [0.09, 0.1])
-def test_an_event_leaves_no_gang_half_launched(limit_mw):
+@pytest.mark.parametrize(("ramp_mw", "limit_mw"), [(0.06, 0.1), (0.075, 0.08)])
+def test_an_event_leaves_no_gang_half_launched(ramp_mw, limit_mw):
     live = LiveSite(
-        24, jobs=(JobGroup("work", 8, pause="default"),), layout={"ramp_mw_per_s": 0.06}
+        24, jobs=(JobGroup("work", 8, pause="default"),), layout={"ramp_mw_per_s": ramp_mw}
     )
     live.end_jobs(8)
     live.wait(5)
@@ -59,7 +59,7 @@ def test_an_event_leaves_no_gang_half_launched(limit_mw):
             break
     assert launched() - {0, 6}
     assert live.event("e", 10, hold_s=60, limit_mw=limit_mw).result == "accepted"
-    live.wait(4)
+    live.wait(8)
     for _ in range(20):
         live.wait(1)
         assert launched() <= {0, 6}

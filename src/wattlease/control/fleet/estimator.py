@@ -71,7 +71,7 @@ class Estimator:
         measured = standing.current & (self._fleet.readings["want_w"] > 0)
         seen, most = self._wants(measured, now)
         draws = self._draws(standing, seen, most)
-        likely = replace(draws, low_w=seen.low_w, high_w=seen.high_w)
+        likely = replace(draws, low_w=seen.low_w, high_w=seen.high_w, stop=self._likely(draws.stop))
         level_w = draws.level_w(standing.cap_w, standing.running)
         self._changes.note(standing, draws, level_w, self._fleet.readings["draw_w"])
         self._changes.date_freezes(standing, draws, self._fleet.readings["stopped_s"])
@@ -130,6 +130,13 @@ class Estimator:
             lag_s=np.where(unsliced, ENDLESS_S, stop.lag_s),
             overrun_s=np.where(unsliced, PERIOD_S, stop.overrun_s),
         )
+
+    def _likely(self, stop: StopCurve) -> StopCurve:
+        """A freeze that has not been measured backs no promise, yet it most likely works."""
+        stops = self._allocations.stops
+        if (known := stops.known[stops.kinds] | stops.own).all():
+            return stop
+        return stop._replace(left=stop.left * self._allocations.gangs.servers(known))
 
     def _envelope(
         self, standing: Standing, draws: Draws, likely: Draws, level_w: Floats, overhead_w: float

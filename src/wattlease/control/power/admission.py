@@ -12,6 +12,7 @@ from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power import gate
 from wattlease.control.power.floors import Floor
+from wattlease.control.power.launches import half_launched
 from wattlease.control.power.limits import BASELINE_S, Limit
 from wattlease.control.power.schedule import Asked, Schedule
 from wattlease.control.power.slots import NEAR_S, Need
@@ -69,7 +70,10 @@ class Admission:
         reach_s = max(left_s - self._stop_s, QUICKEST_REACH_S)
         # An urgent event forbids raising from now on, so what is already shed stays shed.
         urgent = left_s <= self._schedule.lead_s and not snapshot.scheduler_silent
-        held_w = snapshot.held(asked.due, asked.scope)[0] if urgent else None
+        held_w = None
+        if urgent:
+            level_w, _ = snapshot.held(asked.due, asked.scope)
+            held_w = np.where(half_launched(snapshot), NEVER, level_w)
         target_w = asked.target_w - (self._fall_w + self._wander_w) * drop
         draft = replace(asked, target_w=target_w)
         # More time never hurts, but the cover for a few caps that may fail can grow with it.
