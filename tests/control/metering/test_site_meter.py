@@ -95,8 +95,8 @@ def test_a_far_booking_holds_other_schedulers_starts_only_if_they_could_break_it
 class Metered:
     """A site whose meter shows `shown(true_w)`, or nothing while that is None."""
 
-    def __init__(self, shown=lambda true_w: true_w):
-        self.run, self.shown = Run(SimPlan(site(40))), shown
+    def __init__(self, shown=lambda true_w: true_w, **tables):
+        self.run, self.shown = Run(SimPlan(site(40, **tables))), shown
         self.world, self.cluster = self.run.world, self.run.cluster
         self.cluster.site = replace(self.cluster.site, sections={"devices": {"site_meter": {}}})
         self.world.after(2, self._poll)
@@ -167,7 +167,8 @@ def test_a_promise_is_held_but_not_called_kept_if_the_meter_fails(fails):
 
 
 def test_a_miss_that_only_the_site_meter_sees_is_called_one():
-    metered = Metered(lambda true_w: true_w + 10e3)
+    """No job can be paused, so that the leader cannot make up for it."""
+    metered = Metered(lambda true_w: true_w + 10e3, jobs=(JobGroup("work", 40, pausable=False),))
     metered.submit()
     metered.world.run_for(10)
     metered.shown = lambda true_w: true_w + 60e3

@@ -138,3 +138,10 @@ def test_jobs_that_fall_to_idle_in_a_save_come_back_within_the_limit():
     assert len(saved) == 12
     power_w = np.array([sample.site_w for sample in live.cluster.samples if sample.t_s > 0])
     assert (power_w[20:] - power_w[:-20]).max() <= 12_000
+
+
+def test_a_gang_is_raised_whole_unless_it_is_larger_than_the_budget():
+    ramp, each_w = quiet_ramp(), np.full(12, 1e5)
+    assert ramp.take(each_w, 0 * each_w, 10.0, jobs=np.arange(12) // 6) == 6
+    assert ramp.take(each_w[:6], 0 * each_w[:6], 10.2, jobs=np.zeros(6, int)) == 0
+    assert ramp.take(each_w, 0 * each_w, 20.0, jobs=np.zeros(12, int)) == 9

@@ -40,3 +40,21 @@ def test_a_cap_that_is_ignored_once_costs_no_job_its_full_speed(seed):
         live.wait(0.2)
         snapshot = live.snapshot()
         assert snapshot.cap_w[snapshot.allocations.full_speed].min() >= 6100
+
+
+@pytest.mark.parametrize("before_s", [0.3, 1.3, 2.3, 3.3])
+def test_a_window_is_not_judged_while_its_extension_is_being_logged(before_s):
+    live = LiveSite()
+    live.event("e", 2, hold_s=8, drop_mw=0.03)
+    live.wait(9.8 - before_s)
+    stalled = [x for x in live.cluster.controllers if x is not live.cluster.leader()]
+    for follower in stalled:
+        follower._begin_sync = lambda: None
+    live.send(api.AmendEvent("e", 1, hold_s=60))
+    live.wait(before_s + 5)
+    for follower in stalled:
+        del follower._begin_sync
+        follower._begin_sync()
+    live.wait(3)
+    event = live.ask(api.GetEvent("e"))
+    assert (event.revision, event.verdict) == (1, "pending")

@@ -179,6 +179,7 @@ class Changes:
         was_w = np.where(first, np.where(falling, draw_w, level_w), was_w)
         # A reading stands through a trim only if it stood before it.
         stood = self.trimmed[at] | (heard > self.at[at] + self._ratings.cap_check_s)
+        stood &= running == ran[at]  # A stop that is counted on for nothing may yet give all.
         self.trimmed[at] = trimmed = stood & (np.abs(level_w - was_w) < TRIM * level_w)
         self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
         self._capped_at[at[first]] = self.at[at[first]]

@@ -132,7 +132,10 @@ class TraceRecorder:
         for _ in range(min(len(self._due), ENTRIES_A_STEP)):
             if allowance.points <= 0 or allowance.claims <= 0:
                 return
-            self._log(self._due.popleft(), allowance, now)
+            event = self._due.popleft()
+            # An entry that lands behind an amendment would judge the window by its old terms.
+            if not self.commitments.is_proposed(event.request.id):
+                self._log(event, allowance, now)
 
     def points(self, event: EventRecord) -> list[Point]:
         """What has been seen of an open event since its last logged point, or the first of it."""

@@ -100,6 +100,9 @@ class Commitments:
         self._proposed[event.request.id] = event
         self._rebuild([event.request.id], now)
 
+    def is_proposed(self, name: str) -> bool:
+        return name in self._proposed
+
     def withdraw(self, name: str, now: LeaseTime) -> None:
         self._proposed.pop(name, None)
         self._rebuild([name], now)

@@ -221,7 +221,7 @@ class Governor:
         if may_raise and len(raises.servers):
             # A promise to park, or a gang's launch, cannot wait for a slow program.
             held_w = 0.0 if resuming.any() else self._saves.held_w
-            self._raise(raises, ripple_growth_w(raises, snapshot, ripple_w), held_w, now)
+            self._raise(raises, ripple_growth_w(raises, snapshot, ripple_w), held_w, snapshot)
         self._cycled_at = now
 
     def sure_ramp_w(self, snapshot: FleetSnapshot) -> float:
@@ -392,8 +392,13 @@ class Governor:
             raises = raises[fits[in_one_go(snapshot, raises.servers)] | ~inside]
         return raises
 
-    def _raise(self, raises: Raises, rippled_w: Floats, held_w: float, now: LeaseTime) -> None:
-        raises = raises[: self._ramp.take(raises.quick_w, raises.slow_w, now, rippled_w, held_w)]
+    def _raise(
+        self, raises: Raises, rippled_w: Floats, held_w: float, snapshot: FleetSnapshot
+    ) -> None:
+        now, jobs = snapshot.now, snapshot.gangs.row[raises.servers]
+        raises = raises[
+            : self._ramp.take(raises.quick_w, raises.slow_w, now, rippled_w, held_w, jobs)
+        ]
         if not len(raises.servers):
             return
         self._fleet.order_raise(raises.servers, raises.cap_w, now)

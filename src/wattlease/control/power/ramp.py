@@ -10,7 +10,7 @@ from math import ceil, sqrt
 
 import numpy as np
 
-from wattlease.control.arrays import Floats
+from wattlease.control.arrays import Floats, Ints
 from wattlease.control.fleet.snapshot import USABLE
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
@@ -23,6 +23,8 @@ LEAST = 0.2
 """Jobs come back at this share of the limit even if their own swings could fill it."""
 SLOWEST = 0.05
 """They come back slower, down to this share, where that leaves room for the largest swing."""
+NEARLY_CLEAR = 0.1
+"""With no more of the budget booked, a gang that does not fit is split: waiting would not help."""
 HOPELESS = 1.1, 1.5
 """A swing of this many times the limit breaks it alone, so the pace goes back up to `LEAST`."""
 
@@ -127,11 +129,13 @@ class Ramp:
         now: LeaseTime,
         rippled_w: Floats | None = None,
         held_w: float = 0.0,
+        jobs: Ints | None = None,
     ) -> int:
         """Spend the budget on as many of these rises as fit, from the front.
 
         `rippled_w` is what the ripple has grown by after each, which every later second bears.
-        `held_w` is kept clear for rises that may come at any moment.
+        `held_w` is kept clear for rises that may come at any moment. Ranks wait for each
+        other, and then rise together, so each of `jobs` goes whole unless it cannot fit at all.
         """
         quick_sums_w, slow_sums_w = np.cumsum(quick_w), np.cumsum(slow_w)
         return self._book(
@@ -139,6 +143,7 @@ class Ramp:
             np.zeros(len(quick_w)) if rippled_w is None else rippled_w,
             now,
             held_w,
+            jobs,
         )
 
     def room_w(self, now: LeaseTime) -> float:
@@ -157,6 +162,7 @@ class Ramp:
         rippled_w: Floats,
         now: LeaseTime,
         held_w: float = 0.0,
+        jobs: Ints | None = None,
     ) -> int:
         self._advance(now)
         budgets_w = np.array([[self.budget_w], [self._late_budget_w]])
@@ -166,6 +172,10 @@ class Ramp:
             return bool((rise_w(last) + rippled_w[last] > room_w).any())
 
         count = bisect_left(range(len(rippled_w)), True, key=too_much)
+        if jobs is not None and count < len(jobs):
+            whole = int(np.argmax(jobs == jobs[count]))
+            if whole or self._booked_w.max() > NEARLY_CLEAR * self.budget_w:
+                count = whole
         if count == 0 and len(rippled_w) and not (self.patient or held_w or self._booked_w.any()):
             count = 1  # One server's rise is over the whole budget, and cannot be split.
         if count:
