@@ -38,6 +38,15 @@ SEEDS = [1, *(pytest.param(seed, marks=pytest.mark.full) for seed in range(2, 11
 def excess(seed, physics):
     """Power over the target, as a share of it: just after the first caps settle, and when due."""
     run = Run(SimPlan(replace(SCENARIO, seed=seed, physics=physics)))
+    stuck = run.cluster.plant.physics.stuck
+    will_stick, stuck[:] = stuck.copy(), False
+
+    def stick_once_warm():
+        """Or the leader would have found them out as it first raised them."""
+        stuck[:] = will_stick & bool(run.world.zero)
+        run.world.after(1, stick_once_warm)
+
+    stick_once_warm()
     outcome = run.play()
     t_s, site_w = np.array([sample.values()[:2] for sample in run.cluster.samples]).T
     (answer,) = (line for line in run.record.history if hasattr(line, "target_mw"))

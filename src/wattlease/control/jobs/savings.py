@@ -118,6 +118,11 @@ def _paused_regardless(wanted: Levels, snapshot: FleetSnapshot, sleepy: Mask, pa
     gangs, inventory = snapshot.gangs, snapshot.inventory
     emptied = (~snapshot.staying | gangs.servers(parks)) & ~snapshot.allocations.confirmed_off
     freed_w = inventory.total(sleep_w(snapshot) * (sleepy & emptied), wanted.limit.scope)
+    # The meter of a server whose job has just left still shows that job.
+    fading_w = np.maximum(snapshot.held(wanted.at, wanted.limit.scope)[0] - inventory.idle_w, 0)
+    freed_w += inventory.total(
+        fading_w * (snapshot.responsive & ~snapshot.has_job), wanted.limit.scope
+    )
     eased = replace(wanted, aim_w=wanted.aim_w + freed_w)
     planner = Planner(snapshot, wanted.at, gone=~snapshot.staying[gangs.heads])
     return planner.solve(*aims_w([eased], inventory.halls)).paused
