@@ -1,5 +1,6 @@
 """Controllers in one process, with real disks and links."""
 
+import asyncio
 from contextlib import ExitStack, asynccontextmanager, closing
 
 import msgspec
@@ -89,6 +90,23 @@ async def test_a_new_member_is_refused_at_its_api_address_and_a_store_is_told_of
             store.dial({Peer("controller", own.name): own.address})
             lists = lambda: [it.addresses for it in heard if isinstance(it, Members)]  # noqa: E731
             await until(lambda: lists() and lists()[-1].get(new.name) == new.address)
+
+
+@on_loop
+async def test_a_new_member_counts_only_once_it_answers_at_the_address_given(tmp_path):
+    async with founded(tmp_path, 2) as cluster:
+        await cluster.start(cluster.site, 2)
+        new, asked = cluster.site.controllers[2], cluster.running["c0"]
+        await until(lambda: all(new.name in cluster.running[x].listening for x in ("c0", "c1")))
+        wrong = api.AddMember(new.name, new.address.replace("127.0.0.1", "127.0.0.2"))
+        for _ in range(10):
+            assert isinstance(await asked.request(wrong, "operator"), api.Problem)
+            await asyncio.sleep(0.15)
+        right = api.AddMember(new.name, new.address)
+        async with asyncio.timeout(60):
+            while isinstance(await asked.request(right, "operator"), api.Problem):
+                await asyncio.sleep(0.1)
+        await cluster.ready()
 
 
 @on_loop

@@ -15,12 +15,6 @@ DOWN_S = 0.2
 RESTART_S = 1.0
 
 
-def without_restores(plan):
-    """A restore is in its own release's newest format, whatever the daemons run."""
-    kept = (each for each in plan.store_faults if each.kind not in ("restore", "empty_majority"))
-    return replace(plan, store_faults=tuple(kept))
-
-
 @cache
 def parts_of(release):
     cores = {role: getattr(PRODUCTION, role) for role in ("replica", "relay", "agent", "store")}

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.simulated import Simulated
-from tests.formats.rollout import DOWN_S, LATER, Rollout, without_restores
+from tests.formats.rollout import DOWN_S, LATER, Rollout
 from wattlease import raft
 from wattlease.model import api
 from wattlease.model.formats import FormatError, format_of
@@ -15,6 +15,7 @@ from wattlease.model.leases import Grant
 from wattlease.model.release import THIS
 from wattlease.persistence import backups
 from wattlease_lab.backends.simulated.draw import draw_calm, draw_plan, finish
+from wattlease_lab.backends.simulated.restores import Restorer
 from wattlease_lab.backends.simulated.run import Run
 
 SETTLE_S = 8
@@ -225,8 +226,9 @@ def test_an_upgrade_in_any_order_keeps_every_event(seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_an_upgrade_amid_faults_and_rollbacks_is_safe_and_ends(seed):
-    rng, plan = Random(seed), without_restores(draw_plan(seed))
+def test_an_upgrade_amid_faults_and_rollbacks_is_safe_and_ends(seed, monkeypatch):
+    monkeypatch.setattr(Restorer, "release", LATER)
+    rng, plan = Random(seed), draw_plan(seed)
     # An ambush reads entries for itself, and knows only today's format.
     faults = tuple(each for each in plan.sim_faults if each.kind != "ambush")
     plan = lengthened(replace(plan, standard="wild", sim_faults=faults, orders=()), 60)

@@ -1,9 +1,11 @@
+import resource
 import sqlite3
 import subprocess
 import sys
 from contextlib import closing
 from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -171,3 +173,34 @@ def test_a_log_that_an_override_replaces_is_kept(tmp_path: Path) -> None:
         disk.write([Write(1, HardState(epoch=7), 0, Snapshot(), 0, [])])
     assert reload(tmp_path).empty
     assert read(tmp_path / "replaced-1.sqlite") == before
+
+
+def test_a_replacement_that_cannot_be_written_leaves_the_log_as_it_was(tmp_path: Path) -> None:
+    stored, limits = filled(tmp_path), resource.getrlimit(resource.RLIMIT_FSIZE)
+    large = genesis(MEMBERS, bytes(4 << 20))
+    with closing(LogDisk(tmp_path)) as disk:
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, limits[1]))
+        try:
+            with pytest.raises(sqlite3.OperationalError):
+                disk.replace(large)
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        assert (disk.read(), [path.name for path in tmp_path.iterdir()]) == (stored, [FILE_NAME])
+        disk.replace(large)
+    assert (reload(tmp_path), read(tmp_path / "replaced-1.sqlite")) == (large, stored)
+
+
+def test_a_log_is_read_from_a_folder_that_cannot_be_written() -> None:
+    with TemporaryDirectory() as name:
+        stored, folder = filled(Path(name)), Path(name)
+        (folder / FILE_NAME).chmod(0o444)
+        folder.chmod(0o555)
+        script = f"""
+import os, pathlib
+from wattlease.persistence.logdisk import read
+if os.geteuid() == 0:
+    os.setuid(65534)
+print(len(read(pathlib.Path({str(folder / FILE_NAME)!r})).entries))
+"""
+        said = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert said.stdout == f"{len(stored.entries)}\n", said.stderr

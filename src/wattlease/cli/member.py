@@ -58,5 +58,6 @@ def remove(name: Name, output: FormatOption = Format.TEXT, config: ConfigOption 
 
 def _render(members: "list[ControllerView]") -> "RenderableType":
     return table(
-        ("NAME", "ADDRESS", "ROLE"), [(one.name, one.address, one.role) for one in members]
+        ("NAME", "ADDRESS", "ROLE"),
+        [(one.name, one.address, "recovering" if one.recovering else one.role) for one in members],
     )

@@ -151,7 +151,9 @@ def _alarms(status: "Status") -> Iterator[str]:
 
 def _summary(status: "Status") -> "RenderableType":
     guessed = f" ({power(status.estimated_mw)} estimated)" if status.estimated_mw else ""
-    silent = [node.name for node in status.controllers if node.role == "silent"]
+    silent = [
+        x.name + " (recovering)" * x.recovering for x in status.controllers if x.role == "silent"
+    ]
     controllers = _up(len(status.controllers), silent)
     return facts(
         ("power", f"{power(status.power_mw)}{guessed}"),

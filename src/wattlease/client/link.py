@@ -49,7 +49,7 @@ def encode(route: Route, request: Request) -> Message:
     try:
         path = route.path.format_map({name: _segment(fields[name]) for name in route.path_fields})
         if route.has_body:
-            body = rest[route.body_field] if route.body_field else rest
+            body = rest[route.body_field] if route.body_field else _given(request, rest)
             body = _without_default_pause(body) if isinstance(request, SubmitJob) else body
             return Message(route.method, path, msgspec.json.encode(body))
         query = urlencode({name: _text(value) for name, value in rest.items() if value is not None})
@@ -58,9 +58,15 @@ def encode(route: Route, request: Request) -> Message:
     return Message(route.method, f"{path}?{query}" if query else path)
 
 
+def _given(request: Request, fields: dict[str, Any]) -> dict[str, Any]:
+    """Without the defaults, since a controller of an earlier release refuses a later field."""
+    defaults = {each.name: each.default for each in structs.fields(request)}
+    return {name: value for name, value in fields.items() if value != defaults[name]}
+
+
 def _without_default_pause(job: dict[str, Any]) -> dict[str, Any]:
     """During an upgrade it may reach a controller that knows no slices, and has its own default."""
-    if job["servers"] or job["spec"].pause != "slice" or job["spec"].full_speed:
+    if job.get("servers") or job["spec"].pause != "slice" or job["spec"].full_speed:
         return job
     spec = msgspec.to_builtins(job["spec"])
     del spec["pause"]

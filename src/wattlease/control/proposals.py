@@ -81,6 +81,8 @@ class Proposals:
         except TooNewError:
             self._hold_back(change)
             return False
+        # Encoding checks no bound. Once logged, such an entry would stop every controller for good.
+        self._release.decoder(record.format, entries.Record)(data)
         if len(data) > ENTRY_BYTES:
             return self._append_in_halves(change, actor, applied, now)
         try:

@@ -29,6 +29,7 @@ from wattlease.model.access import Role as TokenRole
 from wattlease.model.api import AddMember, Caller, Enrol, Outcome, Problem, Request, SyncTokens
 from wattlease.model.calls import Call
 from wattlease.model.copies import FromStore
+from wattlease.model.lean import lean
 from wattlease.model.leases import Digest
 from wattlease.model.members import Checked, Listening, Members
 from wattlease.model.ports import Switches
@@ -40,7 +41,6 @@ from wattlease.raft import Member, Write
 from wattlease.security import certificates
 from wattlease.security.credentials import AUTHORITY_FILE, TLS_FILE, TOKENS_FILE
 from wattlease.security.digest_validator import DigestValidator
-from wattlease.security.enrolment import Welcome
 from wattlease.security.keys import Keyring, Role
 from wattlease.security.tokens import Tokens
 from wattlease.system import clock
@@ -156,7 +156,7 @@ class ControllerDaemon:
             return outcome
         admission = msgspec.json.decode(outcome, type=EnrolledNode)
         keys = self._keys.issue(admission.site, admission.role, request.name)
-        return msgspec.json.encode(Welcome(keys, admission.site))
+        return msgspec.json.encode({"keys": keys, "site": lean(admission.site)})
 
     async def check_self(self) -> None:
         while True:
@@ -179,7 +179,10 @@ class ControllerDaemon:
         self._step(self._replica.site_meter, power_w)
 
     def send(self, to: str, message: object) -> None:
-        self.links.send(to, message)
+        """A new member gets no log until it answers at its address, where stores will dial it."""
+        joining = self._replica.node.joining
+        if not (joining and joining.name == to) or self.links.reaches(to, joining.address):
+            self.links.send(to, message)
 
     def write(self, write: Write) -> None:
         self._writer.write(write)

@@ -313,3 +313,5 @@ class State(Struct):
     unknown_jobs: list[int] = []
     """A replaced history left shards of these, and no description. The shards are spared."""
     unknown_until: datetime | None = None
+    last_unsliced: int = 0
+    """Jobs up to this number were submitted in format 2, which stored `slice` as `never`."""

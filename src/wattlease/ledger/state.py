@@ -116,6 +116,8 @@ class Ledger:
     ) -> tuple[entries.Change, list[JobRecord]]:
         """Apply one entry. Returns it, and the jobs that it changed."""
         record = release.decode(data, entries.Record)
+        if self.state.format == 2 and record.format >= 4:
+            self.state.last_unsliced = self.state.last_job
         self.state.format = max(self.state.format, record.format)
         restoring.forget_unknown_jobs(self.state, record.at)
         change = record.change

@@ -1,9 +1,11 @@
 """Format 2, as release 0.2.0 reads it. A job that may be sliced becomes one that never pauses."""
 
+from collections.abc import Callable
 from typing import Any
 
-from msgspec import UNSET
+from msgspec import UNSET, structs
 
+from wattlease.model.api import AmendEvent
 from wattlease.model.older_format import OlderFormat
 from wattlease.model.older_types import Mend
 
@@ -19,6 +21,12 @@ class Format2(OlderFormat):
         for name in _WITH_PAUSE:
             layouts[name]["pause"].append("slice")
         return layouts
+
+    def decoder(self, kind: Any, /) -> Callable[[bytes], Any]:
+        decode = super().decoder(kind)
+        if kind is AmendEvent:  # In 0.2.0 any amendment could end its event.
+            return lambda data: structs.replace(decode(data), may_end=True)
+        return decode
 
     def mends(self) -> dict[str, Mend]:
         return super().mends() | dict.fromkeys(_WITH_PAUSE, _unslice)

@@ -280,6 +280,8 @@ class ControllerView(Struct):
     role: Literal["leader", "follower", "silent"]
     check: SelfCheck | None = None
     """None until it has been heard."""
+    recovering: bool = False
+    """It has restarted and is heard, but does not count yet. Until then its role is `silent`."""
 
 
 class PeerView(Struct):

@@ -14,6 +14,7 @@ from collections.abc import Sequence
 from contextlib import closing
 from itertools import count
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import TypeVar
 from zlib import crc32
 
@@ -90,13 +91,16 @@ class LogDisk:
             self._commit(writes)
 
     def replace(self, stored: Stored) -> None:
-        """Make this the whole log. The previous file is kept beside it."""
-        with self._mutex:
+        """Make this the whole log. The previous file is moved aside once the new one is durable."""
+        with self._mutex, TemporaryDirectory(prefix="new-", dir=self.path.parent) as folder:
+            with closing(LogDisk(folder)) as draft:
+                draft.write([_whole(stored)])
+                draft._fold_journal()
             self._disconnect()
             if self.path.exists():
                 self._move_aside("replaced")
-            self._open(Stored())
-            self._commit([_whole(stored)])
+            draft.path.rename(self.path)
+            self._open(stored)
 
     def close(self) -> None:
         with self._mutex:
@@ -153,6 +157,11 @@ class LogDisk:
         connection.execute("INSERT INTO batches VALUES (NULL, ?, ?, ?)", row)
         self._rows += 1
 
+    def _fold_journal(self) -> None:
+        """Closing does this too, but does not say if it fails."""
+        if self._connection is not None:
+            self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+
     def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
@@ -195,7 +204,10 @@ def read(path: Path) -> Stored:
     """One consistent view of a log file, even while its controller writes to it."""
     if not path.is_file():
         raise LogDiskError(f"there is no log at {path}")
-    connection = sqlite3.connect(path, isolation_level=None)
+    # SQLite could make no journal on a read-only disk. A log that has none is not being written.
+    still = not (os.access(path.parent, os.W_OK) or Path(f"{path}-wal").exists())
+    address = f"{path.absolute().as_uri()}?immutable={int(still)}"
+    connection = sqlite3.connect(address, isolation_level=None, uri=True)
     try:
         connection.execute("BEGIN")
         return _read(connection, path)

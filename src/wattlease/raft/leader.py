@@ -99,7 +99,7 @@ class RaftLeader:
             raise ValueError(f"there is no member named {name!r}")
         rest = tuple(member for member in local.log.members if member.name != name)
         check_members(rest)
-        if sum(self._answering(member.name) for member in rest) < majority(len(rest)):
+        if sum(self.answering(member.name) for member in rest) < majority(len(rest)):
             raise BusyError(f"without {name}, too few of the members are answering for a quorum")
         self._append(members=rest)
 
@@ -165,7 +165,7 @@ class RaftLeader:
         levels = [own if name == me else of(self._followers[name]) for name in self._local.voters]
         return sorted(levels)[-majority(len(levels))]
 
-    def _answering(self, name: str) -> bool:
+    def answering(self, name: str) -> bool:
         local = self._local
         oldest = local.now - 2 * local.election_s
         return name == local.name or self._followers[name].answered_sent_at >= oldest

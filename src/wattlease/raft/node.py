@@ -116,6 +116,10 @@ class Node(SafetyRules):
         """When this leader sent the latest heartbeat that a quorum answered; else -inf."""
         return self._leader.quorum_sent_at if self._leader else -inf
 
+    def is_followed_by(self, name: str) -> bool:
+        """Whether that member answers this leader's heartbeats, which a recovering one does not."""
+        return self._leader is not None and self._leader.answering(name)
+
     def heard_at(self, name: str) -> float:
         return self._local.heard.get(name, -inf)
 

@@ -73,6 +73,10 @@ class Links:
     def connected(self, name: str) -> bool:
         return name in self._proven
 
+    def reaches(self, name: str, address: str) -> bool:
+        """Whether that peer has answered at that address. It may also have dialled us."""
+        return any(each.address == addresses.split(address) for each in self._proven.get(name, ()))
+
     def send(self, name: str, message: object) -> None:
         """Never blocks or raises for the network's sake. The message may be lost."""
         if name not in self._proven:
@@ -120,6 +124,7 @@ class Links:
 
     async def _dial_once(self, peer: Peer, host: str, port: int) -> None:
         connection = Connection(self, peer)
+        connection.address = host, port
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 await self._loop.create_connection(lambda: connection, host, port)
@@ -198,6 +203,8 @@ class Links:
 
 class Connection(asyncio.Protocol):
     def __init__(self, links: Links, peer: Peer | None) -> None:
+        self.address: tuple[str, int] | None = None
+        """The one that was dialled."""
         self.session = Session(links._keys, peer, links._release.formats)
         self.dialled = peer is not None
         self.name: str | None = None

@@ -31,7 +31,10 @@ function peers(title, all) {
 }
 
 export function showCluster({ controllers, relays, stores, term, jobs }) {
-  const roles = controllers.map(({ name, role }) => [ROLE_TONES[role], role === "follower" ? name : `${name} ${role}`]);
+  const roles = controllers.map(({ name, role, recovering }) => [
+    ROLE_TONES[role],
+    role === "follower" ? name : `${name} ${role}${recovering ? " (recovering)" : ""}`,
+  ]);
   const states = Object.entries(jobs).filter(([, n]) => n > 0);
   fill(byId("cluster"), [roles, relays, stores, term, states], () => [
     group("Controllers", `term ${term}`, roles.map((role) => chip(...role))),

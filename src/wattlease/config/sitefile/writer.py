@@ -5,8 +5,10 @@ from itertools import groupby
 from typing import Any
 
 import tomli_w
-from msgspec import Struct, structs
+from msgspec import Struct
+from msgspec.structs import replace
 
+from wattlease.model.lean import lean
 from wattlease.model.site import SITE_VALUES, Site
 
 
@@ -16,7 +18,9 @@ def dumps(site: Site) -> str:
         {
             "format": 1,
             "name": site.name,
-            **{key: getattr(site, key) for key in SITE_VALUES},
+            **{
+                key: it for key, it in lean(replace(site, servers=())).items() if key in SITE_VALUES
+            },
             "ratings": _table(site.ratings),
             "timing": _table(site.timing),
             **{key: [_table(entry) for entry in getattr(site, key)] for key in lists},
@@ -27,7 +31,7 @@ def dumps(site: Site) -> str:
 
 
 def _table(entry: Struct) -> dict[str, Any]:
-    return {key: value for key, value in structs.asdict(entry).items() if value is not None}
+    return {key: value for key, value in lean(entry).items() if value is not None}
 
 
 def _racks(site: Site) -> Iterator[dict[str, object]]:

@@ -1,6 +1,7 @@
 """Answering requests about jobs."""
 
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import islice
@@ -26,11 +27,13 @@ from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.ledger import entries
-from wattlease.ledger.records import JobRecord
+from wattlease.ledger.records import JobRecord, State
 from wattlease.ledger.state import Ledger
 from wattlease.model import api, views
 from wattlease.model.api import ProblemError
+from wattlease.model.formats import TooNewError
 from wattlease.model.leases import PAUSING, Phase
+from wattlease.model.release import THIS
 from wattlease.model.tasks import LogText, ReadLog
 from wattlease.model.timing import LeaseTime
 
@@ -80,7 +83,7 @@ class JobRequestHandler:
         return entries.JobSubmitted(request.id, request.spec, request.servers)
 
     def submitted(self, request: api.SubmitJob) -> views.JobView:
-        return self.view(as_submitted(self.find(request.id), request))
+        return self.view(as_submitted(self.find(request.id), request, self.ledger.state))
 
     def restart(self, job: JobRecord, previous: bool, now: LeaseTime) -> entries.Change | None:
         """None if it is under way already."""
@@ -269,9 +272,13 @@ class JobRequestHandler:
             )
 
 
-def as_submitted(job: JobRecord, request: api.SubmitJob) -> JobRecord:
+def as_submitted(job: JobRecord, request: api.SubmitJob, state: State) -> JobRecord:
     """The job that has the request's id, if it is the one that was asked for."""
-    if job.spec != request.spec or (job.spec.external and {*job.servers} - {*request.servers}):
+    asked = request.spec
+    if job.number <= state.last_unsliced:
+        with suppress(TooNewError):
+            asked = THIS.as_held_in(2, asked)
+    if job.spec != asked or (job.spec.external and {*job.servers} - {*request.servers}):
         raise ProblemError("conflict", f"job {request.id!r} exists with a different body")
     return job
 

@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 from traceback import format_exc
 
@@ -94,6 +95,9 @@ class LedgerHandler(ABC):
 
     def _handle(self, request: api.Request, copy: RequestCopy, now: LeaseTime) -> None:
         again: Step = None, lambda: self._subject(request, now)
+        if isinstance(request, api.AddMember | api.RemoveMember) and not copy.is_repeat:
+            note = partial(self._note, copy.caller.name)
+            change_members(request, self._office.node, self._office.site, note, now)
         change, view = again if copy.is_repeat else self._change(request, now)
 
         def answer() -> None:
@@ -105,13 +109,19 @@ class LedgerHandler(ABC):
         elif not copy.append(change, answer):
             copy.reply(BUSY)
 
+    def _note(self, actor: str, noted: entries.Noted) -> None:
+        """Apart from its call, which this does not decide."""
+        self._office.append(noted, actor, lambda: None)
+
     def _subject(self, request: api.Request, now: LeaseTime) -> object:
         """The answer to a change that has been made: how its subject stands now."""
         match request:
             case api.CancelEvent():
                 return self._event_view(self._event(request.id), now)
             case api.SubmitJob():
-                return self._job_view(as_submitted(self._job(request.id), request))
+                return self._job_view(
+                    as_submitted(self._job(request.id), request, self._office.ledger.state)
+                )
             case (
                 api.CancelJob(id=name)
                 | api.FinishJob(id=name)
@@ -142,8 +152,7 @@ class LedgerHandler(ABC):
                     raise ProblemError("conflict", f"job {job.id!r} is no other scheduler's")
                 return self._finishing(job, request.servers), lambda: self._job_view(job)
             case api.AddMember() | api.RemoveMember():
-                noted = change_members(request, self._office.node, self._office.site, now)
-                return noted, lambda: self._controllers(now)
+                return None, lambda: self._controllers(now)
         return None, lambda: self._read(request, now)
 
     def _finishing(self, job: JobRecord, servers: tuple[str, ...]) -> entries.Change:
@@ -199,8 +208,8 @@ class LedgerHandler(ABC):
             view.check = self._office.checks.get(view.name)
             if view.name == node.name:
                 view.role = "leader"
-            elif now - node.heard_at(view.name) > patience_s:
-                view.role = "silent"
+            elif not node.is_followed_by(view.name):
+                view.role, view.recovering = "silent", now - node.heard_at(view.name) <= patience_s
         return listed
 
 

@@ -1,5 +1,7 @@
 """Adding and removing controllers."""
 
+from collections.abc import Callable
+
 from wattlease.ledger.entries import Noted
 from wattlease.model import addresses, api
 from wattlease.model.api import ProblemError
@@ -9,24 +11,46 @@ from wattlease.raft import BusyError, Member, Node
 
 
 def change_members(
-    request: api.AddMember | api.RemoveMember, node: Node, site: Site, now: LeaseTime
-) -> Noted:
-    """Start the change. The client asks again until it is done, and then it is noted."""
-    adding = isinstance(request, api.AddMember)
+    request: api.AddMember | api.RemoveMember,
+    node: Node,
+    site: Site,
+    note: Callable[[Noted], None],
+    now: LeaseTime,
+) -> None:
+    """Start the change, and note that. It raises until it is done, so the client asks again."""
     try:
         if isinstance(request, api.AddMember):
-            _check_new(Member(request.name, request.address), node, site)
-        if adding == any(member.name == request.name for member in node.members):
-            return Noted("member added" if adding else "member removed", request.name)
-        if isinstance(request, api.RemoveMember):
-            node.remove_member(request.name, now)
-        elif node.joining is None or node.joining.name != request.name:
-            node.add_member(Member(request.name, request.address), now)
+            _add(Member(request.name, request.address), node, site, note, now)
+        else:
+            _remove(request.name, node, note, now)
     except ValueError as error:
         raise ProblemError("invalid", str(error)) from None
     except BusyError as error:
         raise ProblemError("unavailable", str(error)) from None
-    raise ProblemError("unavailable", f"the change for {request.name} is under way")
+
+
+def _add(
+    new: Member, node: Node, site: Site, note: Callable[[Noted], None], now: LeaseTime
+) -> None:
+    _check_new(new, node, site)
+    if new in node.members:
+        return
+    if node.joining != new:
+        if node.joining and node.joining.name == new.name:  # Its address is being corrected.
+            node.remove_member(new.name, now)
+        node.add_member(new, now)
+        note(Noted("member invited", f"{new.name} at {new.address}"))
+    raise BusyError(
+        f"the change for {new.name} is under way: it must answer at {new.address}, and copy the log"
+    )
+
+
+def _remove(name: str, node: Node, note: Callable[[Noted], None], now: LeaseTime) -> None:
+    if any(member.name == name for member in node.contacts):
+        node.remove_member(name, now)
+        note(Noted("member removed", name))
+    if any(member.name == name for member in node.members):
+        raise BusyError(f"the change for {name} is under way")
 
 
 def _check_new(new: Member, node: Node, site: Site) -> None:
@@ -35,5 +59,10 @@ def _check_new(new: Member, node: Node, site: Site) -> None:
     if new.name in site.index_of or new.name in daemons:
         raise ValueError(f"{new.name!r} is the name of a server, a relay or a store")
     for member in node.contacts:
-        if member != new and (member.name == new.name or member.address == new.address):
+        corrected = member == node.joining and member.name == new.name
+        if (
+            member != new
+            and not corrected
+            and (member.name == new.name or member.address == new.address)
+        ):
             raise ProblemError("conflict", f"{member.name} is at {member.address}: remove it first")

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from wattlease import raft
 from wattlease.ledger.records import State
 from wattlease.model import api
+from wattlease.model.release import THIS
 from wattlease.persistence import backups
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.cluster import SimCluster
@@ -19,6 +20,9 @@ _ENDS = ("done", "failed", "cancelled")
 
 
 class Restorer:
+    release = THIS
+    """The operator's."""
+
     def __init__(self, cluster: SimCluster, faults: ScenarioFaults, clients: Clients) -> None:
         self._cluster, self._world = cluster, cluster.world
         self._faults, self._clients = faults, clients
@@ -33,7 +37,8 @@ class Restorer:
         """The checkers know of no lost promise or job, so only jobs' moves and saves are lost."""
         self._stop_all()
         latest = self.back_up()
-        same = _promised(backups.replay(backup.stored)) == _promised(backups.replay(latest.stored))
+        then, now = (_promised(backups.replay(it.stored, self.release)) for it in (backup, latest))
+        same = then == now
         self._world.note("operator", "restores" if same else "overrides")
         self._found(backup if same else latest)
 
@@ -51,7 +56,12 @@ class Restorer:
             self._cluster.controllers, len(self._cluster.controllers)
         )
         founder.disk = backups.refound(
-            backup, _member(founder), self._world.calendar(OUTAGE_S), listed=listed, rng=self._rng
+            backup,
+            _member(founder),
+            self._world.calendar(OUTAGE_S),
+            listed=listed,
+            rng=self._rng,
+            release=self.release,
         )
         if len(others) > SURELY_IDLE:
             for other in others:

@@ -1,0 +1,26 @@
+"""A site as earlier releases can read it. They refuse a key that they do not know."""
+
+from functools import cache
+from typing import Any
+
+from msgspec import Struct, structs
+
+from wattlease.model.format_2 import Format2
+from wattlease.model.older_types import default_of, full_name
+
+
+def lean(value: Any) -> Any:
+    """Each struct becomes a dict, without the later fields that are at their defaults."""
+    if isinstance(value, tuple):
+        return [lean(each) for each in value]
+    if not isinstance(value, Struct):
+        return value
+    later, fields = _later_defaults(type(value)), structs.asdict(value).items()
+    return {key: lean(it) for key, it in fields if key not in later or later[key] != it}
+
+
+@cache
+def _later_defaults(kind: type[Struct]) -> dict[str, Any]:
+    """The oldest format lists the fields of what it sends. Of other structs, any may be later."""
+    first = Format2().layouts().get(full_name(kind), ())
+    return {it.name: default_of(it) for it in structs.fields(kind) if it.name not in first}
