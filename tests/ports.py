@@ -49,3 +49,9 @@ def free_address():
 
 def free_addresses(count):
     return [free_address() for _ in range(count)]
+
+
+def gang_ports():
+    """For `[jobs]`. A gang's ports come from its id, and other workers' jobs have the same."""
+    first = 20_000 + EACH * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return {"first_port": first, "last_port": first + EACH - 1}

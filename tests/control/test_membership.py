@@ -47,3 +47,11 @@ def test_an_entry_that_could_not_be_read_back_is_never_logged():
         site.leader.core.leader.decisions.decide("j", unreadable)
     site.world.run_for(2)
     assert site.ask(api.GetJob("j")).code == "not_found"
+
+
+def test_a_removal_calls_off_a_joining():
+    site = Simulated()
+    site.ask(api.AddMember("late", "late:7000"))
+    assert site.leader.core.node.joining.name == "late"
+    assert isinstance(site.ask(api.RemoveMember("late")), list)
+    assert site.leader.core.node.joining is None

@@ -12,7 +12,7 @@ import psutil
 import tomli_w
 
 from tests.devices.fakes import FakeBmc
-from tests.ports import free_address
+from tests.ports import free_address, gang_ports
 from tests.runner.harness import eventually
 
 IDLE_W, MIN_CAP_W, BUSY_W, PEAK_W = 200, 400, 1000, 1200
@@ -25,6 +25,7 @@ class Site:
         self.folder, self.processes = folder, {}
         self.bmcs = {f"n{number}": FakeBmc() for number in range(servers)}
         self.apis = {name: free_address() for name in CONTROLLERS}
+        self.addresses = {name: free_address() for name in CONTROLLERS}
         self.samples_w = []
         """The true power, many times a second."""
         (folder / "password").write_text("secret")
@@ -166,15 +167,21 @@ class Site:
             "server_types": [kind],
             "workloads": [{"name": "w", "server_type": "cpu", "busy_w": BUSY_W, "slowdown": 0.5}],
             "servers": [
-                {"names": f"n[0-{len(self.bmcs) - 1}]", "type": "cpu", "hall": "a", "rack_size": 4}
+                {
+                    "names": f"n[0-{len(self.bmcs) - 1}]",
+                    "type": "cpu",
+                    "hall": "a",
+                    "rack_size": 4,
+                    "hosts": "127.0.0.1",
+                }
             ],
             "controllers": [
-                {"name": name, "address": free_address(), "api": api}
+                {"name": name, "address": self.addresses[name], "api": api}
                 for name, api in self.apis.items()
             ],
             "relays": [{"name": name, "address": free_address()} for name in RELAYS],
             "stores": [{"name": name, "address": free_address()} for name in STORES],
             "ratings": {"cap_settle_s": 1, "meter_lag_s": 1.5},
-            "jobs": {"cgroups": False},
+            "jobs": {"cgroups": False, **gang_ports()},
             "devices": {"types": {"cpu": {"redfish": True}}, "redfish": redfish},
         }

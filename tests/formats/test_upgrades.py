@@ -6,6 +6,7 @@ import tempfile
 import time
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 from statistics import mean
 
@@ -24,7 +25,10 @@ pytestmark = pytest.mark.full
 
 RELEASE_0_1 = "53c26d28179f316f713412383d1f06147108543c"
 RELEASE_0_2 = "ea7616f987b9dfbbfbf25dbd4be0e4b9953e7b24"
-NO_HISTORY = "the upgrade from 0.2.0 was not tested: it needs git, and a clone with its history"
+RELEASE_0_3 = "5d29478431af1dcb16803f9568231ed6a6c0edde"
+NO_HISTORY = (
+    "the upgrade from an earlier release was not tested: it needs git, and a clone with its history"
+)
 LATER = successor(THIS)
 BASELINE_S = 12
 
@@ -169,7 +173,7 @@ def test_a_rolling_upgrade_to_a_new_format_keeps_an_event(folder):
 
 
 @pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
-def test_a_rolling_upgrade_from_the_last_release_keeps_an_event_and_every_jobs_meaning(folder):
+def test_a_rolling_upgrade_from_0_2_0_keeps_an_event_and_every_jobs_meaning(folder):
     old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
     with closing(Site(folder, servers=6)) as site:
 
@@ -182,13 +186,13 @@ def test_a_rolling_upgrade_from_the_last_release_keeps_an_event_and_every_jobs_m
             assert submit(new, f"meanwhile-{site.get('jobs')['total']}") == "never"
             site.do(old, "job", "show", "on-n0")
 
-        roll(site, (old, ProductRelease((0, 2, 0), {2: THIS.codecs[2]})), (new, THIS), meanwhile)
+        roll(site, (old, EARLIER[RELEASE_0_2]), (new, THIS), meanwhile)
         assert {job["spec"]["pause"] for job in site.get("jobs")["items"]} == {"never"}
         assert (submit(old, "old-client"), submit(new, "new-client")) == ("never", "slice")
 
 
 @pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
-def test_the_last_release_opens_what_this_one_wrote_before_the_raise(folder):
+def test_0_2_0_opens_what_this_one_wrote_before_the_raise(folder):
     old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
     with closing(Site(folder, servers=3)) as site:
         site.do(old, "init", "site.toml")
@@ -218,6 +222,129 @@ def test_the_last_release_opens_what_this_one_wrote_before_the_raise(folder):
         program.kill()
         resumed = f"resumed at {saved['checkpoint']['progress_s']:.0f}\n"
         site.until("jobs/restored/log", lambda log: resumed in log["text"])
+
+
+EARLIER = {
+    RELEASE_0_2: ProductRelease((0, 2, 0), {2: THIS.codecs[2]}),
+    RELEASE_0_3: ProductRelease((0, 3, 0), {it: THIS.codecs[it] for it in (2, 3)}),
+}
+
+
+class Gangs:
+    """One unmodified gang, and one that carries the job library of an earlier release."""
+
+    def __init__(self, site, install):
+        self._site, self._install = site, install
+        stepper = stepper_from(install, site.folder)
+        program = Path(__file__).parents[1] / "runner/programs/lockstep.py"
+        command = job_python(), shutil.copy(program, site.folder)
+        Path(command[1]).chmod(0o755)
+        rule = "--checkpoint=exit", "--signal=USR1", "--file=state", f"--resume={' '.join(command)}"
+        unmodified = "--workload=w", "--checkpoint-size=1MB", "--pause=freeze", *rule, *command
+        for name, options in {"exit": unmodified, "api": stepper}.items():
+            site.do(install, "job", "submit", f"--id={name}", "--servers=2", *options)
+            site.until(f"jobs/{name}", running)
+        self.jobs = {name: site.get(f"jobs/{name}") for name in ("exit", "api")}
+
+    def save_and_go_on(self):
+        site = self._site
+        for name, first in self.jobs.items():
+            eventually(lambda name=name: last_step(site, name) > 5)
+            before = site.until(f"jobs/{name}")["checkpoint"]
+            site.do(self._install, "job", "checkpoint", name)
+            job = site.until(f"jobs/{name}", partial(saved_since, before))
+            step = last_step(site, name)
+            eventually(lambda name=name, step=step: last_step(site, name) > step + 2)
+            assert (job["token"], job["restarts"]) == (first["token"], 0)
+
+
+def saved_since(before, job):
+    return (job["checkpoint"] or {}).get("number", 0) > (before or {}).get("number", 0)
+
+
+def set_up_with_gangs_on_two_releases(site, old, new):
+    set_up(site, old)
+    for name in ("n0", "n2"):
+        replace(site, name, new, THIS)
+    gangs = Gangs(site, old)
+    assert all(len({"n0", "n2"} & set(job["servers"])) == 1 for job in gangs.jobs.values())
+    return gangs
+
+
+@pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
+def test_a_gang_on_two_releases_checkpoints_and_goes_on(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
+    with closing(Site(folder, servers=4)) as site:
+        set_up_with_gangs_on_two_releases(site, old, new).save_and_go_on()
+
+
+@pytest.mark.skipif(not in_history(RELEASE_0_3), reason=NO_HISTORY)
+def test_an_upgrade_from_0_3_0_and_back_and_forth_keeps_an_event_and_gangs(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_3), Install(folder / "new").put_this()
+    with closing(Site(folder, servers=4)) as site:
+        gangs = set_up_with_gangs_on_two_releases(site, old, new)
+        gangs.save_and_go_on()
+        site.until("status", lambda it: it["steady"] and it["power_mw"] * 1e6 > 3.99 * BUSY_W)
+        time.sleep(BASELINE_S)
+        site.do(old, "event", "submit", "--id=e", "--limit=3.8kW", "--within=10s", "--hold=20m")
+        site.until("events/e", lambda it: it["state"] == "holding")
+        held_from = len(site.samples_w)
+
+        tried = ["c0", "s0", "r0", "c1", "n1", "s1", "c2", "n3", "s2"]
+        for install, release, names in [
+            (new, THIS, tried),
+            (old, EARLIER[RELEASE_0_3], [*tried, "n0", "n2"]),
+            (new, THIS, ["n0", "n2", *tried[::-1]]),
+        ]:
+            for name in names:
+                assert replace(site, name, install, release)["versions"]["format"] == 3
+            site.do(
+                new, "event", "amend", "e", f"--hold={20 + site.get('events/e')['revision']}.5m"
+            )
+            gangs.save_and_go_on()
+        replace(site, "r1", new, THIS)
+        site.until("status", lambda it: it["versions"]["format"] == THIS.newest)
+        gangs.save_and_go_on()
+
+        held_w = site.samples_w[held_from:]
+        assert max(held_w) <= 1.03 * 3800 and mean(held_w) <= 3800
+        site.do(old, "event", "cancel", "e")
+        assert site.until("events/e", lambda it: it["verdict"] != "pending")["verdict"] == "kept"
+        assert site.until("status", lambda it: not it["single_copies"])["lost_copies"] == 0
+
+
+@pytest.mark.skipif(not in_history(RELEASE_0_3), reason=NO_HISTORY)
+def test_a_raise_is_undone_by_the_manuals_steps(folder):
+    """And then an override by this release, in the middle of the next upgrade, stops no daemon."""
+    old, new = Install(folder / "old").put_commit(RELEASE_0_3), Install(folder / "new").put_this()
+    with closing(Site(folder, servers=4)) as site:
+
+        def found_again(install, *command):
+            keys = "--site=site.toml", "--keys=secrets/nodes/c0", "--state=secrets/logs/c0"
+            site.do(install, *command, *keys, "--accept-loss")
+            site.start(install, *CONTROLLERS)
+            for name in CONTROLLERS[1:]:
+                site.do(install, "member", "add", name, site.addresses[name])
+            status = site.until("status", lambda it: all_heard(it) and not it["roll_call"])
+            assert (len(status["controllers"]), status["versions"]["format"]) == (3, 3)
+
+        set_up(site, old)
+        site.do(old, "backup", "before", "--state=secrets/logs/c0")
+        site.stop(*site.daemons)
+        site.start(new, *site.daemons)
+        site.until("status", lambda it: it["versions"]["format"] == THIS.newest and all_heard(it))
+        gangs = Gangs(site, old)
+        gangs.save_and_go_on()
+
+        site.stop(*site.daemons)
+        (folder / "secrets/logs").rename(folder / "logs-aside")
+        site.start(old, *RELAYS, *STORES, *site.bmcs)
+        found_again(old, "restore", "before")
+        gangs.save_and_go_on()
+
+        site.stop(*CONTROLLERS)
+        found_again(new, "override")
+        gangs.save_and_go_on()
 
 
 def roll(site, before, after, meanwhile):

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from tests.runner.harness import eventually
+from tests.ports import gang_ports
 from wattlease.model.api import EventRequest
 from wattlease.model.views import JobView
 from wattlease_lab.backends.local.cluster import Options
@@ -40,9 +41,7 @@ slowdown = 0.5
 
 
 def real_cluster(logs: Path, **sections: dict) -> Sandbox:
-    """A gang's ports come from its id, and other workers' jobs on this machine have the same."""
-    first = 20_000 + 400 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    sections["jobs"] = {"first_port": first, "last_port": first + 399} | sections.get("jobs", {})
+    sections["jobs"] = gang_ports() | sections.get("jobs", {})
     return Sandbox(parse(SCENARIO), logs, Options(real_jobs=True, sections=sections))
 
 

@@ -48,12 +48,16 @@ def add(
 
 @app.command()
 def remove(name: Name, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
-    """Remove one controller."""
+    """Remove one controller, or call off its joining."""
     with connect(config, undecided=_CHECK, timeout_s=CHANGE_S) as client:
         # The API takes a repeat as done, so a slip in the name would look like success.
-        if name not in (member.name for member in client.status().controllers):
-            fail(f"there is no member {name!r}", Exit.NOT_FOUND)
-        show(client.remove_member(name), output, _render)
+        known = name in (member.name for member in client.status().controllers)
+        members = client.remove_member(name)
+        if not known:
+            fail(
+                f"there is no member {name!r}, and none of that name is joining now", Exit.NOT_FOUND
+            )
+        show(members, output, _render)
 
 
 def _render(members: "list[ControllerView]") -> "RenderableType":
