@@ -64,7 +64,7 @@ Of three members, the two that hold an entry can both be put back to before it. 
 
 Of five, an entry may be on A, B and C alone. Put A and B back, and leave C down. The disks and messages of A, B, D and E are then exactly those of a
 run in which the entry was never made, and C died in a power loss. A rule must do the same in both. If it goes on, it loses the entry in the first. If it
-waits, five members do not come back with one dead, which is the commoner case and is promised. With two members and one bad disk, the same argument
-holds for an old disk that has missed the addition of a third. `tests/known/test_two_old_disks.py` is the run with five.
+waits, five members do not come back with one dead, which is the commoner case and is promised. With two members, the same argument
+holds for one old disk, while the other has missed the addition of a third. An *empty* disk knows itself, and [waits](bugs/empty-disk-led-alone.md). `tests/known/test_two_old_disks.py` is the run with five.
 
 A witness outside the members, such as the relays, could turn some of these losses into a stop. It would have to sync every commit to close them all.

@@ -115,3 +115,25 @@ def test_rotation_takes_three_steps(secrets):
         keys = load_node_keys(secrets.node_folder("n3"), "agent")
         seen.append((keys.current, keys.generations))
     assert seen == [(1, (1, 2)), (2, (1, 2)), (2, (2,))]
+
+
+def test_a_step_of_a_rotation_that_was_cut_short_must_be_taken_again(secrets):
+    (obstacle := secrets.node_folder("n3") / "node.key").unlink()
+    obstacle.mkdir()
+    assert wattlease("keys rotate site.toml add").exit_code != 0
+    obstacle.rmdir()
+    assert "the next step is add" in wattlease("keys rotate site.toml switch").stderr
+    assert wattlease("keys rotate site.toml add").exit_code == 0
+    assert load_node_keys(secrets.node_folder("n3"), "agent").generations == (1, 2)
+
+
+def test_a_rotation_keeps_each_servers_relays_though_the_file_has_gained_rows(secrets, tmp_path):
+    def relays():
+        rings = [load_node_keys(secrets.node_folder(x.name), "agent") for x in before.servers]
+        return [[x for x in before.relay_named if keys.pair("relay", x, 1)] for keys in rings]
+
+    before, grown = small_site(), small_site(servers=30)
+    keyed = relays()
+    (tmp_path / "site.toml").write_text(sitefile.dumps(grown))
+    assert wattlease("keys rotate site.toml add").exit_code == 0
+    assert relays() == keyed

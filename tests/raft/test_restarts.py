@@ -219,3 +219,15 @@ def test_an_override_replaces_the_old_history_everywhere(founders: str) -> None:
         cluster.run(1)
     assert leader.term > 50_000
     assert {(node.leader, len(node.members)) for node in cluster.running} == {(leader.name, 5)}
+
+
+@pytest.mark.parametrize("members", ["a", "ab"])
+def test_an_empty_disk_is_not_refilled_from_a_log_of_under_three_members(members: str) -> None:
+    """Whoever has that log may have missed every later member, and all that those committed."""
+    cluster = Cluster(members, spares="x")
+    cluster.elect()
+    cluster.run(2)
+    cluster.start("x", cluster.machines["a"].disk.copy())
+    cluster.start("a", Stored())
+    cluster.run(5)
+    assert cluster["a"].role == "recovering"

@@ -1,13 +1,12 @@
 """A small real cluster whose caps save so little that an event has to pause jobs."""
 
-import os
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-from tests.runner.harness import eventually
 from tests.ports import gang_ports
+from tests.runner.harness import eventually
 from wattlease.model.api import EventRequest
 from wattlease.model.views import JobView
 from wattlease_lab.backends.local.cluster import Options

@@ -13,6 +13,7 @@ from wattlease.cli.setup import explaining_errors
 from wattlease.cli.terminal import Exit, fail, plain
 
 if TYPE_CHECKING:
+    from wattlease.model.site import Site
     from wattlease.security.enrolment import Welcome
 
 TIMEOUT_S = 30.0
@@ -89,7 +90,28 @@ def _install(welcome: "Welcome", site_file: Path, keys_folder: Path) -> bool:
 
     kept = site_file.exists() and not site_file.read_bytes().startswith(FIRST_LINE.encode())
     if not kept:
-        write_private(site_file, (FIRST_LINE + sitefile.dumps(welcome.site)).encode())
+        write_private(
+            site_file, (FIRST_LINE + sitefile.dumps(_shared(welcome, site_file))).encode()
+        )
     Keyring(welcome.keys).save(keys_folder / NODE_KEY_FILE)
     (keys_folder / CLAIM_FILE).unlink(missing_ok=True)
     return kept
+
+
+def _shared(welcome: "Welcome", site_file: Path) -> "Site":
+    """Its site, with what this machine's other daemons need from the file that is there."""
+    from msgspec.structs import replace
+
+    from wattlease.config import sitefile
+    from wattlease.model.access import SECTIONS_OF
+
+    site, role = welcome.site, welcome.keys.role
+    try:
+        old = sitefile.load_as_written(site_file)
+    except sitefile.SiteFileError:  # There is none, or no daemon can start with it.
+        return site
+    own = next(sections for name, sections in SECTIONS_OF.items() if name == role)
+    others = {key: table for key, table in old.sections.items() if key not in own}
+    taken = {part for relay in site.relays for part in (relay.name, relay.address)}
+    relays = [x for x in old.relays if role == "agent" and not taken & {x.name, x.address}]
+    return replace(site, sections=others | site.sections, relays=(*site.relays, *relays))

@@ -15,6 +15,9 @@ app = typer.Typer(help="Issue and rotate node keys and API tokens.", no_args_is_
 SECRETS = Path("secrets")
 SecretsOption = Annotated[Path, typer.Option("--secrets", help="The folder that init made.")]
 
+UNFINISHED_FILE = "unfinished-step"
+"""Names the step of a rotation until all of its folders are written."""
+
 
 class RotationStep(StrEnum):
     ADD = "add"
@@ -47,17 +50,26 @@ def rotate(
     secrets: SecretsOption = SECRETS,
 ) -> None:
     """Replace every node's keys, in three steps. Roll each one out before taking the next."""
+    from wattlease.config.sitefile import pairs
+    from wattlease.model.relay_pairs import with_relays
     from wattlease.security.credentials import Credentials
     from wattlease.security.keys import roles
+    from wattlease.system.files import write_private
 
     site, credentials = load_site(site_file), Credentials(secrets)
     with explaining_errors():
         cluster_key = credentials.cluster_key()
-        if step != cluster_key.next_step:
-            fail(f"the next step is {cluster_key.next_step}, not {step}")
-        rotated = cluster_key.rotated()
+        mark = secrets / UNFINISHED_FILE
+        due = mark.read_text("utf-8") if mark.exists() else cluster_key.next_step
+        if step != due:
+            fail(f"the next step is {due}, not {step}")
+        write_private(mark, step.encode())
+        rotated = cluster_key.rotated() if step == cluster_key.next_step else cluster_key
         rotated.save(credentials.cluster_key_file)
+        if pairs.read(site_file) is None:  # The file's rows may have changed since it gave pairs.
+            site = with_relays(site, credentials.relay_pairs(site))
         credentials.issue(site, roles(site))
+        mark.unlink()
     accepted = " and ".join(map(str, rotated.roots))
     print(f"The new key folders send with generation {rotated.current} and accept {accepted}.")
     then = "" if step is RotationStep.DROP else f" Then take the step {rotated.next_step}."

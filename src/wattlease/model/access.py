@@ -57,6 +57,14 @@ class EnrolmentView(Struct, frozen=True):
     revoked: bool = False
 
 
+SECTIONS_OF: dict[NodeRole, tuple[str, ...]] = {
+    "agent": ("devices", "jobs"),
+    "relay": ("store",),
+    "store": ("store",),
+}
+"""The site file's tables that each role gets."""
+
+
 class EnrolledNode(Struct, frozen=True):
     """The leader's answer to a node that may have its keys."""
 

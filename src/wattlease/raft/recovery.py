@@ -10,6 +10,8 @@ from wattlease.raft.records import Position
 from wattlease.raft.transfer import SnapshotTransfer
 
 ASK_HEARTBEATS = 2
+BLANK_WITNESSES = 2
+"""A cluster that began with one member passes through two. The other may have missed the third."""
 
 
 class Recovery:
@@ -113,5 +115,8 @@ class Recovery:
     def _vouched(self) -> bool:
         local = self._local
         voters, others = local.voters, local.other_voters
+        # With an empty disk, even its list of members is a copy, perhaps of a log long out of date.
+        if local.hard_state.blank and local.name in voters and len(others) < BLANK_WITNESSES:
+            return False
         answered = len(set(others) - set(self.waiting_for))
         return bool(voters) and answered >= local.rules.answers_needed(len(voters), len(others))

@@ -3,13 +3,15 @@
 import os
 import re
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import get_args
 
 from wattlease.model.access import TOKEN_NAME, Identity, Role
+from wattlease.model.relay_pairs import Pair
 from wattlease.model.site import Controller, Site
 from wattlease.security import certificates
-from wattlease.security.keys import NODE_KEY_FILE, ClusterKey, roles
+from wattlease.security.keys import NODE_KEY_FILE, ClusterKey, Keyring, roles
 from wattlease.security.profile import Profile
 from wattlease.security.tokens import Tokens, hashed, new_token
 from wattlease.system import addresses
@@ -65,6 +67,17 @@ class Credentials:
                 self._equip(controller, place)
         for identity in self.tokens().identities:
             self._write_profile(site, identity.name)
+
+    def relay_pairs(self, site: Site) -> dict[str, Pair]:
+        """By server: the two relays that its folder has keys for."""
+        pairs = {}
+        for name in site.index_of:
+            with suppress(CredentialError, FileNotFoundError):
+                keys = Keyring.load(self.node_folder(name) / NODE_KEY_FILE)
+                keyed = [x for x in site.relay_named if keys.pair("relay", x, keys.current)]
+                if len(keyed) == 2:
+                    pairs[name] = keyed[0], keyed[1]
+        return pairs
 
     def add_token(self, site: Site, name: str, role: Role) -> None:
         if not re.match(TOKEN_NAME, name):

@@ -311,6 +311,33 @@ def test_with_two_stores_away_nothing_is_given_up(site):
     assert (site.status()["roll_call"], site.place(site.old)) == (None, place)
 
 
+def test_with_one_store_emptied_and_one_away_nothing_is_given_up(site):
+    assert site.saves(site.old)
+    place, (emptied, late) = site.place(site.old), kept_on(site, 1)
+    site.restore(0.1)
+    site.crash(place[2][0])
+    late.kill()
+    emptied.kill()
+    emptied.disk.blobs, emptied.disk.filed = {}, {}
+    emptied.revive()
+    site.world.run_for(20)
+    assert site.status()["roll_call"]["stores"] == [late.name]
+    late.revive()
+    site.world.run_for(10)
+    assert (site.place(site.old)[0], site.place(site.old)[3]) == ("running", place[3])
+
+
+def test_a_server_that_is_not_accounted_for_cannot_be_removed():
+    live = LiveSite(8, changeable=True)
+    cluster, (*rest, unseen) = live.cluster, live.cluster.site.servers
+    faults = ScenarioFaults(cluster, DiskFaults(cluster, careful=True))
+    restorer = Restorer(cluster, faults, Clients(cluster))
+    cluster.network.cut[unseen.name] += 1
+    restorer.restore(restorer.back_up())
+    live.wait(15)
+    assert "not accounted for" in live.apply(servers=tuple(rest)).refusals[0]
+
+
 def test_load_that_is_not_yet_adopted_is_capped_for_an_event(site):
     site.do(api.SubmitJob("gang", replace(SPEC, servers=3)))
     site.cluster.network.cut[site.job("gang")["servers"][0]] += 1

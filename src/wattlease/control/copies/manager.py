@@ -128,14 +128,17 @@ class CopyManager:
             link.check(job.number)
 
     def unsurveyed(self) -> list[str]:
-        """The stores that have yet to say what they hold. One that is gone can be done without."""
+        """The stores that have yet to say what they hold. One that is gone can be done without.
+
+        Not so if another has come back empty, since those two may have had both copies of a shard.
+        """
         gone = [link.name for link in self._stores if link.gone]
         late = [
             link.name
             for link in self._stores
             if not link.gone and (link.unchecked != set() or not self.papers.has_listed(link.name))
         ]
-        return late + gone * (len(gone) >= COPIES)
+        return late + gone * (len(gone) + self.papers.blank() >= COPIES)
 
     def audit(self, now: float) -> None:
         for link in self._stores:

@@ -37,6 +37,8 @@ class _Shelf:
     inventory_at: float = float("-inf")
     list_from: int | None = INVENTORY
     """None once it has listed all."""
+    blank: bool = False
+    """It had no inventory to list, so its disk may be new."""
 
 
 class Papers:
@@ -71,6 +73,8 @@ class Papers:
         if not (roll_call and asked) or asked.list_from is None:
             return
         listed = answer.listed if answer else {}
+        if asked.list_from == INVENTORY:
+            shelf.blank = not listed.get(INVENTORY)
         if asked.list_from == shelf.list_from:
             shelf.list_from = max(*listed, roll_call.known_job) + 1 if listed else None
         for job, text in listed.items():
@@ -81,6 +85,10 @@ class Papers:
 
     def has_listed(self, store: str) -> bool:
         return self._state.roll_call is None or self._shelves[store].list_from is None
+
+    def blank(self) -> int:
+        """How many stores may have lost what they held, by their answers to the roll call."""
+        return sum(shelf.blank for shelf in self._shelves.values())
 
     def unknown(self) -> dict[int, JobPaper | None]:
         """The jobs of a replaced history that have shards on the stores, and that the log lacks."""

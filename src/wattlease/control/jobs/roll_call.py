@@ -71,6 +71,10 @@ class RollCaller:
         upgrade = self._state.format < papers.FIRST_FORMAT and bool(self._papers.unknown())
         return RollCallView(len(awaited), names, stores, unlisted, sorted(missing)[:NAMED], upgrade)
 
+    def awaits(self, server: str) -> bool:
+        waiting = self._state.roll_call is not None
+        return waiting and not self._accounted[self._inventory.site.index_of[server]]
+
     def missing(self) -> set[str]:
         """Servers of the replaced history that the inventory lacks. Any job may be on one."""
         if (roll_call := self._state.roll_call) is None:

@@ -20,12 +20,6 @@ from wattlease.model.views import Page
 from wattlease.raft import Node
 
 WAITING_SHOWN = 10
-_SECTIONS: dict[access.NodeRole, tuple[str, ...]] = {
-    "agent": ("devices", "jobs"),
-    "relay": ("store",),
-    "store": ("store",),
-}
-"""The site file's tables that each role gets. A relay and a store may share one file."""
 
 _Plan = tuple[AccessChange | None, Callable[[], object]]
 """What a request adds to the log, and its answer after that. Another entry may get in first."""
@@ -202,7 +196,9 @@ class AccessHandler:
     def _admission(self, name: str) -> EnrolledNode:
         role = self._role(name)
         site = self._site().part_for(name) if role == "agent" else self._site()
-        sections = {key: site.sections[key] for key in _SECTIONS[role] if key in site.sections}
+        sections = {
+            key: site.sections[key] for key in access.SECTIONS_OF[role] if key in site.sections
+        }
         return EnrolledNode(role, msgspec.structs.replace(site, sections=sections))
 
 

@@ -19,7 +19,7 @@ from wattlease.model import api, packing, site_rules
 from wattlease.model.api import ProblemError
 from wattlease.model.site import Site
 from wattlease.model.site_changes import MAX_PACKED_BYTES, SitePlan, SiteRevision, fixed_settings
-from wattlease.model.site_diff import SiteDiff
+from wattlease.model.site_diff import SiteDiff, some
 from wattlease.model.timing import LeaseTime
 
 MOST_SUMMARY = 500
@@ -95,6 +95,8 @@ class SiteJudge(NamedTuple):
         leader, now = self
         if not leader.settled:
             raise ProblemError("unavailable", "the leader is still hearing from the servers")
+        if unseen := list(filter(leader.roll_call.awaits, diff.removed)):
+            return [f"{some(unseen)} may run a job, and is not accounted for since the restore"]
         present = leader.schedules.current(leader.look(now))
         down = {link.name for link in leader.grants.links if not leader.grants.up(link, now)}
         if (refusals := list(Refusals(diff, present, down))) or not present.limits:
