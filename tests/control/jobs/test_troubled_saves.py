@@ -49,16 +49,14 @@ def test_a_large_job_that_waits_to_move_holds_up_no_promised_parking():
         JobGroup("work", 5, checkpoint_gb=1),
     )
     live = LiveSite(7, jobs=jobs, layout={"storage_gb_per_s": 10})
-    large = live.cluster.genesis.running[0]
-    waiting = live.cluster.agents[large.servers[0]]
-    waiting.hardware.snapshot = waiting.orders.delivered = lambda *_: None
-    paused, parked = (live.event(f"{s}", s, drop_mw=99).feasible_mw for s in (20, 300))
+    large = max(live.cluster.genesis.running, key=lambda job: job.spec.checkpoint_gb)
+    paused, parked = (live.event(f"{s}", s, drop_mw=99).feasible_mw for s in (20, 200))
     assert parked > paused + 0.002
-    assert live.event("e", 300, drop_mw=parked - (parked - paused) / 5).result == "accepted"
+    assert live.event("e", 200, 10, drop_mw=parked - (parked - paused) / 5).result == "accepted"
     live.ask(api.DrainNode(live.cluster.site.servers[large.servers[0]].name))
     live.wait(5)
     assert live.state(large.id) == "leaving"
-    live.wait(335)
+    live.wait(215)
     assert live.ask(api.GetEvent("e")).verdict == "kept"
 
 
