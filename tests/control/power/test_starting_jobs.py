@@ -39,15 +39,14 @@ def test_a_job_that_was_reading_its_input_is_not_held_below_its_declared_draw():
     assert live.state("timed") == "running"
 
 
-@pytest.mark.parametrize(("ramp_mw", "limit_mw"), [(0.06, 0.1), (0.075, 0.08)])
-def test_an_event_leaves_no_gang_half_launched(ramp_mw, limit_mw):
-    live = LiveSite(
-        24, jobs=(JobGroup("work", 8, pause="default"),), layout={"ramp_mw_per_s": ramp_mw}
-    )
-    live.end_jobs(8)
+@pytest.mark.parametrize(("pause", "limit_mw"), [("never", 0.075), ("freeze", 0.045)])
+def test_an_event_leaves_no_gang_half_launched(pause, limit_mw):
+    """Each gang is too large for the ramp to launch in one second."""
+    live = LiveSite(24, jobs=(JobGroup("work", 4),), layout={"ramp_mw_per_s": 0.02})
+    live.end_jobs(4)
     live.wait(5)
     for number in range(4):
-        live.submit(f"gang{number}", servers=6)
+        live.submit(f"gang{number}", servers=6, pause=pause)
 
     def launched():
         snapshot = live.snapshot()

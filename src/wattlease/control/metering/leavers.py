@@ -26,7 +26,8 @@ class Leavers:
         self._waiting = set(interrupted)
         for number in new:
             hall = self._hall_of(interrupted[number])
-            if hall is not None and history.held[hall]:
+            sent_away = interrupted[number].why in ("moved", "parked")
+            if sent_away and hall is not None and history.held[hall]:
                 history.left.add((number, hall))
         return len(history.left) > known
 

@@ -62,7 +62,7 @@ class Admission:
         self._sure_s = max(self._left_s - timing.failover_s, quickest_s)
         self._fall_w = self._wander_w = 0.0
         if asked.floating:
-            self._fall_w = fall_w + self._ending_w() + snapshot.lapsing_w(asked.scope)
+            self._fall_w = fall_w + self._ending_w() + self._lapsing_w()
             self._wander_w = self._baseline_swing_w()
 
     def accepts(self, drop: bool) -> bool:
@@ -180,6 +180,12 @@ class Admission:
         ending = (snapshot.allocations.ends_s < NEVER) & (snapshot.ends_at < self._asked.start)
         busy_w = snapshot.draws.occupied_w(inventory.peak_w, ending) - inventory.idle_w
         return inventory.total(busy_w * ending, self._asked.scope)
+
+    def _lapsing_w(self) -> float:
+        """What cut-off servers can take off its baseline, in the part of that still to come."""
+        apart_s = self._asked.start - self._snapshot.now
+        share = float(np.interp(apart_s, (self._site.timing.renew_s, BASELINE_S), (0, 1)))
+        return share * self._snapshot.lapsing_w(self._asked.scope)
 
     def _baseline_swing_w(self) -> float:
         """How far swings alone can lower one baseline from another."""

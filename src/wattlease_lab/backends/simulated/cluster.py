@@ -55,8 +55,6 @@ class SimCluster:
         daemons = [*self.controllers, *self.relays, *self.stores]
         self.network.processes = {each.name: each for each in (*daemons, *self.agents)}
         self.samples: list[MeterSample] = []
-        self.lapsed_at: list[float] = []
-        """When more servers than the fault budget allows had no lease."""
         self.overhead_w = 0.0
         """What the site draws beside its servers. No sample includes it."""
         self.history: list[Line] = []
@@ -110,6 +108,3 @@ class SimCluster:
             for server in self.servers:
                 if server.up:
                     server.oracle.check(server.agent.responsive)
-            unleased = sum(server.up and not server.oracle.leased for server in self.servers)
-            if unleased > len(self.servers) * SILENT_SHARE:
-                self.lapsed_at.append(self.world.now)

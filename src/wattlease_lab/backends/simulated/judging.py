@@ -48,8 +48,6 @@ def _with_allowances(
     history = allowances.with_disowned(history, disowned)
     history = allowances.as_limits(history, (x for x in grid.commitments if x.fixed))
     windows.note_falls(DrillRecord(record.meter, history), grid.commitments, terms)
-    lapsed_s = [at - grid.cluster.world.zero for at in grid.cluster.lapsed_at]
-    windows.excuse_self_capping(grid.commitments, [at_s for at_s in lapsed_s if at_s > 0])
     history = allowances.as_limits(history, (x for x in grid.commitments if x.out_of_reach))
     # The client knows of more offers than the record shows, so `offers` checks them all.
     sent = {line.id for line in history if isinstance(line, EventSent)}

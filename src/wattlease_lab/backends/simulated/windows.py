@@ -16,8 +16,6 @@ from wattlease_lab.promised import ALLOWED_FACTOR
 from wattlease_lab.record import DrillRecord, Floats, MeterTrace
 
 LEAST_TARGET_W = 1.0
-RECOVERY_S = 25.0
-"""From a lapse until it has left the ten seconds of a load, on a site that ramps back slowly."""
 VISIBLE_S = 2.5
 """Servers report once a second, from meters that lag: a shorter excess can go unseen."""
 
@@ -27,13 +25,6 @@ def note_falls(record: DrillRecord, commitments: list[Commitment], terms: CheckT
     fallen_mw = {each.sent.id: each.fallen_mw for each in booked.under(record, terms)}
     for each in commitments:
         each.fallen_mw = 0.0 if each.fixed else fallen_mw.get(each.sent.id, 0.0)
-
-
-def excuse_self_capping(commitments: list[Commitment], lapsed_s: list[float]) -> None:
-    """What servers lose by capping themselves is no fall in load. No meter can part the two."""
-    for each in commitments:
-        if any(each.start_s - RECOVERY_S < at_s < each.start_s for at_s in lapsed_s):
-            each.fallen_mw = 0.0
 
 
 def check(meter: MeterTrace, commitments: list[Commitment], ratings: Ratings) -> Iterator[Finding]:

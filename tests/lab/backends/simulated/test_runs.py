@@ -6,11 +6,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import pytest
 from typer.testing import CliRunner
 
 from wattlease.cli.main import app
 from wattlease_lab.backends.simulated.draw import MONTH_EVENTS, draw_month, draw_plan
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.backends.simulated.variations import VARIATIONS
 from wattlease_lab.checks import judge
@@ -42,6 +44,11 @@ def test_every_seed_draws_a_valid_plan():
     plans = [draw_plan(seed) for seed in range(1000)]
     assert {plan.standard for plan in plans} == {"budget", "wild"}
     assert {kind for plan in plans for kind in plan.kinds} == {x.__name__ for x in VARIATIONS}
+
+
+def test_a_stored_plan_replays_its_seed_exactly():
+    drawn = msgspec.json.encode(draw_plan(2003978))
+    assert msgspec.json.encode(msgspec.json.decode(drawn, type=SimPlan)) == drawn
 
 
 def test_a_seed_gives_the_same_record_in_any_process():
