@@ -72,6 +72,7 @@ class Oddities:
             "seconds": (1, 900),
             "state": (None,),
             "affected": (True, False),
+            "previous": (True, False),
             "rank": (0, 1, 511),
             "spec": self._spec,
             "workload": (*workloads, workloads[0], workloads[0], "none"),
