@@ -1,9 +1,10 @@
 """A server whose caps take at once, unless it is told to ignore them."""
 
+from functools import partial
 from random import Random
 
 from wattlease.agent.core import Agent, Ports
-from wattlease.agent.guard import Guard
+from wattlease.agent.guard import Guard, tend_job
 from wattlease.model.jobs import JobSpec, Shard
 from wattlease.model.leases import Lease
 from wattlease.model.ports import LocalCheckpoint, Rank
@@ -96,7 +97,7 @@ class Machine:
         return self.attended_until
 
     def guard(self):
-        return Guard(KIND, Ratings(), Timing(), self, self, self)
+        return Guard(KIND, Ratings(), Timing(), self, partial(tend_job, self), self)
 
 
 class Bench:

@@ -19,8 +19,10 @@ from wattlease.control.fleet.release_spread import release_spread_s
 from wattlease.daemons.assignments import AssignmentFile
 from wattlease.daemons.release import free_job, restore_limits
 from wattlease.devices import settings
+from wattlease.devices.bmc_control import BmcControl
 from wattlease.devices.factory import open_control
 from wattlease.devices.found_limits import FoundLimits, RecordingControl
+from wattlease.devices.redfish import BmcRefusedError
 from wattlease.model.ports import DeviceError
 from wattlease.model.roster import Assignment
 
@@ -86,7 +88,7 @@ def test_the_limits_from_before_the_first_cap_come_back_whoever_capped_since(con
         RecordingControl(control, FoundLimits(tmp_path)).set_cap(cap_w)
     assert control.limits() != before
     for _ in range(2):
-        restore_limits(control, found, GPU.peak_w, print)
+        restore_limits(control, found, GPU, print)
         assert control.limits() == before
 
 
@@ -103,7 +105,7 @@ def test_our_own_cap_is_never_taken_for_the_one_from_before(control, tmp_path, e
         1800
     )
     RecordingControl(control, found).set_cap(1800)
-    restore_limits(control, found, GPU.peak_w, print)
+    restore_limits(control, found, GPU, print)
     assert control.limits() == highest
 
 
@@ -125,3 +127,31 @@ def test_a_whole_site_released_at_once_keeps_to_its_ramp(servers, ramp_mw_per_s)
     draws = (rng.uniform(0, spread_s, servers).astype(int) for _ in range(100))
     worst_w = [np.bincount(seconds, peak_w * 5 / 6).max() for seconds in draws]
     assert 0.4 < np.quantile(worst_w, 0.95) / (ramp_mw_per_s * 1e6) <= 1
+
+
+def test_a_cap_that_outlasted_a_reinstall_is_not_put_back(control, tmp_path):
+    control.set_cap(GPU.peak_w)
+    highest, found = control.limits(), FoundLimits(tmp_path)
+    control.set_cap(GPU.min_cap_w)
+    found.mark_untouched()
+    RecordingControl(control, found).set_cap(GPU.min_cap_w)
+    restore_limits(control, found, GPU, print)
+    assert control.limits() == highest
+
+
+def test_a_limit_is_restored_though_one_of_its_places_refuses():
+    shown = {"on": True}
+
+    def refuse(_):
+        raise BmcRefusedError("null is of the wrong type")
+
+    def place(path, restore):
+        return SimpleNamespace(path=path, restore=restore, read=shown.copy, settings=dict)
+
+    control = BmcControl(None, None)
+    places = [place("Power", refuse), place("Metrics", shown.update)]
+    control._found = SimpleNamespace(limits=places)
+    control.restore({each.path: {"on": False} for each in places})
+    assert shown == {"on": False}
+    with pytest.raises(DeviceError, match="wrong type"):
+        control.restore({"Power": {"on": True}})

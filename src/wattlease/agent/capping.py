@@ -1,5 +1,7 @@
 """Setting a cap and checking by the meter that it took. The agent and the guard share this."""
 
+from math import inf
+
 from wattlease.model.ports import DeviceError, Power
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime, Ratings
@@ -9,15 +11,27 @@ REASSERT_S = 30.0
 """Other software can reset a cap, which the meter shows only while the job wants more."""
 SLICED_CALM_S = 5 * PERIOD_S
 """A sampled meter can miss a slice's top, so one low reading does not undo a failure."""
+CALM_S = 60.0
+"""A job's swing may take it under a cap that has failed, but not for this long."""
+MOVE_S = 5.0
+"""Beyond its rated time, a meter has this long to show a change that it should."""
+SURE_RAISE = 1.05
+"""A raise of this much moves the reading of a job that the cap was holding down."""
 
 
 class Capper:
+    """No evidence is never good evidence, and each kind of failure is undone by its own proof."""
+
     __slots__ = (
         "_check_s",
+        "_failed_at",
         "_failures",
+        "_move_by",
         "_power",
+        "_reading_w",
         "_reassert_at",
         "_tolerance",
+        "_unconfirmed",
         "cap_w",
         "draw_w",
         "over",
@@ -31,9 +45,17 @@ class Capper:
         self._power = power
         self.rate(ratings)
         self._failures = 0
+        """Checks at which the device had taken the cap, and the meter was over it."""
+        self._unconfirmed = 0
+        """Checks at which the device had not taken it, or there was no reading to show it."""
+        self._failed_at = -inf
+        self._reading_w = 0.0
+        self._move_by = inf
+        """A meter that still gives `_reading_w` at this time is frozen."""
         self._reassert_at = 0.0
         self.cap_w = 0.0
         self.draw_w = 0.0
+        """0 while there is no reading."""
         self.settled_at = 0.0
         self.over = False
         self.uncappable = False
@@ -47,10 +69,13 @@ class Capper:
 
     @property
     def stuck(self) -> bool:
-        return self._failures >= STUCK_AFTER
+        return self._failures + self._unconfirmed >= STUCK_AFTER
 
     def set(self, cap_w: float, now: LeaseTime) -> None:
         rising = 0 < self.cap_w < cap_w
+        pinned = abs(self.draw_w - self.cap_w) < self._tolerance * self.cap_w
+        if pinned and cap_w > SURE_RAISE * self.cap_w:
+            self.expect_a_move(now)
         self.cap_w = cap_w
         self.unproven = True
         self._command()
@@ -61,35 +86,54 @@ class Capper:
         # A small step, or one on a paused server, fails unseen: so say it once more regardless.
         self.settled_at = self._reassert_at = now + self._check_s
 
+    def expect_a_move(self, now: LeaseTime) -> None:
+        """The draw is about to rise. A reading that stays as it is would then hide that."""
+        self._move_by = min(self._move_by, now + self._check_s + MOVE_S)
+
     def check(self, now: LeaseTime, at_top: bool = True, sliced: bool = False) -> None:
         """Read the meter and, if the cap has had its time and did not take, try again.
 
         Any reading can show that it failed. One from between two slices cannot show that it took.
         """
-        try:
-            self.draw_w = self._power.read_w()
-            self.unmetered = False
-        except DeviceError:
-            self.unmetered = True
+        self._read(now)
         if now < self.settled_at:
             return
         excess = self.draw_w / self.cap_w - 1
-        if self.uncappable or (excess > self._tolerance and not self.unmetered):
-            self.over = self.unproven = True
-            self._failures += 1
-            self.settled_at = self._reassert_at = now + self._check_s
-            self._command()
+        if self.uncappable or excess > self._tolerance or (self.unmetered and self.unproven):
+            self._fail(now)
             return
         pinned = excess > -self._tolerance
         missed = sliced and self.over and not pinned and now < self.settled_at + SLICED_CALM_S
-        if at_top and not missed:
+        if at_top and not missed and not self.unmetered:
             self.over = self.unproven = False
+            self._unconfirmed = 0
             # A stuck server under its cap may only be idle. One pinned to it has been mended.
-            if not self.stuck or pinned:
+            if pinned or (not self.stuck and now > self._failed_at + CALM_S):
                 self._failures = 0
         if now >= self._reassert_at:
             self._reassert_at = now + REASSERT_S
             self._command()
+
+    def _read(self, now: LeaseTime) -> None:
+        try:
+            reading_w = self._power.read_w()
+        except DeviceError:
+            self.unmetered, self.draw_w = True, 0.0
+            return
+        if reading_w != self._reading_w:
+            self._reading_w, self._move_by = reading_w, inf
+        self.unmetered = now >= self._move_by
+        self.draw_w = 0.0 if self.unmetered else reading_w
+
+    def _fail(self, now: LeaseTime) -> None:
+        if self.uncappable or self.unmetered:
+            self._unconfirmed += 1
+        else:
+            self._failures, self._failed_at = self._failures + 1, now
+        self.over |= self.uncappable or not self.unmetered
+        self.unproven = True
+        self.settled_at = self._reassert_at = now + self._check_s
+        self._command()
 
     def _command(self) -> None:
         try:

@@ -102,6 +102,9 @@ class Agent:
         rng: Random,
         now: LeaseTime,
     ) -> None:
+        self._capper = Capper(ratings, ports.power)
+        # Its last cap may have been below the safe one, and a restart must raise nothing.
+        self._capper.set(kind.min_cap_w, now)
         self._kind = kind
         self._ratings = ratings
         self.assignment: Assignment | None = None
@@ -134,9 +137,6 @@ class Agent:
         self._stop_meter: StopMeter | None = None
         self._slices_shown_until = now
         self._clock_in_doubt = ports.runner.clock_in_doubt()
-        self._capper = Capper(ratings, ports.power)
-        # Its last cap may have been below the safe one, and a restart must raise nothing.
-        self._capper.set(kind.min_cap_w, now)
         self._told = self._news()
         self.wake_at = self._renew_at
 
@@ -228,8 +228,7 @@ class Agent:
         self._kind, self._ratings = assignment.kind, assignment.ratings
         self._capper.rate(assignment.ratings)
         if self._lease_end is None and self._capper.cap_w > self._kind.leaseless_cap_w:
-            self._capper.set(self._kind.leaseless_cap_w, now)
-            self._version += 1
+            self._set_cap(self._kind.leaseless_cap_w, now)
 
     def _obey(self, lease: Lease, now: LeaseTime) -> None:
         began = self._counts_from(lease, now)
@@ -280,16 +279,21 @@ class Agent:
         kind = self._kind
         if not kind.min_cap_w <= cap_w <= kind.peak_w:
             cap_w = min(max(cap_w, kind.min_cap_w), kind.peak_w)
+        step_w = cap_w - self._capper.cap_w
+        if step_w < -0.5:  # First, since a pause needs the disk.
+            self._set_cap(cap_w, now)
         if not run:
             self._pause(now)
-        step_w = cap_w - self._capper.cap_w
-        if step_w < -0.5 or (may_rise and step_w > 0.5):
-            self._capper.set(cap_w, now)
-            self._version += 1
+        if may_rise and step_w > 0.5:
+            self._set_cap(cap_w, now)
         if may_rise:
             self._version += 1
             if run and not self._lifecycle.running:
                 self._lifecycle.run()
+
+    def _set_cap(self, cap_w: float, now: LeaseTime) -> None:
+        self._capper.set(cap_w, now)
+        self._version += 1
 
     def _do(self, task: Task, format_in_use: int, now: LeaseTime) -> None:
         match task:
@@ -336,6 +340,8 @@ class Agent:
             self._version += 1
             self._steady_at = now + self._ratings.pause_settle_s + self._ratings.meter_lag_s
             self._profiler.disturb(seen[0])
+            if seen[1] and 0 < self._capper.draw_w < self._kind.min_cap_w:
+                self._capper.expect_a_move(self._steady_at)
             if self._watch.pattern is not None:
                 self._slices_shown_until = self._steady_at
             self._watch.follow(None, now)

@@ -1,5 +1,7 @@
 """The guard caps its server when the lease has run out and the agent does nothing about it."""
 
+from collections.abc import Callable
+
 from wattlease.agent.capping import Capper
 from wattlease.model.ports import Power, Runner, Watchdog
 from wattlease.model.site import ServerType
@@ -8,13 +10,19 @@ from wattlease.model.timing import LeaseTime, Ratings, Timing
 WATCH_S = 0.5
 
 
+def tend_job(runner: Runner, stuck: bool) -> None:
+    rank = runner.scan()  # This also replaces a sliced job's lost slicers.
+    if stuck and rank is not None and rank.pausable and not rank.paused:
+        runner.pause()
+
+
 class Guard:
     __slots__ = (
         "_capper",
         "_kind",
         "_power",
         "_ratings",
-        "_runner",
+        "_tend",
         "_timing",
         "_watchdog",
         "wake_at",
@@ -26,14 +34,15 @@ class Guard:
         ratings: Ratings,
         timing: Timing,
         power: Power,
-        runner: Runner,
+        tend: Callable[[bool], None],
         watchdog: Watchdog,
     ) -> None:
+        """`tend` does `tend_job`. That needs the disk, so it must neither wait nor raise."""
         self._kind = kind
         self._ratings = ratings
         self._timing = timing
         self._power = power
-        self._runner = runner
+        self._tend = tend
         self._watchdog = watchdog
         self._capper: Capper | None = None
         self.wake_at: LeaseTime = 0.0
@@ -55,9 +64,7 @@ class Guard:
             self._capper = Capper(self._ratings, self._power)
             self._capper.set(self._kind.min_cap_w, now)
         self._capper.check(now)
-        rank = self._runner.scan()  # This also replaces a sliced job's lost slicers.
-        if self._capper.stuck and rank is not None and rank.pausable and not rank.paused:
-            self._runner.pause()
+        self._tend(self._capper.stuck)
         self.wake_at = now + WATCH_S
         if now < self._capper.settled_at:
             self.wake_at = min(self.wake_at, self._capper.settled_at)

@@ -7,6 +7,8 @@ RECENT_SAMPLES = 3
 """A peak is the mean of about this many readings, so that one noisy reading is none."""
 MIN_SPAN_S = 1.5
 MAX_SPAN_S = 30.0
+MOST_SPEED = 1e6
+"""Any more is progress in another unit, and would make a relay drop the whole report."""
 
 
 class JobProfiler:
@@ -55,4 +57,5 @@ class JobProfiler:
         if self._mark_at is None or now - self._mark_at > MAX_SPAN_S:
             self._mark_at, self._mark_s = now, progress_s
         elif now - self._mark_at >= MIN_SPAN_S:
-            self.speed = (progress_s - self._mark_s) / (now - self._mark_at)
+            speed = (progress_s - self._mark_s) / (now - self._mark_at)
+            self.speed = speed if abs(speed) < MOST_SPEED else -1.0

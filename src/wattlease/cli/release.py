@@ -64,7 +64,7 @@ def command(
             if server.type in devices.types:
                 control = factory.open_control(devices, server.type, server.name)
                 kind = told.kind if (told := file.read()) else site.type_named[server.type]
-                restore_limits(control, FoundLimits(state), kind.peak_w, _say)
+                restore_limits(control, FoundLimits(state), kind, _say)
         except DeviceError as error:
             fail(f"{error}. Run this again when that is mended.", Exit.FAILED)
     _say(f"{server.name} is released. Starting its guard or agent takes it back.")

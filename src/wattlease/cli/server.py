@@ -4,7 +4,7 @@ import argparse
 import os
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from uuid import UUID
 
@@ -45,8 +45,10 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         keys.reload()
         agents.rekey()
 
-    server = _server(site, state, log, launched=watchdog.with_name(f"{watchdog.name}.launched"))
-    with server as (power, runner), closing(StoreShipper(site, keys)) as shipper:
+    with ExitStack() as held:
+        runner = _claim(held, site, state, watchdog.with_name(f"{watchdog.name}.launched"))
+        power = held.enter_context(_power(site, FoundLimits(state), log))
+        shipper = held.enter_context(closing(StoreShipper(site, keys)))
         ports = Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int)
         agents.add(keys, ports, file=AssignmentFile(state))
         log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
@@ -56,14 +58,16 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
 
 
 def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -> None:
-    from wattlease.daemons.guard import Guards
+    from wattlease.daemons.guard import GuardDisk, Guards
 
     keys = load_node_keys(keys_folder, "agent")
     name, site = keys.name, own_part(site_file, keys)
     log, loop = Log(name), Loop()
     log.capture_logging()
-    with _server(site, state, log) as (power, runner):
-        Guards(loop, site).add(name, power, runner, FileWatchdog(watchdog), AssignmentFile(state))
+    with ExitStack() as held:
+        disk = GuardDisk(site, AssignmentFile(state), lambda: _claim(held, site, state))
+        power = held.enter_context(_power(site, FoundLimits(state), log))
+        Guards(loop, site).add_real(name, power, disk, FileWatchdog(watchdog))
         log("started", role="guard")
         loop.run()
     log("stopped")
@@ -136,18 +140,16 @@ def _require_relay_keys(site: Site, keys: Keyring) -> None:
             )
 
 
-@contextmanager
-def _server(
-    site: Site, state: Path, log: Log, launched: Path | None = None
-) -> Iterator[tuple[Power, ProcessRunner]]:
-    with holding(state, alone=False):
-        found = FoundLimits(state)
+def _claim(held: ExitStack, site: Site, state: Path, launched: Path | None = None) -> ProcessRunner:
+    """Take up the state folder, for as long as `held` lasts."""
+    with ExitStack() as lock:
+        lock.enter_context(holding(state, alone=False))
         if not (state / "jobs").exists():  # No daemon of any release has run here.
             with suppress(OSError):
-                found.mark_untouched()
+                FoundLimits(state).mark_untouched()
         runner = open_runner(site, state, launched)
-        with _power(site, found, log) as power:
-            yield power, runner
+        held.enter_context(lock.pop_all())
+    return runner
 
 
 @contextmanager

@@ -1,11 +1,54 @@
 """Runs guards: one on a real server, or many in a drill."""
 
-from wattlease.agent.guard import Guard
+from collections.abc import Callable
+from functools import cache, partial
+
+from wattlease.agent.guard import Guard, tend_job
 from wattlease.daemons.assignments import AssignmentFile, best_known
+from wattlease.daemons.release import HeldError
 from wattlease.model.ports import Power, Runner, Watchdog
+from wattlease.model.roster import Assignment
 from wattlease.model.site import Site
 from wattlease.system import clock
 from wattlease.system.loop import Alarm, Loop
+from wattlease.system.sidetrack import Sidetrack
+
+OPEN_S = 1.0
+"""How long a guard that starts waits for its state folder, before it caps without."""
+READ_S = 0.05
+"""How long a guard waits for its assignment. A healthy disk gives it in far less."""
+
+
+class GuardDisk:
+    """All that a guard does with the state disk, which may be full, read-only, dead or hung."""
+
+    def __init__(self, site: Site, file: AssignmentFile, open_runner: Callable[[], Runner]) -> None:
+        """Raises `HeldError` if a release is running."""
+        (server,) = site.servers
+        self._read = partial(best_known, site, server.name, file)
+        self._known = best_known(site, server.name, None)
+        self._runner = cache(open_runner)
+        self._reading, self._tending = Sidetrack("the assignment"), Sidetrack("the job's folder")
+        self._refusal: HeldError | None = None
+        self._tending.start(self._open, OPEN_S)
+        if self._refusal:
+            raise self._refusal
+
+    def known(self) -> Assignment:
+        self._reading.start(self._refresh, READ_S)
+        return self._known
+
+    def tend(self, stuck: bool) -> None:
+        self._tending.start(lambda: tend_job(self._runner(), stuck))
+
+    def _open(self) -> None:
+        try:
+            self._runner()
+        except HeldError as error:
+            self._refusal = error
+
+    def _refresh(self) -> None:
+        self._known = self._read()
 
 
 class Guards:
@@ -16,25 +59,31 @@ class Guards:
     def __contains__(self, name: str) -> bool:
         return name in self._alarms
 
-    def add(
+    def add(self, name: str, power: Power, runner: Runner, watchdog: Watchdog) -> None:
+        """Start a guard whose runner cannot hang."""
+        known = best_known(self._site, name, None)
+        self._start(name, power, partial(tend_job, runner), watchdog, lambda: known)
+
+    def add_real(self, name: str, power: Power, disk: GuardDisk, watchdog: Watchdog) -> None:
+        self._start(name, power, disk.tend, watchdog, disk.known)
+
+    def _start(
         self,
         name: str,
         power: Power,
-        runner: Runner,
+        tend: Callable[[bool], None],
         watchdog: Watchdog,
-        file: AssignmentFile | None = None,
+        known: Callable[[], Assignment],
     ) -> None:
-        """Start a guard. Its first tick is made at once, so that a booting server is capped."""
+        """Its first tick is made at once, so that a booting server is capped."""
         if name in self._alarms:
             raise ValueError(f"{name} already has a guard")
-        site = self._site
-        known = best_known(site, name, file)
-        guard = Guard(known.kind, known.ratings, site.timing, power, runner, watchdog)
+        first = known()
+        guard = Guard(first.kind, first.ratings, self._site.timing, power, tend, watchdog)
 
         def tick() -> None:
-            if file is not None:
-                known = best_known(site, name, file)
-                guard.follow(known.kind, known.ratings)
+            assignment = known()
+            guard.follow(assignment.kind, assignment.ratings)
             guard.tick(clock.now())
             alarm.ring_at(guard.wake_at)
 

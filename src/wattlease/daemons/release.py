@@ -9,7 +9,14 @@ from pathlib import Path
 from wattlease.devices.control import Control
 from wattlease.devices.found_limits import FoundLimits
 from wattlease.model.ports import DeviceError
+from wattlease.model.site import ServerType
 from wattlease.runner.runner import ProcessRunner
+
+OWN_CAP_SLACK = 1.02
+
+
+class HeldError(ValueError):
+    """A release and the daemons may not run together."""
 
 
 @contextmanager
@@ -21,7 +28,7 @@ def holding(state: Path, *, alone: bool) -> Iterator[None]:
         try:
             fcntl.flock(folder, (fcntl.LOCK_EX if alone else fcntl.LOCK_SH) | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise ValueError(
+            raise HeldError(
                 "the agent, the guard or another release is running here: "
                 "run `systemctl stop wattlease-agent wattlease-guard` first"
                 if alone
@@ -43,16 +50,20 @@ def free_job(runner: ProcessRunner, say: Callable[[str], None]) -> None:
 
 
 def restore_limits(
-    control: Control, found: FoundLimits, peak_w: float, say: Callable[[str], None]
+    control: Control, found: FoundLimits, kind: ServerType, say: Callable[[str], None]
 ) -> None:
     """Raises `DeviceError`, and then keeps the record for another try."""
     if found.untouched:
         say("Its limits are as they were found.")
         return
-    limits = found.read()
-    if limits is not None and limits.keys() == control.limits().keys():
+    limits, peak_w = found.read(), kind.peak_w
+    if limits is not None and limits.keys() != control.limits().keys():
+        limits = None
+    if limits is not None:
         control.restore(limits)
-        say(f"Its limits are back at {dict(limits)}.")
+    # A limit outlasts a reinstall, so what was found at the safe cap or under was our own.
+    if limits is not None and control.cap_w() > OWN_CAP_SLACK * kind.leaseless_cap_w:
+        say(f"Its limits are back at {limits}.")
     else:
         try:
             control.set_cap(peak_w)

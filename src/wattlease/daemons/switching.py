@@ -8,6 +8,7 @@ from wattlease.system.logs import Log
 from wattlease.system.service import start_task
 
 MAX_AT_ONCE = 32
+"""Of each kind: power-ons, reads, and reads of switches that last failed."""
 TIMEOUT_S = 10.0
 
 
@@ -21,7 +22,10 @@ class SwitchPool:
         self, switches: Switches | None, answer: Callable[[str, bool | None], None], log: Log
     ) -> None:
         self._switches, self._answer, self._log = switches, answer, log
-        self._turns = asyncio.Semaphore(MAX_AT_ONCE)
+        self._power_ons, self._reads, self._retries = (
+            asyncio.Semaphore(MAX_AT_ONCE) for _ in range(3)
+        )
+        self._failing: set[str] = set()
         self._tasks: set[asyncio.Task[None]] = set()
 
     def read(self, server: str) -> None:
@@ -42,10 +46,13 @@ class SwitchPool:
     async def _read(self, server: str) -> None:
         on = None
         if self._switches is not None:
+            turns = self._retries if server in self._failing else self._reads
             try:
-                async with self._turns, asyncio.timeout(TIMEOUT_S):
+                async with turns, asyncio.timeout(TIMEOUT_S):
                     on = await self._switches.is_on(server)
+                self._failing.discard(server)
             except Exception as error:
+                self._failing.add(server)
                 self._log.rarely("switch_unreadable", server=server, why=repr(error))
         self._answer(server, on)
 
@@ -54,7 +61,7 @@ class SwitchPool:
             return
         try:
             # The wait for a turn counts too: a boot that comes late is outside the ramp budget.
-            async with asyncio.timeout(TIMEOUT_S), self._turns:
+            async with asyncio.timeout(TIMEOUT_S), self._power_ons:
                 await self._switches.turn_on(server)
         except Exception as error:
             self._log.rarely("switch_failed", server=server, why=repr(error))

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from wattlease.devices.control import PROBE_SHARE, Limits, TimeSource, restoring
 from wattlease.devices.redfish import Bmc, BmcRefusedError, Keys
@@ -46,17 +46,32 @@ class BmcControl:
         self._first_served(self._resources().limits, partial(self._set, cap_w))
 
     def probe(self, min_cap_w: float) -> None:
-        with restoring(self):
-            self._require_held()
-            self._first_served(self._resources().limits, partial(self._probe, min_cap_w))
+        self._require_held()
+        left_w: list[float] = []
+        with restoring(self, ours=lambda: left_w in ([], [self.cap_w()])) as found:
+            tried_w = self._first_served(
+                self._resources().limits, partial(self._probe, min_cap_w, found)
+            )
+            left_w.append(max(self.cap_w(), tried_w / ROUNDING_FACTOR))
 
     def limits(self) -> Limits:
         return {limit.path: limit.settings(limit.read()) for limit in self._resources().limits}
 
     def restore(self, limits: Limits) -> None:
-        for limit in self._resources().limits:
-            if limit.path in limits:
-                limit.restore(limits[limit.path])
+        """Several places may show one limit, and only one take it back. So all are tried."""
+        refusals = []
+        for limit in list(self._resources().limits):
+            try:
+                if limit.path in limits:
+                    limit.restore(limits[limit.path])
+            except BmcRefusedError as error:
+                refusals.append((limit, error))
+        for limit, refusal in refusals:
+            if limit.settings(limit.read()) != limits[limit.path]:
+                raise refusal
+
+    def cap_w(self) -> float:
+        return min(limit.in_force_w(limit.read()) for limit in self._resources().limits)
 
     def _resources(self) -> PowerResources:
         if self._found is None:
@@ -101,14 +116,22 @@ class BmcControl:
                 "run `wattlease calibrate` and correct min_cap_w"
             )
 
-    def _probe(self, min_cap_w: float, limit: RedfishLimit) -> None:
+    def _probe(self, min_cap_w: float, before: dict[str, Any], limit: RedfishLimit) -> int:
         """Only where no range is stated does it take the lowest cap to know that it is allowed."""
         found = limit.read_to_write()
         (lowest_w, highest_w), now_w = bounds_w(found), limit.in_force_w(found)
         gentle_w = PROBE_SHARE * min(now_w, highest_w) if lowest_w and highest_w < inf else 0.0
         limit_w = nearest_w(found, min(now_w, max(min_cap_w, gentle_w)))
         limit.write(found, limit_w)
-        self._require_kept(limit, limit_w)
+        try:
+            self._require_kept(limit, limit_w)
+        except BmcRefusedError:
+            # If a second write is kept, the first was not refused: another had set this since.
+            others = self.limits()
+            limit.write(limit.read_to_write(), limit_w)
+            self._require_kept(limit, limit_w)
+            before.update(others)
+        return limit_w
 
     def _require_kept(self, limit: RedfishLimit, limit_w: int) -> None:
         """Redfish lets a service answer 200 to a change of which it made only a part."""

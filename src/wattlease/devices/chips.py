@@ -1,5 +1,6 @@
 """A server capped and metered chip by chip."""
 
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
@@ -17,6 +18,8 @@ HEADROOM = 1.1
 HELD_SHARE = 0.95
 """A chip that draws this share of its limit would draw more without it."""
 FLOOR_SLACK = 1.02
+REOPEN_REST = 20
+"""No cap can be set while a driver starts, so a slow one gets one part in this many of the time."""
 
 
 class ChipMeter(Protocol):
@@ -81,17 +84,21 @@ class Bank:
         self._find = find
         self.calls = DriverCalls()
         self._found: Found | None = None
+        self._reopen_at = 0.0
         self._chip_draws_w: deque[float] = deque(maxlen=MEMORY_SAMPLES)
         self._other_draws_w: deque[float] = deque(maxlen=MEMORY_SAMPLES)
 
     def _parts(self) -> Found:
         # A driver is not started afresh under a call that it has yet to answer.
-        if self.calls.failed and not self.calls.hung:
+        if self.calls.failed and not self.calls.hung and time.monotonic() >= self._reopen_at:
             self._found, self.calls.failed = None, False
         return self._found or self.calls.call("the driver", self._open)
 
     def _open(self) -> Found:
+        began_at = time.monotonic()
         chips, others = self._find()
+        took_s = time.monotonic() - began_at
+        self._reopen_at = began_at + REOPEN_REST * took_s if took_s > SAMPLE_S else 0.0
         found = self._found = [_IsolatedChip(chip, self.calls) for chip in chips], others
         return found
 
@@ -176,10 +183,10 @@ class ChipControl:
 
     def probe(self, min_cap_w: float) -> None:
         for chip in self._chips():
-            lowest_w, highest_w = chip.range_w()
-            now_w = min(chip.limit_w(), highest_w)
-            with restoring(chip):
-                chip.set_limit(min(now_w, max(lowest_w, PROBE_SHARE * now_w)))
+            _probe(chip)
+
+    def cap_w(self) -> float:
+        return self._uncapped_w() + sum(chip.limit_w() for chip in self._chips())
 
     def limits(self) -> Limits:
         return {name: value for chip in self._chips() for name, value in chip.limits().items()}
@@ -193,6 +200,14 @@ class ChipControl:
 
     def _uncapped_w(self) -> float:
         return self._rest_w + sum(bank.uncapped_w for bank in self._banks)
+
+
+def _probe(chip: Chip) -> None:
+    lowest_w, highest_w = chip.range_w()
+    now_w = min(chip.limit_w(), highest_w)
+    tried_w = min(now_w, max(lowest_w, PROBE_SHARE * now_w))
+    with restoring(chip, ours=lambda: chip.limit_w() * FLOOR_SLACK >= tried_w):
+        chip.set_limit(tried_w)
 
 
 def _lower(chip: Chip, limit_w: float) -> None:

@@ -1,6 +1,6 @@
 """What every way of capping a whole server offers."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, Protocol
 
@@ -34,6 +34,9 @@ class Control(Limited, Protocol):
 
     def set_cap(self, cap_w: float) -> None: ...
 
+    def cap_w(self) -> float:
+        """What the limits in force come to."""
+
     def range_w(self) -> tuple[float, float] | None:
         """The lowest and highest cap, if the hardware states them."""
 
@@ -50,13 +53,14 @@ class TimeSource(Protocol):
 
 
 @contextmanager
-def restoring(part: Limited) -> Iterator[None]:
-    found = part.limits()
+def restoring(part: Limited, ours: Callable[[], bool] = lambda: True) -> Iterator[dict[str, Any]]:
+    """Gives what it will put back, unless the limit is no longer `ours`: an agent may set one."""
+    found = dict(part.limits())
     try:
-        yield
+        yield found
     finally:
         try:
-            if part.limits() != found:
+            if part.limits() != found and ours():
                 part.restore(found)
         except DeviceError as error:
             raise DeviceError(f"could not restore the limits to {dict(found)}: {error}") from error

@@ -11,7 +11,8 @@ from wattlease.devices.redfish import Bmc, Resource
 from wattlease.devices.settings import RedfishSettings
 from wattlease.model.ports import DeviceError
 
-THREADS = 32
+THREADS = 128
+"""More than a controller has calls under way, so that none waits for a silent BMC's."""
 MAX_WAITING = 1024
 POWERED_STATES = ("On", "PoweringOn", "PoweringOff", "Paused")
 """Only `Off` proves that a server's job is gone."""

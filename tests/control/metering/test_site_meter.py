@@ -275,3 +275,17 @@ def test_a_reading_that_was_taken_as_the_load_fell_proves_no_more_as_it_ages():
     sample = Second(0.0, [100e3] * 2, [0.0] * 2, 1.0, [99e3] * 2, [100e3] * 2)
     validator.correct(sample, now + 7)
     assert (sample.least_w[-1], sample.power_w[-1]) == (pytest.approx(99.5e3), 150e3)
+
+
+def test_a_new_leader_does_not_believe_the_value_at_which_the_meter_was_given_up():
+    _, cluster, _ = metered_site()
+    trust, leader = cluster.leader().core.leader.history.meter, cluster.leader().core.leader
+    history = History(leader.inventory.halls)
+    history.meter = replace(trust, unread_s=60.0)
+    successor, now = SiteMeterValidator(leader.inventory, history), 1e6
+    successor.take_over(now)
+    load_w = trust.load_w
+    for reading_w, believed in ((trust.reading_w, False), (trust.reading_w + 1, True)):
+        successor.compare_with(Servers(now := now + 1, load_w, load_w, load_w, 0.0))
+        successor.read(reading_w, leader.latest, now)
+        assert (successor.fault(now) is None) == believed

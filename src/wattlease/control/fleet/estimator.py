@@ -100,7 +100,9 @@ class Estimator:
     def _draws(self, standing: Standing, seen: _Wants, most: _Wants) -> Draws:
         allocations, inventory, off = self._allocations, self._inventory, standing.off
         has_job, phase = allocations.head >= 0, standing.phase
-        blind = (standing.flagged(leases.BLIND) | standing.overdue) & has_job & ~off
+        # With no reading, anything may be running there.
+        may_draw = has_job | (self._fleet.readings["draw_w"] == 0)
+        blind = (standing.flagged(leases.BLIND) | standing.overdue) & may_draw & ~off
         launched = standing.current & (phase > Phase.READY) & (phase < Phase.DONE)
         at_work = launched | standing.doubted | standing.rising | standing.running
         dark = (off & self._fleet.switches.dark) | standing.kept_off

@@ -29,6 +29,8 @@ from wattlease.model.timing import LeaseTime
 ASK_AGAIN_S = 2.0
 MOST_READS = 200
 """Switch reads in flight."""
+MOST_RETRIES = 64
+"""Of those, to switches that last failed, each of which may take its whole timeout."""
 TRY_EVERY_S = 300.0
 TRIES_A_ROUND = 10
 BOOT_SHARE = 0.005
@@ -72,6 +74,7 @@ class SleepManager:
         self._reading: dict[int, tuple[LeaseTime, int]] = {}
         self._read_at = np.full(count, LONG_AGO)
         self._reached_at = np.full(count, LONG_AGO)
+        self._first_off_at = np.full(count, NEVER)
         self._told_at = np.full(count, LONG_AGO)
         self._ordered_at = np.full(count, NEVER)
         """When it was first told to shut down, until it is seen off or is back in use."""
@@ -173,9 +176,20 @@ class SleepManager:
         since = max(fleet.readings["heard"][server], self._told_at[server])
         if since > asked_at or self.allocations.token[server] != token:
             return
+        if not on and token and not self._confirms_off(server, now):
+            return
+        self._first_off_at[server] = NEVER
         self.fleet.switches.read(server, on, now)
         if not on:
             self.switched_off(server)
+
+    def _confirms_off(self, server: int, now: LeaseTime) -> bool:
+        """A BMC can give a wrong `Off`. To end a job takes two, from a server that is silent."""
+        heard = self.fleet.readings["heard"][server]
+        if not heard < self._first_off_at[server] < now:
+            self._first_off_at[server] = now
+        confirmed = self._first_off_at[server] < now or self.fleet.switches.dark[server]
+        return bool(confirmed and heard < now - self.inventory.site.timing.silent_s)
 
     def _untold(self, servers: Mask, now: LeaseTime) -> Ints:
         return np.flatnonzero(servers & (self._told_at < now - ASK_AGAIN_S))
@@ -195,6 +209,9 @@ class SleepManager:
         unsure |= self.fleet.switches.unreachable
         servers = np.flatnonzero(unsure & (self._read_at < now - ASK_AGAIN_S))
         servers = servers[np.argsort(self._read_at[servers], kind="stable")]
+        failing = self.fleet.switches.unreachable
+        room = MOST_RETRIES - int(failing[list(self._reading)].sum())
+        servers = np.append(servers[~failing[servers]], servers[failing[servers]][: max(room, 0)])
         if self.inventory.may_sleep:
             # Offers count on switches, so each is tried now and then.
             untried = np.flatnonzero(~unsure & (self._read_at < now - TRY_EVERY_S))

@@ -50,6 +50,8 @@ class MeterTrust(Struct, frozen=True, array_like=True):
     """Between readings."""
     load_w: float = 0.0
     """The servers' power while the overhead was measured."""
+    reading_w: float | None = None
+    """The last that it gave."""
 
 
 class Contact(Struct, frozen=True, array_like=True):

@@ -75,6 +75,9 @@ class SiteMeterValidator:
         """It gave that reading twice, so it may have frozen, and says nothing new."""
         self._frozen = False
         """The load has moved while it gave that reading, which no later load can undo."""
+        self._reading_w: float | None = None
+        self._given_up_w: float | None = None
+        """The last leader gave the meter up at this value, on which it may have frozen."""
 
     def take_over(self, now: LeaseTime) -> None:
         """Requests are judged before this leader has read the meter, if it ever can."""
@@ -85,6 +88,8 @@ class SiteMeterValidator:
             self._believed_at, self._calm_w = now - trust.unread_s, trust.overhead_w
         if trust.contradiction:
             self._contradiction, self._contradicted_at = trust.contradiction, now
+        self._reading_w = trust.reading_w
+        self._given_up_w = trust.reading_w if self.fault(now) else None
 
     def fault(self, now: LeaseTime) -> str | None:
         """Why the whole site's power is unknown, so that nothing can be promised of it."""
@@ -118,12 +123,18 @@ class SiteMeterValidator:
         self._moved_w = max(self._moved_w, self._moving_w)
         unread_s = None if self._believed_at is None else now - self._believed_at
         self._history.meter = MeterTrust(
-            self.overhead_w, unread_s, self._contradiction, self._period_s, self._load_w
+            self.overhead_w,
+            unread_s,
+            self._contradiction,
+            self._period_s,
+            self._load_w,
+            self._reading_w,
         )
 
     def read(self, power_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
-        if not self._servers:
+        if not self._servers or power_w == self._given_up_w:
             return
+        self._reading_w, self._given_up_w = power_w, None
         self._read_at.append(now)
         self._period_s = min(np.diff(self._read_at).tolist(), default=self._period_s)
         at, _, servers_w, *_ = zip(*self._servers, strict=True)

@@ -1,11 +1,13 @@
 """A server: its agent and its guard, over the plant."""
 
+from functools import partial
 from random import Random
 from typing import TYPE_CHECKING, cast
 
 import msgspec
 
 from wattlease.agent.core import Ports
+from wattlease.agent.guard import tend_job
 from wattlease.model.jobs import StopReason
 from wattlease.model.leases import Lease, Report
 from wattlease.model.tasks import Start
@@ -189,7 +191,7 @@ class GuardProcess(SimProcess):
         server, site = self._server, self._server.cluster.site
         hardware = WatchedServer(server, self)
         self._core = server.cluster.parts.guard(
-            server.kind, site.ratings, site.timing, hardware, hardware, hardware
+            server.kind, site.ratings, site.timing, hardware, partial(tend_job, hardware), hardware
         )
 
     @property

@@ -1,0 +1,29 @@
+"""What the leader makes of wrong switches and missing readings."""
+
+from tests.control.live import LiveSite
+from wattlease.model import leases
+from wattlease_lab.scenario.schema import JobGroup
+
+
+def test_a_wrong_off_does_not_end_the_job_of_a_server_that_reports():
+    live = LiveSite(4)
+    leader, clock = live.leader, live.cluster.leader().clock
+    token = int(leader.allocations.token[0])
+    for _ in range(5):
+        leader.sleep._reading[0] = clock.read(), token
+        leader.sleep.switch_read(0, False, clock.read())
+        live.wait(2)
+    assert leader.allocations.token[0] == token
+    assert leader.allocations.job_on(0).state == "running"
+
+
+def test_an_empty_server_with_no_reading_may_draw_anything():
+    live = LiveSite(4, jobs=(JobGroup("work", 3),))
+    (empty,) = (live.leader.allocations.head < 0).nonzero()[0]
+    readings = live.leader.fleet.readings
+    readings["flags"][empty] |= leases.BLIND
+    readings["draw_w"][empty] = 0
+    snapshot = live.snapshot()
+    assert not snapshot.envelope.metered[empty]
+    assert snapshot.envelope.high(snapshot.now).level_w[empty] >= readings["cap_w"][empty]
+    assert snapshot.estimate_w[empty] >= live.leader.inventory.idle_w[empty]
