@@ -79,7 +79,10 @@ class RankLifecycle:
             return Phase.FAILED if rank.exit_code else Phase.DONE
         if self._save:
             return Phase.SAVING
-        return Phase.HELD if rank.held else _RUNNING
+        if rank.held:
+            return Phase.HELD
+        # A new leader releases only the ranks that say that they are waiting.
+        return Phase.SAVING if rank.awaits_verdict else _RUNNING
 
     def take_replies(self) -> tuple[Reply, ...]:
         """For one report. Any report may be lost, so each one tells of a rank that has failed."""

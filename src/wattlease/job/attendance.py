@@ -124,10 +124,15 @@ class GangMember:
         if cause:
             say(f"checkpoint-{number} failed: {cause}")
 
+    def discard_checkpoints(self, before: int) -> None:
+        """An attempt that was given up while it was being written is still in the outbox."""
+        for path in self.mailbox.outbox.glob("checkpoint-*") if self._speaks else ():
+            if path != self.mailbox.checkpoint(before):
+                shutil.rmtree(path, ignore_errors=True)
+
     def _attempt(self, number: int, save: Save | None, progress_s: float) -> None:
         folder = self.mailbox.checkpoint(number)
-        if self._speaks:
-            shutil.rmtree(self.mailbox.checkpoint(self._attempted), ignore_errors=True)
+        self.discard_checkpoints(before=number)
         self._attempted, self._unmoved = number, True
         cause = _failure(partial(_write, folder, save))
         failed = self.on_any_rank(bool(cause))

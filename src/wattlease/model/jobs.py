@@ -7,6 +7,7 @@ from msgspec import Meta, Struct, StructMeta, field
 LEAST_WEIGHT, MOST_WEIGHT = 1e-6, 1e9
 MAX_GANG = 512
 MAX_SPEC_BYTES = 16_384
+DEFAULT_CHECKPOINT_GB = 1.0
 
 Name = Annotated[str, Meta(min_length=1, max_length=200, pattern=r"^[^\x00-\x1f\x7f]+\Z")]
 Argument = Annotated[str, Meta(pattern=r"^[^\x00]*\Z")]
@@ -62,7 +63,7 @@ class JobSpec(
     """The longest time until the gang's next safe point, at which it can pause or checkpoint."""
     checkpoint: Literal["none", "api", "exit"] = "none"
     on_exit: ExitCheckpoint | None = None
-    checkpoint_gb: Annotated[float, Meta(ge=0, le=1e6)] = 1.0
+    checkpoint_gb: Annotated[float, Meta(ge=0, le=1e6)] = DEFAULT_CHECKPOINT_GB
     checkpoint_every_s: Annotated[float, Meta(ge=1, le=1e9)] = 1800.0
     env: dict[Name, Argument] = field(default_factory=dict)
     external: Name | None = None

@@ -59,6 +59,8 @@ class Rank(Struct, gc=False):
     """What is known of why it failed."""
     ran: bool = True
     """False if it failed because the server could not make ready for it."""
+    awaits_verdict: bool = False
+    """It has saved, and does no work until it hears whether that checkpoint counts."""
 
 
 class LocalCheckpoint(Struct, frozen=True):

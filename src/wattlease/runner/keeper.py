@@ -21,6 +21,7 @@ from wattlease.runner.environment import job_environment
 from wattlease.runner.exit_mode import ExitMode
 from wattlease.runner.folders import CANNOT_START, GRACE_SIGNAL, Launch, RankFolder, hand_over
 from wattlease.runner.groups import Cgroup
+from wattlease.runner.tracebacks import Tracebacks
 from wattlease.runner.unmodified import shell_code
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -33,11 +34,13 @@ def keep(folder: RankFolder) -> int:
     _prctl(PR_SET_CHILD_SUBREAPER)
     _furnish(folder, launch)
     output, job_output = os.pipe()
+    os.fchown(job_output, launch.account.uid, launch.account.gid)  # For it to open /dev/stdout.
+    tracebacks = Tracebacks(output)
     child = os.fork()
     if child == 0:
-        _become_job(folder, launch, job_output)
+        _become_job(folder, launch, job_output, tracebacks)
     # The keeper's own copy of `job_output` stays open, so the pipe never reads as ended.
-    return _watch(folder, child, output)
+    return _watch(folder, child, output, tracebacks)
 
 
 def _furnish(folder: RankFolder, launch: Launch) -> None:
@@ -48,7 +51,9 @@ def _furnish(folder: RankFolder, launch: Launch) -> None:
     folder.furnish(launch.account)
 
 
-def _become_job(folder: RankFolder, launch: Launch, output: int) -> NoReturn:
+def _become_job(
+    folder: RankFolder, launch: Launch, output: int, tracebacks: Tracebacks
+) -> NoReturn:
     code = CANNOT_START
     try:
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
@@ -58,7 +63,9 @@ def _become_job(folder: RankFolder, launch: Launch, output: int) -> NoReturn:
         environment = job_environment(launch, folder)
         if launch.start.spec.checkpoint == "exit":
             _prctl(PR_SET_CHILD_SUBREAPER)
-            code = ExitMode(launch.start, environment).run()
+            for number in (signal.SIGUSR1, signal.SIGUSR2):  # A wrapper may signal by name.
+                signal.signal(number, lambda *_: None)
+            code = ExitMode(launch.start, environment, tracebacks).run()
         else:
             os.execvpe(launch.start.spec.command[0], launch.start.spec.command, environment)
     except Exception as error:
@@ -100,7 +107,7 @@ def _shed_inheritance() -> None:
         signal.signal(number, signal.SIG_DFL)
 
 
-def _watch(folder: RankFolder, child: int, output: int) -> int:
+def _watch(folder: RankFolder, child: int, output: int, tracebacks: Tracebacks) -> int:
     """Log until the first process ends, then kill what it left behind, unless that has grace."""
     woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
@@ -114,6 +121,7 @@ def _watch(folder: RankFolder, child: int, output: int) -> int:
         for ready in select.select([output, woken], [], [], 0.1 if codes else None)[0]:
             text = os.read(ready, READ_BYTES)
             if ready == output:
+                tracebacks.look_in(text)
                 folder.append_log(text)
     while select.select([output], [], [], 0)[0]:
         folder.append_log(os.read(output, READ_BYTES))

@@ -17,6 +17,12 @@ SPARE_BYTES = 64 << 10
 
 Stamp = tuple[int, int, int]
 """What changes when a file is written: its inode, time and size."""
+Stamps = dict[str, Stamp]
+"""By full path."""
+
+
+def changed(before: Stamps, after: Stamps) -> set[str]:
+    return {name for name, stamp in after.items() if before.get(name) != stamp}
 
 
 class KeptFiles:
@@ -25,11 +31,11 @@ class KeptFiles:
         self._work = work
         self._stop_file = work / (rule.stop_file or "")
 
-    def stamps(self) -> dict[str, Stamp]:
+    def stamps(self) -> Stamps:
         """Links are followed here: a program may write through one to shared storage."""
         found = self._found()
-        beyond = [x for x in self._matches() if str(x) not in found or x.is_symlink()]
-        beyond += [file for path in beyond for file in path.rglob("*")]
+        beyond = [x for x in self._matches() if str(x) not in found or os.path.islink(x)]
+        beyond += [file for path in beyond for file in _files_under(path)]
         beyond += [Path(path) for path, seen in found.items() if stat.S_ISLNK(seen.st_mode)]
         for path in set(beyond) - {self._stop_file}:
             with suppress(OSError):  # The running program has just replaced it.
@@ -37,8 +43,16 @@ class KeptFiles:
         files = ((path, seen) for path, seen in found.items() if stat.S_ISREG(seen.st_mode))
         return {path: (seen.st_ino, seen.st_mtime_ns, seen.st_size) for path, seen in files}
 
-    def check(self) -> None:
-        """Raise `OSError` or `ValueError` if the files, as they are now, could not be kept."""
+    def others_written(self, since_ns: int) -> bool:
+        """Whether anything in the working folder has been, by the calendar."""
+        for path in set(_files_under(self._work)) - {self._stop_file}:
+            with suppress(OSError):
+                if path.lstat().st_mtime_ns >= since_ns:
+                    return True
+        return False
+
+    def check(self, expected_bytes: int) -> None:
+        """Raise `OSError` or `ValueError` if the files could not be written, or not be kept."""
         found = self._found()
         for path, seen in found.items():
             if stat.S_ISLNK(seen.st_mode):
@@ -46,7 +60,8 @@ class KeptFiles:
                     inner_target(Path(path), self._work, self._work.parent)
             else:
                 self._require_readable(path, seen)
-        needed = SPARE_BYTES + BLOCK_BYTES * sum(seen.st_blocks for seen in found.values())
+        present = BLOCK_BYTES * sum(seen.st_blocks for seen in found.values())
+        needed = SPARE_BYTES + max(present, expected_bytes)
         if (free := shutil.disk_usage(self._work).free) < needed:
             raise OSError(f"the disk has {free} bytes free, and a copy of the files needs {needed}")
 
@@ -98,11 +113,11 @@ class KeptFiles:
         waiting, above = self._matches(), set[Path]()
         while waiting:
             folders = self._folders_above(path := waiting.pop())
-            path = next((x for x in folders if x not in above and x.is_symlink()), path)
+            path = next((x for x in folders if x not in above and os.path.islink(x)), path)
             above.update(self._folders_above(path))
             waiting += self._add(str(path), found)
         for folder in above:
-            with suppress(FileNotFoundError, NotADirectoryError):
+            with suppress(OSError):
                 found[str(folder)] = folder.lstat()
         for path in (self._work, self._stop_file):
             found.pop(str(path), None)
@@ -113,7 +128,7 @@ class KeptFiles:
         if path in found:
             return
         # The running program may delete anything meanwhile, and `check` names what is unfit.
-        with suppress(FileNotFoundError, NotADirectoryError, ValueError):
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError, ValueError):
             mode = found.setdefault(path, os.lstat(path)).st_mode
             if stat.S_ISDIR(mode) and os.access(path, os.R_OK | os.X_OK):
                 for name in os.listdir(path):
@@ -124,6 +139,11 @@ class KeptFiles:
     def _folders_above(self, path: Path) -> list[Path]:
         """Inside the working folder, the outermost first."""
         return [self._work / each for each in path.relative_to(self._work).parents[-2::-1]]
+
+
+def _files_under(folder: Path) -> list[Path]:
+    """What cannot be entered has none."""
+    return [Path(parent, name) for parent, _, names in os.walk(folder) for name in names]
 
 
 def _copy_content(path: str, copy: str, size: int) -> None:

@@ -2,13 +2,14 @@
 
 import os
 import signal
-import stat
 import subprocess
-from collections.abc import Iterable
-from contextlib import suppress
-from pathlib import Path
+import time
+from typing import NamedTuple
 
-from wattlease.runner import procfs
+from wattlease.job.attendance import POLL_S
+from wattlease.job.mailbox import say
+from wattlease.runner import procfs, tracing
+from wattlease.runner.folders import CANNOT_START
 from wattlease.runner.procfs import Process
 
 
@@ -17,50 +18,81 @@ def shell_code(return_code: int) -> int:
     return return_code if return_code >= 0 else 128 - return_code
 
 
+class AwakeClock:
+    """Counted, not read from a clock, to leave out time spent frozen."""
+
+    def __init__(self) -> None:
+        self.slept_s = 0.0
+
+    @property
+    def now_s(self) -> float:
+        return self.slept_s + time.process_time()
+
+    def sleep(self, seconds: float = POLL_S) -> None:
+        time.sleep(seconds)
+        self.slept_s += seconds
+
+
+class End(NamedTuple):
+    code: int
+    orphan: bool
+    """If not, its parent was there to act on the code."""
+
+
 class ProcessTree:
-    def __init__(self, command: tuple[str, ...], environment: dict[str, str]) -> None:
-        self._first = subprocess.Popen(command, env=environment)
-        self.pid = self._first.pid
-        self._watched: set[int] = set()
-        self.watched_codes: list[int] = []
-        """Of the watched processes that outlived their parents."""
+    def __init__(
+        self, command: tuple[str, ...], environment: dict[str, str], clock: AwakeClock
+    ) -> None:
+        self.command = command
+        self.pid = 0
+        self.ends: dict[int, End] = {}
+        """By pid, of orphans and traced processes."""
         self.gone = False
         """No process is left, of any generation."""
+        self._clock = clock
+        self._started_s = clock.now_s
+        self._code: int | None = None
+        try:
+            # In a group of its own, so that `kill 0` in a wrapper spares us.
+            self._first = subprocess.Popen(command, env=environment, process_group=0)
+            self.pid = self._first.pid
+        except OSError as error:
+            say(f"cannot run {command[0]!r} as {environment['USER']}: {error}")
+            self._code = CANNOT_START
+
+    @property
+    def age_s(self) -> float:
+        return self._clock.now_s - self._started_s
 
     def poll(self) -> int | None:
         """The first process's exit code."""
         try:
-            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
-                code = shell_code(os.waitstatus_to_exitcode(ended[1]))
-                if ended[0] == self.pid and self._first.returncode is None:
-                    self._first.returncode = code
-                elif ended[0] in self._watched:
-                    self.watched_codes.append(code)
+            while changed := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                self._collect(changed.si_pid)
         except ChildProcessError:
             self.gone = True
-        return self._first.returncode
+        return self._code
 
     def processes(self) -> list[Process]:
+        """Parents first."""
         return procfs.descendants([os.getpid()], procfs.everything())
 
-    def watch(self, processes: Iterable[Process]) -> None:
-        self._watched = {process.pid for process in processes}
+    def kill(self) -> None:
+        while not self.gone:
+            procfs.send(self.processes(), signal.SIGKILL)
+            self._clock.sleep()
+            self.poll()
 
-
-def expects(pid: int, number: signal.Signals) -> bool:
-    status = procfs.status(pid)
-    caught, blocked = (int(status.get(name, ["0"])[0], 16) for name in ("SigCgt", "SigBlk"))
-    # Blocking one signal means waiting for it. Shells block them all for a moment, to fork.
-    awaited = 0 if blocked >> (signal.SIGSEGV - 1) & 1 else blocked
-    return bool((caught | awaited) >> (number - 1) & 1)
-
-
-def files_being_written(pid: int) -> set[int]:
-    """Their inodes."""
-    found = set()
-    with suppress(OSError):
-        for handle in Path(f"/proc/{pid}/fd").iterdir():
-            with suppress(OSError):
-                if handle.lstat().st_mode & stat.S_IWUSR:
-                    found.add(handle.stat().st_ino)
-    return found
+    def _collect(self, pid: int) -> None:
+        orphan = procfs.status(pid).get("PPid") == [str(os.getpid())]
+        found, status = os.waitpid(pid, os.WNOHANG)
+        if not found:
+            return
+        if os.WIFSTOPPED(status):
+            tracing.let_go_on(pid, status)
+            return
+        code = shell_code(os.waitstatus_to_exitcode(status))
+        if pid == self.pid and self._code is None:
+            self._first.returncode = self._code = code
+        else:
+            self.ends[pid] = End(code, orphan)

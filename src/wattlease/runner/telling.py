@@ -1,0 +1,289 @@
+"""One order to an unmodified program: telling it, waiting for all of it, and judging how it ended.
+
+Its processes are sorted once, as it is told. A guess here may fail a save, but must not cut one
+short and keep the files.
+"""
+
+import os
+import signal
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from wattlease.job.mailbox import say
+from wattlease.model.jobs import ExitCheckpoint
+from wattlease.runner import habits, procfs, tracing
+from wattlease.runner.kept_files import KeptFiles, Stamps, changed
+from wattlease.runner.procfs import Process
+from wattlease.runner.tracebacks import Tracebacks
+from wattlease.runner.unmodified import AwakeClock, End, ProcessTree
+
+HELPER_PATIENCE_S = 5.0
+"""How long the files must stand still before a bystander, such as a monitor, is killed."""
+WRITER_PATIENCE_S = 600.0
+"""How long anything may outlive the first process. It is the leader's patience with a save."""
+TELL_AGAIN_S = 60.0
+"""Many programs abort at a second signal, so one is sent only after this long with no answer."""
+PROMPT_S = 1.0
+"""An exit this soon after the order was caused by it."""
+LOOK_S = 0.5
+"""Each look at what is left reads the whole process table."""
+TRACE_S = 0.005
+"""A traced process waits for us at each signal that it gets."""
+PASSED_ON = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM)
+"""A wrapper may turn our signal into any of these."""
+KILLED = 128 + signal.SIGKILL
+CRASHES = {
+    128 + number
+    for number in (signal.SIGABRT, signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL)
+} | {128 + signal.SIGXFSZ}
+
+
+@dataclass(frozen=True)
+class Order:
+    """How a job's programs are told."""
+
+    rule: ExitCheckpoint
+    signal: signal.Signals | None
+    pause_s: float
+
+    @property
+    def signal_code(self) -> int:
+        return 128 + self.signal if self.signal else 0
+
+    @property
+    def saved_codes(self) -> set[int]:
+        return {0, self.signal_code, *self.rule.saved_codes}
+
+    def listeners(self, processes: list[Process]) -> list[Process]:
+        signals = (self.signal, *PASSED_ON) if self.signal else ()
+        return [x for x in processes if any(habits.expects(x.pid, each) for each in signals)]
+
+
+@dataclass(frozen=True)
+class Answer:
+    """How a program that was told has ended."""
+
+    failure: int
+    """The code with which it failed, and its files are of no use; 0 if it has not."""
+    wrote: bool
+    unready: bool
+    """The signal killed it before it had a handler, or had touched its files."""
+    took_s: float
+
+
+class Telling:
+    def __init__(
+        self,
+        order: Order,
+        program: ProcessTree,
+        files: KeptFiles,
+        at_start: Stamps,
+        clock: AwakeClock,
+    ) -> None:
+        """Only looks. `at_start` is the files as they were before the program was started."""
+        self._order, self._program, self._files, self._clock = order, program, files, clock
+        self._before = files.stamps()
+        self.written_untold = changed(at_start, self._before)
+        """Logs, and what a program saves by itself."""
+        everyone = program.processes()
+        others = [each for each in everyone if each.pid != program.pid]
+        self.listeners = order.listeners(others)
+        self.connected = any(habits.is_connected(each.pid) for each in everyone)
+        self._principals = {
+            x.pid for x in self.listeners if order.signal and habits.expects(x.pid, order.signal)
+        }
+        self._bystanders = {_identity(each) for each in _bystanders(others, self.listeners)}
+        self._their_files = self._held(
+            [each for each in others if _identity(each) in self._bystanders]
+        ) - self._held([each for each in everyone if _identity(each) not in self._bystanders])
+        mapped = {inode for x in everyone for inode in habits.files_mapped_for_writing(x.pid)}
+        self._mapped = any(inode in mapped for inode, _, _ in self._before.values())
+        self._hidden = [each.pid for each in others if habits.is_shell(each.parent)]
+        self._killed: set[int] = set()
+        self._told_s = self._ended_s = clock.now_s
+        self.at_ns = time.time_ns()
+
+    def carry_out(self, newest_order: Callable[[], int], tracebacks: Tracebacks) -> Answer:
+        """Tell the program, and wait until no process of it is left."""
+        program = self._program
+        program.ends.clear()
+        tracebacks.forget()
+        for pid in self._hidden:
+            tracing.trace(pid)
+        code = self._await_first(newest_order)
+        whole = code in self._order.saved_codes and self._outwait(self._prompt)
+        ends = {pid: end for pid, end in program.ends.items() if pid not in self._killed}
+        program.kill()
+        failure = code if code not in self._order.saved_codes else 0 if whole else KILLED
+        if crash := self._crash(code, ends, tracebacks):
+            say(f"it crashed with {crash} after it was told to save, so its files are not used")
+            return Answer(crash, False, False, 0.0)
+        return self._answer(code, failure or self._orphans_failure(ends), ends)
+
+    @property
+    def _prompt(self) -> bool:
+        return self._ended_s - self._told_s <= PROMPT_S
+
+    def _await_first(self, newest_order: Callable[[], int]) -> int:
+        self._tell()
+        number = newest_order()
+        self._told_s = told_s = self._clock.now_s
+        while (code := self._program.poll()) is None:
+            self._keep_stop_file()
+            overdue = self._clock.now_s - told_s > TELL_AGAIN_S + self._order.pause_s
+            if overdue and (newer := newest_order()) > number:
+                number, told_s = newer, self._clock.now_s
+                if not self._written(self._files.stamps()) - self.written_untold:
+                    self._tell()
+            self._clock.sleep(TRACE_S)
+        self._ended_s = self._clock.now_s
+        return code
+
+    def _tell(self) -> None:
+        self._keep_stop_file()
+        number, pid = self._order.signal, self._program.pid
+        if number is not None and habits.expects(pid, number):
+            os.kill(pid, number)
+
+    def _keep_stop_file(self) -> None:
+        """A wrapper may remove a stale one as it starts."""
+        if (name := self._order.rule.stop_file) and not os.path.lexists(name):
+            with suppress(OSError):
+                Path(name).touch()
+
+    def _outwait(self, interrupted: bool) -> bool:
+        """A wrapper's `wait` returns at the signal, while its program has yet to write.
+
+        False if it gives up on a process that may have been saving.
+        """
+        began_s = still_since_s = self._clock.now_s
+        seen, working = self._before, True
+        while self._lingers(working):
+            stamps, left = self._files.stamps(), self._program.processes()
+            if changed(seen, stamps) - self.written_untold:
+                still_since_s = self._clock.now_s
+            seen, writers = stamps, self._writers(left, stamps)
+            idle = self._idle(left, writers)
+            # Until something is written, the program may be one that catches no signal.
+            awaited = interrupted and self._order.signal and not self._written(stamps)
+            awaited = awaited and not self._principals
+            working = bool(awaited) or len(idle) < len(left)
+            if self._clock.now_s - began_s > WRITER_PATIENCE_S:
+                self._kill(left)
+                saving = writers or any(each.pid in self._principals for each in left)
+                return not saving and bool(self._written(stamps) or not self.listeners)
+            still_s = self._clock.now_s - still_since_s
+            # A pipe's reader waits for its writers. No other part of the program is hurried.
+            alone = all(each in idle or habits.reads_a_pipe(each.pid) for each in left)
+            if alone and not awaited and still_s > HELPER_PATIENCE_S + self._order.pause_s:
+                self._kill(idle)
+        return True
+
+    def _lingers(self, working: bool) -> bool:
+        until_s, ends = self._clock.now_s + LOOK_S, len(self._program.ends)
+        while not self._program.gone and self._clock.now_s < until_s:
+            self._clock.sleep(TRACE_S)
+            self._program.poll()
+            if working and len(self._program.ends) > ends:
+                ends, self._ended_s = len(self._program.ends), self._clock.now_s
+        return not self._program.gone
+
+    def _idle(self, left: list[Process], writers: list[Process]) -> list[Process]:
+        """The bystanders and what they have started since, but none that has work to finish."""
+        pids: set[int] = set()
+        for each in left:
+            if _identity(each) in self._bystanders or each.parent in pids:
+                self._bystanders.add(_identity(each))
+                pids.add(each.pid)
+        busy = [x for x in left if x in writers or habits.reads_a_pipe(x.pid)]
+        return [each for each in left if each.pid in pids and each not in busy]
+
+    def _writers(self, processes: list[Process], stamps: Stamps) -> list[Process]:
+        """Those that have a kept file open, unless that is a log: begun earlier, and added to."""
+        logs = {
+            name
+            for name in self.written_untold & stamps.keys()
+            if (now := stamps[name]) == (was := self._before[name])
+            or (now[0] == was[0] and now[2] > was[2])
+        }
+        inodes = {inode for name, (inode, _, _) in stamps.items() if name not in logs}
+        return [each for each in processes if inodes & habits.files_being_written(each.pid)]
+
+    def _held(self, processes: list[Process]) -> set[str]:
+        inodes = {inode for each in processes for inode in habits.files_being_written(each.pid)}
+        return {name for name, (inode, _, _) in self._before.items() if inode in inodes}
+
+    def _written(self, stamps: Stamps) -> set[str]:
+        """A bystander's open files are no sign of a save."""
+        return changed(self._before, stamps) - self._their_files
+
+    def _kill(self, processes: list[Process]) -> None:
+        if names := [each.name for each in processes if each.pid not in self._killed]:
+            say(f"{', '.join(names)} did not end with the program, and is killed")
+        self._killed.update(each.pid for each in processes)
+        procfs.send(processes, signal.SIGKILL)
+
+    def _crash(self, code: int, ends: dict[int, End], tracebacks: Tracebacks) -> int:
+        """A wrapper may hide any code that means "saved" to its program, but not these."""
+        for pid, end in ends.items():
+            crashed = end.code in CRASHES or (end.code == KILLED and pid in self._principals)
+            if crashed and end.code not in self._order.saved_codes:
+                return end.code
+        if 1 not in (code, *(end.code for end in ends.values())):
+            return 0
+        while tracebacks.unread:
+            self._clock.sleep()
+        self._clock.sleep()
+        return int(tracebacks.seen)
+
+    def _orphans_failure(self, ends: dict[int, End]) -> int:
+        """A helper that its wrapper stopped has not failed. The program itself has."""
+        stopped = {128 + number for number in PASSED_ON}
+        judged = self._principals or {each.pid for each in self.listeners}
+        codes = [(end.code, end.orphan) for pid, end in ends.items() if pid in judged]
+        excused = self._order.saved_codes
+        if not self._principals or any(code not in stopped for code, _ in codes):
+            excused |= stopped
+        return next((code for code, orphan in codes if orphan and code not in excused), 0)
+
+    def _answer(self, code: int, failure: int, ends: dict[int, End]) -> Answer:
+        stamps, took_s = self._files.stamps(), self._ended_s - self._told_s
+        # With no bystander left to kill, the one that held a file may have been the program.
+        written = self._written(stamps) if self._killed else changed(self._before, stamps)
+        if written or self._mapped:
+            if failure:
+                say(
+                    f"it wrote its files when told to, but exited with {failure}, so they are not "
+                    "used. If that code means that it has saved, submit it with "
+                    f"--saved-code {failure}"
+                )
+            return Answer(failure, True, False, took_s)
+        signalled = self._order.signal_code
+        theirs = [ends[pid].code for pid in self._principals if pid in ends]
+        if code == signalled and theirs:  # The wrapper's `wait` was interrupted, and says nothing.
+            code = next(filter(None, theirs), 0)
+        hit = code == signalled or any(end.code == signalled for end in ends.values())
+        if signalled and hit and not (self._principals or self.written_untold):
+            return Answer(0, False, True, took_s)
+        if failure := failure or code:
+            say(f"it was told to save, but exited with {failure} and wrote none of its files")
+        return Answer(failure, False, False, took_s)
+
+
+def _identity(process: Process) -> tuple[int, int]:
+    return process.pid, process.started
+
+
+def _bystanders(processes: list[Process], listeners: list[Process]) -> list[Process]:
+    """Those that cannot be told, and neither started one that can nor were started by it."""
+    parents = {each.pid: each.parent for each in processes}
+    pids = [each.pid for each in listeners]
+    involved = {each.pid for each in procfs.descendants(pids, processes)}
+    for pid in pids:
+        while pid in parents:
+            involved.add(pid)
+            pid = parents[pid]
+    return [each for each in processes if each.pid not in involved]
