@@ -32,7 +32,9 @@ Marks say nothing of a rank that has come and gone. The first fix was in the lea
 with. That undid an older fix, and its test said so: an agent that restarts while its gang is being launched stopped an unpausable job. Now the last
 launch is noted beside the watchdog in `/run`, which lasts exactly one boot.
 
-## What is still lost with the disk
+## What was still lost with the disk
+
+Both were mended later: see `bugs/lost-folder-runs-finished-job-again.md`.
 
 - The exit code of a rank that has just ended. The job runs again from its last checkpoint.
 - The order to hold. If the folder goes between a move's checkpoint and its stop, the steps made until the stop are done again. To hold until an

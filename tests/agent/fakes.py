@@ -78,6 +78,9 @@ class Machine:
     def release(self):
         self.rank.held = 0
 
+    def catch_up(self, number):
+        self.caught_up = number
+
     def acknowledge(self, number):
         self.acknowledged.append(number)
 

@@ -111,7 +111,8 @@ def test_a_gang_with_a_finished_rank_is_not_resumed(yard):
     ("ending", "code"), [("exit 0", 0), ("echo torn > state; exit 1", 1)], ids=["done", "crash"]
 )
 def test_an_end_just_after_the_order_is_not_taken_for_a_checkpoint(yard, ending, code):
-    script = f"echo old > state; echo begun; until [ -f stop ]; do sleep 0.02; done; {ending}"
+    script = "echo old > state; sleep 2; echo begun; until [ -f stop ]; do sleep 0.02; done"
+    script += f"; sleep 2; {ending}"
     [runner] = yard.launch_gang(scripted(script))
     eventually(lambda: runner.log(1))
     runner.save(1, hold=True)

@@ -23,6 +23,7 @@ from tests.runner.test_exit_mode import counter
 from wattlease.model.ports import SaveError
 from wattlease.runner import procfs
 from wattlease.runner.runner import ProcessRunner
+from wattlease.runner.settings import JobSettings
 
 either_way = pytest.mark.parametrize("cgroups", [True, False], ids=["cgroup", "signals"])
 
@@ -197,3 +198,43 @@ def test_a_launch_is_remembered_though_the_rank_and_the_folder_are_both_gone(yar
     replace_folder(yard)
     assert runner().has_launched(start)
     assert not runner().has_launched(yard.start(shell("true"), token=2))
+
+
+@pytest.mark.parametrize("code", [0, 3])
+@pytest.mark.parametrize("ends", ["before", "after"])
+def test_an_exit_code_outlives_the_folder(yard, code, ends):
+    def runner():
+        yard.runners.append(ProcessRunner(yard.folder / "a", "a", launched=yard.folder / "run"))
+        return yard.runners[-1]
+
+    script = f"echo begun; until [ -f {yard.results}/go ]; do sleep .02; done; exit {code}"
+    first = runner()
+    first.launch(yard.start(shell(script)))
+    eventually(lambda: first.log(1))
+    keeper = json.loads((yard.folder / "a/active/1").read_text())["keeper"][0]
+    if ends == "after":
+        replace_folder(yard)
+    (yard.results / "go").touch()
+    eventually(lambda: procfs.look(keeper) is None)
+    if ends == "before":
+        replace_folder(yard)
+    second = runner()
+    assert second.scan() and scan(second).exit_code == code
+    stop(second)
+    assert runner().scan() is None
+
+
+@either_way
+def test_a_rank_is_found_and_served_from_a_folder_at_another_path(yard, cgroups):
+    def runner(folder, cluster=yard.folder.name):
+        settings = JobSettings(cgroups=cgroups)
+        yard.runners.append(ProcessRunner(yard.folder / folder, "a", settings, cluster=cluster))
+        return yard.runners[-1]
+
+    first = runner("old")
+    first.launch(yard.start(yard.stepper()))
+    assert advances(first) and runner("theirs", f"{yard.folder.name} too").scan() is None
+    second = runner("new")
+    assert scan(second).token == 1
+    second.save(1, hold=True)
+    assert snapshot(second, 1).progress_s > 0

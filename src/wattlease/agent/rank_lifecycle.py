@@ -193,6 +193,8 @@ class RankLifecycle:
     def _acknowledge(self, number: int) -> None:
         if self._saved and self._saved.number == number:
             self._runner.acknowledge(number)
+        else:
+            self._runner.catch_up(number)
 
     def _go_on_stopping(self, stop: Stop) -> None:
         if self.rank is not None and self.rank.token <= stop.token:

@@ -48,7 +48,8 @@ def command(
     if not (state / "jobs").is_dir():
         fail(f"no agent or guard has run in {state}: give --state")
     with explaining_errors(), holding(state, alone=True):
-        site = own_part(site_file, load_node_keys(keys_folder, "agent"))
+        keys = load_node_keys(keys_folder, "agent")
+        site = own_part(site_file, keys)
         file, [server] = AssignmentFile(state), site.servers
         if file.committed and not force:
             fail(
@@ -59,7 +60,7 @@ def command(
             )
         _wait(file.release_s or UNKNOWN_SPREAD_S if given_s is None else given_s)
         devices = settings.read(site.sections)
-        free_job(open_runner(site, state), _say)
+        free_job(open_runner(site, keys, state), _say)
         try:
             if server.type in devices.types:
                 control = factory.open_control(devices, server.type, server.name)

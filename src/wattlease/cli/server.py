@@ -46,7 +46,7 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         agents.rekey()
 
     with ExitStack() as held:
-        runner = _claim(held, site, state, watchdog.with_name(f"{watchdog.name}.launched"))
+        runner = _claim(held, site, keys, state, watchdog.with_name(f"{watchdog.name}.launched"))
         power = held.enter_context(_power(site, FoundLimits(state), log))
         shipper = held.enter_context(closing(StoreShipper(site, keys)))
         ports = Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int)
@@ -65,7 +65,7 @@ def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
     log, loop = Log(name), Loop()
     log.capture_logging()
     with ExitStack() as held:
-        disk = GuardDisk(site, AssignmentFile(state), lambda: _claim(held, site, state))
+        disk = GuardDisk(site, AssignmentFile(state), lambda: _claim(held, site, keys, state))
         power = held.enter_context(_power(site, FoundLimits(state), log))
         Guards(loop, site).add_real(name, power, disk, FileWatchdog(watchdog))
         log("started", role="guard")
@@ -140,14 +140,16 @@ def _require_relay_keys(site: Site, keys: Keyring) -> None:
             )
 
 
-def _claim(held: ExitStack, site: Site, state: Path, launched: Path | None = None) -> ProcessRunner:
+def _claim(
+    held: ExitStack, site: Site, keys: Keyring, state: Path, launched: Path | None = None
+) -> ProcessRunner:
     """Take up the state folder, for as long as `held` lasts."""
     with ExitStack() as lock:
         lock.enter_context(holding(state, alone=False))
         if not (state / "jobs").exists():  # No daemon of any release has run here.
             with suppress(OSError):
                 FoundLimits(state).mark_untouched()
-        runner = open_runner(site, state, launched)
+        runner = open_runner(site, keys, state, launched)
         held.enter_context(lock.pop_all())
     return runner
 
@@ -165,8 +167,9 @@ def _power(site: Site, found: FoundLimits, log: Log) -> Iterator[Power]:
             log("last_cap_failed", why=str(error))
 
 
-def open_runner(site: Site, state: Path, launched: Path | None = None) -> ProcessRunner:
+def open_runner(
+    site: Site, keys: Keyring, state: Path, launched: Path | None = None
+) -> ProcessRunner:
     settings = job_settings(site.sections)
-    return ProcessRunner(
-        state / "jobs", site.servers[0].name, settings, launched, site.ratings.clock_error_s
-    )
+    name, error_s = site.servers[0].name, site.ratings.clock_error_s
+    return ProcessRunner(state / "jobs", name, settings, launched, error_s, keys.cluster_id)

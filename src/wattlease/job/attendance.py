@@ -1,5 +1,6 @@
 """One rank's part in its gang's pauses and checkpoints."""
 
+import os
 import shutil
 import time
 from collections.abc import Callable, Mapping
@@ -7,7 +8,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple
 
 from wattlease.job import meeting
 from wattlease.job.links import make_portable
@@ -15,6 +16,8 @@ from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT, MAX_CAUSE, Mailbox, R
 from wattlease.job.seats import Seat, local_place
 
 POLL_S = 0.05
+ORPHANED_HOLD_S = 60.0
+"""A rank that is held for a move when its folder is lost waits this long to be stopped."""
 
 Save = Callable[[Path], object]
 
@@ -32,24 +35,32 @@ class Proposal(NamedTuple):
 class GangMember:
     """Agents hear of an order at different times, or never, so one rank's order binds them all."""
 
-    def __init__(self, environment: Mapping[str, str]) -> None:
+    _present: ClassVar["GangMember | None"] = None
+    """A process has one place at the meeting. A program that tries again makes a new member."""
+
+    def __init__(self, environment: Mapping[str, str], orphaned_s: float = ORPHANED_HOLD_S) -> None:
         if environment["WATTLEASE_FORMAT"] != str(FORMAT):
             raise RuntimeError(
                 f"the agent speaks job format {environment['WATTLEASE_FORMAT']} and this copy of "
                 f"wattlease.job speaks {FORMAT}: install the agent's release"
             )
         self.mailbox = Mailbox(Path(environment[FOLDER_VARIABLE]))
-        self.status = RankStatus()
+        self.status = self.mailbox.read_earlier_status()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
         local_rank, local_size = place = local_place(environment)
         self._seat = Seat(self.mailbox.outbox, place)
         self._speaks = local_rank == 0
         """Of a server's processes, one keeps the status and the checkpoint's folder."""
-        self._attempted = 0
+        self._attempted = self.status.left
+        self._resumed: int | None = None
+        self._held_in: int | None = None
+        self._orphaned_s, self._most_orphaned_s = 0.0, orphaned_s
         self._unmoved = False
         self._due = self.status
         self._published: RankStatus | None = None
-        self._meeting = meeting.join(
+        self._meeting: meeting.Meeting | None = None
+        self._join = partial(
+            meeting.join,
             environment["WATTLEASE_HOSTS"].split(",")[0],
             int(environment["WATTLEASE_MEETING_PORT"]),
             int(environment["WATTLEASE_TOKEN"]),
@@ -67,12 +78,44 @@ class GangMember:
         return Proposal(
             pause=int(self._steps and self.mailbox.paused.exists()),
             save=orders.save if fresh else 0,
-            hold=int(orders.hold and current),
+            hold=int(self._holds(orders.hold and current)),
+            extra=self._resumed or 0,
         )
 
-    def agree(self, extra: int = 0) -> Proposal:
+    def _holds(self, ordered: bool) -> bool:
+        """An order that is lost with the whole folder has not been lifted."""
+        if ordered:
+            self._held_in, self._orphaned_s = _inode(self.mailbox.folder), 0.0
+        elif self._held_in is not None:
+            lost = self._orphaned_s or _inode(self.mailbox.folder) != self._held_in
+            self._orphaned_s += POLL_S
+            if not (lost and self._unmoved) or self._orphaned_s > self._most_orphaned_s:
+                self._held_in = None
+        return self._held_in is not None
+
+    def resume_from(self, number: int) -> None:
+        """The program goes on from this kept checkpoint, or with 0 from the rank's start."""
+        self._resumed = number
+        self.report(waiting=False)
+
+    def check_moment(self, proposal: Proposal) -> None:
+        """Agents hear of an acknowledgement at different times, so ranks compare what they got."""
+        if self._resumed is not None and proposal.extra > self._resumed:
+            raise RuntimeError("another rank has gone on from a newer checkpoint than this one")
+
+    def agree(self, extra: int | None = None) -> Proposal:
         """The gang's wish. It waits for every rank, for any length of time."""
-        return Proposal(*self._meeting.maximum(self.proposal()._replace(extra=extra)))
+        own = self.proposal() if extra is None else self.proposal()._replace(extra=extra)
+        if self._meeting is None:
+            if GangMember._present is not None:
+                GangMember._present._leave_meeting()
+            self._meeting, GangMember._present = self._join(), self
+        return Proposal(*self._meeting.maximum(own))
+
+    def _leave_meeting(self) -> None:
+        if self._meeting is not None:
+            self._meeting.close()
+        self._meeting = None
 
     def on_any_rank(self, true_here: bool) -> bool:
         return bool(self.agree(extra=true_here).extra)
@@ -110,7 +153,7 @@ class GangMember:
                 self._published = self._due
 
     def close(self) -> None:
-        self._meeting.close()
+        self._leave_meeting()
         self._seat.leave()
 
     def fail(self, number: int, cause: str) -> None:
@@ -141,8 +184,26 @@ class GangMember:
         if failed or cause:
             self.fail(number, cause)
         else:
-            self.status = replace(self.status, saved=number, saved_progress_s=progress_s)
+            size = _bytes_in(folder) if self._speaks and self._resumed is not None else 0
+            self.status = replace(
+                self.status, saved=number, saved_progress_s=progress_s, saved_bytes=size
+            )
             self.report(waiting=False)
+
+
+def _inode(path: Path) -> int:
+    with suppress(OSError):
+        return path.stat().st_ino
+    return 0
+
+
+def _bytes_in(folder: Path) -> int:
+    total = 1
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with suppress(OSError):
+                total += 512 * os.lstat(os.path.join(parent, name)).st_blocks
+    return total
 
 
 def _write(folder: Path, save: Save | None) -> None:

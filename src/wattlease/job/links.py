@@ -3,6 +3,8 @@
 import os
 from pathlib import Path
 
+SHARED_MEMORY = Path("/dev/shm")
+
 
 def inner_target(link: Path, home: Path, rank_folder: Path) -> Path | None:
     """Where a link in `home` leads, or None if that is a place that every server has.
@@ -13,10 +15,20 @@ def inner_target(link: Path, home: Path, rank_folder: Path) -> Path | None:
     target = Path(os.path.normpath(link.parent / written))
     if target.is_relative_to(home):
         return target
-    if written.is_absolute() and not target.is_relative_to(rank_folder):
+    if written.is_absolute() and not _ends_with_rank(target, rank_folder):
         return None
     name = str(link.relative_to(home))
     raise ValueError(f"{name!r} is a link to {str(written)!r}, which would be left behind")
+
+
+def _ends_with_rank(target: Path, rank_folder: Path) -> bool:
+    """What other users have put in shared memory, such as a data set, is not the rank's."""
+    real = Path(os.path.realpath(target))
+    if target.is_relative_to(rank_folder) or real.is_relative_to(rank_folder):
+        return True
+    if not real.is_relative_to(SHARED_MEMORY):
+        return False
+    return real == SHARED_MEMORY or not real.exists() or real.stat().st_uid == os.geteuid()
 
 
 def portable_target(link: Path, home: Path, rank_folder: Path) -> Path:

@@ -4,7 +4,7 @@ import json
 import os
 import sys
 from contextlib import suppress
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 FORMAT = 1
@@ -43,10 +43,22 @@ class RankStatus:
     """The newest checkpoint that the gang could not write."""
     cause: str = ""
     """Why not; nothing if the fault was in another process."""
+    saved_bytes: int = 0
+    """The room that `saved` takes; 0 if the rank would have no use for a copy of it."""
+    resumed: int = 0
+    """The kept checkpoint that the program was given, and may still be reading."""
 
     def __post_init__(self) -> None:
         if max(abs(self.progress_s), abs(self.saved_progress_s)) > MAX_PROGRESS_S:
             raise ValueError("progress is out of range")
+
+
+@dataclass(frozen=True)
+class Acknowledged:
+    """The newest checkpoint in the log that this instance took."""
+
+    number: int = 0
+    progress_s: float = 0.0
 
 
 class Mailbox:
@@ -55,6 +67,7 @@ class Mailbox:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.orders = folder / "orders.json"
+        self.acknowledged = folder / "acknowledged.json"
         self.paused = folder / "paused"
         self.work = folder / "work"
         self.restore = folder / "restore"
@@ -64,8 +77,22 @@ class Mailbox:
     def read_orders(self) -> Orders:
         try:
             return Orders(**json.loads(self.orders.read_bytes()))
-        except FileNotFoundError:
+        except OSError:  # A failing disk must not kill the job.
             return Orders()
+
+    def read_acknowledged(self) -> Acknowledged:
+        try:
+            return Acknowledged(**json.loads(self.acknowledged.read_bytes()))
+        except (OSError, ValueError):
+            return Acknowledged()
+
+    def read_earlier_status(self) -> RankStatus:
+        """What of another process's status still holds for one that takes its place."""
+        with suppress(OSError, ValueError, TypeError):
+            was = RankStatus(**json.loads(self.status.read_bytes()))
+            left = max(was.saved, was.failed)
+            return replace(was, waiting=False, held=0, progress_s=-1.0, left=left)
+        return RankStatus()
 
     def write_orders(self, orders: Orders) -> None:
         if orders != self.read_orders():  # A repeated order needs no room on the disk.
@@ -81,6 +108,10 @@ class Mailbox:
 
     def checkpoint(self, number: int) -> Path:
         return self.outbox / f"checkpoint-{number}"
+
+    def kept(self, number: int) -> Path:
+        """An acknowledged checkpoint, for a process that is started again in place."""
+        return self.folder / f"kept-{number}"
 
 
 def say(message: str) -> None:

@@ -24,6 +24,12 @@ COMPLAIN_S = 30.0
 
 # Format, token, round, rank, then the numbers.
 _MESSAGE = struct.Struct(f"!IQQI{WIDTH}q")
+GREETING = 0
+"""In place of a round. A guest says how many it takes the gang to be, and which round it is at.
+
+Rank 0 answers only if it has begun again since the guest did. Older releases ignore a greeting.
+"""
+OUT_OF_STEP = "some of the gang's processes have been started again, and others have not"
 
 
 class Coordinator:
@@ -87,7 +93,9 @@ class Coordinator:
             return
         version, token, round_number, rank, *numbers = _MESSAGE.unpack(self._partial[connection])
         self._partial[connection] = b""
-        if (version, token) != (FORMAT, self._token) or not 0 < rank < self._size:
+        if (version, token, round_number) == (FORMAT, self._token, GREETING):
+            self._greet(connection, *numbers[:2])
+        elif (version, token) != (FORMAT, self._token) or not 0 < rank < self._size:
             self._drop(connection)
         elif round_number == self._round:
             self._guests[rank] = connection
@@ -95,6 +103,19 @@ class Coordinator:
         elif round_number == self._round - 1:
             # Its connection broke before the last answer arrived.
             self._send_answer(connection)
+
+    def _greet(self, connection: socket.socket, size: int, round_number: int) -> None:
+        if size != self._size:
+            raise RuntimeError(
+                f"one server counts {self._size} processes in the gang, and another {size}: "
+                "LOCAL_WORLD_SIZE must be the same on every server"
+            )
+        if round_number == 1 and self._round > 2:
+            raise RuntimeError(OUT_OF_STEP)
+        if round_number > self._round:
+            with suppress(OSError):
+                refusal = _MESSAGE.pack(FORMAT, self._token, GREETING, 0, *[0] * WIDTH)
+                connection.sendall(refusal, socket.MSG_NOSIGNAL)
 
     def _send_answer(self, connection: socket.socket) -> None:
         with suppress(OSError):  # The guest connects again and repeats its question.
@@ -109,10 +130,11 @@ class Coordinator:
 class Participant:
     """Any other rank's side."""
 
-    def __init__(self, host: str, port: int, token: int, rank: int) -> None:
+    def __init__(self, host: str, port: int, token: int, rank: int, size: int = 2) -> None:
         self._address = (host, port)
         self._token = token
         self._rank = rank
+        self._size = size
         self._round = 0
         self._connection: socket.socket | None = None
 
@@ -144,6 +166,8 @@ class Participant:
             self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10)
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
+            numbers = self._size, self._round, 0, 0
+            question = _MESSAGE.pack(FORMAT, self._token, GREETING, self._rank, *numbers) + question
         self._connection.sendall(question, socket.MSG_NOSIGNAL)
         answer = b""
         while len(answer) < _MESSAGE.size:
@@ -152,6 +176,8 @@ class Participant:
                 raise ConnectionResetError("rank 0 closed the connection")
             answer += chunk
         version, token, round_number, _, *greatest = _MESSAGE.unpack(answer)
+        if (version, token, round_number) == (FORMAT, self._token, GREETING):
+            raise RuntimeError(OUT_OF_STEP)
         if (version, token, round_number) != (FORMAT, self._token, self._round):
             raise ConnectionError("the answer is to another question")
         return greatest
@@ -174,9 +200,9 @@ def join(host: str, port: int, token: int, rank: int, size: int) -> Meeting:
     """Take a rank's place at the meeting on rank 0's host."""
     if size == 1:
         return Alone()
-    return (
-        Coordinator(host, port, token, size) if rank == 0 else Participant(host, port, token, rank)
-    )
+    if rank == 0:
+        return Coordinator(host, port, token, size)
+    return Participant(host, port, token, rank, size)
 
 
 def _listen(host: str, port: int, backlog: int) -> socket.socket:

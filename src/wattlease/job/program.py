@@ -5,8 +5,10 @@ import os
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
+from functools import cached_property
 from pathlib import Path
 
+from wattlease.job import resuming
 from wattlease.job.attendance import GangMember, Proposal
 from wattlease.job.mailbox import FOLDER_VARIABLE, MAX_PROGRESS_S
 
@@ -34,14 +36,27 @@ class Job:
         self.rank = int(environment.get("WATTLEASE_RANK", 0))
         self.size = int(environment.get("WATTLEASE_SIZE", 1))
         self.hosts = tuple(environment.get("WATTLEASE_HOSTS", "localhost").split(","))
-        restore = environment.get("WATTLEASE_RESTORE")
-        self.restore_folder = Path(restore) if restore else None
-        """What this rank saved in the checkpoint to resume from; None on a first start."""
+        self._environment = dict(environment)
         self._maximum = maximum
         self._member = GangMember(environment) if self.managed else None
-        self._progress_s = float(environment.get("WATTLEASE_PROGRESS_S", 0))
+        self._progress_s = resuming.at_start(environment).progress_s
+        if self._member is not None:
+            kept = self._member.mailbox.read_acknowledged()
+            self._progress_s = max(self._progress_s, kept.progress_s)
         self._reported_at = -math.inf
         self._acknowledged = 0
+
+    @cached_property
+    def restore_folder(self) -> Path | None:
+        """What this rank saved in the last acknowledged checkpoint; None if there is none.
+
+        It is settled when it is first read, which waits for a checkpoint that is being stored.
+        """
+        if self._member is None:
+            return resuming.at_start(self._environment).folder
+        point = resuming.newest(self._member, self._environment)
+        self._progress_s = max(self._progress_s, point.progress_s)
+        return point.folder
 
     def wait_for_gang(self) -> None:
         """Return once every rank is here. Call it before a rendezvous that can time out."""
@@ -60,7 +75,8 @@ class Job:
             proposal = self._member.agree()
         else:
             proposal = Proposal(*map(int, self._maximum(list(self._member.proposal()))))
-        if any(proposal):
+        self._member.check_moment(proposal)
+        if proposal.pause or proposal.save or proposal.hold:
             self._member.attend(proposal, save, self._progress_s)
 
     def progress(self, work_s: float) -> None:

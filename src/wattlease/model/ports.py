@@ -121,6 +121,9 @@ class Runner(Calendar, Protocol):
     def acknowledge(self, number: int) -> None:
         """Tell the job that this checkpoint is in the log. May be repeated."""
 
+    def catch_up(self, number: int) -> None:
+        """The same, for an earlier checkpoint whose news may have been missed."""
+
     def wind_down(self, grace_s: float) -> bool:
         """Ask the program to end. Repeat it for as long as it gives True, and then `stop`."""
 

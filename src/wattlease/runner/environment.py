@@ -39,6 +39,7 @@ def job_environment(launch: Launch, folder: RankFolder) -> dict[str, str]:
         "WATTLEASE_PORT": str(launch.port),
         "WATTLEASE_MEETING_PORT": str(launch.port + 1),
         "WATTLEASE_PAUSE": start.spec.pause,
+        "WATTLEASE_CHECKPOINT": str(start.number),
         "WATTLEASE_PROGRESS_S": repr(start.progress_s),
         "WATTLEASE_RESTORE": str(folder.restore) if restored else "",
     }

@@ -39,7 +39,7 @@ class ExitMode:
         self._rule = rule = checked_rule(start.spec)
         number = signal_named(rule.signal) if rule.signal else None
         self._order = Order(rule, number, start.spec.pause_s)
-        self._member = GangMember(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"})
+        self._member = GangMember(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"}, 0.0)
         self._files = KeptFiles(rule, self._member.mailbox.work)
         self._clock = AwakeClock()
         self._format = start.format or NO_FORMAT - 1

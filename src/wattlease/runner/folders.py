@@ -32,6 +32,8 @@ class Launch(Struct, frozen=True):
     port: int
     cgroup: str | None
     private_memory: bool = False
+    ended: str = ""
+    """Where to leave a second note of the exit code, apart from the state folder."""
 
 
 class InstanceRecord(Struct, frozen=True):
@@ -47,6 +49,8 @@ class InstanceRecord(Struct, frozen=True):
     cgroup: str | None = None
     keeper: tuple[int, int] = (0, 0)
     """Its pid and start time."""
+    owner: str = ""
+    """The cluster and the server, as its processes are marked."""
 
 
 class RankFolder(Mailbox):

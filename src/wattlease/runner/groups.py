@@ -70,10 +70,11 @@ class SignalledGroup(Group):
 class Family(SignalledGroup):
     """The keeper's descendants. It adopts orphans, so even a daemon stays among them."""
 
-    def __init__(self, keeper: tuple[int, int], folder: Path) -> None:
+    def __init__(self, keeper: tuple[int, int], folder: Path, owner: str = "") -> None:
         super().__init__()
         self._keeper = keeper
         self._folder = folder
+        self._owner = owner
 
     def alive(self) -> bool:
         return procfs.look_again(*self._keeper) is not None or bool(self.members())
@@ -84,7 +85,7 @@ class Family(SignalledGroup):
             return procfs.descendants([self._keeper[0]], table)
         # The keeper was killed. The variable finds the orphans of a rank that could not be marked.
         folder, token = str(self._folder), int(self._folder.name.partition("-")[0])
-        marked = marks.marked(self._folder.parent).get(token, [])
+        marked = marks.marked(self._folder.parent, self._owner).get(token, [])
         marked += [p for p in table if procfs.has_variable(p.pid, FOLDER_VARIABLE, folder)]
         return list(dict.fromkeys(marked + procfs.descendants((p.pid for p in marked), table)))
 

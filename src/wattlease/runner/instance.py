@@ -18,7 +18,7 @@ def group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
         return SlurmJob(record.external, server, folder.note)
     if record.cgroup is not None:
         return Cgroup(Path(record.cgroup))
-    return Family(record.keeper, folder.folder)
+    return Family(record.keeper, folder.folder, record.owner)
 
 
 class Instance:

@@ -16,11 +16,13 @@ from typing import NoReturn
 
 import msgspec
 
+from wattlease.job.mailbox import replace_file
 from wattlease.runner import procfs, shared_memory
 from wattlease.runner.environment import job_environment
 from wattlease.runner.exit_mode import ExitMode
 from wattlease.runner.folders import CANNOT_START, GRACE_SIGNAL, Launch, RankFolder, hand_over
 from wattlease.runner.groups import Cgroup
+from wattlease.runner.survivors import ORIGIN_VARIABLE, Ended, Origin
 from wattlease.runner.tracebacks import Tracebacks
 from wattlease.runner.unmodified import shell_code
 
@@ -29,8 +31,7 @@ PR_SET_NO_NEW_PRIVS = 38
 READ_BYTES = 1 << 16
 
 
-def keep(folder: RankFolder) -> int:
-    launch = msgspec.json.decode(folder.launch.read_bytes(), type=Launch)
+def keep(folder: RankFolder, launch: Launch) -> int:
     _prctl(PR_SET_CHILD_SUBREAPER)
     _furnish(folder, launch)
     output, job_output = os.pipe()
@@ -149,12 +150,17 @@ def main() -> None:
     # The agent writes a byte once its record names us. If it died first, nobody would find the job.
     if not os.read(0, 1):
         return
+    launch = msgspec.json.decode(folder.launch.read_bytes(), type=Launch)
     try:
-        code = keep(folder)
+        code = keep(folder, launch)
     except OSError as error:
         folder.note(f"cannot start the job: {error}")
         code = CANNOT_START
-    folder.write_exit_code(code)
+    with suppress(OSError):
+        folder.write_exit_code(code)
+    if launch.ended:
+        origin = msgspec.json.decode(os.environ[ORIGIN_VARIABLE], type=Origin)
+        replace_file(Path(launch.ended), msgspec.json.encode(Ended(origin.record, code)))
 
 
 if __name__ == "__main__":

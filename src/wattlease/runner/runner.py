@@ -4,6 +4,7 @@ The agent and the guard each open one on the same folder. All state is in files 
 atomically, and no lock is taken, since the guard must act when the agent is frozen mid-call.
 """
 
+import shutil
 import signal
 import stat
 import subprocess
@@ -15,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from wattlease.job.mailbox import FOLDER_VARIABLE, Orders, RankStatus, replace_file
+from wattlease.job.mailbox import FOLDER_VARIABLE, Acknowledged, Orders, RankStatus, replace_file
 from wattlease.model.jobs import StopReason
 from wattlease.model.ports import LocalCheckpoint, Rank, SaveError
 from wattlease.model.slices import CLOCK_ERROR_S, pattern_of
@@ -42,6 +43,9 @@ from wattlease.runner.slurm import SlurmJob
 from wattlease.runner.state_folder import StateFolder
 from wattlease.system import clock
 
+SAME_S = 1e-3
+"""A program that works its progress out again after a restart may round it otherwise."""
+
 
 class ProcessRunner:
     def __init__(
@@ -51,17 +55,23 @@ class ProcessRunner:
         settings: JobSettings = JobSettings(),  # noqa: B008  (it is frozen)
         launched: Path | None = None,
         clock_error_s: float = CLOCK_ERROR_S,
+        cluster: str = "",
     ) -> None:
-        """`launched` is a file for the last launch, in memory and apart from `folder`."""
+        """`launched` is a file for the last launch, in memory and apart from `folder`.
+
+        Given the id of the `cluster`, it finds the server's ranks whatever folder they began in.
+        """
         self._server = server
         self._settings = settings
         self._account = job_account(settings)
         self._boot = procfs.boot_id()
-        self._state = state = StateFolder(Path(folder).resolve(), self._account)
+        self._owner = f"{cluster} {server}" if cluster else ""
+        self._state = state = StateFolder(Path(folder).resolve(), self._account, self._owner)
         self._calendar = TrustedCalendar(
             state.path / "calendar", settings.trust_clock, clock_error_s
         )
         self._launched = launched or state.path / "launched"
+        self._ended = launched.resolve().with_name(f"{launched.name}.ended") if launched else None
         self._known: Instance | None = None
         self._unstarted: Rank | None = None
         self._children: list[subprocess.Popen[bytes]] = []
@@ -70,6 +80,8 @@ class ProcessRunner:
 
     def scan(self) -> Rank | None:
         self._children = [child for child in self._children if child.poll() is None]
+        if self._ended:
+            self._state.recall(self._ended, self._boot)
         instance = self._instance()
         if token := self._state.sweep():
             return Rank(token, 0, 0, False, False, False, 0, -1.0, None)
@@ -162,6 +174,7 @@ class ProcessRunner:
         folder, status = instance.folder, instance.folder.read_status()
         if not _is_ready(folder, status, number):
             return None
+        _require_ahead(status, folder.read_acknowledged())
         if not folder.sealed(number).exists():
             self._take(folder, number)
         return LocalCheckpoint(str(folder.sealed(number)), status.saved_progress_s)
@@ -169,9 +182,12 @@ class ProcessRunner:
     def release(self) -> None:
         if instance := self._instance():
             folder, orders = instance.folder, instance.folder.read_orders()
+            status = folder.read_status()
             self._discard_sealed(folder)
-            if orders.save and orders.save == folder.read_status().saved:
+            if orders.save and orders.save == status.saved:
                 self._state.discard(folder.checkpoint(orders.save))
+            elif orders.save and orders.save == status.failed:  # It may have lacked room.
+                self._discard_kept(folder, but=(status.resumed,))
             try:
                 folder.write_orders(replace(orders, save=0, hold=False))
             except OSError:
@@ -182,8 +198,12 @@ class ProcessRunner:
         if instance := self._instance():
             orders = instance.folder.read_orders()
             if number > orders.acknowledged:
+                with suppress(OSError):
+                    self._keep(instance.folder, number)
                 with suppress(OSError):  # The job does without the news, and any hold stands.
                     instance.folder.write_orders(replace(orders, acknowledged=number))
+
+    catch_up = acknowledge
 
     def wind_down(self, grace_s: float) -> bool:
         instance = self._instance()
@@ -249,8 +269,9 @@ class ProcessRunner:
         cgroup = Cgroup.create(name) if self._settings.cgroups else None
         path = str(cgroup.path) if cgroup else None
         port = gang_port(start, self._settings)
-        record = msgspec.structs.replace(record, cgroup=path)
-        launch = Launch(start, self._account, port, path, self._settings.private_memory)
+        record = msgspec.structs.replace(record, cgroup=path, owner=self._owner)
+        private, ended = self._settings.private_memory, str(self._ended or "")
+        launch = Launch(start, self._account, port, path, private, ended)
         origin = msgspec.json.encode(survivors.Origin(record, Slicing(folder).read()))
         folder.launch.write_bytes(msgspec.json.encode(launch))
         keeper = subprocess.Popen(
@@ -271,7 +292,7 @@ class ProcessRunner:
                 (cgroup.keeper / "cgroup.procs").write_text(str(keeper.pid), "ascii")
             identity = (found.pid, found.started)
             self._state.write(msgspec.structs.replace(record, keeper=identity))
-            marks.mark(keeper.pid, self._state.ranks, start.token)
+            marks.mark(keeper.pid, self._state.ranks, self._owner, start.token)
             go.write(b"1")
 
     def _take(self, folder: RankFolder, number: int) -> None:
@@ -286,6 +307,20 @@ class ProcessRunner:
             self._state.discard(sealed)
             raise SaveError("the checkpoint is not a folder of the job's own")
 
+    def _keep(self, folder: RankFolder, number: int) -> None:
+        """For a process that its launcher starts again, if that leaves room for the next save."""
+        status = folder.read_status()
+        self._discard_kept(folder, but=(number, status.resumed))
+        if status.saved == number:
+            if 0 < 2 * status.saved_bytes < shutil.disk_usage(folder.folder).free:
+                flip(folder.sealed(number), folder.kept(number))
+            kept = Acknowledged(number, status.saved_progress_s)
+            replace_file(folder.acknowledged, msgspec.json.encode(kept))
+
+    def _discard_kept(self, folder: RankFolder, but: tuple[int, ...] = ()) -> None:
+        for path in set(folder.folder.glob("kept-*")) - set(map(folder.kept, but)):
+            self._state.discard(path)
+
     def _end(self, instance: Instance) -> bool:
         if not instance.group.end():
             return False
@@ -293,6 +328,9 @@ class ProcessRunner:
         with suppress(FileNotFoundError):
             folder.folder.chmod(0o700)  # The next job runs as the same user.
         self._discard_sealed(folder)
+        self._discard_kept(folder)
+        if self._ended:
+            self._ended.unlink(missing_ok=True)
         for path in (folder.restore, folder.outbox, folder.download):
             self._state.discard(path)
         self._state.record_file(instance.record.token).unlink(missing_ok=True)
@@ -302,6 +340,15 @@ class ProcessRunner:
         for path in folder.private.glob("checkpoint-*"):
             if path != folder.sealed(but):
                 self._state.discard(path)
+
+
+def _require_ahead(status: RankStatus, last: Acknowledged) -> None:
+    """A program that was given the last checkpoint is ahead of it, however it counts its work."""
+    if status.resumed != last.number and status.saved_progress_s < last.progress_s - SAME_S:
+        raise SaveError(
+            f"the program is at {status.saved_progress_s:g} s of work, and so behind its last "
+            f"checkpoint, at {last.progress_s:g} s"
+        )
 
 
 def _is_ready(folder: RankFolder, status: RankStatus, number: int) -> bool:

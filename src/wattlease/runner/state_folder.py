@@ -29,7 +29,8 @@ OPEN_AND_RM = ("/bin/sh", "-c", f'chmod -R u+rwX -- "$@"; exec {" ".join(RM)} "$
 
 
 class StateFolder:
-    def __init__(self, path: Path, account: Account) -> None:
+    def __init__(self, path: Path, account: Account, owner: str) -> None:
+        self._owner = owner
         self.path = path
         self.ranks = path / "ranks"
         self._active = path / "active"
@@ -76,14 +77,25 @@ class StateFolder:
         except OSError as error:
             if error.errno != errno.ENOSPC:  # A full disk is no reason to hold no lease.
                 raise
-        for token, processes in marks.marked(self.ranks).items():
+        for token, processes in marks.marked(self.ranks, self._owner).items():
             record = self._record(token)
             if record is None or not self.folder_of(record).prepared:
                 record = self._adopt(processes)
             if record is None:
-                self._doomed[token] = Family((0, 0), self.ranks / f"{token}-0")
+                self._doomed[token] = Family((0, 0), self.ranks / f"{token}-0", self._owner)
             else:
                 survivors.keep_paused(self.folder_of(record), record, processes)
+
+    def recall(self, note: Path, boot: str) -> None:
+        """A rank that has ended leaves no process to find, but its keeper leaves this note."""
+        with suppress(OSError, ValueError):
+            ended = msgspec.json.decode(note.read_bytes(), type=survivors.Ended)
+            record, folder = ended.record, self.folder_of(ended.record)
+            if record.boot == boot and not (folder.exit.exists() or folder.stopping.exists()):
+                self._make_folders()
+                folder.prepare()
+                self.write(record)
+                folder.write_exit_code(ended.code)
 
     def sweep(self) -> int:
         """Kill the ranks that nothing could pause or follow. Gives the newest that is left."""
@@ -120,6 +132,7 @@ class StateFolder:
     def _adopt(self, processes: list[Process]) -> InstanceRecord | None:
         if origin := survivors.origin_of(processes):
             with suppress(OSError):
+                survivors.follow(self.folder_of(origin.record), origin)
                 survivors.rebuild(self.folder_of(origin.record), origin, self._account)
                 self.write(origin.record)
                 return origin.record

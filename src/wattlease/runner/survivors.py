@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from wattlease.job.mailbox import FOLDER_VARIABLE
 from wattlease.runner import procfs
 from wattlease.runner.folders import InstanceRecord, RankFolder, flip
 from wattlease.runner.groups import Cgroup
@@ -25,6 +26,11 @@ class Origin(Struct, frozen=True):
     slices: Slices | None
 
 
+class Ended(Struct, frozen=True):
+    record: InstanceRecord
+    code: int
+
+
 def origin_of(processes: list[Process]) -> Origin | None:
     """None if their keeper is gone. Only a process of the agent's own user is believed."""
     for process in processes:
@@ -35,6 +41,13 @@ def origin_of(processes: list[Process]) -> Origin | None:
             keeper = process.pid, process.started
             return replace(origin, record=replace(origin.record, keeper=keeper))
     return None
+
+
+def follow(folder: RankFolder, origin: Origin) -> None:
+    """A rank that began under another state folder goes on using that, if it is still there."""
+    theirs = Path(os.fsdecode(procfs.variable(origin.record.keeper[0], FOLDER_VARIABLE) or b""))
+    if theirs.is_absolute() and theirs.is_dir() and not folder.folder.exists():
+        folder.folder.symlink_to(theirs)
 
 
 def rebuild(folder: RankFolder, origin: Origin, account: Account) -> None:

@@ -255,6 +255,9 @@ class PlantServer:
             self._board.reals[at.ACKNOWLEDGED_AT][self._column] = self._clock()
             self._set(at.ACKNOWLEDGED, number)
 
+    def catch_up(self, number: int) -> None:
+        """A simulated program is never started again in place, and so has no use for this."""
+
     def wind_down(self, grace_s: float) -> bool:
         return False
 

@@ -1,0 +1,280 @@
+"""What ordinary wrappers, helpers and programs do when they are told to save."""
+
+import os
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.runner.harness import (
+    advances,
+    eventually,
+    exit_code,
+    job_python,
+    refusal,
+    scan,
+    shell,
+    snapshot,
+)
+from wattlease.model.jobs import ExitCheckpoint, JobSpec
+
+PROGRAM = """
+import mmap, os, signal, socket, sys, time
+from pathlib import Path
+told = []
+def listen():
+    signal.signal(signal.SIGUSR1, lambda *_: told.append(1))
+def wait():
+    print("ready", flush=True)
+    while not (told or os.path.exists("stop")):
+        time.sleep(0.01)
+def save(name="state"):
+    Path(name).write_text("saved")
+rank = int(os.environ["RANK"])
+"""
+RETURNS_AT_ONCE = "trap 'kill -USR1 $p' USR1; PROGRAM & p=$!; wait $p"
+HIDES_THE_CODE = "trap 'kill -USR1 $p; wait $p' USR1; PROGRAM & p=$!; wait $p"
+MAPS_THE_CODE = "trap 'kill -USR1 $p' USR1; PROGRAM & p=$!; wait $p; wait $p; exit 0"
+OLD = "time.sleep(2.5)"
+"""After this a program is no longer taken to have only just begun."""
+
+
+def job(yard, body, wrapper="exec PROGRAM", files=("state",), servers=1, **rule):
+    (yard.folder / "program.py").write_text(PROGRAM + body)
+    command = ("bash", "-c", wrapper.replace("PROGRAM", f"{job_python()} {yard.folder}/program.py"))
+    rule = rule if "stop_file" in rule else {"signal": "USR1"} | rule
+    rule = ExitCheckpoint(files, rule.pop("resume", command), **rule)
+    return JobSpec("w", command, servers, checkpoint="exit", on_exit=rule)
+
+
+def tell(yard, spec, hold=False, word="ready"):
+    gang = yard.launch_gang(spec)
+    eventually(lambda: all(word in runner.log(1) for runner in gang))
+    for runner in gang:
+        runner.save(1, hold)
+    return gang if spec.servers > 1 else gang[0]
+
+
+def kept(runner, name="state", number=1):
+    return Path(snapshot(runner, number).folder, name).read_text()
+
+
+def starts(runner, count):
+    return eventually(lambda: runner.log(1).count("ready") == count)
+
+
+def test_a_job_can_open_its_own_output(yard):
+    [runner] = yard.launch_gang(shell("set -e; echo a > /dev/stderr; echo b > /dev/stdout"))
+    assert (exit_code(runner), runner.log(1)) == (0, "a\nb\n")
+
+
+@pytest.mark.full
+def test_a_program_that_ignores_further_signals_is_not_killed_between_its_files(yard):
+    body = "listen(); wait(); signal.signal(10, signal.SIG_IGN); save('a'); time.sleep(8); save()"
+    assert kept(tell(yard, job(yard, body, RETURNS_AT_ONCE, ("a", "state")))) == "saved"
+
+
+@pytest.mark.full
+def test_the_end_of_a_pipe_is_not_killed_while_it_has_more_to_write(yard):
+    slow = "(cat > /dev/null; echo 1 > a; sleep 8; echo -n saved > state)"
+    wrapper = f"trap 'kill -USR1 $p' USR1; PROGRAM 3> >{slow} & p=$!; wait $p"
+    assert kept(tell(yard, job(yard, "listen(); wait()", wrapper, ("a", "state")))) == "saved"
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    "monitor",
+    [
+        "while :; do date; sleep 0.3; done > log",
+        "while :; do date >> log; sleep 0.3; done",
+        "while :; do date; sleep 0.3; done | cat > log",
+    ],
+    ids=["holds its log", "opens it again", "through a pipe"],
+)
+def test_a_monitor_that_logs_into_the_kept_files_is_killed(yard, monitor):
+    wrapper = f"{monitor} & until [ -s log ]; do sleep 0.02; done; exec PROGRAM"
+    assert kept(tell(yard, job(yard, "listen(); wait(); save()", wrapper, ("*",)))) == "saved"
+
+
+def test_a_save_through_a_memory_map_counts(yard):
+    body = "save(); state = mmap.mmap(os.open('state', os.O_RDWR), 5); state[:] = b'dirty'"
+    body += f"; listen(); {OLD}; wait(); time.sleep(1.5); state[:] = b'clean'"
+    assert kept(tell(yard, job(yard, body), hold=True)) == "clean"
+
+
+def test_a_wrapper_may_signal_its_whole_group(yard):
+    wrapper = "PROGRAM & p=$!; trap 'trap \"\" USR1 TERM; kill -USR1 0' USR1; wait $p; wait $p"
+    assert kept(tell(yard, job(yard, "listen(); wait(); save()", wrapper + "; kill 0"))) == "saved"
+
+
+@pytest.mark.parametrize("code", [143, 1])
+def test_a_helper_that_the_wrapper_stops_does_not_void_the_save(yard, code):
+    helper = f"(trap 'sleep 0.2; exit {code}' TERM; touch up; while :; do sleep 0.02; done) & h=$!"
+    wrapper = f"{helper}; until [ -f up ]; do sleep 0.02; done; {MAPS_THE_CODE[:-8]}; kill $h"
+    assert kept(tell(yard, job(yard, "listen(); wait(); save()", wrapper))) == "saved"
+
+
+@pytest.mark.parametrize("wrapper", [HIDES_THE_CODE, MAPS_THE_CODE], ids=["hidden", "mapped"])
+class TestBehindAWrapper:
+    @pytest.mark.parametrize("code", [85, 1])
+    def test_a_code_of_the_programs_own_needs_no_flag(self, yard, wrapper, code):
+        body = f"listen(); wait(); save(); sys.exit({code})"
+        assert kept(tell(yard, job(yard, body, wrapper))) == "saved"
+
+    @pytest.mark.parametrize(
+        ("crash", "code"), [("os.abort()", 134), ("os.kill(os.getpid(), 9)", 137), ("1 / 0", 1)]
+    )
+    def test_a_crash_in_mid_save_gives_no_checkpoint(self, yard, wrapper, crash, code):
+        runner = tell(yard, job(yard, f"listen(); wait(); save(); {crash}", wrapper))
+        assert exit_code(runner, 20) == code and runner.snapshot(1) is None
+
+
+def test_a_crash_is_seen_behind_a_wrapper_of_a_program_that_watches_for_a_file(yard):
+    runner = tell(yard, job(yard, "wait(); save(); os.abort()", "PROGRAM; echo", stop_file="stop"))
+    assert exit_code(runner, 20) == 134 and runner.snapshot(1) is None
+
+
+def test_a_crash_is_not_taken_for_the_code_that_means_saved(yard):
+    runner = tell(yard, job(yard, "listen(); wait(); save(); 1 / 0", saved_codes=(1,)))
+    assert exit_code(runner, 20) == 1 and runner.snapshot(1) is None
+
+
+@pytest.mark.parametrize("cgroups", [True, False], ids=["cgroup", "signals"])
+def test_a_program_can_be_frozen_in_mid_save_behind_a_wrapper(yard, cgroups):
+    body = "listen(); wait()\nfor n in range(60): print('step', n, flush=True); time.sleep(.02)"
+    body += "\nsave()"
+    [runner] = yard.launch_gang(replace(job(yard, body, HIDES_THE_CODE), pause="freeze"), cgroups)
+    starts(runner, 1)
+    runner.save(1, hold=True)
+    assert advances(runner)
+    runner.pause()
+    eventually(lambda: not scan(runner).pausing)
+    runner.resume()
+    assert kept(runner) == "saved"
+
+
+def test_a_resume_that_cannot_be_started_does_not_cost_the_checkpoint(yard):
+    runner = tell(yard, job(yard, "listen(); wait(); save()", resume=("/no/such/program",)))
+    eventually(lambda: scan(runner).awaits_verdict)
+    runner.release()  # As a new leader does.
+    runner.save(2, hold=False)
+    assert kept(runner, number=2) == "saved"
+    runner.acknowledge(2)
+    assert exit_code(runner) == 127 and "/no/such/program" in scan(runner).cause
+
+
+def test_a_resumed_program_is_not_told_until_it_has_its_handler_again(yard):
+    body = "print('loading', flush=True); time.sleep(1); listen(); wait(); save()"
+    runner = tell(yard, job(yard, body, RETURNS_AT_ONCE))
+    eventually(lambda: runner.log(1).count("loading") == 2)
+    runner.save(2, hold=True)
+    assert kept(runner, number=2) == "saved" and runner.log(1).count("ready") == 2
+
+
+def test_a_program_that_is_killed_before_it_has_a_handler_is_started_again(yard):
+    body = "print('loading', flush=True); time.sleep(2); listen(); wait(); save()"
+    runner = tell(yard, job(yard, body, RETURNS_AT_ONCE), word="loading")
+    assert "no handler for it yet" in refusal(runner, 1)
+    runner.save(2, hold=True)
+    assert kept(runner, number=2) == "saved"
+
+
+def test_a_stop_file_that_the_wrapper_removes_is_made_again(yard):
+    wrapper = "echo loading; until [ -f stop ]; do sleep 0.02; done; rm stop; exec PROGRAM"
+    spec = job(yard, "wait(); save()", wrapper, stop_file="stop")
+    assert kept(tell(yard, spec, word="loading")) == "saved"
+
+
+def test_a_stop_file_that_cannot_be_made_fails_only_the_save(yard):
+    runner = tell(yard, job(yard, "wait(); save()", stop_file="control/stop"))
+    assert "cannot be made in 'control'" in refusal(runner, 1) and scan(runner).exit_code is None
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only under root is a job another user")
+def test_a_kept_link_to_a_closed_place_is_kept(yard):
+    (yard.folder / "closed").mkdir(0o700)
+    wrapper = f"ln -sf {yard.folder}/closed/data data; exec PROGRAM"
+    spec = job(yard, "listen(); wait(); save()", wrapper, ("state", "data"))
+    assert kept(tell(yard, spec)) == "saved"
+
+
+def test_a_program_is_not_told_without_room_for_its_declared_checkpoint(yard):
+    runner = tell(yard, replace(job(yard, "listen(); wait(); save()"), checkpoint_gb=1e6))
+    assert "bytes free" in refusal(runner, 1) and not (yard.work() / "state").exists()
+
+
+def test_an_abandoned_copy_is_deleted_before_room_is_counted(yard):
+    [runner] = yard.launch_gang(replace(job(yard, "listen(); wait()"), checkpoint_gb=1e6))
+    starts(runner, 1)
+    (abandoned := yard.work().parent / "outbox/checkpoint-1").mkdir()
+    runner.save(2, hold=False)
+    assert refusal(runner, 2) and not abandoned.exists()
+
+
+class TestAnExitWithNothingWritten:
+    def test_a_program_that_saves_by_itself_has_a_checkpoint(self, yard):
+        runner = tell(yard, job(yard, f"listen(); save(); {OLD}; wait(); os._exit(0)"))
+        assert kept(runner) == "saved" and starts(runner, 2)
+
+    @pytest.mark.parametrize("before", ["0", OLD], ids=["at once", "later"])
+    def test_before_its_first_save_it_is_started_again(self, yard, before):
+        spec = job(yard, f"listen(); {before}; wait(); os._exit(0)", resume=("false",))
+        runner = tell(yard, spec)
+        assert "no file that matches state" in refusal(runner, 1) and starts(runner, 2)
+
+    def test_with_a_mistyped_name_it_is_resumed_where_it_is(self, yard):
+        body = "listen(); wait(); time.sleep(0.05); save('stat'); os._exit(0)"
+        runner = tell(yard, job(yard, body, resume=("sh", "-c", "cat stat; sleep 99")))
+        assert "no file that matches state" in refusal(runner, 1)
+        assert eventually(lambda: runner.log(1).endswith("saved"))
+
+    @pytest.mark.parametrize("wrapper", ["exec PROGRAM", RETURNS_AT_ONCE], ids=["bare", "wrapped"])
+    def test_a_program_in_its_last_phase_has_finished(self, yard, wrapper):
+        runner = tell(yard, job(yard, f"listen(); {OLD}; wait(); time.sleep(2.5)", wrapper))
+        assert exit_code(runner) == 0 and starts(runner, 1)
+        assert "taken to have finished" in runner.log(1)
+
+    def test_one_that_saves_when_told_has_finished_however_soon_it_ends(self, yard):
+        body = f"listen(); os.path.exists('state') and ({OLD}, wait(), os._exit(0)); wait(); save()"
+        spec = job(yard, body, files=("*",))
+        [moved] = yard.move([tell(yard, spec, hold=True)], spec, 1)
+        starts(moved, 1)
+        assert os.listdir(yard.work("moved0")) == ["state"]
+        moved.save(2, hold=False)
+        assert exit_code(moved) == 0 and starts(moved, 1)
+
+
+CONNECT = """
+address = ("127.0.0.1", int(os.environ["WATTLEASE_PORT"]))
+if rank == 0:
+    link = socket.create_server(address).accept()
+else:
+    while (link := socket.socket()).connect_ex(address):
+        time.sleep(0.02)
+"""
+
+
+class TestAGangWithARankThatWritesNothing:
+    @pytest.mark.parametrize("link", ["", CONNECT], ids=["no socket", "TCP"])
+    def test_a_worker_is_resumed_with_the_rest(self, yard, link):
+        body = f"{link}\nlisten(); {OLD}; wait(); time.sleep(1.5) if rank else save()"
+        gang = tell(yard, job(yard, body, servers=2))
+        assert all(snapshot(runner, 1) and starts(runner, 2) for runner in gang)
+
+    @pytest.mark.full
+    def test_a_rank_that_has_finished_is_not_run_again(self, yard):
+        body = f"listen(); {OLD}; wait(); time.sleep(6) if rank else save()"
+        gang = tell(yard, job(yard, body, servers=2), hold=True)
+        assert [refusal(runner, 1) for runner in gang][1].endswith("no whole gang to resume")
+        assert starts(gang[0], 2) and gang[1].log(1).count("ready") == 1
+        (yard.work() / "stop").touch()
+        assert [exit_code(runner) for runner in gang] == [0, 0]
+
+    def test_old_files_of_a_connected_rank_that_finishes_are_not_mixed_with_new(self, yard):
+        body = f"{CONNECT}\nlisten(); again = os.path.exists('state'); again and {OLD}; wait()"
+        gang = tell(yard, job(yard, f"{body}; (rank and again) or save()", servers=2))
+        assert all(snapshot(runner, 1) for runner in gang) and all(starts(x, 2) for x in gang)
+        for runner in gang:
+            runner.acknowledge(1)
+            runner.save(2, hold=True)
+        assert exit_code(gang[1]) and gang[0].snapshot(2) is None
