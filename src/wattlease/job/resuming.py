@@ -12,18 +12,18 @@ VERDICT_PATIENCE_S = 600.0
 """The leader's patience with a save. After that, one that is behind it is refused by the agent."""
 
 
-class Point(NamedTuple):
+class Beginning(NamedTuple):
     folder: Path | None
     progress_s: float
 
 
-def at_start(environment: Mapping[str, str]) -> Point:
+def at_start(environment: Mapping[str, str]) -> Beginning:
     restore = environment.get("WATTLEASE_RESTORE")
     progress_s = float(environment.get("WATTLEASE_PROGRESS_S", 0))
-    return Point(Path(restore) if restore else None, progress_s)
+    return Beginning(Path(restore) if restore else None, progress_s)
 
 
-def newest(member: GangMember, environment: Mapping[str, str]) -> Point:
+def newest(member: GangMember, environment: Mapping[str, str]) -> Beginning:
     """The last acknowledged checkpoint. Raises `RuntimeError` if this server has no copy of it."""
     _await_verdict(member)
     mailbox, first = member.mailbox, at_start(environment)
@@ -40,7 +40,7 @@ def newest(member: GangMember, environment: Mapping[str, str]) -> Point:
         )
     member.status = replace(member.status, resumed=kept.number)
     member.resume_from(kept.number)
-    return Point(mailbox.kept(kept.number), kept.progress_s)
+    return Beginning(mailbox.kept(kept.number), kept.progress_s)
 
 
 def _await_verdict(member: GangMember) -> None:

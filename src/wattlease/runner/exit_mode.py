@@ -18,8 +18,8 @@ from wattlease.model.tasks import Start
 from wattlease.runner import habits, outcomes
 from wattlease.runner.folders import KEEPER_LOST
 from wattlease.runner.kept_files import KeptFiles, Stamps
-from wattlease.runner.outcomes import History, Next, Outcome
-from wattlease.runner.telling import WRITER_PATIENCE_S, Order, Telling
+from wattlease.runner.outcomes import EarlierAnswers, Next, Sequel
+from wattlease.runner.telling import WRITER_PATIENCE_S, HowToTell, Telling
 from wattlease.runner.tracebacks import Tracebacks
 from wattlease.runner.unmodified import AwakeClock, ProcessTree
 
@@ -38,13 +38,13 @@ class ExitMode:
         self._start, self._environment, self._tracebacks = start, environment, tracebacks
         self._rule = rule = checked_rule(start.spec)
         number = signal_named(rule.signal) if rule.signal else None
-        self._order = Order(rule, number, start.spec.pause_s)
+        self._order = HowToTell(rule, number, start.spec.pause_s)
         self._member = GangMember(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"}, 0.0)
         self._files = KeptFiles(rule, self._member.mailbox.work)
         self._clock = AwakeClock()
         self._format = start.format or NO_FORMAT - 1
         """The oldest in which a rank of the gang was started. Its keepers' protocol is followed."""
-        self._history = History(has_files=start.shard is not None)
+        self._history = EarlierAnswers(has_files=start.shard is not None)
         with suppress(OSError):
             os.unlink(SAVES_WHEN_TOLD)
             self._history.saves_when_told = True
@@ -145,7 +145,7 @@ class ExitMode:
             return KEEPER_LOST
         if answer.failure:
             return answer.failure
-        outcome = Outcome(self._order, telling, answer, self._history, young)
+        outcome = Sequel(self._order, telling, answer, self._history, young)
         step, cause = outcome.settle(self._member.agree(extra=outcome.vote).extra)
         if step in (Next.END, Next.FAIL):
             say(cause)

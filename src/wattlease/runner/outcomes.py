@@ -7,7 +7,7 @@ be a rank whose gang saves through another. Only its past and the moment of its 
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
-from wattlease.runner.telling import PROMPT_S, Answer, Order, Telling
+from wattlease.runner.telling import PROMPT_S, Answer, HowToTell, Telling
 
 YOUNG_S = 1.5
 """A program that is told this soon after its start was not about to finish."""
@@ -29,7 +29,7 @@ class Next(Enum):
 
 
 @dataclass
-class History:
+class EarlierAnswers:
     """What this rank's program has done at earlier orders."""
 
     has_files: bool
@@ -44,11 +44,11 @@ class History:
 
 
 @dataclass(eq=False)
-class Outcome:
-    order: Order
+class Sequel:
+    order: HowToTell
     telling: Telling
     answer: Answer
-    history: History
+    history: EarlierAnswers
     young: bool
 
     def __post_init__(self) -> None:

@@ -42,7 +42,7 @@ CRASHES = {
 
 
 @dataclass(frozen=True)
-class Order:
+class HowToTell:
     """How a job's programs are told."""
 
     rule: ExitCheckpoint
@@ -77,7 +77,7 @@ class Answer:
 class Telling:
     def __init__(
         self,
-        order: Order,
+        order: HowToTell,
         program: ProcessTree,
         files: KeptFiles,
         at_start: Stamps,
