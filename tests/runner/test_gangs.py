@@ -5,7 +5,8 @@ import os
 import shlex
 import socket
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -24,6 +25,7 @@ from tests.runner.harness import (
     steps,
 )
 from wattlease.job import Job, meeting
+from wattlease.job.mailbox import FORMAT, Mailbox, Orders
 from wattlease.job.meeting import Coordinator, Participant
 
 
@@ -90,6 +92,47 @@ def test_a_held_gang_gives_the_same_step_again_and_goes_on_when_released(gang):
     for runner in gang:
         runner.release()
     assert advances(gang[0]) and scan(gang[0]).held == 0
+
+
+def test_one_agent_that_lifts_its_hold_frees_the_gang(gang):
+    for runner in gang:
+        runner.save(1, hold=True)
+    eventually(lambda: all(scan(runner).held for runner in gang))
+    gang[1].release()
+    assert advances(gang[2]) and "gone on" in refusal(gang[2], 1)
+
+
+def test_save_is_called_even_where_its_folder_cannot_be_made(tmp_path):
+    mailbox, calls = Mailbox(tmp_path), []
+    mailbox.outbox.mkdir()
+    mailbox.checkpoint(1).touch()
+    mailbox.write_orders(Orders(save=1))
+    words = {"FOLDER": tmp_path, "FORMAT": FORMAT, "PAUSE": "never", "HOSTS": "localhost"}
+    words |= {"MEETING_PORT": 1, "TOKEN": 1, "RANK": 0, "SIZE": 1}
+    job = Job(environment={f"WATTLEASE_{name}": str(value) for name, value in words.items()})
+    job.safe_point(calls.append)
+    job.close()
+    assert calls == [mailbox.checkpoint(1)]
+    assert json.loads(mailbox.status.read_text())["failed"] == 1
+
+
+def test_a_guest_that_missed_its_answer_gets_it_while_rank_0_is_at_work(monkeypatch):
+    monkeypatch.setattr(meeting, "AWAY_S", 0.02)
+    port = free_port()
+    chair, guest = Coordinator("127.0.0.1", port, 1, 2), Participant("127.0.0.1", port, 1, 1)
+    with ThreadPoolExecutor(1) as pool:
+        first = pool.submit(guest.maximum, [0, 2, 0, 0])
+        assert chair.maximum([1, 0, 0, 0]) == first.result(30) == [1, 2, 0, 0]
+        guest.close()
+        guest._round -= 1
+        again = pool.submit(guest.maximum, [0, 2, 0, 0])
+        answered = not wait([again], 30).not_done
+        following = pool.submit(guest.maximum, [0, 0, 3, 0])
+        time.sleep(0.1)
+        assert chair.maximum([0, 0, 0, 4]) == following.result(30) == [0, 0, 3, 4]
+    chair.close()
+    guest.close()
+    assert answered and again.result() == [1, 2, 0, 0]
 
 
 def test_a_late_order_for_an_abandoned_hold_does_not_stop_the_gang(gang):

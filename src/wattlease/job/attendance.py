@@ -12,12 +12,22 @@ from typing import ClassVar, NamedTuple
 
 from wattlease.job import meeting
 from wattlease.job.links import make_portable
-from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT, MAX_CAUSE, Mailbox, RankStatus, say
+from wattlease.job.mailbox import (
+    FOLDER_VARIABLE,
+    FORMAT,
+    MAX_CAUSE,
+    Mailbox,
+    Orders,
+    RankStatus,
+    say,
+)
 from wattlease.job.seats import Seat, local_place
 
 POLL_S = 0.05
 ORPHANED_HOLD_S = 60.0
 """A rank that is held for a move when its folder is lost waits this long to be stopped."""
+CALLED_OFF = 1 << 62
+"""As `Proposal.extra`: this rank's agent has lifted its hold, so the move cannot happen."""
 
 Save = Callable[[Path], object]
 
@@ -30,6 +40,12 @@ class Proposal(NamedTuple):
     hold: int
     extra: int = 0
     """Carried along for the caller."""
+
+
+def _lift_if_called_off(greatest: list[int]) -> list[int]:
+    """A silent agent never lifts its own rank's hold."""
+    wish = Proposal(*greatest)
+    return list(wish._replace(hold=0)) if wish.extra == CALLED_OFF else greatest
 
 
 class GangMember:
@@ -55,6 +71,7 @@ class GangMember:
         self._resumed: int | None = None
         self._held_in: int | None = None
         self._orphaned_s, self._most_orphaned_s = 0.0, orphaned_s
+        self._held_for = self._orders_written = 0
         self._unmoved = False
         self._due = self.status
         self._published: RankStatus | None = None
@@ -66,6 +83,7 @@ class GangMember:
             int(environment["WATTLEASE_TOKEN"]),
             int(environment["WATTLEASE_RANK"]) * local_size + local_rank,
             int(environment["WATTLEASE_SIZE"]) * local_size,
+            _lift_if_called_off,
         )
 
     def proposal(self) -> Proposal:
@@ -75,6 +93,7 @@ class GangMember:
         fresh = orders.save > self._attempted
         # An order that comes after the gang has left its checkpoint behind must not stop it.
         current = fresh or (orders.save == self._attempted and self._unmoved)
+        self._held_for = orders.save if orders.hold else self._held_for
         return Proposal(
             pause=int(self._steps and self.mailbox.paused.exists()),
             save=orders.save if fresh else 0,
@@ -92,6 +111,16 @@ class GangMember:
             if not (lost and self._unmoved) or self._orphaned_s > self._most_orphaned_s:
                 self._held_in = None
         return self._held_in is not None
+
+    def _is_called_off(self) -> bool:
+        """An order may come and go while this rank saves. Those that cannot be read say nothing."""
+        heard = self._held_for == self._attempted or self._orders_written != self._orders_time()
+        return heard and self._unmoved and not self.mailbox.read_orders(Orders(hold=True)).hold
+
+    def _orders_time(self) -> int:
+        with suppress(OSError):
+            return self.mailbox.orders.stat().st_mtime_ns
+        return 0
 
     def resume_from(self, number: int) -> None:
         """The program goes on from this kept checkpoint, or with 0 from the rank's start."""
@@ -135,7 +164,7 @@ class GangMember:
             else:
                 self.report(waiting=True)
                 time.sleep(POLL_S)
-            proposal = self.agree()
+            proposal = self.agree(CALLED_OFF if self._is_called_off() else None)
         self._unmoved = False
         self.status = replace(self.status, left=self._attempted)
         self.report(waiting=False)
@@ -176,7 +205,7 @@ class GangMember:
     def _attempt(self, number: int, save: Save | None, progress_s: float) -> None:
         folder = self.mailbox.checkpoint(number)
         self.discard_checkpoints(before=number)
-        self._attempted, self._unmoved = number, True
+        self._attempted, self._unmoved, self._orders_written = number, True, self._orders_time()
         cause = _failure(partial(_write, folder, save))
         failed = self.on_any_rank(bool(cause))
         if self._speaks and not failed:
@@ -209,8 +238,10 @@ def _bytes_in(folder: Path) -> int:
 def _write(folder: Path, save: Save | None) -> None:
     if save is None:
         raise ValueError("the program gives `safe_point` no `save`")
-    folder.mkdir(exist_ok=True)
-    save(folder)
+    try:
+        folder.mkdir(exist_ok=True)
+    finally:
+        save(folder)  # Even with no folder, since the other ranks may wait for this one inside it.
 
 
 def _failure(work: Callable[[], None]) -> str:

@@ -74,11 +74,11 @@ class Mailbox:
         self.outbox = folder / "outbox"
         self.status = self.outbox / "status.json"
 
-    def read_orders(self) -> Orders:
+    def read_orders(self, unread: Orders | None = None) -> Orders:
         try:
             return Orders(**json.loads(self.orders.read_bytes()))
         except OSError:  # A failing disk must not kill the job.
-            return Orders()
+            return unread or Orders()
 
     def read_acknowledged(self) -> Acknowledged:
         try:

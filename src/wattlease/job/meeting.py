@@ -9,8 +9,9 @@ import resource
 import selectors
 import socket
 import struct
+import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from wattlease.job.mailbox import FORMAT, say
@@ -19,6 +20,8 @@ WIDTH = 4
 """How many numbers each rank brings to a round."""
 RETRY_S = 0.1
 MAX_STRANGERS = 64
+AWAY_S = 10.0
+"""Once rank 0 has been at its work for this long, a thread answers those who missed its answer."""
 COMPLAIN_S = 30.0
 """Ranks start some seconds apart. One that has not met its gang by now says so in its log."""
 
@@ -31,14 +34,23 @@ Rank 0 answers only if it has begun again since the guest did. Older releases ig
 """
 OUT_OF_STEP = "some of the gang's processes have been started again, and others have not"
 
+Rule = Callable[[list[int]], list[int]]
+"""From the greatest of each number to the answer. Only rank 0 applies it, so all get the same."""
+
 
 class Coordinator:
     """Rank 0's side."""
 
-    def __init__(self, host: str, port: int, token: int, size: int) -> None:
+    def __init__(self, host: str, port: int, token: int, size: int, rule: Rule = list) -> None:
         self._token = token
         self._size = size
-        self._round = 0
+        self._rule = rule
+        self._round = 1
+        """The one that is being gathered."""
+        self._brought: dict[int, Sequence[int]] = {}
+        self._chair = threading.Lock()
+        self._closed = threading.Event()
+        self._error: RuntimeError | None = None
         self._answer = b""
         self._partial: dict[socket.socket, bytes] = {}
         self._guests: dict[int, socket.socket] = {}
@@ -47,32 +59,58 @@ class Coordinator:
         self._listener = _listen(host, port, backlog=size + MAX_STRANGERS)
         self._selector = selectors.DefaultSelector()
         self._selector.register(self._listener, selectors.EVENT_READ, self._listener)
+        threading.Thread(target=self._stand_in, daemon=True).start()
 
     def maximum(self, numbers: Sequence[int]) -> list[int]:
-        self._round += 1
-        brought = {0: numbers}
-        patience_s = COMPLAIN_S if self._round == 1 else None
-        while len(brought) < self._size:
-            ready = self._selector.select(patience_s)
-            if patience_s and not ready:
-                missing = [rank for rank in range(self._size) if rank not in brought]
-                port, patience_s = self._listener.getsockname()[1], None
-                say(f"still waiting on port {port} for ranks {missing[:8]} of {self._size}")
-            for key, _ in ready:
-                if key.data is self._listener:
-                    self._accept()
-                elif key.data in self._partial:
-                    self._read(key.data, brought)
-        greatest = [max(column) for column in zip(*brought.values(), strict=True)]
-        self._answer = _MESSAGE.pack(FORMAT, self._token, self._round, 0, *greatest)
-        for connection in self._guests.values():
-            self._send_answer(connection)
-        return greatest
+        with self._chair:
+            if self._error is not None:
+                raise self._error
+            self._gather(numbers)
+            columns = zip(*self._brought.values(), strict=True)
+            greatest = self._rule([max(column) for column in columns])
+            self._answer = _MESSAGE.pack(FORMAT, self._token, self._round, 0, *greatest)
+            self._round, self._brought = self._round + 1, {}
+            for connection in self._guests.values():
+                self._send_answer(connection)
+            return greatest
 
     def close(self) -> None:
+        self._closed.set()
         for connection in [self._listener, *self._partial]:
             connection.close()
         self._selector.close()
+
+    def _gather(self, numbers: Sequence[int]) -> None:
+        self._brought[0] = numbers
+        patience_s = COMPLAIN_S if self._round == 1 else None
+        while len(self._brought) < self._size:
+            if not self._serve(patience_s) and patience_s:
+                missing = [rank for rank in range(self._size) if rank not in self._brought]
+                port, patience_s = self._listener.getsockname()[1], None
+                say(f"still waiting on port {port} for ranks {missing[:8]} of {self._size}")
+
+    def _stand_in(self) -> None:
+        """Rank 0 may be waiting, in the program's own collective, for a guest that waits here."""
+        seen = 0
+        while self._error is None and not self._closed.wait(AWAY_S):
+            # The sockets may be closed at any moment.
+            with self._chair, suppress(OSError, ValueError, KeyError):
+                try:
+                    while seen == self._round and self._serve(0):
+                        pass
+                except RuntimeError as error:
+                    self._error = error
+                seen = self._round
+
+    def _serve(self, patience_s: float | None) -> bool:
+        """Whether anything came in that time."""
+        ready = self._selector.select(patience_s)
+        for key, _ in ready:
+            if key.data is self._listener:
+                self._accept()
+            elif key.data in self._partial:
+                self._read(key.data)
+        return bool(ready)
 
     def _accept(self) -> None:
         connection, _ = self._listener.accept()
@@ -83,7 +121,7 @@ class Coordinator:
             known = set(self._guests.values())
             self._drop(next(other for other in self._partial if other not in known))
 
-    def _read(self, connection: socket.socket, brought: dict[int, Sequence[int]]) -> None:
+    def _read(self, connection: socket.socket) -> None:
         chunk = _receive(connection, _MESSAGE.size - len(self._partial[connection]))
         if not chunk:
             self._drop(connection)
@@ -99,7 +137,7 @@ class Coordinator:
             self._drop(connection)
         elif round_number == self._round:
             self._guests[rank] = connection
-            brought[rank] = numbers
+            self._brought[rank] = numbers
         elif round_number == self._round - 1:
             # Its connection broke before the last answer arrived.
             self._send_answer(connection)
@@ -196,12 +234,12 @@ class Alone:
 Meeting = Coordinator | Participant | Alone
 
 
-def join(host: str, port: int, token: int, rank: int, size: int) -> Meeting:
+def join(host: str, port: int, token: int, rank: int, size: int, rule: Rule = list) -> Meeting:
     """Take a rank's place at the meeting on rank 0's host."""
     if size == 1:
         return Alone()
     if rank == 0:
-        return Coordinator(host, port, token, size)
+        return Coordinator(host, port, token, size, rule)
     return Participant(host, port, token, rank, size)
 
 

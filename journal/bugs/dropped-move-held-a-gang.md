@@ -1,0 +1,14 @@
+# A dropped move held a gang for as long as one agent was silent
+
+**Found by.** An independent model tester of the stores.
+
+**How it showed.** No step for 100 s, while the job read as running.
+
+**Cause.** One rank's hold binds all, and only its own agent could lift it.
+
+**Fix.** A rank whose agent has lifted its hold says so at the meeting, and rank 0 then answers that nobody holds. Only rank 0 applies that
+rule, so ranks with an older library stay in step.
+
+**Test.** `test_one_agent_that_lifts_its_hold_frees_the_gang` in `tests/runner/test_gangs.py`.
+
+**Cost.** None. If every agent of the gang is silent, it stays held.
