@@ -216,6 +216,7 @@ class Leader:
             self._instances,
             self._checkpoints,
             self.seen,
+            self._placement.held_by,
         )
         self._round_s = max(ROUND_S, S_PER_SERVER * inventory.count)
         self._round_at = self._chase_at = self._look_at = now
@@ -425,7 +426,7 @@ class Leader:
         snapshot = self.look(now)
         self.power_recorder.note_demand(snapshot)
         self.events.follow_load(snapshot)
-        self.events.log_falls(now)
+        self.events.log_falls(snapshot)
         self.events.settle(snapshot)
         self.govern(snapshot)
         self.roll_call.tick(snapshot)

@@ -1,9 +1,15 @@
 """A site whose jobs another scheduler starts."""
 
+from dataclasses import replace
+
 import pytest
+from msgspec import structs
 
 from tests.control.live import DAY_S, LiveSite
+from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.model import api
+from wattlease.model.jobs import JobSpec
 from wattlease_lab.scenario.schema import JobGroup
 
 SLURM = {"slurm": {}}
@@ -99,3 +105,27 @@ def test_unregistered_load_runs_free_until_an_event_and_then_shows_as_slowed():
     live.take_offer("e", 10)
     live.wait(12)
     assert live.status().work_share < 0.9
+
+
+def added_w(live, request):
+    """To the site's floor, if this start were granted."""
+    floors = live.schedule().floor_cache
+    with_it = replace(floors, arrivals=live.leader.arrivals.let_in(floors.snapshot, request))
+    return with_it.floor(WHOLE_SITE, True).power_w - floors.floor(WHOLE_SITE, True).power_w
+
+
+def test_a_start_that_outgrows_its_type_of_server_counts_on_the_others():
+    kinds = structs.replace(GPU, count=5), structs.replace(GPU, name="big", count=1)
+    workloads = WORK, structs.replace(WORK, name="hungry", server_type="big")
+    live = LiveSite(sections=SLURM, server_types=kinds, workloads=workloads, jobs=())
+    assert added_w(live, api.ReserveStart("hungry", 5, pause="never")) >= 5 * 3500
+
+
+def test_a_start_that_joins_one_part_of_a_job_leaves_only_caps_for_all_its_parts():
+    live = LiveSite(12, sections=SLURM, layout={"halls": 2}, jobs=(JobGroup("work", 0),))
+    for hall in "01":
+        names = tuple(x.name for x in live.cluster.site.servers if x.hall == hall)
+        spec = JobSpec("work", servers=len(names), pause="freeze", external="slurm:1")
+        assert live.ask(api.SubmitJob(f"part{hall}", spec, names)).id
+    live.wait(30)
+    assert added_w(live, api.ReserveStart("work", 1, pause="never", shares=True)) >= 12 * 3500

@@ -245,3 +245,41 @@ def test_jobs_that_have_moved_out_of_a_hall_that_is_let_go_count_once(after_s):
         live.wait(0.1)
     live.wait(2)
     assert history.load(0).power_w / 1e6 == pytest.approx(live.status().halls[0].power_mw, rel=0.01)
+
+
+def test_a_booking_follows_the_load_though_every_controller_restarted_in_an_event():
+    live = LiveSite()
+    live.event("first", 5, hold_s=40, drop_mw=0.01)
+    live.event("next", 5, notice_s=40, drop_mw=0.02)
+    live.wait(20)
+    live.end_jobs(6)
+    for controller in live.cluster.controllers:
+        controller.kill()
+    for controller in live.cluster.controllers:
+        controller.revive()
+    live.wait(25)
+    assert fallen_mw(live, "next") == pytest.approx(6 * JOB_MW, rel=0.05)
+
+
+@pytest.mark.parametrize("asked", [{"drop_mw": 99}, {"limit_mw": 1e-6}, None])
+def test_a_drop_just_after_an_event_is_owed_without_the_jobs_that_ended_in_it(asked):
+    live = LiveSite()
+    live.event("first", 2, hold_s=10, drop_mw=0.03)
+    live.wait(5)
+    live.end_jobs(6)
+    live.wait(9)
+    if asked:
+        offer_mw = live.event("?", 10, **asked).feasible_mw
+    else:
+        offer_mw = live.ask(api.GetOffer()).firm[2].firm_mw
+    event = live.event("e", 10, drop_mw=offer_mw)
+    assert event.result == "accepted"
+    assert event.fallen_mw == pytest.approx(6 * JOB_MW, rel=0.03)
+
+
+def test_a_waiting_job_names_the_booking_that_could_not_bear_it():
+    live = LiveSite(jobs=(JobGroup("work", 10),))
+    live.take_offer("far", 10, notice_s=2000)
+    live.submit("job", servers=5, pause="never")
+    live.wait(3)
+    assert "event far" in live.ask(api.GetJob("job")).why

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
-from functools import cache
+from functools import cache, partial
 from itertools import islice
 
 import msgspec
@@ -16,7 +16,7 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
-from wattlease.control.metering.baselines import baseline_now_w
+from wattlease.control.metering.baselines import baseline_now_w, ended_since_w, load_at
 from wattlease.control.metering.history import History, ScopeLoad
 from wattlease.control.metering.leavers import Leavers
 from wattlease.control.power import gate
@@ -90,27 +90,30 @@ class Events:
 
     def follow_load(self, snapshot: FleetSnapshot) -> None:
         """A booked drop is owed from the load at its start. Terms that are being decided too."""
-        self._follow(self.commitments.unstarted(snapshot.now), snapshot.now)
+        self._follow(self.commitments.unstarted(snapshot.now), snapshot)
 
-    def log_falls(self, now: LeaseTime) -> None:
+    def log_falls(self, snapshot: FleetSnapshot) -> None:
+        now, load = snapshot.now, cache(partial(load_at, self.history, snapshot))
         started = (
             (event, limit)
             for event, limit in self.commitments.unstarted(now)
             if limit.start <= now and limit.id not in self._pending
         )
         for event, limit in islice(started, MOST_REBASED):
-            fall_w = _fall_w(event, self.history.load(limit.scope, event.start.timestamp()))
+            fall_w = _fall_w(event, load(limit.scope, event.start.timestamp()))
             self.decisions.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
 
-    def _follow(self, bookings: Iterable[tuple[EventRecord, Limit]], now: LeaseTime) -> None:
-        load_at = cache(self.history.load)
+    def _follow(
+        self, bookings: Iterable[tuple[EventRecord, Limit]], snapshot: FleetSnapshot
+    ) -> None:
+        now, load_of = snapshot.now, cache(partial(load_at, self.history, snapshot))
         for event, limit in bookings:
             if event.request.drop_mw:
-                load = load_at(limit.scope, self.clock.seconds(min(limit.start, now)))
+                load = load_of(limit.scope, self.clock.seconds(min(limit.start, now)))
                 fall_w = refill_w = _fall_w(event, load)
                 if limit.start < now + REFILL_S or not self.history.is_free(limit.scope):
                     # No reading will show new jobs, so they only make up for those that ended.
-                    refill_w = min(fall_w, load.ended_w) if load and now < limit.start else 0.0
+                    refill_w = min(fall_w, load.ended_w) if now < limit.start else 0.0
                 limit.follow(fall_w, refill_w)
 
     def answer_again(self, request: EventRequest, reply: Reply, now: LeaseTime) -> bool:
@@ -156,8 +159,10 @@ class Events:
             event.baseline_periods = self.history.baseline_periods(scope, start.timestamp())
         self._check_times(event, now)
         event.target_w = request.target_w(baseline_w)
-        if request.baseline_mw or start <= calendar + timedelta(seconds=RECHECK_S):
+        if request.baseline_mw:
             event.fallen_w = 0.0
+        elif start <= calendar + timedelta(seconds=RECHECK_S):
+            event.fallen_w = ended_since_w(self.history, snapshot, scope, start.timestamp())
         limit = self.commitments.parts(event)[-1]
         self._admit(event, limit, snapshot)
         return event, limit
@@ -233,6 +238,9 @@ class Events:
             self._log(pending, now)
 
     def offer(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> FirmOffer:
+        """As a drop, which would be owed from the load that is left even if this is a limit."""
+        if not event.request.drop_mw:
+            limit = replace(limit, baseline_w=limit.baseline_w - (event.fallen_w or 0.0))
         return self.admission(event, limit, self.schedules.for_offer(snapshot)).offer()
 
     def admission(self, event: EventRecord, limit: Limit, schedule: Schedule) -> Admission:
@@ -245,8 +253,8 @@ class Events:
 
     def _fall_to_come_w(self, event: EventRecord, limit: Limit, schedule: Schedule) -> float:
         """So far, and once its hall is let go, unless it is this event that goes on holding it."""
-        fall_w = _fall_w(event, self.history.load(limit.scope))
         logged, snapshot = self.ledger.open_events.get(limit.id), schedule.floor_cache.snapshot
+        fall_w = _fall_w(event, load_at(self.history, snapshot, limit.scope))
         holds_on = limit.id in self.commitments.acting and event.due <= (logged or event).due
         if limit.scope == WHOLE_SITE or holds_on:
             return fall_w
@@ -274,7 +282,7 @@ class Events:
         """Terms with no target that has yet to be promised."""
         schedule, parts = self.schedules.current(snapshot), self.commitments.parts(event)
         if any(limit.fall_w for limit in self.commitments.of(event.request.id)):
-            self._follow(((event, limit) for limit in parts if limit.floating), snapshot.now)
+            self._follow(((event, limit) for limit in parts if limit.floating), snapshot)
         if event.end > old.end and (fault := snapshot.unmetered(parts[-1].scope)):
             self._refuse(event, 0.0, fault)
         elif other := gate.objection(schedule, _replaced(schedule, event.request.id, parts)):
@@ -333,9 +341,9 @@ class Events:
         return encode(views.Amendment(accepted, feasible_mw, reason, view))
 
 
-def _fall_w(event: EventRecord, load: ScopeLoad | None) -> float:
+def _fall_w(event: EventRecord, load: ScopeLoad) -> float:
     """Since a booking, as the grid's meter sees it."""
-    return max(event.baseline_w - load.power_w, 0.0) if load else 0.0
+    return max(event.baseline_w - load.power_w, 0.0)
 
 
 def _replaced(schedule: Schedule, name: str, parts: list[Limit]) -> Schedule:

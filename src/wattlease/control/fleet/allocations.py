@@ -111,6 +111,11 @@ class Allocations:
         heads = gangs.heads if self._parts else gangs.heads[:0]
         return Ties(np.where(self.number[heads] > 0, self._whole[heads], -1 - heads))
 
+    def whole_jobs(self, servers: Ints) -> Mask:
+        """Every server of the jobs on these, in whichever halls their parts are."""
+        placed = self.number > 0
+        return placed & np.isin(self._whole, self._whole[servers[placed[servers]]])
+
     @cached_property
     def stops(self) -> StopProfiles:
         heads = self.gangs.heads

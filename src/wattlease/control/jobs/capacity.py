@@ -57,10 +57,21 @@ class Capacity:
         homes = {}
         for job in allocations.interrupted.values():
             servers = [index_of.get(name, -1) for name in job.servers]
-            if job.state == "parked" and all(x >= 0 and usable[x] for x in servers):
+            if (
+                job.state == "parked"
+                and all(x >= 0 and usable[x] for x in servers)
+                and self._suits(job, servers)
+            ):
                 homes[job.number] = [server for server in servers if free[server]]
                 free[servers] = False
         return homes
+
+    def _suits(self, job: JobRecord, servers: list[int]) -> bool:
+        """A new site file may have changed their halls or types."""
+        inventory, workload = self._inventory, job.spec.workload
+        if workload not in inventory.workload_index or np.ptp(inventory.hall[servers]):
+            return False
+        return bool((inventory.type[servers] == self.type_of(workload)).all())
 
     def has_home(self, job: JobRecord) -> bool:
         return job.number in self._homes

@@ -54,6 +54,7 @@ class JobRequestHandler:
     instances: InstanceReconciler
     checkpoints: Checkpoints
     seen: Callable[[], tuple[FleetSnapshot, Floats]]
+    held_by: Callable[[JobRecord], str | None]
 
     def __post_init__(self) -> None:
         self._log_reads: dict[int, Callable[[str], None]] = {}
@@ -203,6 +204,8 @@ class JobRequestHandler:
             view.why = f"{describe(job.failed_on[-1])}; waiting for servers, others if possible"
         elif job.state == "parked":
             view.why = "parked at a checkpoint for an event; it returns when that is over"
+        elif job.state == "queued" and (event := self.held_by(job)):
+            view.why = f"event {event} could not be kept with a job like it running"
         elif job.state == "queued":
             view.why = "waiting for free servers in one hall, and for room under commitments"
         return view

@@ -80,8 +80,15 @@ class Placement:
         self._batch = MOST_A_ROUND
         """How many starts are put to the schedule at once. It shrinks until one is to blame."""
         self._backoffs: list[Backoff] = []
+        self._objections: dict[tuple[object, ...], str] = {}
+        """By kind of job: the event that could not bear the last one."""
         self._kept_since: dict[int, tuple[int, LeaseTime]] = {}
         """By type of server: the job for which free ones are kept, and since when."""
+
+    def held_by(self, job: JobRecord) -> str | None:
+        """The event that keeps jobs like this one from starting."""
+        name = self._objections.get(_kind(job))
+        return name if name is not None and name in self.commitments else None
 
     def tick(self, snapshot: FleetSnapshot, storage_taken: bool, staying: Collection[int]) -> None:
         now = snapshot.now
@@ -203,6 +210,7 @@ class Placement:
         last_end = next(end for each, end in schedule.last_ends() if each.key == limit.key)
         last_end = min(last_end, arrival.ends_at)  # It may outstay its limit, if cut off.
         queue = in_turn and bool(passed.any()) and not capacity.objection([arrival], gone=passed)
+        self._objections[_kind(job)] = limit.id
         self._backoffs.append(
             Backoff(job, limit, last_end, snapshot.now + BACKOFF_S + len(self._backoffs), queue)
         )
@@ -250,6 +258,8 @@ class Placement:
     def _place(self, job: JobRecord, arrival: Arrival, snapshot: FleetSnapshot) -> None:
         now = snapshot.now
         if self._log(job, arrival.servers):
+            if not any(_kind(x.job) == _kind(job) for x in self._backoffs):
+                self._objections.pop(_kind(job), None)
             self.arrivals.appended(job.number, arrival)
             self._restoring_until = max(self._restoring_until, now) + self._restore_s(job)
 

@@ -1,10 +1,16 @@
 """The baseline that an answer states, even where no free second is on record."""
 
+import numpy as np
+
 from wattlease.control.arrays import NEVER
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.metering.history import History
-from wattlease.control.power.limits import Limit
+from wattlease.control.metering.history import History, ScopeLoad
+from wattlease.control.power.limits import BASELINE_S, Limit
+from wattlease.model.leases import Phase
+
+FRESH_S = BASELINE_S + 2.0
+"""A baseline that reaches further back than this has an event in it."""
 
 
 def baseline_now_w(
@@ -24,3 +30,31 @@ def baseline_now_w(
     if history.held.any():
         now_w = snapshot.likely.occupied_w(inventory.peak_w, snapshot.has_job)
     return inventory.total(now_w, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)
+
+
+def load_at(
+    history: History, snapshot: FleetSnapshot, scope: int, at_s: float = NEVER
+) -> ScopeLoad:
+    """With no free second on record, as after a restart in an event, it is the jobs' full draw."""
+    return history.load(scope, at_s) or ScopeLoad(_unheld_w(snapshot, scope), 0.0)
+
+
+def ended_since_w(history: History, snapshot: FleetSnapshot, scope: int, at_s: float) -> float:
+    """The load that has ended since a baseline was read, if an earlier event lies in between."""
+    periods, load = history.baseline_periods(scope, at_s), history.load(scope, at_s)
+    if not (periods and load and load.ended_w) or periods[0].since.timestamp() > at_s - FRESH_S:
+        return 0.0
+    # What has ended is known only as declared, and cannot be more than is missing.
+    missing_w = load.power_w + load.ended_w - _unheld_w(snapshot, scope)
+    return max(min(load.ended_w, missing_w), 0.0)
+
+
+def _unheld_w(snapshot: FleetSnapshot, scope: int) -> float:
+    """With every server on and nothing held back. A job that waits counts where it last was."""
+    inventory = snapshot.inventory
+    busy_w = snapshot.likely.running_w(inventory.peak_w)
+    each_w = np.where(snapshot.has_job & (snapshot.phase < Phase.DONE), busy_w, inventory.idle_w)
+    for job in snapshot.allocations.interrupted.values():
+        if (home := inventory.site.index_of.get(job.servers[0])) is not None:
+            each_w[home] += snapshot.demand_w(job.spec, home)
+    return inventory.total(each_w, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)

@@ -108,16 +108,20 @@ def _at_worst(requests: list[ReserveStart], snapshot: FleetSnapshot, scope: int)
         kind = inventory.site.workload_named[request.workload].server_type
         fits = unused & (inventory.type == inventory.type_index[kind])
         spec = JobSpec(request.workload, pause=request.pause, external="granted")
-        places = [np.flatnonzero(fits & ~snapshot.has_job)[: request.servers]]
+        # It names the hungriest type that it may get. Once those are full, it takes others.
+        free = unused & ~snapshot.has_job
+        free_ones = np.append(np.flatnonzero(free & fits), np.flatnonzero(free & ~fits))
+        places = [free_ones[: request.servers]]
         if request.shares:
             hosts = np.flatnonzero((fits & allocations.pausable)[gangs.heads])
-            hosts = hosts[np.argsort(-gangs.size[hosts], kind="stable")[: request.servers]]
+            sizes = allocations.ties(gangs).total(gangs.size)
+            hosts = hosts[np.argsort(-sizes[hosts], kind="stable")[: request.servers]]
             places.append(gangs.heads[hosts])
             # On a full site it takes busy servers, and outlasts the jobs that were to end there.
             fits[gangs.heads[hosts]] = False
             busy = np.flatnonzero(fits & snapshot.has_job)
             soonest = busy[np.argsort(snapshot.ends_at[busy], kind="stable")]
-            places.append(soonest[: request.servers - len(places[0])])
+            places.append(soonest[: request.servers - int(fits[places[0]].sum())])
         for servers in places:
             if len(servers):
                 unused[servers] = False

@@ -157,6 +157,7 @@ class Load:
         new["native"][at], new["lingering"][at] = native, False
         new["ends_at"][at] = np.maximum(ends_at_s, np.where(shared, self.ends_at[at], -NEVER))
         tied = np.isin(head, head[at[shared]]) & (head >= 0)
+        tied |= snapshot.allocations.whole_jobs(at[shared])
         for name in ("pausable", "movable", "parkable"):
             new[name][tied] = False
         return Load(Gangs(head), draws, **new)

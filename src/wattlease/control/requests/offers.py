@@ -6,7 +6,7 @@ from wattlease.control.arrays import NEVER
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.savings import foresee
 from wattlease.control.leader import Leader
-from wattlease.control.metering.baselines import baseline_now_w
+from wattlease.control.metering.baselines import baseline_now_w, ended_since_w
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.governor import aims_w
 from wattlease.control.power.limits import Limit, binding, levels
@@ -64,14 +64,19 @@ class Offers:
             self._leader.schedules.for_offer(snapshot),
             self._leader.clock.calendar(snapshot.now),
         )
+        self._leader.power_recorder.note_demand(snapshot, afresh=True)
+        scope = self._leader.inventory.scope(hall)
+        load_w = baseline_w - ended_since_w(
+            self._leader.history, snapshot, scope, start.timestamp()
+        )
         for deadline_s in views.OFFER_DEADLINES_S:
             request = api.EventRequest("", deadline_s, offer.hold_s, baseline_w / 1e6, hall=hall)
             [limit] = self._leader.commitments.parts(
-                EventRecord(request, start, baseline_w, "", target_w=0.0)
+                EventRecord(request, start, load_w, "", target_w=0.0)
             )
             firm_w, limited_by = Admission(schedule, limit).offer()
             offer.firm.append(views.Firm(deadline_s, firm_w / 1e6, limited_by))
-        offer.stops = stop_views(snapshot, self._leader.inventory.scope(hall))
+        offer.stops = stop_views(snapshot, scope)
         return offer
 
     def _cost(

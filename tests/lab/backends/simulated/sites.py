@@ -23,7 +23,7 @@ LAYOUT = SiteLayout(1, 2, controllers=3, stores=3, ramp_mw_per_s=0.05, byte_scal
 def site(servers=20, seed=1, layout=None, **tables):
     """By default each server runs a job of its own, which can be frozen."""
     tables = {"workloads": (WORK,), "jobs": (JobGroup("work", servers),)} | tables
-    kinds = (replace(GPU, count=servers),)
+    kinds = tables.pop("server_types", (replace(GPU, count=servers),))
     return Scenario("by-hand", seed, 1, kinds, replace(LAYOUT, **(layout or {})), **tables)
 
 
