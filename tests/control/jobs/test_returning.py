@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from tests.control.live import LiveSite
 from tests.control.test_small_sites import SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
@@ -27,3 +28,21 @@ def test_a_parked_gang_does_not_lose_its_servers_to_the_queue_as_they_boot():
     assert gang.state == "parked"
     world.run_for(60)
     assert gang.state == "running"
+
+
+def test_a_parked_gang_gives_up_servers_that_are_no_longer_in_one_hall():
+    jobs = (JobGroup("work", 1, nodes=3, checkpoint_gb=1),)
+    live = LiveSite(8, layout={"halls": 2}, jobs=jobs, changeable=True)
+    assert live.event("e", 70, hold_s=15, limit_mw=0.003).result == "accepted"
+    live.wait(72)
+    gang, site = live.leader.ledger.state.jobs[1], live.site_in_force()
+    assert gang.state == "parked"
+    moved = (
+        replace(x, hall="10"[int(x.hall)]) if x.name == gang.servers[-1] else x
+        for x in site.servers
+    )
+    assert live.apply(servers=tuple(moved)).applied
+    live.wait(50)
+    gang = live.leader.ledger.state.jobs[1]
+    assert gang.state == "running"
+    assert len({x.hall for x in live.site_in_force().servers if x.name in gang.servers}) == 1

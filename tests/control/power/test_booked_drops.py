@@ -283,3 +283,13 @@ def test_a_waiting_job_names_the_booking_that_could_not_bear_it():
     live.submit("job", servers=5, pause="never")
     live.wait(3)
     assert "event far" in live.ask(api.GetJob("job")).why
+
+
+def test_a_short_dip_in_load_does_not_stay_in_a_drop_that_nothing_can_be_parked_for():
+    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
+    live.take_offer("e", 10, notice_s=60)
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers)
+    live.wait(15)
+    live.cluster.network.cut.clear()
+    live.wait(50)
+    assert fallen_mw(live, "e") < 0.001

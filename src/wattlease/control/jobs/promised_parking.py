@@ -42,7 +42,9 @@ class PromisedParking:
         self.spare(schedule)
         for slot in schedule.slots if snapshot.inventory.may_sleep else ():
             limit = slot.need.limit
-            if now >= (slot.free_from if limit.id in self._commitments.acting else slot.begins_at):
+            acting = limit.id in self._commitments.acting
+            due = now >= (slot.free_from if acting else slot.begins_at)
+            if due and (acting or _has_work(slot.need, snapshot)):
                 self._commitments.act_for(limit.id)
                 self.sleepy |= snapshot.inventory.within(limit.scope)
                 if now <= limit.due or limit.id in self._governor.over:
@@ -59,3 +61,9 @@ class PromisedParking:
             if queue.has_promised_room(job, whatever_its_size=slow and slow_ones):
                 slow_ones |= slow
                 queue.send(job, "parked")
+
+
+def _has_work(need: Need, snapshot: FleetSnapshot) -> bool:
+    """To act holds a scope, whose load a booked drop can then no longer follow by the meter."""
+    empty = ~snapshot.has_job & snapshot.inventory.within(need.limit.scope)
+    return bool(need.count or empty.any())

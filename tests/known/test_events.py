@@ -1,0 +1,73 @@
+from random import Random
+
+import numpy as np
+import pytest
+
+from tests.control.live import LiveSite
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
+
+RAMP_W = 12_500
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def accepted(live, *args, **terms):
+    if (event := live.event(*args, **terms)).result != "accepted":
+        raise RuntimeError(event.reason)
+    return event
+
+
+def whole_offer(live, deadline_s, **terms):
+    offer_mw = live.event("?", deadline_s, drop_mw=99, **terms).feasible_mw
+    return accepted(live, "e", deadline_s, drop_mw=offer_mw, **terms)
+
+
+def sliced_site():
+    jobs = (JobGroup("work", 60, pause="default"),)
+    live = LiveSite(60, jobs=jobs, layout={"ramp_mw_per_s": RAMP_W / 1e6})
+    while not live.status().steady:
+        live.wait(1)
+    return live
+
+
+def steepest_w(live, since_s):
+    power_w = np.array([each.site_w for each in live.cluster.samples if each.t_s > since_s])
+    return (power_w[20:] - power_w[:-20]).max()
+
+
+@known("phases are chosen once, and the gaps that ended jobs leave are not filled in time")
+def test_the_ramp_limit_holds_when_half_of_the_sliced_jobs_end():
+    live = sliced_site()
+    whole_offer(live, 1, hold_s=6)
+    live.wait(6)
+    since_s = live.world.t_s
+    for job in Random(2).sample(live.cluster.genesis.running, 30):
+        live.send(api.CancelJob(job.id))
+    live.wait(10)
+    assert steepest_w(live, since_s) <= RAMP_W
+
+
+@known("admission leaves room for only 5% of the servers to cap themselves")
+def test_a_booked_drop_is_kept_though_every_lease_lapsed_just_before_its_start():
+    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
+    whole_offer(live, 10, hold_s=10, notice_s=25)
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers)
+    live.wait(20)
+    live.cluster.network.cut.clear()
+    live.wait(35)
+    assert live.ask(api.GetEvent("e")).verdict == "kept"
+
+
+@known("a job that was not in the sample counts like those that were")
+def test_an_offer_is_kept_though_a_new_job_goes_on_drawing_when_frozen():
+    live = LiveSite(jobs=(JobGroup("work", 12),))
+    live.submit("odd", servers=8, pause="freeze")
+    live.wait(20)
+    odd = live.leader.allocations.servers_of[13]
+    live.cluster.plant.physics._paused_w[odd] = 4000
+    event = whole_offer(live, 10, hold_s=10)
+    live.wait(15)
+    assert live.power_mw() <= 1.03 * event.target_mw
