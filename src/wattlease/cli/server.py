@@ -16,7 +16,8 @@ from wattlease.daemons.release import holding
 from wattlease.daemons.watchdog import FileWatchdog
 from wattlease.devices.factory import open_power
 from wattlease.devices.found_limits import FoundLimits
-from wattlease.model.ports import DeviceError, Power
+from wattlease.devices.power import ServerPower
+from wattlease.model.ports import DeviceError
 from wattlease.model.site import Site
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import job_settings
@@ -50,7 +51,7 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         power = held.enter_context(_power(site, FoundLimits(state), log))
         shipper = held.enter_context(closing(StoreShipper(site, keys)))
         ports = Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int)
-        agents.add(keys, ports, file=AssignmentFile(state))
+        agents.add(keys, ports, file=AssignmentFile(state, power.follow))
         log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
         log.tally(agents.drops, loop.call_later)
         loop.run(lambda: reload_safely(log, reload))
@@ -65,8 +66,10 @@ def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
     log, loop = Log(name), Loop()
     log.capture_logging()
     with ExitStack() as held:
-        disk = GuardDisk(site, AssignmentFile(state), lambda: _claim(held, site, keys, state))
         power = held.enter_context(_power(site, FoundLimits(state), log))
+        disk = GuardDisk(
+            site, AssignmentFile(state, power.follow), lambda: _claim(held, site, keys, state)
+        )
         Guards(loop, site).add_real(name, power, disk, FileWatchdog(watchdog))
         log("started", role="guard")
         loop.run()
@@ -155,7 +158,7 @@ def _claim(
 
 
 @contextmanager
-def _power(site: Site, found: FoundLimits, log: Log) -> Iterator[Power]:
+def _power(site: Site, found: FoundLimits, log: Log) -> Iterator[ServerPower]:
     (server,) = site.servers
     power = open_power(site.sections, site.type_named[server.type], server.name, found=found)
     try:

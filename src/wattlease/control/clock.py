@@ -4,11 +4,14 @@ from collections import deque
 from collections.abc import Collection
 from datetime import UTC, datetime
 
+from wattlease.control.arrays import NEVER
 from wattlease.model.timing import LeaseTime
 
 CLOCK_SAMPLE_S = 0.5
 TOLERANCE_S = 0.1
 KEPT_LEAPS = 16
+PATIENCE_S = 4 * CLOCK_SAMPLE_S
+"""With no majority that agrees, it waits this long from the first peer's sample for the rest."""
 
 
 class CalendarClock:
@@ -17,8 +20,12 @@ class CalendarClock:
         self._peers: dict[str, deque[float]] = {}
         self.leaps: deque[tuple[LeaseTime, float]] = deque(maxlen=KEPT_LEAPS)
         """When it stepped ahead, and `seconds(0)` until then."""
+        self.compared = False
+        """It has been held against the other members' calendars, so a leader may go by it."""
+        self._first_heard_at = NEVER
 
     def hear(self, peer: str, calendar_s: float, now: LeaseTime) -> None:
+        self._first_heard_at = min(self._first_heard_at, now)
         self._peers.setdefault(peer, deque(maxlen=4)).append(calendar_s - now)
 
     def adjust(self, calendar: datetime, members: Collection[str], now: LeaseTime) -> None:
@@ -32,6 +39,10 @@ class CalendarClock:
         if offset_s > self._offset_s + 2 * TOLERANCE_S:
             self.leaps.append((now, self._offset_s))
         self._offset_s = offset_s
+        agreeing = sum(abs(vote - offset_s) < CLOCK_SAMPLE_S for vote in votes)
+        self.compared |= bool(members) and (
+            2 * agreeing > len(members) or now > self._first_heard_at + PATIENCE_S
+        )
 
     def seconds(self, at: LeaseTime) -> float:
         return at + self._offset_s

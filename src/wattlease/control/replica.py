@@ -44,6 +44,8 @@ from wattlease.model.views import SelfCheck
 COMPACT_BYTES = 4 << 20
 UNFIT_DELAY_S = 2.0
 """A controller that cannot lead stands this much later: it may hold entries that others need."""
+STARVED_S = 0.4
+"""A request goes before a round that is due once none has had a turn for this long."""
 _SITE_CHANGES = entries.InventoryChanged, entries.SiteChangeRefused
 
 Given = ParamSpec("Given")
@@ -97,7 +99,8 @@ class Replica:
         )
         self._requests = RequestRouter(self.node, self._clock, host.send, rng.getrandbits(62))
         self._served: Lane | None = None
-        self._served_at = LONG_AGO
+        self._served_at = self._idle_at = LONG_AGO
+        """When a lane last had a turn, and when no request was last being kept waiting."""
         self._fault: str | None = None
         self._snapshot_bytes = self._logged_bytes = 0
         # A snapshot holds up the loop, so no two controllers make theirs at the same entry.
@@ -178,6 +181,8 @@ class Replica:
                 self._requests.receive(sender, message, now)
             case wire.ClockSample():
                 self._clock.hear(sender, message.calendar_s, now)
+                if not self._clock.compared:
+                    self._adjust_clock(now)
             case BaselineSync():
                 if not self.leader:
                     self._history.follow(message)
@@ -229,11 +234,13 @@ class Replica:
         if self.leader:
             self._contain(self.leader.read_site_meter, power_w, now)
 
+    def _adjust_clock(self, now: LeaseTime) -> None:
+        self._clock.adjust(self._host.calendar(), {x.name for x in self.node.members}, now)
+
     def _clock_sample(self, now: LeaseTime) -> None:
         self._clock_sample_at = now + CLOCK_SAMPLE_S
-        calendar = self._host.calendar()
-        self._clock.adjust(calendar, {member.name for member in self.node.members}, now)
-        self._tell_peers(wire.ClockSample(calendar.timestamp(), self.release.build))
+        self._adjust_clock(now)
+        self._tell_peers(wire.ClockSample(self._host.calendar().timestamp(), self.release.build))
         self._failures.tick(now)
         if self.leader is None:
             self._check_site()
@@ -287,10 +294,14 @@ class Replica:
         if self._stand_in is None:
             return
         backlog, due_at = self._requests.backlog, self._due_at
+        if now < due_at or backlog.wake_at > now:
+            self._idle_at = now
         if now < due_at:
             lane = None if self._changing else backlog.next_lane(now)
         elif self._served_at < due_at and not self._changing and backlog.is_ready("event", now):
             lane = "event"  # Only the grid goes before the power loop, and only for one step.
+        elif not self._changing and self._is_starved(now):
+            lane = backlog.next_lane(now)  # Rounds that leave no gap must not shut clients out.
         else:
             if self.leader:
                 self._contain(self.leader.tick, now)
@@ -300,6 +311,10 @@ class Replica:
         if lane is not None:
             self._served, self._served_at = lane, now
             self._requests.serve(lane, self._handle, now)
+
+    def _is_starved(self, now: LeaseTime) -> bool:
+        since = max(self._served_at, self._idle_at)
+        return now > since + STARVED_S and self._requests.backlog.wake_at <= now
 
     def _tell_peers(self, message: wire.ClockSample | BaselineSync) -> None:
         for member in self.node.members:
@@ -429,7 +444,7 @@ class Replica:
             (node.resign if self._remedy == "resign" else node.stand_again)(now)
             self._leave_office()
             return True
-        if self._stand_in is None and node.established:
+        if self._stand_in is None and node.established and self._clock.compared:
             self._check_site()
             if self._fault:
                 node.resign(now)

@@ -1,5 +1,6 @@
 """What the log last said of this server, kept on its disk for its guard and its next start."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -7,28 +8,38 @@ import msgspec
 from msgspec.structs import replace
 
 from wattlease.model.roster import Assignment
-from wattlease.model.site import Site
+from wattlease.model.site import ServerType, Site
 from wattlease.system.files import write_private
 
 
 class AssignmentFile:
     """It may be lost or old, since the first lease brings the assignment again."""
 
-    def __init__(self, state: Path) -> None:
+    def __init__(self, state: Path, follow: Callable[[ServerType], None] = lambda _: None) -> None:
+        """`follow` is told the server's type, whenever an assignment is read or written."""
+        self._follow = follow
         self._path = state / "assignment.json"
         self._release = state / "release.json"
         self._uncommitted = state / "uncommitted"
 
     def read(self) -> Assignment | None:
         try:
-            return msgspec.json.decode(self._path.read_bytes(), type=Assignment)
+            assignment = self._kept()
         except (OSError, ValueError):
             return None
+        self._follow(assignment.kind)
+        return assignment
 
     def write(self, assignment: Assignment) -> None:
-        if assignment != self.read():
-            with suppress(OSError):
-                write_private(self._path, msgspec.json.encode(assignment), sync=False)
+        self._follow(assignment.kind)
+        with suppress(OSError, ValueError):
+            if assignment == self._kept():
+                return
+        with suppress(OSError):
+            write_private(self._path, msgspec.json.encode(assignment), sync=False)
+
+    def _kept(self) -> Assignment:
+        return msgspec.json.decode(self._path.read_bytes(), type=Assignment)
 
     def write_terms(self, committed: bool, release_s: float) -> None:
         """A commitment is noted by removing a file, which works on a full disk."""

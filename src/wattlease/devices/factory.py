@@ -66,10 +66,12 @@ def open_power(
 ) -> ServerPower:
     """Starts a thread, so call it after any fork. Missing hardware fails each call, not this."""
     devices = settings.read(sections)
-    control = open_control(devices, kind.name, server, machine)
-    if found is not None and kind.name in devices.types:
-        control = RecordingControl(control, found)
-    return ServerPower(control, kind, devices.shutdown)
+
+    def control_of(kind: ServerType) -> Control:
+        control = open_control(devices, kind.name, server, machine)
+        return RecordingControl(control, found) if found and kind.name in devices.types else control
+
+    return ServerPower(control_of(kind), kind, devices.shutdown, control_of)
 
 
 def open_control(

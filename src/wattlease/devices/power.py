@@ -8,7 +8,7 @@ import logging
 import subprocess
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from wattlease.devices.control import Control
 from wattlease.model.ports import DeviceError
@@ -32,7 +32,15 @@ _log = logging.getLogger(__name__)
 
 
 class ServerPower:
-    def __init__(self, control: Control, kind: ServerType, shutdown: Sequence[str]) -> None:
+    def __init__(
+        self,
+        control: Control,
+        kind: ServerType,
+        shutdown: Sequence[str],
+        reopen: Callable[[ServerType], Control] | None = None,
+    ) -> None:
+        """`reopen` gives the devices of another type of server."""
+        self._reopen = reopen
         self._control = control
         self._kind = kind
         self._shutdown = shutdown
@@ -53,6 +61,13 @@ class ServerPower:
         with self._changed:
             self._keep_a_thread()
             self._changed.wait_for(lambda: self._reading is not None, OPEN_WAIT_S)
+
+    def follow(self, kind: ServerType) -> None:
+        """The log may give this server another type than its site file does."""
+        with self._changed:
+            if kind.name != self._kind.name and self._reopen:
+                self._control, self._reading = self._reopen(kind), None
+            self._kind = kind
 
     def set_cap(self, cap_w: float) -> None:
         if not 0 < cap_w < float("inf"):

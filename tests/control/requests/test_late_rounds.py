@@ -1,11 +1,10 @@
-import pytest
+"""A leader that is short of time still answers."""
 
 from tests.control.simulated import Simulated
 from wattlease.control.leader import ROUND_S
 from wattlease.model import api
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only events go before a due round")
 def test_a_leader_whose_rounds_leave_no_gap_still_gives_its_status():
     site = Simulated()
     controller = site.leader
