@@ -9,11 +9,13 @@ import sys
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from tests.daemons.rig import small_site
 from wattlease.api.errors import ApiError
 from wattlease.client.blocking import Client
 from wattlease.config import sitefile
+from wattlease.model.timing import Timing
 from wattlease.security.credentials import Credentials
 from wattlease.security.profile import Profile
 
@@ -92,7 +94,7 @@ def test_the_agent_and_guard_import_nothing_heavy():
 
 def test_an_agent_refuses_an_unsafe_timing_budget(cluster):
     path = cluster.folder / "site.toml"
-    path.write_text(path.read_text().replace("lease_s = 4.5", "lease_s = 60"))
+    path.write_text(sitefile.dumps(replace(sitefile.load(path), timing=Timing(lease_s=60))))
     cluster.start_server("n0")
     assert [process.wait(60) for process in cluster.processes.values()] == [2, 2]
     assert "unsafe timing" in (cluster.folder / "agent-n0.log").read_text()

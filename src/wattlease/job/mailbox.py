@@ -77,7 +77,7 @@ class Mailbox:
     def read_orders(self, unread: Orders | None = None) -> Orders:
         try:
             return Orders(**json.loads(self.orders.read_bytes()))
-        except OSError:  # A failing disk must not kill the job.
+        except (OSError, ValueError):  # Neither a failing disk nor a power cut may kill the job.
             return unread or Orders()
 
     def read_acknowledged(self) -> Acknowledged:

@@ -9,6 +9,7 @@ import resource
 import select
 import threading
 from contextlib import suppress
+from os.path import exists  # Unlike `Path.exists`, it raises nothing when the disk is dead.
 from pathlib import Path
 
 import msgspec
@@ -74,18 +75,18 @@ class Slicer:
     def _sliced(self) -> bool:
         """Only a lease may raise power, so neither doubt nor a lost disk ends a pattern."""
         folder = self._folder
-        if folder.unpaused.exists() and self._slicing.owns(BELL):
+        if exists(folder.unpaused) and self._slicing.owns(BELL):
             return False
-        if not folder.paused.exists():
+        if not exists(folder.paused):
             return self._begun
-        begun = self._begun or self._slicing.gripped.exists()
+        begun = self._begun or exists(self._slicing.gripped)
         return begun or not (self._slices.gang and self._calendar.in_doubt())
 
     def _note(self, gripped: bool) -> None:
         if gripped != self._begun:
             self._begun = gripped
             _name(SLICING if gripped else WAITING)
-        if gripped != self._slicing.gripped.exists():
+        if gripped != exists(self._slicing.gripped):
             self._marker_is_wrong.set()
 
     def _keep_marking(self) -> None:
@@ -96,9 +97,9 @@ class Slicer:
 
     def _over(self) -> bool:
         folder = self._folder
-        if folder.stopping.exists() or folder.exit.exists():
+        if exists(folder.stopping) or exists(folder.exit):
             return True
-        if self._record_file.exists() and self._slicing.owns(BELL):
+        if exists(self._record_file) and self._slicing.owns(BELL):
             return False
         # The disk is lost. The pattern goes on until a daemon has adopted the job again.
         relieved = not self._slicing.owns(BELL) and self._slicing.attended()

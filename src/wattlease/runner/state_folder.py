@@ -75,7 +75,7 @@ class StateFolder:
         try:
             self._make_folders()
         except OSError as error:
-            if error.errno != errno.ENOSPC:  # A full disk is no reason to hold no lease.
+            if error.errno not in (errno.ENOSPC, errno.EROFS):  # No reason to hold no lease.
                 raise
         for token, processes in marks.marked(self.ranks, self._owner).items():
             record = self._record(token)
@@ -115,8 +115,9 @@ class StateFolder:
             content = self.record_file(token).read_bytes()
         except FileNotFoundError:
             return None
-        if not content:  # Only a power cut empties a record, and then no process is left.
-            self.record_file(token).unlink(missing_ok=True)
+        if not content.strip(b"\0"):  # Only a power cut does that, and then no process is left.
+            with suppress(OSError):
+                self.record_file(token).unlink()
             return None
         record = msgspec.json.decode(content, type=InstanceRecord)
         if record.format != FORMAT:

@@ -1,0 +1,38 @@
+"""What a dead disk or a power cut leaves stops no daemon and no slicer."""
+
+import errno
+import os
+from types import SimpleNamespace
+
+from tests.runner.harness import advances, scan
+from wattlease.runner.folders import RankFolder
+from wattlease.runner.slicer import Slicer
+from wattlease.runner.slicing import Slicing
+
+
+def test_a_slicer_keeps_its_pattern_when_every_look_at_the_disk_fails(tmp_path, monkeypatch):
+    def dead(*_, **__):
+        raise OSError(errno.EIO, "Input/output error")
+
+    slicer = Slicer.__new__(Slicer)
+    slicer._slicing = Slicing(folder := RankFolder(tmp_path))
+    slicer._folder, slicer._record_file = folder, tmp_path / "record"
+    slicer._begun = slicer._ours = True
+    slicer._group = SimpleNamespace(alive=lambda: True)
+    with monkeypatch.context() as patched:
+        patched.setattr(os, "stat", dead)
+        found = slicer._over(), slicer._sliced()
+    assert found == (False, True)
+
+
+def test_orders_that_a_power_cut_emptied_are_no_orders(yard):
+    [runner] = yard.launch_gang(yard.stepper(pause="freeze"))
+    assert advances(runner)
+    RankFolder(yard.work(runner._server).parent).orders.write_bytes(b"")
+    assert scan(runner).held == 0 and advances(runner)
+
+
+def test_a_record_that_is_full_of_nuls_is_no_record(yard):
+    yard.runner()
+    (yard.folder / "a" / "active" / "5").write_bytes(bytes(200))
+    assert yard.runner().scan() is None
