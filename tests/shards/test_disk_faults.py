@@ -147,6 +147,15 @@ def test_no_flipped_bit_in_the_fences_is_believed_or_stops_the_store(tmp_path):
             assert file.save(fences, [], 77), at
 
 
+def test_previous_checkpoints_do_not_crowd_a_disk(cluster):
+    cluster.upload()
+    cluster.upload(NEXT)
+    limit(cluster, "a", 3)
+    cluster.ask("a", Sync(1, 2, (Fence(1, 1, NEXT.number, previous=KEY.number),)))
+    cluster.servers["a"].look_at_disk()
+    assert (cluster.holders(KEY), cluster.holders(NEXT)) == (("b",), ("a", "b"))
+
+
 def test_a_disk_that_takes_no_writes_offers_no_room_until_it_does(cluster, monkeypatch):
     disk = cluster.disks["a"]
     disk.drafts.rmdir()

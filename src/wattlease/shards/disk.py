@@ -25,6 +25,8 @@ from wattlease.system.logs import Log
 FORMAT = 1
 RESERVE_BYTES = 64 << 20
 """Kept free for fences."""
+HEADROOM_SHARE, HEADROOM_BYTES = 0.15, 4 << 30
+"""Spare copies leave the lesser free, for a controller that may share the disk."""
 WRITEBACK_BYTES = 16 << 20
 RECHECK_BYTES = 1 << 20
 """Others may write to the disk too, so a draft looks at the free space this often."""
@@ -154,6 +156,11 @@ class ShardDisk:
             free, size = self.free_bytes() + spare_bytes, shutil.disk_usage(self.folder).total
             return Room(*(max(x - RESERVE_BYTES, 0) / self._bytes_per_gb for x in (free, size)))
         return Room(0.0, 0.0)
+
+    def crowded_bytes(self) -> int:
+        """How much of the spare copies should go, though no new copy needs their room."""
+        headroom = min(int(HEADROOM_SHARE * shutil.disk_usage(self.folder).total), HEADROOM_BYTES)
+        return self.lacking_bytes(max(headroom - RESERVE_BYTES, 0))
 
     def lacking_bytes(self, size: int) -> int:
         """By how much a new copy would not fit, beside what open drafts have yet to write."""

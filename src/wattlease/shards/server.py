@@ -103,13 +103,15 @@ class ShardServer:
             return self._store.copies()
 
     def look_at_disk(self) -> None:
-        """See that the disk answers, that no copy's file has gone, and that the reserve is free."""
+        """See that the disk answers, that no copy's file has gone, and that it is not crowded."""
         for key, digest in self._disk.probe(self.copies()):
             # It may only have been superseded, or written again, since the listing.
             with contextlib.suppress(OSError), self._open_copy(key, digest):
                 pass
         with contextlib.suppress(OSError):
-            self._make_room(0)
+            if (crowded := self._disk.crowded_bytes()) > 0:
+                with self._lock:
+                    self._store.give_way(crowded, in_part=True)
 
     def take_suspects(self) -> list[Copy]:
         """The copies to read again. Those that have had all their retries are reported as bad."""
@@ -205,12 +207,12 @@ class ShardServer:
         if self._throttle is not None:
             self._throttle.charge(file, share, lambda: not channel.broken)
 
-    def _make_room(self, size: int, job: int = 0) -> bool:
+    def _make_room(self, size: int, job: int) -> bool:
         """Delete spare copies, if that lets a new one fit. Whether any was."""
         if (lacking := self._disk.lacking_bytes(size)) <= 0:
             return False
         with self._lock:
-            return self._store.give_way(lacking, job, in_part=not size)
+            return self._store.give_way(lacking, job)
 
     @contextlib.contextmanager
     def _draft(self, size: int, job: int) -> Iterator[Draft]:

@@ -134,7 +134,7 @@ class StoreCore:
         elif self._listed(key, digest):
             self._spoiled[key, digest] = None
 
-    def give_way(self, size: int, job: int, in_part: bool = False) -> bool:
+    def give_way(self, size: int, job: int = 0, in_part: bool = False) -> bool:
         """Delete spare copies of this many bytes, that job's first. Whether any was."""
         if size > self._spares.total_bytes and not in_part:
             return False

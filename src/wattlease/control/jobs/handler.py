@@ -197,7 +197,7 @@ class JobRequestHandler:
             self._add_trouble(job, view)
         elif job.kept_until is not None:
             view.why += ". `wattlease job restart` goes on from its checkpoint"
-            view.why += ", and with `--previous` from the one before" * bool(job.previous)
+            view.why += ", and with `--previous` from its other one" * bool(job.previous)
         elif not job.finished and self.ledger.state.awaits_roll_call(job):
             view.why = "the log was restored, and it may be on a server that has not reported"
         elif job.state == "queued" and job.failed_on:
