@@ -15,7 +15,7 @@ better rule then changes no old entry. Entries of format 2 keep the count of thr
 | never use a server twice | on a full site, a job with one passing fault waits behind jobs that never end |
 | don't count exit code 127 | the trial's missing program gave exit code 2, from Python. A broken driver gives 1 |
 | three places, or ten failures in all | drafted, and dropped on paper: a lone job whose only free server is bad is given up after 20 minutes, having tried one server |
-| **three places** | chosen. A quick failure on a server already tried is not counted while the site has others, busy or not. It is retried ever more slowly, with the reason shown |
+| **three places** | chosen, and later given that bound of ten after all. A quick failure on a server already tried is not counted while the site has others, busy or not. It is retried ever more slowly, with the reason shown |
 
 A failure after 2 minutes always counts, or a program that crashes each hour would hold its server for good.
 

@@ -2,12 +2,15 @@
 
 import shlex
 import time
+from signal import SIGKILL
 
 import pytest
 from msgspec.structs import replace
 
 from tests.runner import examples
 from tests.runner.harness import eventually, exit_code, pause, scan, snapshot, stands_still
+from wattlease.job.mailbox import FOLDER_VARIABLE
+from wattlease.runner import procfs
 
 pytestmark = pytest.mark.full
 
@@ -75,3 +78,31 @@ def test_ddp_dies_if_a_rank_is_frozen_instead(yard):
     eventually(lambda: scan(gang[0]).progress_s > 0.5, 120)
     pause(gang[1])
     assert exit_code(gang[0]) != 0 and "Timed out" in gang[0].log(1)
+
+
+def test_ddp_under_torchrun_ends_the_same_though_a_worker_crashes_before_and_after_a_move(yard):
+    spec = replace(examples.ddp(yard, steps=600), servers=1)
+    python, *program = spec.command
+    torchrun = (python, "-m", "torch.distributed.run", "--nproc-per-node=2", "--max-restarts=3")
+    meeting = ("--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1")
+    # Restarted workers otherwise find their predecessors' addresses in torchrun's store.
+    env = spec.env | {"TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1"}
+    spec = replace(spec, command=(*torchrun, *meeting, *program), env=env)
+
+    def crash_after_a_checkpoint(runner, name, number):
+        eventually(lambda: scan(runner).progress_s > 0.5, 120)
+        runner.save(number, hold=False)
+        step = round(snapshot(runner, number).progress_s / 0.02)
+        runner.acknowledge(number)
+        runner.release()
+        ranks = bytes(yard.work(name).parent)
+        ours = [x for x in procfs.everything() if procfs.variable(x.pid, FOLDER_VARIABLE) == ranks]
+        procfs.send([x for x in ours if procfs.variable(x.pid, "LOCAL_RANK") == b"1"], SIGKILL)
+        eventually(lambda: runner.log(1).count(f"resumed at step {step}") == 2, 120)
+
+    [runner] = yard.launch_gang(spec)
+    crash_after_a_checkpoint(runner, "a", 1)
+    [moved] = yard.move([runner], spec, 2)
+    crash_after_a_checkpoint(moved, "moved0", 3)
+    assert exit_code(moved, 300) == 0
+    assert examples.weights(moved.log(1)) == examples.undisturbed_ddp(yard, 600)

@@ -179,6 +179,12 @@ def test_a_program_that_is_killed_before_it_has_a_handler_is_started_again(yard)
     assert kept(runner, number=2) == "saved"
 
 
+def test_a_signal_that_came_before_the_wrapper_had_a_program_is_sent_again(yard):
+    wrapper = "trap 'kill -USR1 $p' USR1; echo loading; sleep 2; PROGRAM & p=$!; wait $p"
+    runner = tell(yard, job(yard, "listen(); wait(); save()", wrapper), word="loading")
+    assert kept(runner) == "saved"
+
+
 def test_a_stop_file_that_the_wrapper_removes_is_made_again(yard):
     wrapper = "echo loading; until [ -f stop ]; do sleep 0.02; done; rm stop; exec PROGRAM"
     spec = job(yard, "wait(); save()", wrapper, stop_file="stop")

@@ -101,17 +101,29 @@ def test_no_edge_is_missed_when_a_slicer_is_lost_in_a_slice_or_in_a_gap(yard, cg
 
 
 @either_way
+def test_a_stall_ends_with_no_daemon_though_both_slicers_die_in_it(yard, cgroups):
+    job = Ticker(yard, cgroups)
+    pause(job.runner)
+    eventually(job.stalls)
+    both = slicers(yard.folder)
+    wait_for(0.6)
+    since = time.time()
+    procfs.send(both, signal.SIGKILL)
+    assert eventually(lambda: job.stalls(since), 10)
+
+
+@either_way
 @pytest.mark.parametrize("resumed", [False, True])
 def test_a_look_by_either_daemon_mends_the_loss_of_both_slicers(yard, cgroups, resumed):
     job = Ticker(yard, cgroups)
     pause(job.runner)
     wait_for(0.6)
+    since = time.time()
     procfs.send(slicers(yard.folder), signal.SIGKILL)
     eventually(lambda: not slicers(yard.folder))
     if resumed:  # By an agent that then died before its thaw.
         folder = yard.folder / "a/ranks/1-1"
         (folder / "paused").rename(folder / "unpaused")
-    since = time.time()
     scan(yard.runner(cgroups=cgroups))
     eventually(lambda: job.stalls(since))
     assert job.runs_freely() if resumed else job.keeps_its_pattern(time.time())

@@ -25,6 +25,8 @@ from wattlease.runner.unmodified import AwakeClock, ProcessTree
 
 HANDLER_PATIENCE_S = 30.0
 """How long an order waits for a starting program to be ready, before it is answered "no"."""
+FORKING_S = 1.0
+"""A script that is this young, and has no child that listens, may be about to start one."""
 REORDER_S = 8.0
 """A failed save is ordered again after 3 s, or by a new leader about 5 s after the old one died."""
 NO_FORMAT = 256
@@ -125,7 +127,8 @@ class ExitMode:
                 self._waited = True
                 return False
             # A wrapper has its trap long before the program that it passes the signal on to.
-            if patient and not history.listeners <= {each.name for each in listeners}:
+            forking = not names and program.age_s < FORKING_S and habits.is_shell(program.pid)
+            if forking or (patient and not history.listeners <= {x.name for x in listeners}):
                 self._waited = True
                 return False
         return not (patient and history.told_in_vain and self._files.stamps() == self._at_start)

@@ -9,6 +9,7 @@ import os
 import select
 import signal
 import sys
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -21,7 +22,9 @@ from wattlease.runner import procfs, shared_memory
 from wattlease.runner.environment import job_environment
 from wattlease.runner.exit_mode import ExitMode
 from wattlease.runner.folders import CANNOT_START, GRACE_SIGNAL, Launch, RankFolder, hand_over
-from wattlease.runner.groups import Cgroup
+from wattlease.runner.groups import Cgroup, Family
+from wattlease.runner.slicing import Slicing
+from wattlease.runner.stall_watch import watch_stalls
 from wattlease.runner.survivors import ORIGIN_VARIABLE, Ended, Origin
 from wattlease.runner.tracebacks import Tracebacks
 from wattlease.runner.unmodified import shell_code
@@ -40,8 +43,17 @@ def keep(folder: RankFolder, launch: Launch) -> int:
     child = os.fork()
     if child == 0:
         _become_job(folder, launch, job_output, tracebacks)
+    _stand_in_for_slicers(folder, launch)
     # The keeper's own copy of `job_output` stays open, so the pipe never reads as ended.
     return _watch(folder, child, output, tracebacks)
+
+
+def _stand_in_for_slicers(folder: RankFolder, launch: Launch) -> None:
+    slicing, own = Slicing(folder), procfs.look(os.getpid())
+    if own and (slices := slicing.read()):
+        family = Family((own.pid, own.started), folder.folder)
+        group = Cgroup(Path(launch.cgroup)) if launch.cgroup else family
+        threading.Thread(target=watch_stalls, args=(slicing, slices, group), daemon=True).start()
 
 
 def _furnish(folder: RankFolder, launch: Launch) -> None:

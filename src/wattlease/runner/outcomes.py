@@ -54,7 +54,7 @@ class Sequel:
     def __post_init__(self) -> None:
         history, answer = self.history, self.answer
         names = {each.name for each in self.telling.listeners}
-        history.saves_by_itself |= bool(self.telling.written_untold)
+        history.saves_by_itself |= self.telling.saved_untold
         history.has_files |= answer.wrote or history.saves_by_itself
         history.saves_when_told |= answer.wrote
         history.saves_when_told &= not history.saves_by_itself

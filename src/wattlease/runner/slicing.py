@@ -92,6 +92,10 @@ class Slicing:
         """Whether every bell has a slicer. Half a folder, as it is deleted, has only the twin's."""
         return all(self._ring(bell, wake=False) for bell in self._bells)
 
+    def abandoned(self) -> bool:
+        """Whether the bells are there, and none has a slicer."""
+        return all(bell.exists() and not self._ring(bell, wake=False) for bell in self._bells)
+
     def under_way(self) -> bool:
         """By the processes alone. Only those of our own user are believed."""
         return any(

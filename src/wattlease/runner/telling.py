@@ -61,6 +61,10 @@ class HowToTell:
         signals = (self.signal, *PASSED_ON) if self.signal else ()
         return [x for x in processes if any(habits.expects(x.pid, each) for each in signals)]
 
+    def principals(self, processes: list[Process]) -> set[int]:
+        """The pids of those that catch the signal itself."""
+        return {x.pid for x in processes if self.signal and habits.expects(x.pid, self.signal)}
+
 
 @dataclass(frozen=True)
 class Answer:
@@ -85,34 +89,32 @@ class Telling:
     ) -> None:
         """Only looks. `at_start` is the files as they were before the program was started."""
         self._order, self._program, self._files, self._clock = order, program, files, clock
-        self._before = files.stamps()
-        self.written_untold = changed(at_start, self._before)
+        self._at_start = at_start
+        self._killed: set[int] = set()
+        self._told_s = self._ended_s = clock.now_s
+        self._sort()
+
+    def _sort(self) -> None:
+        order, program = self._order, self._program
+        self._before, self.at_ns = self._files.stamps(), time.time_ns()
+        self.written_untold = changed(self._at_start, self._before)
         """Logs, and what a program saves by itself."""
-        everyone = program.processes()
+        everyone, inodes = program.processes(), {inode for inode, _, _ in self._before.values()}
         others = [each for each in everyone if each.pid != program.pid]
         self.listeners = order.listeners(others)
         self.connected = any(habits.is_connected(each.pid) for each in everyone)
-        self._principals = {
-            x.pid for x in self.listeners if order.signal and habits.expects(x.pid, order.signal)
-        }
-        self._bystanders = {_identity(each) for each in _bystanders(others, self.listeners)}
-        self._their_files = self._held(
-            [each for each in others if _identity(each) in self._bystanders]
-        ) - self._held([each for each in everyone if _identity(each) not in self._bystanders])
-        mapped = {inode for x in everyone for inode in habits.files_mapped_for_writing(x.pid)}
-        self._mapped = any(inode in mapped for inode, _, _ in self._before.values())
+        self._principals = order.principals(others)
+        mappers = [x for x in everyone if inodes & habits.files_mapped_for_writing(x.pid)]
+        self._mapped = bool(mappers)
+        idle = _bystanders(others, self.listeners + [x for x in mappers if x in others])
+        self._bystanders = set(map(_identity, idle))
+        self._their_files = self._held(idle) - self._held([x for x in everyone if x not in idle])
         self._hidden = [each.pid for each in others if habits.is_shell(each.parent)]
-        self._killed: set[int] = set()
-        self._told_s = self._ended_s = clock.now_s
-        self.at_ns = time.time_ns()
 
     def carry_out(self, newest_order: Callable[[], int], tracebacks: Tracebacks) -> Answer:
         """Tell the program, and wait until no process of it is left."""
         program = self._program
-        program.ends.clear()
         tracebacks.forget()
-        for pid in self._hidden:
-            tracing.trace(pid)
         code = self._await_first(newest_order)
         whole = code in self._order.saved_codes and self._outwait(self._prompt)
         ends = {pid: end for pid, end in program.ends.items() if pid not in self._killed}
@@ -124,29 +126,56 @@ class Telling:
         return self._answer(code, failure or self._orphans_failure(ends), ends)
 
     @property
+    def saved_untold(self) -> bool:
+        return bool(self.written_untold - self._their_files)
+
+    @property
     def _prompt(self) -> bool:
         return self._ended_s - self._told_s <= PROMPT_S
 
     def _await_first(self, newest_order: Callable[[], int]) -> int:
         self._tell()
-        number = newest_order()
-        self._told_s = told_s = self._clock.now_s
+        number, looked_s = newest_order(), self._clock.now_s
         while (code := self._program.poll()) is None:
             self._keep_stop_file()
-            overdue = self._clock.now_s - told_s > TELL_AGAIN_S + self._order.pause_s
-            if overdue and (newer := newest_order()) > number:
-                number, told_s = newer, self._clock.now_s
-                if not self._written(self._files.stamps()) - self.written_untold:
+            if self._order.signal and self._clock.now_s > looked_s + LOOK_S:
+                if self._was_missed(ordered_again=newest_order() > number):
+                    number = newest_order()
+                    with suppress(OSError):
+                        self._sort()
                     self._tell()
+                looked_s = self._clock.now_s
             self._clock.sleep(TRACE_S)
         self._ended_s = self._clock.now_s
         return code
 
+    def _was_missed(self, ordered_again: bool) -> bool:
+        """A wrapper that has yet to start its program has nobody to pass the signal on to."""
+        overdue = self._clock.now_s - self._told_s > TELL_AGAIN_S + self._order.pause_s
+        if not (overdue and ordered_again):
+            if self._principals or not habits.is_shell(self._program.pid):
+                return False
+            known = {each.pid for each in self.listeners}
+            new = [x for x in self._program.processes() if x.pid not in known]
+            if not self._order.principals([x for x in new if not habits.is_shell(x.pid)]):
+                return False
+        return not self._written(self._files.stamps()) - self.written_untold
+
     def _tell(self) -> None:
+        self._program.ends.clear()
+        for pid in self._hidden:
+            tracing.trace(pid)
         self._keep_stop_file()
         number, pid = self._order.signal, self._program.pid
         if number is not None and habits.expects(pid, number):
             os.kill(pid, number)
+        self._told_s = self._clock.now_s
+
+    @property
+    def _hit(self) -> bool:
+        """The signal itself has killed a process."""
+        code = self._order.signal_code
+        return bool(code) and any(end.code == code for end in self._program.ends.values())
 
     def _keep_stop_file(self) -> None:
         """A wrapper may remove a stale one as it starts."""
@@ -169,7 +198,7 @@ class Telling:
             idle = self._idle(left, writers)
             # Until something is written, the program may be one that catches no signal.
             awaited = interrupted and self._order.signal and not self._written(stamps)
-            awaited = awaited and not self._principals
+            awaited = awaited and not (self._principals or self._mapped or self._hit)
             working = bool(awaited) or len(idle) < len(left)
             if self._clock.now_s - began_s > WRITER_PATIENCE_S:
                 self._kill(left)
@@ -252,7 +281,8 @@ class Telling:
     def _answer(self, code: int, failure: int, ends: dict[int, End]) -> Answer:
         stamps, took_s = self._files.stamps(), self._ended_s - self._told_s
         # With no bystander left to kill, the one that held a file may have been the program.
-        written = self._written(stamps) if self._killed else changed(self._before, stamps)
+        excused = self._killed or self._hit
+        written = self._written(stamps) if excused else changed(self._before, stamps)
         if written or self._mapped:
             if failure:
                 say(
@@ -265,8 +295,8 @@ class Telling:
         theirs = [ends[pid].code for pid in self._principals if pid in ends]
         if code == signalled and theirs:  # The wrapper's `wait` was interrupted, and says nothing.
             code = next(filter(None, theirs), 0)
-        hit = code == signalled or any(end.code == signalled for end in ends.values())
-        if signalled and hit and not (self._principals or self.written_untold):
+        hit = self._hit or 0 < signalled == code
+        if hit and not (self._principals or self.saved_untold):
             return Answer(0, False, True, took_s)
         if failure := failure or code:
             say(f"it was told to save, but exited with {failure} and wrote none of its files")

@@ -140,3 +140,15 @@ def test_a_cancelled_job_is_given_grace():
     site.ask(api.CancelJob(JOB))
     site.wait(1)
     assert asked == [10]
+
+
+def test_a_job_that_keeps_failing_on_the_only_free_server_is_given_up_in_the_end():
+    site = small_site(servers=3, jobs=2)
+    afflict(site, "bad_server", [2])
+    site.submit("new")
+    site.wait(60)
+    assert job(site, "new").state != "failed"
+    for _ in range(7):
+        site.world.skip(300)
+        site.wait(5)
+    assert job(site, "new").state == "failed"

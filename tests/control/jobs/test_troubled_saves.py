@@ -115,3 +115,13 @@ def test_a_drain_moves_the_job_off_a_server_whose_meter_has_failed():
     drain()
     live.wait(15)
     assert live.ask(api.GetJob("job-1")).servers not in ([], [server.name])
+
+
+def test_a_gang_leaves_a_drained_server_for_the_only_spare_one():
+    live = LiveSite(4, jobs=(JobGroup("work", 1, nodes=3),))
+    drained = live.ask(api.GetJob("job-1")).servers[0]
+    live.ask(api.DrainNode(drained))
+    live.submit("queued", servers=2)
+    live.wait(15)
+    job = live.ask(api.GetJob("job-1"))
+    assert (job.state, len(job.servers), drained in job.servers) == ("running", 3, False)

@@ -97,15 +97,24 @@ class Capacity:
         for job in (*allocations.departing.values(), *allocations.interrupted.values()):
             known = job.hall in halls and job.spec.workload in self._inventory.workload_index
             # Servers that are too few for it are kept by turns, as for any waiting gang.
-            if (
-                job.hall
-                and known
-                and self.spare(job.spec.workload, halls[job.hall]) >= job.spec.servers
-            ):
+            if job.hall and known and self._has_servers(job, halls[job.hall]):
                 self.keep(job, halls[job.hall])
 
     def keep(self, job: JobRecord, hall: int) -> None:
-        self._promised[hall, self.type_of(job.spec.workload)] += job.spec.servers
+        self._promised[hall, self.type_of(job.spec.workload)] += self._lacks(job, hall)
+
+    def _has_servers(self, job: JobRecord, hall: int) -> bool:
+        return self.spare(job.spec.workload, hall) >= self._lacks(job, hall)
+
+    def _lacks(self, job: JobRecord, hall: int) -> int:
+        return job.spec.servers - len(self._reusable(job, hall))
+
+    def _reusable(self, job: JobRecord, hall: int) -> list[int]:
+        """A gang that leaves a drained server can come back to its others."""
+        own, withdrawn = self._allocations.servers_of.get(job.number), self._allocations.withdrawn
+        if not own or self._inventory.hall[own[0]] != hall or not withdrawn[own].any():
+            return []
+        return [server for server in own if not withdrawn[server]]
 
     def has_storage_for(self, job: JobRecord) -> bool:
         """Whether its checkpoint can be written or read without delaying promised parking."""
@@ -121,11 +130,11 @@ class Capacity:
         load_w = self._inventory.total(self._staying_w * left, home)
         bound = load_w > self._spare_load_w(home, for_event)
         for hall in halls:
-            if self.spare(job.spec.workload, hall) < job.spec.servers or (bound and hall != home):
+            if not self._has_servers(job, hall) or (bound and hall != home):
                 continue
             key = hall, self.type_of(job.spec.workload)
-            there = self._free[key][self._promised[key] :][: job.spec.servers]
-            if not self.objection([self.arrival(job, there)], gone=left):
+            there = self._free[key][self._promised[key] :] + self._reusable(job, hall)
+            if not self.objection([self.arrival(job, there[: job.spec.servers])], gone=left):
                 self.keep(job, hall)
                 self._staying_w[left] = self._inventory.idle_w[left]
                 return hall

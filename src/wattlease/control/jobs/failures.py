@@ -12,7 +12,7 @@ from wattlease.control.host import Host
 from wattlease.control.jobs.blame import EARLY_S, Blames
 from wattlease.ledger.entries import CheckpointExpired, JobStopping
 from wattlease.ledger.records import JobRecord
-from wattlease.model.failures import Failure
+from wattlease.model.failures import MOST_FAILURES, Failure
 from wattlease.model.tasks import Failed
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import JobState
@@ -124,6 +124,8 @@ class Failures:
                 count += 1
                 telling += failure.lasted_s > EARLY_S or tried.isdisjoint(failure.servers)
             tried.update(failure.servers)
+        if count >= MOST_FAILURES:  # The other servers may stay busy for ever.
+            return True
         return telling >= TRIES or (count >= TRIES and not self._fits_without(job, tried))
 
     def _fits_without(self, job: JobRecord, tried: set[str]) -> bool:
