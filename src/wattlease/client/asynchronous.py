@@ -169,9 +169,10 @@ class AsyncClient:
         pause: api.ExternalPause = "never",
         time_limit_s: float | None = None,
         shares: bool = False,
+        full_speed: bool = False,
     ) -> views.Reservation:
         """Never sent twice, since each grant spends ramp budget."""
-        request = api.ReserveStart(workload, servers, pause, time_limit_s, shares)
+        request = api.ReserveStart(workload, servers, pause, time_limit_s, shares, full_speed)
         return await self._view(request, views.Reservation)
 
     async def report_occupancy(

@@ -183,6 +183,8 @@ class Leader:
             self.schedules,
             self.governor,
             clock,
+            ledger,
+            now,
         )
         self.evacuation = Evacuation(
             allocations,

@@ -11,6 +11,10 @@ from wattlease.model.calls import Call
 from wattlease.model.jobs import JobSpec, Name
 
 MAX_PAGE = 1000
+GRANT_LIFE_S = 10.0
+"""Another scheduler must start a job this soon after its grant, or not at all."""
+LOAN_LEAD_S = 60.0
+"""Such a job is lent time from this long before an event is due, or from its start if later."""
 LOAN_SLACK_S = 600.0
 """For each event, another scheduler's job may be lent this much more than the event lasts."""
 MAX_FAULT_CHARS = 500
@@ -226,6 +230,8 @@ class ReserveStart(_Request, frozen=True):
     time_limit_s: Annotated[float, Meta(gt=0)] | None = None
     shares: bool = False
     """It may land on a server that runs another job, which could then no longer be frozen."""
+    full_speed: bool = False
+    """It will be registered as a job that may not even be capped."""
 
 
 class Occupied(Struct, frozen=True, gc=False, forbid_unknown_fields=True):

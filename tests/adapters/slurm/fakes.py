@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 from msgspec.structs import asdict, replace
@@ -173,6 +173,7 @@ class FakeCluster:
         self._slurm = slurm
         self.views: dict[str, SimpleNamespace] = {}
         self.windows: list[tuple[float, float]] = []
+        self.deadline_s = 0.0
         self.capped: set[str] = set()
         self.grants = 0
         self.most_servers = 5
@@ -218,8 +219,14 @@ class FakeCluster:
     def status(self):
         at, spans = self._spans()
         events = [
-            SimpleNamespace(state="holding" if start <= at else "booked", start=start, end=end)
-            for start, end in spans
+            SimpleNamespace(
+                state="holding" if due <= at else "booked",
+                start=due - timedelta(seconds=self.deadline_s),
+                due=due,
+                end=end,
+                targets=[],
+            )
+            for due, end in spans
         ]
         return SimpleNamespace(at=at, events=events, versions=SimpleNamespace(format=self.format))
 
@@ -259,8 +266,8 @@ class FakeCluster:
         view.state = view.state if servers else "stopping"
         self._reach()
 
-    def reserve_start(self, workload, servers, **terms):
-        self.asked.append((servers, *terms.values()))
+    def reserve_start(self, workload, servers, full_speed=False, **terms):
+        self.asked.append((servers, *terms.values(), *["full speed"] * full_speed))
         if self.grants == 0 or servers > self.most_servers:
             return Reservation(False, "no room")
         self.grants -= 1

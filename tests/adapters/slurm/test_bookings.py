@@ -131,6 +131,7 @@ def test_joining_a_job_that_can_be_frozen_is_asked_for_as_such(booked):
 
 
 def test_a_job_that_will_not_be_capped_is_asked_for_at_its_peak(world):
+    world.cluster.format = 3
     world.slurm.settings = Policy(budgeted_accounts=frozenset({"grant"}))
     world.cluster.book(DAY_S, 60)
     world.slurm.add(1, account="grant")

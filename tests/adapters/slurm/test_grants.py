@@ -114,3 +114,13 @@ def test_a_question_that_is_invalid_stops_no_other(booked):
     booked.slurm.add(2)
     booked.run(2)
     assert booked.running() == ["2"]
+
+
+@pytest.mark.parametrize("why", ["budget", "purge"])
+def test_a_job_that_can_be_lent_no_time_is_asked_for_at_full_speed(booked, why):
+    booked.slurm.settings = Policy(budgeted_qos=frozenset(["trial"] * (why == "budget")))
+    booked.slurm.book("class", "g1", 0, 2 * DAY_S, *["PURGE_COMP"] * (why == "purge"))
+    booked.slurm.add(1, qos="trial", reservation="class")
+    booked.restart()
+    booked.run()
+    assert booked.cluster.asked == [(1, "never", None, False, "full speed")]

@@ -203,3 +203,22 @@ def test_limits_keep_ahead_while_the_list_of_slowed_jobs_cannot_be_read(world):
     world.cluster.begin_event(600)
     world.run(300)
     assert world.running() == ["1"]
+
+
+def test_a_job_that_ends_within_a_long_deadline_is_lent_nothing(world):
+    world.slurm.add(1, "g1", limit_min=8)
+    world.slurm.add(2, "g2", limit_min=20)
+    world.cluster.deadline_s = 600
+    world.cluster.book(700, 60)
+    world.run(200)
+    assert [job.limit_min for job in world.slurm.placed()] == [8, 20 + 12]
+
+
+def test_a_report_has_the_minutes_that_a_job_would_keep_for_its_warning(world):
+    world.slurm.add(1, "g1", limit_min=5, comment=NEVER)
+    world.cluster.book(265, 10)
+    world.run(274)
+    reported_end = world.slurm.now + world.cluster.occupied[-1]["g1"]
+    world.run(5)
+    [job] = world.slurm.placed()
+    assert EPOCH + 300 < job.ends_at <= reported_end

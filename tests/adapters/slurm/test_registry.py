@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from tests.adapters.slurm.fakes import DAY_S
 from wattlease.adapters.slurm.registry import slurm_jobs
 from wattlease.model.jobs import JobSpec
 
@@ -76,3 +77,27 @@ def test_a_job_that_ends_between_two_pages_hides_no_other(world):
 
     world.cluster.jobs = page
     assert len(slurm_jobs(world.cluster, "running")) == 5
+
+
+@pytest.mark.parametrize(("limit_min", "pause"), [(10, "never"), (2000, "freeze")])
+def test_a_comment_takes_no_job_out_of_a_booking_that_counts_on_it(world, limit_min, pause):
+    world.slurm.add(1, "g1", limit_min=limit_min)
+    world.cluster.book(DAY_S, 60)
+    world.run()
+    world.slurm.change("1", comment="wattlease:pause=never")
+    world.run(2)
+    world.restart()
+    world.run(2)
+    assert world.registered() == [("slurm:1", "g1", pause)]
+    world.cluster.windows.clear()
+    world.run(2)
+    assert world.registered() == [("slurm:1", "g1", "never")]
+
+
+def test_a_job_that_is_joined_before_a_booking_is_registered_as_it_now_is(world):
+    world.slurm.add(1, "g1")
+    world.cluster.book(DAY_S, 60)
+    world.run()
+    world.slurm.add(2, "g1", comment="wattlease:pause=never")
+    world.run(2)
+    assert world.registered() == [("slurm:1", "g1", "never")]

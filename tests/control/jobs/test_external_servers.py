@@ -64,3 +64,16 @@ def test_an_older_format_does_not_take_some_servers_for_the_whole_job():
     assert THIS.codecs[3].encode(api.FinishJob("j"))
     with pytest.raises(TooNewError):
         THIS.codecs[3].encode(api.FinishJob("j", ("a",)))
+
+
+def test_a_server_that_was_declared_dead_and_is_back_ends_no_job(live):
+    back, other = live.names[4:]
+    live.cluster.network.cut.update([back])
+    live.wait(6)
+    assert not isinstance(live.ask(api.DeclareDead(back)), api.Problem)
+    live.cluster.network.cut.clear()
+    live.wait(3)
+    register(live, 2, back, other)
+    live.wait(2)
+    job = live.ask(api.GetJob("slurm-2"))
+    assert (job.state, job.servers) == ("running", [back, other])

@@ -21,6 +21,12 @@ def report(live, busy=0, left_s=None):
     return live.ask(api.ReportOccupancy(occupied))
 
 
+def book_with_room(live, room_mw):
+    offer = live.event("?", 10, notice_s=DAY_S, drop_mw=99)
+    limit_mw = offer.baseline_mw - offer.feasible_mw + room_mw
+    assert live.event("e", 10, notice_s=DAY_S, limit_mw=limit_mw).result == "accepted"
+
+
 @pytest.fixture
 def live():
     return LiveSite(sections=SLURM, jobs=(JobGroup("work", 10),))
@@ -129,3 +135,89 @@ def test_a_start_that_joins_one_part_of_a_job_leaves_only_caps_for_all_its_parts
         assert live.ask(api.SubmitJob(f"part{hall}", spec, names)).id
     live.wait(30)
     assert added_w(live, api.ReserveStart("work", 1, pause="never", shares=True)) >= 12 * 3500
+
+
+def test_no_event_slows_a_job_whose_limit_a_silent_adapter_cannot_move():
+    live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 20, registered=False),))
+    report(live, busy=20, left_s=600)
+    assert live.event("running", 10, hold_s=300, drop_mw=0.002).result == "accepted"
+    live.wait(7)
+    refusal = live.event("new", 10, drop_mw=0.003)
+    assert (refusal.result, refusal.feasible_mw) == ("refused", 0)
+    assert "lent no time" in refusal.reason
+    assert {firm.firm_mw for firm in live.ask(api.GetOffer()).firm} == {0}
+    assert not live.ask(api.AmendEvent("running", 1, hold_s=900)).accepted
+    assert live.ask(api.AmendEvent("running", 1, hold_s=200)).accepted
+    assert live.event("after its limit", 10, notice_s=DAY_S, limit_mw=0.12).result == "accepted"
+    report(live, busy=20, left_s=600)
+    assert live.event("heard", 10, drop_mw=0.003).result == "accepted"
+
+
+def test_a_new_leader_takes_jobs_that_it_has_had_no_report_of_to_have_limits(live):
+    spec = JobSpec("work", pause="freeze", external="slurm:1")
+    live.ask(api.SubmitJob("slurm-1", spec, (live.cluster.site.servers[-1].name,)))
+    live.wait(1)
+    assert live.event("e", 10, notice_s=DAY_S, limit_mw=0.12).result == "refused"
+
+
+def test_a_far_booking_that_any_job_could_bear_is_held_too(live):
+    report(live)
+    assert live.event("slight", 10, notice_s=DAY_S, limit_mw=0.12).result == "accepted"
+    assert len(report(live).holds) == 1
+
+
+def test_a_start_is_charged_with_all_that_an_earlier_event_may_lend_it(live):
+    report(live)
+    live.take_offer("second", 10, notice_s=3600)
+    assert live.event("first", 10, hold_s=10, notice_s=1800, limit_mw=0.12).result == "accepted"
+    assert not live.ask(api.ReserveStart("work", 4, time_limit_s=3600 - 600)).granted
+    assert live.ask(api.ReserveStart("work", 4, time_limit_s=3600 - 900)).granted
+
+
+def test_a_grant_counts_for_as_long_as_its_job_may_take_to_start(live):
+    report(live)
+    offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
+    live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw - 0.01)
+    assert live.ask(api.ReserveStart("work", 2)).granted
+    live.wait(api.GRANT_LIFE_S)
+    assert not live.ask(api.ReserveStart("work", 2)).granted
+
+
+def test_the_alarm_counts_a_granted_start_that_has_yet_to_be_seen(live):
+    report(live)
+    book_with_room(live, 0.006)
+    report(live, busy=1, left_s=120)
+    live.wait(1.5)
+    assert live.ask(api.ReserveStart("work", 2)).granted
+    report(live, busy=1)
+    live.wait(1.5)
+    assert live.status().at_risk
+    live.wait(12)
+    assert not live.status().at_risk
+
+
+def test_a_new_leader_goes_on_pacing_the_jobs_that_queued_up_in_an_event():
+    live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 2),), layout={"ramp_mw_per_s": 0.01})
+    report(live)
+    assert live.event("e", 10, hold_s=5, drop_mw=0.002).result == "accepted"
+    live.wait(40)
+    live.cluster.leader().kill()
+    live.wait(8)
+    assert not all(live.ask(api.ReserveStart("work", 2)).granted for _ in range(8))
+
+
+def test_a_start_at_full_speed_is_charged_its_whole_draw(live):
+    report(live)
+    book_with_room(live, 0.006)
+    assert not live.ask(api.ReserveStart("work", 2, full_speed=True)).granted
+    assert live.ask(api.ReserveStart("work", 2)).granted
+
+
+def test_grants_that_are_counted_twice_make_no_room_for_another():
+    live = LiveSite(8, sections=SLURM, jobs=(JobGroup("work", 2),))
+    report(live)
+    book_with_room(live, 0.0115)
+    assert live.ask(api.ReserveStart("work", 3)).granted
+    report(live, busy=3)
+    live.wait(1)
+    assert not live.ask(api.ReserveStart("work", 3)).granted

@@ -32,7 +32,7 @@ OUTAGE_S = 30.0
 POLICY_S = 60.0
 REPEAT_S = 30.0
 SLICES_FROM_FORMAT = 3
-SHRINKING_FROM_FORMAT = 4
+BOUNDS_FROM_FORMAT = 4
 
 
 class SlurmAdapter:
@@ -47,7 +47,8 @@ class SlurmAdapter:
         self._log = log
         self._registry = Registry(site, rules, cluster, log)
         self._gate = ReservationGate(slurm, log)
-        self._starts = Starts(site, slurm, self._gate, StartGrants(site, rules, cluster, log), log)
+        self._grants = StartGrants(site, rules, cluster, log)
+        self._starts = Starts(site, slurm, self._gate, self._grants, log)
         self._limits = TimeLimits(slurm, log)
         self._slowing = Slowing()
         self._policy: tuple[float, Policy] | None = None
@@ -99,9 +100,12 @@ class SlurmAdapter:
             return
         in_use = status.versions.format if status.versions else math.inf
         self._rules.may_slice = in_use >= SLICES_FROM_FORMAT
-        self._registry.may_shrink = in_use >= SHRINKING_FROM_FORMAT
+        self._registry.may_shrink = self._grants.may_spare = in_use >= BOUNDS_FROM_FORMAT
         with self._trying("register_jobs", now):
-            self._registry.update(view.jobs, self._limits.spared(view), self._starts.in_event, now)
+            spared = self._limits.spared(view)
+            self._registry.update(
+                view.jobs, spared, self._starts.in_event, self._starts.next_at, now
+            )
         if holds is not None:
             with self._trying("admit_jobs", now):
                 self._starts.admit(holds, self._registry.registered(), view)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from wattlease.adapters.slurm.availability import NodeAvailability
 from wattlease.adapters.slurm.gate import ReservationGate, is_let_in
-from wattlease.adapters.slurm.grants import Question, StartGrants
+from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import NodeHold, is_place
 from wattlease.adapters.slurm.ports import QueueEntry, Slurm, SlurmReservation
 from wattlease.adapters.slurm.registry import Registered
@@ -114,15 +114,14 @@ class QueueAdmission:
         now, grants = self.view.now, self.grants
         shares = preempts or not self.registered.freezable.isdisjoint(nodes)
 
-        def question(servers: int) -> Question | None:
-            return grants.question(job, nodes, servers, shares, self.view.policy)
-
         def granted(servers: int) -> bool:
-            return (asked := question(servers)) is not None and grants.granted(asked, now)
+            question = grants.question(job, nodes, servers, shares, self.view)
+            return question is not None and grants.granted(question, now)
 
-        least = question(job.node_count)
+        least = grants.question(job, nodes, job.node_count, shares, self.view)
         if least is not None and grants.is_worth_asking(least, now):
-            most = self._most_nodes(job, barred)
+            possible = self.availability.ever_open_to(job, barred)
+            most = int(min(self._most_nodes(job), len(possible)))
             if granted(most):
                 return barred
             few = nodes if preempts else self.availability.fewest(job, nodes)
@@ -133,13 +132,10 @@ class QueueAdmission:
         self.refused |= least is not None
         return None
 
-    def _most_nodes(self, job: QueueEntry, barred: set[str]) -> int:
-        most: float = max(job.node_count, job.most_nodes)
-        if most == job.node_count and (job.cpus > most or job.gres):
-            most = self.slurm.most_nodes(job)
-        if most <= job.node_count:
-            return job.node_count
-        return int(min(most, len(self.availability.ever_open_to(job, barred))))
+    def _most_nodes(self, job: QueueEntry) -> float:
+        most = max(job.node_count, job.most_nodes)
+        unsure = most == job.node_count and (job.cpus > most or job.gres)
+        return max(self.slurm.most_nodes(job), most) if unsure else most
 
     def _has_place(self, nodes: list[str]) -> bool:
         places = filter(is_place, self.view.reservations)

@@ -7,7 +7,7 @@ import math
 import re
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Hashable
 from itertools import accumulate
 
 from wattlease.adapters.slurm.holds import HoldSpan, NodeHold
@@ -32,6 +32,7 @@ class NodeAvailability:
         self._idle_cpus = {node.name: node.idle_cpus for node in nodes}
         self._free_at = dict(view.free_at)
         self._victims_of: dict[tuple[int, str], list[QueueEntry]] = {}
+        self._suited: dict[Hashable, set[str]] = {}
         self._taken: set[str] = set()
         self._places: list[NodeHold] = []
 
@@ -77,8 +78,11 @@ class NodeAvailability:
 
     def ever_open_to(self, job: QueueEntry, barred: Collection[str]) -> set[str]:
         """With those that are busy now, since any may be free by the time that Slurm starts it."""
-        nodes = (node for name in job.partitions for node in self._in_partition[name])
-        return {node.name for node in nodes if node.name not in barred and _suits(job, node)}
+        needs = job.partitions, job.excluded, job.gres, job.features
+        if needs not in self._suited:
+            nodes = (node for name in job.partitions for node in self._in_partition[name])
+            self._suited[needs] = {node.name for node in nodes if _suits(job, node)}
+        return self._suited[needs].difference(barred)
 
     def fewest(self, job: QueueEntry, nodes: list[str]) -> list[str]:
         """Of these, as few as have the CPUs that it needs."""

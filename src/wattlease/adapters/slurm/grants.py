@@ -4,9 +4,10 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
-from wattlease.adapters.slurm.limits import is_budgeted
-from wattlease.adapters.slurm.ports import ClusterApi, LogPort, Policy, QueueEntry
+from wattlease.adapters.slurm.limits import why_unlendable
+from wattlease.adapters.slurm.ports import ClusterApi, LogPort, QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
+from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError
 from wattlease.model.api import ExternalPause
 from wattlease.model.site import Site
@@ -22,6 +23,7 @@ class Question(NamedTuple):
     pause: ExternalPause
     for_s: float
     shares: bool
+    full_speed: bool
 
     def exceeds(self, other: "Question") -> bool:
         alike = self._replace(servers=other.servers, for_s=other.for_s) == other
@@ -36,6 +38,8 @@ class StartGrants:
         self._log = log
         self._refused_at: dict[Question, float] = {}
         self._registering = False
+        self.may_spare = True
+        """False during an upgrade from a release whose questions lack `full_speed`."""
 
     def begin_pass(self, holding: bool, registering: bool, now: float) -> None:
         """Unless the cluster is `registering` our jobs, it can only cap those that start.
@@ -47,21 +51,22 @@ class StartGrants:
         self._refused_at = {} if holding else recent
 
     def question(
-        self, job: QueueEntry, nodes: Collection[str], servers: int, shares: bool, policy: Policy
+        self, job: QueueEntry, nodes: Collection[str], servers: int, shares: bool, view: SlurmView
     ) -> Question | None:
-        """None if no node that it could get is a server with a workload."""
+        """For the hungriest type among `nodes`. None if none is a server with a workload."""
         site = self._site
         kinds = {site.servers[site.index_of[name]].type for name in nodes if name in site.index_of}
         specs = list(filter(None, (self._rules.spec(job, kind, 1) for kind in kinds)))
         if not specs:
             return None
         spec = max(specs, key=lambda spec: site.workload_named[spec.workload].busy_w)
-        pause = self._rules.surest_pause(job) if job.exclusive and self._registering else "never"
-        if is_budgeted(job, policy):  # It will not be capped, so it counts as more that are.
-            pause = "never"
+        full_speed = why_unlendable(job, view) is not None
+        pausable = job.exclusive and self._registering and not full_speed
+        pause = self._rules.surest_pause(job) if pausable else "never"
+        if full_speed and not self.may_spare:  # It counts as more jobs that can be capped.
             servers = min(math.ceil(servers * self._uncapped_ratio(kinds)), len(site.servers))
-        for_s = job.limit_s + policy.overrun_s
-        return Question(spec.workload, servers, pause, for_s, shares)
+        for_s = job.limit_s + view.policy.overrun_s
+        return Question(spec.workload, servers, pause, for_s, shares, full_speed and self.may_spare)
 
     def is_worth_asking(self, question: Question, now: float) -> bool:
         refusals = sum(at == now for at in self._refused_at.values())
@@ -71,11 +76,16 @@ class StartGrants:
         return self.is_worth_asking(question, now) and self._ask(question, now)
 
     def _ask(self, question: Question, now: float) -> bool:
-        workload, servers, pause, for_s, shares = question
+        workload, servers, pause, for_s, shares, full_speed = question
         limit_s = for_s if 0 < for_s < math.inf else None
         try:
             granted = self._cluster.reserve_start(
-                workload, servers, pause=pause, time_limit_s=limit_s, shares=shares
+                workload,
+                servers,
+                pause=pause,
+                time_limit_s=limit_s,
+                shares=shares,
+                full_speed=full_speed,
             ).granted
         except ApiError as error:
             if error.code != "invalid":

@@ -44,12 +44,19 @@ class Change(NamedTuple):
     of_step: bool = False
 
 
-def is_budgeted(job: QueueEntry, policy: Policy) -> bool:
+def _is_budgeted(job: QueueEntry, policy: Policy) -> bool:
     return (
         job.qos in policy.budgeted_qos
         or job.account in policy.budgeted_accounts
         or not policy.budgeted_partitions.isdisjoint(job.partitions)
     )
+
+
+def why_unlendable(job: QueueEntry, view: SlurmView) -> str | None:
+    """As far as can be told before it starts."""
+    if _is_budgeted(job, view.policy):
+        return "a budget of minutes applies to it"
+    return "its reservation would be purged" if _is_purged(job, view) else None
 
 
 class TimeLimits:
@@ -101,12 +108,10 @@ class TimeLimits:
     def _why_fixed(self, job: QueueEntry, split_step: bool, view: SlurmView) -> str | None:
         causes = {
             "it has been preempted": job.preempted,
-            "a budget of minutes applies to it": is_budgeted(job, view.policy),
             "scontrol cannot address a heterogeneous step": split_step,
-            "its reservation would be purged": _is_purged(job, view),
             "Slurm refuses the change": self._refusals[job.id] >= REFUSALS,
         }
-        return next((why for why, applies in causes.items() if applies), None)
+        return next((why for why, applies in causes.items() if applies), why_unlendable(job, view))
 
     def _changes(
         self,

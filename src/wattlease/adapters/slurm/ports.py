@@ -226,6 +226,7 @@ class ClusterApi(Protocol):
         pause: ExternalPause = "never",
         time_limit_s: float | None = None,
         shares: bool = False,
+        full_speed: bool = False,
     ) -> Reservation: ...
 
 

@@ -1,6 +1,7 @@
 """Keeps the cluster's list of external jobs equal to what Slurm runs."""
 
 import secrets
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import partial
 from operator import attrgetter
@@ -11,7 +12,9 @@ from wattlease.adapters.slurm.ports import ClusterApi, LogPort, QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
 from wattlease.api.errors import ApiError
 from wattlease.client.paging import collect
+from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
+from wattlease.model.slices import pattern_of
 from wattlease.model.views import JobView
 from wattlease.runner.slurm import PREFIX, job_ids
 
@@ -36,6 +39,12 @@ def slurm_jobs(
 ) -> list[JobView]:
     views = collect(partial(cluster.jobs, state=state, affected=affected), attrgetter("id")).items
     return [view for view in views if (view.spec.external or "").startswith(PREFIX)]
+
+
+def _least_run(spec: JobSpec) -> float:
+    """The share of the time for which a job runs when it is paused."""
+    pattern = pattern_of(spec)
+    return pattern.duty if pattern else float(spec.pause == "never")
 
 
 def _in_use(
@@ -76,16 +85,25 @@ class Registry:
         return ours - known if self._reread_at else set()
 
     def update(
-        self, jobs: list[QueueEntry], spared: Collection[str], holding: bool, now: float
+        self,
+        jobs: list[QueueEntry],
+        spared: Collection[str],
+        holding: bool,
+        hold_at: float,
+        now: float,
     ) -> None:
-        """`spared` has the ids of the jobs that must not be slowed."""
+        """`spared` has the ids of the jobs that must not be slowed.
+
+        An event counts on those that are still running at `hold_at`, as they are registered.
+        """
         try:
             parts = parts_of(jobs, spared, self._site, self._rules)
             wanted = {part.servers: part for part in parts}
             if not 0 < self._reread_at - now <= REREAD_S:
                 self._reread(wanted, now)
             by_id = {job.id: job for job in jobs}
-            self._let_go(wanted, {job.id: job.nodes for job in jobs if holding}, spared)
+            unchanging = jobs if holding else self._backing_out(wanted, by_id, hold_at)
+            self._let_go(wanted, {job.id: job.nodes for job in unchanging}, spared)
             if self._stopping != set():
                 stopping = slurm_jobs(self._cluster, "stopping")
                 self._stopping = {server for view in stopping for server in view.servers}
@@ -108,6 +126,29 @@ class Registry:
         self._registered = known
         self._stopping = None
         self._reread_at = now + REREAD_S
+
+    def _backing_out(
+        self, wanted: dict[tuple[str, ...], JobPart], jobs: dict[str, QueueEntry], hold_at: float
+    ) -> list[QueueEntry]:
+        """The jobs that an event counts on, and whose own rules would now give it less."""
+        wanted_on = {server: part.spec for part in wanted.values() for server in part.servers}
+        tenants = defaultdict(list)
+        for job in jobs.values():
+            for node in job.nodes:
+                tenants[node].append(job.id)
+        backing_out = []
+        for part in self._registered.values():
+            if wanted.get(part.servers) == part:
+                continue
+            ids = job_ids(part.spec.external or "")
+            own = [jobs[id] for id in ids if id in jobs]
+            specs = [wanted_on[server] for server in part.servers if server in wanted_on]
+            newcomers = {id for server in part.servers for id in tenants[server]} - set(ids)
+            counted = any(job.ends_at > hold_at for job in own)
+            less = any(_least_run(spec) > _least_run(part.spec) for spec in specs)
+            if counted and less and not (newcomers or any(job.suspended for job in own)):
+                backing_out += own
+        return backing_out
 
     def _let_go(
         self,

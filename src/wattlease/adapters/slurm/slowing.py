@@ -1,8 +1,11 @@
 """Which of Slurm's jobs the cluster is slowing, since when, and for how long it may go on."""
 
+from datetime import timedelta
+
 from wattlease.adapters.slurm.holds import HoldSpan
 from wattlease.adapters.slurm.loans import UpcomingEvents
 from wattlease.adapters.slurm.view import SlurmView
+from wattlease.model.api import LOAN_LEAD_S
 from wattlease.model.views import JobView, Status
 
 PASSING_S = 30.0
@@ -10,17 +13,15 @@ PASSING_S = 30.0
 
 
 def upcoming_of(status: Status, watched_since: float, now: float) -> UpcomingEvents:
-    begun, booked = [], []
+    begun: list[HoldSpan] = []
+    booked: list[HoldSpan] = []
     for event in status.events:
-        span = HoldSpan(
-            *(now + (at - status.at).total_seconds() for at in (event.start, event.end))
-        )
-        if event.state in ("shedding", "holding") or (
-            event.state == "booked" and span.since <= now
-        ):
-            begun.append(span)
-        elif event.state == "booked":
-            booked.append(span)
+        due = min((target.since for target in event.targets), default=event.due)
+        times = max(event.start, due - timedelta(seconds=LOAN_LEAD_S)), event.end
+        span = HoldSpan(*(now + (at - status.at).total_seconds() for at in times))
+        if event.state in ("booked", "shedding", "holding"):
+            early_s = 0.0 if event.state == "booked" else LOAN_LEAD_S
+            (begun if span.since - early_s <= now else booked).append(span)
     in_force = None
     if begun:
         in_force = HoldSpan(min(min(begun).since, now), max(span.until for span in begun))

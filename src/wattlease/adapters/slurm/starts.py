@@ -75,12 +75,15 @@ class Starts:
         self._reader = ThreadPoolExecutor(1, thread_name_prefix="queue")
         self._reading: Future[list[QueueEntry]] | None = None
         self.in_event = False
+        self.next_at = math.inf
+        """When the first span that an event needs begins."""
         self._idle_at = -math.inf
         """When last no hold was on, and no waiting job was left altered."""
 
     def hold(self, spans: list[HoldSpan], view: SlurmView) -> list[SlurmReservation]:
         now, made = view.now, list(filter(is_hold, view.reservations))
         in_event = any(span.since <= now for span in spans)
+        self.next_at = min(spans).since - view.policy.overrun_s if spans else math.inf
         if in_event != self.in_event:
             self.in_event = in_event
             self._turns.forget_refusals()

@@ -4,8 +4,9 @@ from collections.abc import Hashable
 from typing import NamedTuple
 
 from wattlease.adapters.slurm.ports import QueueEntry
+from wattlease.model.api import GRANT_LIFE_S
 
-TURN_S = 10.0
+TURN_S = GRANT_LIFE_S
 """A job that has not started this long after it was given nodes loses them."""
 SLOW_TRIES = 9
 """Only backfill starts a heterogeneous job, by default every 30 s. One that preempts gets as many

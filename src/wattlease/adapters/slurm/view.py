@@ -33,10 +33,18 @@ class SlurmView:
 
     def occupancy(self, servers: Container[str]) -> list[Occupied]:
         groups: dict[float | None, list[str]] = defaultdict(list)
-        for node, free_at in _last_by_node(self.jobs, _end_unless_slowed).items():
+        for node, free_at in _last_by_node(self.jobs, self._end_unless_slowed).items():
             if node in servers:
                 groups[_rounded(max(free_at - self.now, 0) + self.policy.overrun_s)].append(node)
         return [Occupied(tuple(nodes), left_s) for left_s, nodes in groups.items()]
+
+    def _end_unless_slowed(self, job: QueueEntry) -> float:
+        """If a loan for events to come were taken back now. The leader allows for those itself."""
+        loan, lent_min = loans.loan_of(job), loans.lent_min(job)
+        if loan is None or not loan.early:
+            return job.ends_at
+        warned_at = self.now + 60 * (loan.notice_min(job.limit_s / 60 - lent_min) + 1)
+        return min(max(job.ends_at - 60 * lent_min, warned_at), job.ends_at)
 
     def evicted_at(self, job: QueueEntry) -> float:
         """When the end of its reservation kills it."""
@@ -54,12 +62,6 @@ class SlurmView:
 def _last_by_node(jobs: list[QueueEntry], end: Callable[[QueueEntry], float]) -> dict[str, float]:
     ends = sorted(((end(job), job.nodes) for job in jobs), key=lambda each: each[0])
     return {node: at for at, nodes in ends for node in nodes}
-
-
-def _end_unless_slowed(job: QueueEntry) -> float:
-    """Without a loan for events to come, since the leader allows for those itself."""
-    loan = loans.loan_of(job)
-    return job.ends_at - 60 * loans.lent_min(job) * bool(loan and loan.early)
 
 
 def _rounded(left_s: float) -> float | None:

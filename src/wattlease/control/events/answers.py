@@ -269,7 +269,7 @@ class Events:
         just_elected = now < self.fleet.since + LATE_S
         if limit.due <= now:
             self._refuse(event, 0.0, f"the deadline passed {now - limit.due:.1f} s ago")
-        elif fault := snapshot.unmetered(limit.scope):
+        elif fault := snapshot.unpromisable(limit.scope, limit.start):
             if just_elected:
                 raise ProblemError("unavailable", fault)
             self._refuse(event, 0.0, fault)
@@ -283,7 +283,7 @@ class Events:
         schedule, parts = self.schedules.current(snapshot), self.commitments.parts(event)
         if any(limit.fall_w for limit in self.commitments.of(event.request.id)):
             self._follow(((event, limit) for limit in parts if limit.floating), snapshot)
-        if event.end > old.end and (fault := snapshot.unmetered(parts[-1].scope)):
+        if event.end > old.end and (fault := snapshot.unpromisable(parts[-1].scope, snapshot.now)):
             self._refuse(event, 0.0, fault)
         elif other := gate.objection(schedule, _replaced(schedule, event.request.id, parts)):
             self._refuse(event, 0.0, harm(other, event.request.id))

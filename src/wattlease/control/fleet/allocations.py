@@ -107,6 +107,10 @@ class Allocations:
     def gangs(self) -> Gangs:
         return Gangs(self.head)
 
+    @property
+    def has_external(self) -> bool:
+        return bool(self._parts)
+
     def ties(self, gangs: Gangs) -> Ties:
         heads = gangs.heads if self._parts else gangs.heads[:0]
         return Ties(np.where(self.number[heads] > 0, self._whole[heads], -1 - heads))

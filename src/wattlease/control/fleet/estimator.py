@@ -236,6 +236,7 @@ class Estimator:
             & self._inventory.may_sleep,
             ends_at=np.minimum(allocations.ends_s - self._clock.seconds(0), self.occupancy.ends_at),
             scheduler_silent=self.occupancy.scheduler_silent(now),
+            unlent_until=self.occupancy.unlent_until(now),
         )
 
     def _wants(self, measured: Mask, now: LeaseTime) -> tuple[_Wants, _Wants]:

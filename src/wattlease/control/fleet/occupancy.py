@@ -59,6 +59,14 @@ class Occupancy:
         poll_s = self._inventory.scheduler_poll_s
         return poll_s is not None and now - self._reported_at > MISSED_POLLS * poll_s + POLL_SLACK_S
 
+    def unlent_until(self, now: LeaseTime) -> LeaseTime:
+        """Until when a job may run whose time limit nobody could move, were we to slow it."""
+        if not self.scheduler_silent(now):
+            return LONG_AGO
+        if self._reported_at == LONG_AGO:
+            return NEVER if self._allocations.has_external else LONG_AGO
+        return float(self.ends_at[self.ends_at < NEVER].max(initial=LONG_AGO))
+
     def hot(self) -> Mask:
         """The servers whose last reading is above idle, and above what a job leaves behind."""
         readings = self._fleet.readings

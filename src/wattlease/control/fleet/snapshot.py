@@ -62,6 +62,8 @@ class FleetSnapshot:
     ends_at: Floats
     """When a time limit ends what runs there."""
     scheduler_silent: bool
+    unlent_until: LeaseTime
+    """While its adapter is silent: the last of the other scheduler's time limits."""
 
     @property
     def ratings(self) -> Ratings:
@@ -141,6 +143,12 @@ class FleetSnapshot:
     def unmetered(self, scope: int) -> str | None:
         """Why the scope's power is unknown, if it is settled on a site meter."""
         return self.meter_fault if scope == WHOLE_SITE else None
+
+    def unpromisable(self, scope: int, since: LeaseTime) -> str | None:
+        """Why no new limit can be promised from then on, however slight."""
+        if max(since, self.now) < self.unlent_until:
+            return "the scheduler's adapter is silent, so a slowed job could be lent no time"
+        return self.unmetered(scope)
 
     def offset_w(self, scope: int) -> float:
         return self.envelope.offset_w(scope)

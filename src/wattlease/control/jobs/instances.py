@@ -138,8 +138,7 @@ class InstanceReconciler:
 
     def _lose(self, job: JobRecord, server: int, how: str) -> None:
         """To end another scheduler's job would thaw it on the servers where it goes on."""
-        lost = {x for x in self.allocations.servers_of[job.number] if self._is_gone(x, job.token)}
-        if not self._free(job, lost):
+        if not self._free(job, {server}):
             self._break(job, f"{self.inventory.names[server]} {how}")
 
     def _jobs_on(self, servers: Mask) -> list[tuple[int, JobRecord]]:
@@ -165,7 +164,9 @@ class InstanceReconciler:
         for server, job in self._jobs_on(live & (self._gone_token == allocations.token)):
             self._lose(job, server, "lost power")
         for server, job in self._jobs_on(live & allocations.dead):
-            self._lose(job, server, "was declared dead")
+            # Another scheduler knows nothing of that, and uses a server that has come back.
+            if not (job.spec.external and snapshot.responsive[server]):
+                self._lose(job, server, "was declared dead")
         reporting = live & snapshot.current & snapshot.responsive
         self._end_failed(reporting & (snapshot.phase == Phase.FAILED), snapshot.now)
         done = reporting & (snapshot.phase == Phase.DONE)

@@ -1,6 +1,6 @@
 """Another scheduler's starts, which must pass the same test as our own."""
 
-from dataclasses import dataclass, replace
+from dataclasses import InitVar, dataclass, replace
 from functools import partial
 
 from wattlease.control.arrays import LONG_AGO
@@ -17,9 +17,12 @@ from wattlease.control.power.limits import Limit
 from wattlease.control.power.schedule import RECOVERY_S, Schedule
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.power.slots import merged
+from wattlease.ledger.state import Ledger
 from wattlease.model import api, views
 from wattlease.model.timing import LeaseTime
 
+RECENT_EVENTS = 100
+"""A new leader looks among this many for the one that ended last."""
 BACKLOG_S = 600.0
 """The jobs that queued up during an event start within the ramp limit, for this long after it."""
 
@@ -33,9 +36,14 @@ class OtherScheduler:
     schedules: ScheduleSource
     governor: Governor
     clock: CalendarClock
+    ledger: InitVar[Ledger]
+    now: InitVar[LeaseTime]
 
-    def __post_init__(self) -> None:
-        self._held_at = LONG_AGO
+    def __post_init__(self, ledger: Ledger, now: LeaseTime) -> None:
+        calendar = self.clock.calendar(now)
+        ends = (ledger.state.events[name].end for name in ledger.accepted_ids(RECENT_EVENTS))
+        ago_s = [(calendar - end).total_seconds() for end in ends if end <= calendar]
+        self._held_at = now - min(ago_s) if ago_s else LONG_AGO
         self.fault: str | None = None
 
     def reserve(
@@ -46,26 +54,26 @@ class OtherScheduler:
         schedule = self.schedules.current(snapshot)
         with_it = replace(schedule.floor_cache, arrivals=self.arrivals.let_in(snapshot, request))
         demand_w = partial(_demand_w, request, snapshot)
-        if eroded := gate.objection_to_starts(schedule, schedule.under(with_it), demand_w):
+        # Grants that count twice could fill every free server, and then no start would seem worse.
+        present = self.as_seen(snapshot)
+        if eroded := gate.objection_to_starts(present, schedule.under(with_it), demand_w):
             return views.Reservation(False, f"event {eroded.id!r} could not bear it")
         # Long after an event it starts jobs as it likes, so the ramp is no reason to wait.
         if self._is_held(now) or now < self._held_at + BACKLOG_S:
             rise_w = request.servers * (kind.min_cap_w - kind.idle_w)
             if not may_raise or not self.governor.claim_anywhere(rise_w, now, GRANTED_S):
                 return views.Reservation(False, "there is no room under the limit or the ramp now")
-        self.arrivals.granted(request, now)
+        self.arrivals.granted(request, snapshot)
         return views.Reservation(True, "start it now")
 
     def as_seen(self, snapshot: FleetSnapshot) -> Schedule:
-        """The schedule for the alarm. A grant outlasts its job's start, and so counts it twice.
-
-        That is safe for admission. But a grant has passed the gate, so it endangers nothing.
-        """
+        """The likeliest schedule. The usual one counts a job twice until its grant lapses."""
         schedule = self.schedules.current(snapshot)
         if not self.arrivals.has_grants(snapshot.now) or all(x.holds for x in schedule.slots):
             return schedule
-        placing = self.arrivals.placing_in(snapshot)
-        return schedule.under(replace(schedule.floor_cache, arrivals=lambda _: placing))
+        return schedule.under(
+            replace(schedule.floor_cache, arrivals=self.arrivals.unseen(snapshot))
+        )
 
     def holds(self, snapshot: FleetSnapshot) -> views.Holds:
         calendar = self.clock.calendar
@@ -97,10 +105,15 @@ def _demand_w(request: api.ReserveStart, snapshot: FleetSnapshot, limit: Limit) 
 
 
 def _guarded(schedule: Schedule) -> list[tuple[LeaseTime, LeaseTime]]:
-    """A commitment that is far off needs no hold if it could bear any job on every server."""
+    """A commitment that is far off needs no hold if it could bear any job on every server.
+
+    But where an adapter lends time, a job that began unseen would be capped with no loan.
+    """
+    lends = schedule.floor_cache.snapshot.inventory.scheduler_poll_s is not None
     return [
         (max(last_end, schedule.now), limit.end + RECOVERY_S)
         for limit, last_end in schedule.last_ends()
-        if schedule.is_near(limit)
+        if lends
+        or schedule.is_near(limit)
         or schedule.floor_cache.floor(limit.scope, False, crowded=True).power_w > limit.target_w
     ]

@@ -96,7 +96,7 @@ class Admission:
     def offer(self) -> FirmOffer:
         """The drop that will still be accepted a moment from now, even across a failover."""
         snapshot, asked, timing = self._snapshot, self._asked, self._site.timing
-        if fault := snapshot.unmetered(asked.scope):
+        if fault := snapshot.unpromisable(asked.scope, asked.start):
             return FirmOffer(0.0, fault)
         sure_s = self._sure_s
         after_s = OFFER_FAILOVERS * timing.failover_s

@@ -5,18 +5,19 @@ from dataclasses import dataclass
 from functools import cache
 
 import numpy as np
+from msgspec.structs import replace
 
-from wattlease.control.arrays import NEVER
+from wattlease.control.arrays import NEVER, Ints
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Arrival
-from wattlease.model.api import ReserveStart
+from wattlease.model.api import GRANT_LIFE_S, ReserveStart
 from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime
 
 OFFER_LIFE_S = 1.0
 """No start that an offer did not count is logged within this of it."""
-GRANTED_S = 5.0
+GRANTED_S = GRANT_LIFE_S + 2.0
 """A start that another scheduler was granted is in its reports by then."""
 
 
@@ -24,6 +25,13 @@ GRANTED_S = 5.0
 class Granted:
     request: ReserveStart
     at: LeaseTime
+    tenants: Ints
+    """What each server ran then."""
+
+
+def _tenants(snapshot: FleetSnapshot) -> Ints:
+    """A job's number, 0 for load of no known job, or -1."""
+    return np.where(snapshot.has_job, snapshot.allocations.number, -1)
 
 
 def ends_at(time_limit_s: float | None, now: LeaseTime) -> LeaseTime:
@@ -66,9 +74,10 @@ class Arrivals:
         self._placing.pop(job, None)
         self.version += 1
 
-    def granted(self, request: ReserveStart, now: LeaseTime) -> None:
+    def granted(self, request: ReserveStart, snapshot: FleetSnapshot) -> None:
+        now = snapshot.now
         self._granted = [each for each in self._granted if now < each.at + GRANTED_S]
-        self._granted.append(Granted(request, now))
+        self._granted.append(Granted(request, now, _tenants(snapshot)))
         self.version += 1
 
     def has_grants(self, now: LeaseTime) -> bool:
@@ -86,6 +95,21 @@ class Arrivals:
         placing = self.placing_in(snapshot)
         requests = [x.request for x in self._granted if snapshot.now < x.at + GRANTED_S]
         return cache(lambda scope: [*placing, *_at_worst([*requests, *more], snapshot, scope)])
+
+    def unseen(self, snapshot: FleetSnapshot) -> Callable[[int], Sequence[Arrival]]:
+        """As `let_in`, but a server that has got new load since a grant is taken to be its job's.
+
+        That is a guess, since short jobs start with no grant, and one that shares shows nothing.
+        """
+        tenants, requests = _tenants(snapshot), []
+        unclaimed = tenants >= 0
+        for each in reversed([x for x in self._granted if snapshot.now < x.at + GRANTED_S]):
+            seen = np.flatnonzero(unclaimed & (tenants != each.tenants))[: each.request.servers]
+            unclaimed[seen] = False
+            if left := each.request.servers - len(seen):
+                requests.append(replace(each.request, servers=left, shares=False))
+        placing = self.placing_in(snapshot)
+        return cache(lambda scope: [*placing, *_at_worst(requests, snapshot, scope)])
 
     def returning(self) -> list[Arrival]:
         """The waiting jobs that have run before, each where it last was."""
@@ -107,7 +131,9 @@ def _at_worst(requests: list[ReserveStart], snapshot: FleetSnapshot, scope: int)
     for request in requests:
         kind = inventory.site.workload_named[request.workload].server_type
         fits = unused & (inventory.type == inventory.type_index[kind])
-        spec = JobSpec(request.workload, pause=request.pause, external="granted")
+        spec = JobSpec(
+            request.workload, pause=request.pause, external="granted", full_speed=request.full_speed
+        )
         # It names the hungriest type that it may get. Once those are full, it takes others.
         free = unused & ~snapshot.has_job
         free_ones = np.append(np.flatnonzero(free & fits), np.flatnonzero(free & ~fits))

@@ -25,6 +25,7 @@ from wattlease.control.power.slots import (
     SlotFinder,
     merged,
 )
+from wattlease.model.api import LOAN_LEAD_S, LOAN_SLACK_S
 from wattlease.model.timing import LeaseTime
 
 RECOVERY_S = 60.0
@@ -181,7 +182,8 @@ class Schedule:
 
         Earlier events hold jobs back, and jobs get that time back. Even a limit that is above the
         load does so: more jobs may start, and each is capped at what is thought to be its peak.
-        Nor does a time limit run down while its job waits for the ramp.
+        Nor does a time limit run down while its job waits for the ramp. Another scheduler's jobs
+        may keep all that they were lent in advance.
         """
         if not self.limits:
             return
@@ -189,11 +191,14 @@ class Schedule:
         lent_s, recovery_s = max(backlog_s - SLIP_S, 0.0), max(recovery_s, RECOVERY_S)
         held_until, delay = self.now + lent_s, self._delay
         ending_s = ENDING_S + self._site.power_off_s * self.floor_cache.snapshot.inventory.may_sleep
+        lends = self.floor_cache.snapshot.inventory.scheduler_poll_s is not None
+        margin_s = (LOAN_LEAD_S + LOAN_SLACK_S) * lends
         for limit in sorted([*self.limits, delay], key=lambda x: x.due) if delay else self.limits:
             begin = limit.due - self.lead_s
             if limit is not delay:
                 yield limit, begin - ending_s - lent_s + max(held_until - max(begin, self.now), 0)
             lent_s += max(limit.end + recovery_s - max(begin, held_until), 0)
+            lent_s += margin_s
             held_until = max(held_until, limit.end + recovery_s)
 
     def _parked_by(self, limit: Limit) -> LeaseTime:
