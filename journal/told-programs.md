@@ -15,7 +15,8 @@ one side for all cases, and testers broke both. This is the evidence that there 
 | it ended within 1 s | obeyed | a job of half an hour ends in a given second once in 1,800 times |
 | none of these | finished | a last phase ignores the order, and takes a while |
 
-A program that is told during a long start, and then exits before its first save, looks exactly like one in its last phase. That remains open.
+A program that is told during a long start, and then exits before its first save, looks exactly like one in its last phase. That remains open. So a `done` that was
+inferred says so, and keeps its checkpoint.
 
 In a gang, each rank votes one number in the round that 0.3.0 used for "I wrote". Below 0 means that it stopped, and a save's vote carries its duration. So the rounds are
 the same, and a gang can still mix releases. A rank whose files are no good says so by failing the copy, which all releases understand.

@@ -238,7 +238,7 @@ class TestAnExitWithNothingWritten:
     def test_a_program_in_its_last_phase_has_finished(self, yard, wrapper):
         runner = tell(yard, job(yard, f"listen(); {OLD}; wait(); time.sleep(2.5)", wrapper))
         assert exit_code(runner) == 0 and starts(runner, 1)
-        assert "taken to have finished" in runner.log(1)
+        assert "taken to have finished" in runner.log(1) and scan(runner).ended_when_told
 
     def test_one_that_saves_when_told_has_finished_however_soon_it_ends(self, yard):
         body = f"listen(); os.path.exists('state') and ({OLD}, wait(), os._exit(0)); wait(); save()"

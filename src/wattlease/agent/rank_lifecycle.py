@@ -88,7 +88,7 @@ class RankLifecycle:
         """For one report. Any report may be lost, so each one tells of a rank that has failed."""
         replies, rank = tuple(self.replies), self.rank
         self.replies.clear()
-        if rank is not None and rank.exit_code:
+        if rank is not None and (rank.exit_code or rank.ended_when_told):
             return *replies, Failed(rank.token, rank.exit_code, rank.cause[:MAX_CAUSE], rank.ran)
         return replies
 

@@ -47,6 +47,8 @@ class RankStatus:
     """The room that `saved` takes; 0 if the rank would have no use for a copy of it."""
     resumed: int = 0
     """The kept checkpoint that the program was given, and may still be reading."""
+    ended_when_told: bool = False
+    """An unmodified program is only taken to have finished."""
 
     def __post_init__(self) -> None:
         if max(abs(self.progress_s), abs(self.saved_progress_s)) > MAX_PROGRESS_S:

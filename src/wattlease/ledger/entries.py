@@ -137,6 +137,8 @@ class JobStopping(_Entry, frozen=True):
     note: str = ""
     failed: bool = False
     failure: Failure | None = None
+    inferred: bool = False
+    """It is only taken to be done, so it keeps its checkpoint as a failed job does."""
 
 
 class JobStopped(_Entry, frozen=True):

@@ -368,14 +368,14 @@ class Ledger:
                     "its checkpoint is gone, so it probably ended before the log was restored"
                 )
                 self._enter(job, "failed")
-            case entries.JobRestarted(token=job.token) as again, "failed" if not job.over:
+            case entries.JobRestarted(token=job.token) as again, "failed" | "done" if not job.over:
                 if again.previous and job.previous:
                     job.checkpoint, job.previous = job.previous, job.checkpoint
                 job.failures, job.failed_on, job.kept_until, job.note = 0, (), None, ""
                 job.why, job.restarts = "crashed", job.restarts + 1
                 self._enter(job, "queued")
                 self._audit(record, "job restarted", job.id)
-            case entries.CheckpointExpired(token=job.token), "failed" if not job.over:
+            case entries.CheckpointExpired(token=job.token), "failed" | "done" if not job.over:
                 job.checkpoint = job.previous = job.kept_until = None
             case entries.JobCancelled(), _ if not job.over:
                 job.kept_until = None
@@ -407,6 +407,8 @@ class Ledger:
             job.then = "failed"
         elif record.format >= 3 and stopping.failure:
             job.failed_on = (*job.failed_on, stopping.failure)[-MOST_FAILURES:]
+        if stopping.inferred and job.checkpoint:
+            job.kept_until = record.at + KEPT_FOR
         job.restarts += job.then == "queued"
         self._enter(job, "stopping")
 

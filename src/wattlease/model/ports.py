@@ -61,6 +61,8 @@ class Rank(Struct, gc=False):
     """False if it failed because the server could not make ready for it."""
     awaits_verdict: bool = False
     """It has saved, and does no work until it hears whether that checkpoint counts."""
+    ended_when_told: bool = False
+    """It has exited 0 in answer to an order to save, and wrote nothing."""
 
 
 class LocalCheckpoint(Struct, frozen=True):

@@ -112,7 +112,7 @@ class Failed(_Tagged, frozen=True):
 
     token: int
     exit_code: int | None
-    """None for a restore, which leaves the server empty."""
+    """None for a restore, which leaves the server empty. 0 if it is only taken to have finished."""
     cause: str
     ran: bool = True
     """False if the server could not make ready for the program, which then is not at fault."""

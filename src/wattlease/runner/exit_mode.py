@@ -8,6 +8,7 @@ import encodings.idna  # noqa: F401  (sockets load it late, when the job's user 
 import os
 import signal
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path, PurePath
 
@@ -152,6 +153,8 @@ class ExitMode:
         step, cause = outcome.settle(self._member.agree(extra=outcome.vote).extra)
         if step in (Next.END, Next.FAIL):
             say(cause)
+            self._member.status = replace(self._member.status, ended_when_told=step is Next.END)
+            self._member.report(waiting=False)
             return 0 if step is Next.END else self._order.signal_code or 1
         self._last_exit = 0 if cause else self._last_exit if answer.unready else number
         self._member.attend(self._member.agree(), partial(self._copy, cause), self._progress_s)

@@ -81,6 +81,7 @@ class Instance:
             exit_code=exit_code,
             pattern=self._slices.pattern if self._slices else None,
             cause=folder.last_words(exit_code) if exit_code else "",
+            ended_when_told=exit_code == 0 and status.ended_when_told,
             awaits_verdict=status.waiting and not paused and 0 < orders.save == status.saved,
         )
 

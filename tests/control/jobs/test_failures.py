@@ -1,6 +1,7 @@
 """Jobs that fail, and servers that fail them."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import DAY_S, LiveSite
 from wattlease.control.requests.privacy import HIDDEN
@@ -152,3 +153,20 @@ def test_a_job_that_keeps_failing_on_the_only_free_server_is_given_up_in_the_end
         site.world.skip(300)
         site.wait(5)
     assert job(site, "new").state == "failed"
+
+
+@pytest.mark.parametrize("told", [True, False])
+def test_a_job_that_is_only_taken_to_be_done_says_so_and_can_be_restarted(told):
+    site = small_site()
+    site.ask(api.CheckpointJob(JOB))
+    site.wait(5)
+    runner = site.cluster.servers[site.cluster.site.index_of[job(site).servers[0]]].agent.hardware
+    scan = runner.scan
+    runner.scan = lambda: (rank := scan()) and replace(rank, exit_code=0, ended_when_told=told)
+    site.wait(5)
+    view, runner.scan = job(site), scan
+    assert (view.state, "taken to have finished" in view.why) == ("done", told)
+    assert copies(site) == 2 * told
+    site.ask(api.RestartJob(JOB))
+    site.wait(5)
+    assert job(site).state == ("running" if told else "done")

@@ -173,9 +173,7 @@ class InstanceReconciler:
         if done.any():
             for head in gangs.heads[gangs.tally(done) == gangs.size].tolist():
                 if ended := allocations.job_on(head):
-                    self.decisions.decide(
-                        ended.number, JobStopping(ended.number, ended.token, "done", "done")
-                    )
+                    self.decisions.decide(ended.number, self.failures.finished(ended))
 
     def _end_failed(self, failed: Mask, now: LeaseTime) -> None:
         for job in {job.number: job for _, job in self._jobs_on(failed)}.values():
