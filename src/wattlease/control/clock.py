@@ -36,7 +36,7 @@ class CalendarClock:
         middle = votes[(len(votes) - 1) // 2], votes[len(votes) // 2]
         median_s = min(middle, key=lambda offset_s: abs(offset_s - self._offset_s))
         offset_s = own_s if abs(own_s - median_s) < TOLERANCE_S else median_s
-        if offset_s > self._offset_s + 2 * TOLERANCE_S:
+        if self.compared and offset_s > self._offset_s + 2 * TOLERANCE_S:
             self.leaps.append((now, self._offset_s))
         self._offset_s = offset_s
         agreeing = sum(abs(vote - offset_s) < CLOCK_SAMPLE_S for vote in votes)

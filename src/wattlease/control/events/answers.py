@@ -248,17 +248,21 @@ class Events:
         beside = None
         if event.revision or limit.id in self._pending:
             beside = _replaced(schedule, limit.id, self.commitments.parts(event)[:-1])
-        fall_w = self._fall_to_come_w(event, limit, schedule) if limit.floating else 0.0
-        return Admission(schedule, limit.stated if limit.fall_w else limit, fall_w, beside)
-
-    def _fall_to_come_w(self, event: EventRecord, limit: Limit, schedule: Schedule) -> float:
-        """So far, and once its hall is let go, unless it is this event that goes on holding it."""
-        logged, snapshot = self.ledger.open_events.get(limit.id), schedule.floor_cache.snapshot
+        if not limit.floating:
+            return Admission(schedule, limit, beside=beside)
+        snapshot = schedule.floor_cache.snapshot
         fall_w = _fall_w(event, load_at(self.history, snapshot, limit.scope))
+        return Admission(
+            schedule, limit.stated, fall_w, beside, self._lost_w(event, limit, snapshot)
+        )
+
+    def _lost_w(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> float:
+        """Once its hall is let go, unless it is this event that goes on holding it."""
+        logged = self.ledger.open_events.get(limit.id)
         holds_on = limit.id in self.commitments.acting and event.due <= (logged or event).due
         if limit.scope == WHOLE_SITE or holds_on:
-            return fall_w
-        return fall_w + Leavers(snapshot.allocations, self.history).lost_w(limit.scope, snapshot)
+            return 0.0
+        return Leavers(snapshot.allocations, self.history).lost_w(limit.scope, snapshot)
 
     def _fits(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> bool:
         admission = self.admission(event, limit, self.schedules.current(snapshot))

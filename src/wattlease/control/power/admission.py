@@ -48,21 +48,27 @@ class Admission:
         asked: Limit,
         fall_w: float = 0.0,
         beside: Schedule | None = None,
+        lost_w: float = 0.0,
     ) -> None:
-        """`beside` is the schedule with the rest of an amendment made."""
+        """`beside` is the schedule with the rest of an amendment made.
+
+        `lost_w` is a further fall that comes when its hall is let go. Parked jobs come back before
+        the schedule shows that fall, so the floor must have room for them.
+        """
         self._schedule, self._beside = schedule, beside or schedule
         self._floor_cache = schedule.floor_cache
         self._snapshot = snapshot = schedule.floor_cache.snapshot
         self._site = snapshot.inventory.site
         self._asked = asked
         self._left_s = asked.due - snapshot.now
+        self._near = self._left_s < NEAR_S and not lost_w
         timing = self._site.timing
         self._stop_s = max(snapshot.allocations.stops.stop_s(asked.due - asked.start), LEAST_FALL_S)
         quickest_s = min(self._left_s, timing.reach_s + self._stop_s)
         self._sure_s = max(self._left_s - timing.failover_s, quickest_s)
         self._fall_w = self._wander_w = 0.0
         if asked.floating:
-            self._fall_w = fall_w + self._ending_w() + self._lapsing_w()
+            self._fall_w = fall_w + lost_w + self._ending_w() + self._lapsing_w()
             self._wander_w = self._baseline_swing_w()
 
     def accepts(self, drop: bool) -> bool:
@@ -131,7 +137,7 @@ class Admission:
     ) -> Floor:
         return self._floor_cache.floor(
             self._asked.scope,
-            self._left_s < NEAR_S,
+            self._near,
             left_s,
             reach_s,
             gentle=gentle,
