@@ -177,6 +177,15 @@ def test_a_miss_that_only_the_site_meter_sees_is_called_one():
     assert (trace.event.verdict, trace.site_meter) == ("missed", True)
 
 
+def test_a_meter_that_sinks_until_it_is_contradicted_leaves_the_overhead_as_it_was():
+    metered = Metered(lambda true_w: true_w + 30e3)
+    for less_w in (20e3, 30e3, 100e3):
+        metered.shown = lambda true_w, less_w=less_w: true_w + 30e3 - less_w
+        metered.world.run_for(2)
+    assert metered.fault()
+    assert metered.cluster.leader().core.leader.site_meter.overhead_w > 28e3
+
+
 def test_a_window_is_kept_by_the_site_meter_through_a_failover():
     metered = Metered(lambda true_w: true_w + 30e3)
     metered.submit()

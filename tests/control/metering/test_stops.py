@@ -71,6 +71,12 @@ def test_the_largest_job_of_a_kind_is_in_its_first_sample(pause):
     assert allocations.stops.own[allocations.gangs.size.argmax()]
 
 
+def test_a_gang_with_long_steps_holds_up_no_other_kinds_sample():
+    steps = JobGroup("work", 1, 9, pause="step", pause_s=3000)
+    run = started(40, jobs=(steps, JobGroup("work", 30, pause="default")))
+    assert {each.pause: each.samples > 0 for each in stops(run)} == {"freeze": False, "slice": True}
+
+
 def test_a_new_leader_knows_what_was_measured_and_stops_nothing_again():
     run = started(25, queue_s=0.3, paused_w=1650)
     [before] = stops(run)

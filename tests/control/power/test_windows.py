@@ -20,6 +20,11 @@ def test_a_new_leader_holds_a_window_in_which_every_calendar_leapt_ahead():
     assert live.power_mw() > 0.99 * event.baseline_mw
 
 
+def test_a_refusal_with_nothing_on_offer_names_no_floor():
+    live = LiveSite(4, jobs=(JobGroup("work", 4, pausable=False),))
+    assert "no drop is firm" in live.event("e", 10, drop_mw=0.001, baseline_mw=0.005).reason
+
+
 def test_status_shows_a_verdict_as_soon_as_the_event_does():
     live = LiveSite()
     live.event("e", 2, hold_s=4, drop_mw=0.03)

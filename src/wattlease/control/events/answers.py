@@ -311,7 +311,8 @@ class Events:
     def _refuse_with_offer(self, event: EventRecord, limit: Limit, snapshot: FleetSnapshot) -> None:
         feasible_w, limited_by = self.offer(event, limit, snapshot)
         floor, left_s = watts(limit.baseline_w - feasible_w), limit.due - snapshot.now
-        reason = f"within {left_s:.1f} s power is firm down to {floor}: {limited_by}"
+        firm = f"power is firm down to {floor}" if feasible_w else "no drop is firm"
+        reason = f"within {left_s:.1f} s {firm}: {limited_by}"
         self._refuse(event, feasible_w, reason)
 
     def _refuse(self, event: EventRecord, feasible_w: float, reason: str) -> None:

@@ -16,7 +16,7 @@ TAKEN_SHARE = 0.25
 COOLING_S = 180.0
 """Fans run on after a job. For this long, only a draw that would make it taken shows other load."""
 LULL_S = 30.0
-"""A job can be quiet for a while, so a server that was busy counts as busy for this long."""
+"""A job can be quiet for a while, so a server that was busy or taken stays so for this long."""
 MISSED_POLLS = 3
 POLL_SLACK_S = 2.0
 
@@ -38,6 +38,8 @@ class Occupancy:
         self._lately_ours[[index_of[name] for name in left if name in index_of]] = True
         self._first_hot_at = np.full(inventory.count, NEVER)
         self._busy_until = np.full(inventory.count, LONG_AGO)
+        self._loud_until = np.full(inventory.count, fleet.since + LULL_S)
+        """The last leader may have seen any of them loud just before this one came."""
         self._reported = np.zeros(inventory.count, bool)
         self._reported_at = LONG_AGO
         self.ends_at: Floats = np.full(inventory.count, NEVER)
@@ -81,6 +83,7 @@ class Occupancy:
     def taken(self) -> Mask:
         """The servers that have a job, or so much other load that they must not be given one."""
         loud = self._reported | (self._fleet.readings["draw_w"] > self._taken_w)
+        loud |= self._fleet.readings["heard"] < self._loud_until
         ours = (self._allocations.number != 0) | (self._fleet.readings["token"] != 0)
         return ours | (self._allocations.unregistered & loud)
 
@@ -98,6 +101,8 @@ class Occupancy:
         # That may be so of one that went before this leader came, so a lull is allowed only later.
         sure = np.flatnonzero(hot & (heard > self._first_hot_at + lag_s))
         self._busy_until[sure] = heard[sure] + LULL_S
+        loud = sure[readings["draw_w"][sure] > self._taken_w[sure]]
+        self._loud_until[loud] = heard[loud] + LULL_S
         reported = self._reported & ((heard == LONG_AGO) | (not self.scheduler_silent(now)))
         busy = vacant & ((heard < self._busy_until) | hot | reported)
         if self._allocations.ledger.state.roll_call:

@@ -67,6 +67,7 @@ class Profiles:
         gangs, kinds = allocations.gangs, len(self.busy_w)
         workload = allocations.workload[gangs.heads]
         swing, slow = self.swing[workload], self._slow[workload]
+        measured, ripe = self._telling(allocations, readings, measured)
         seen = gangs.sum(measured)
         mean_w, peak_w, watched_s = (
             gangs.sum(readings[name] * measured) / np.maximum(seen, 1)
@@ -76,10 +77,8 @@ class Profiles:
         seen_w = np.where(slow, peak_w / (1 + swing), mean_w)
         # A raise that the hardware ignored holds the first readings down, and so the mean.
         seen_w = np.maximum(seen_w, peak_w / (1 + swing + PEAK_NOISE))
-        pinned = np.abs(mean_w / self._inventory.min_cap_w[gangs.heads] - 1) < PEAK_NOISE
-        early = pinned | (watched_s < RAISE_RETRIED_S)
-        whole = (seen > 0) & ((watched_s >= self.swing_period_s[workload]) | (swing == 0))
-        whole &= ~(early & (seen_w < self.declared_w[workload] * (1 - swing - PEAK_NOISE)))
+        early = watched_s < RAISE_RETRIED_S
+        whole = ripe & ~(early & (seen_w < self.declared_w[workload] * (1 - swing - PEAK_NOISE)))
         pool = sum_by(workload, seen * whole, kinds)
         pooled_w = sum_by(workload, seen * whole * seen_w, kinds) / np.maximum(pool, 1)
         self.busy_w = np.where(pool > 0, pooled_w, self.busy_w)
@@ -92,6 +91,22 @@ class Profiles:
         refuted |= ~slow & ~early & (seen > 0) & (most_w * (1 + bias) < declared_w)
         unsure_w = np.where(refuted, np.maximum(most_w, seen_w), declared_w)
         return np.where(whole, np.where(apart, seen_w, usual_w), unsure_w)
+
+    def _telling(
+        self, allocations: Allocations, readings: NDArray[np.void], measured: Mask
+    ) -> tuple[Mask, Mask]:
+        """The servers that speak for their jobs, and by job whether they have seen a whole swing.
+
+        One whose raise was ignored, or whose agent has restarted, would pull its gang's mean down.
+        """
+        gangs, workload, want_w = allocations.gangs, allocations.workload, readings["want_w"]
+        least_w = self.declared_w * (1 - self.swing - PEAK_NOISE)
+        pinned = np.abs(want_w / self._inventory.min_cap_w - 1) < PEAK_NOISE
+        measured = measured & ~(pinned & (want_w < least_w[workload]))
+        whole_s = self.swing_period_s * (self.swing > 0)
+        watched = measured & (readings["watched_s"] >= whole_s[workload])
+        ripe = gangs.tally(watched) > 0
+        return watched | (measured & gangs.servers(~ripe)), ripe
 
     def probes(self, allocations: Allocations, able: Mask, now: LeaseTime) -> Mask:
         """One cheap job of each unmeasured workload, to be capped for a few seconds.

@@ -68,7 +68,8 @@ def _rerated_w(old: Allocations, site: Site, left: list[tuple[int, int]]) -> Flo
         add(by_hall_w, job)
     by_scope_w = with_site(by_hall_w)
     for number, hall in left:
-        if (leaver := old.ledger.state.jobs.get(number)) and not leaver.finished:
+        leaver = old.ledger.state.jobs.get(number)
+        if leaver and leaver.servers and not leaver.finished:  # This ledger may be behind `left`.
             add(by_scope_w, leaver, hall)
     return by_scope_w
 

@@ -55,6 +55,8 @@ class SiteMeterValidator:
         self._peak_w = inventory.total(inventory.peak_w, WHOLE_SITE)
         self._period_s = MeterTrust().period_s
         self._read_at: deque[LeaseTime] = deque(maxlen=TIMED_READINGS)
+        self._overheads: deque[tuple[LeaseTime, float]] = deque()
+        """As it was before each of the last readings that were believed."""
         self._servers: deque[Servers] = deque()
         self._watched_from = NEVER
         self.overhead_w = 0.0
@@ -147,6 +149,8 @@ class SiteMeterValidator:
         self._frozen |= repeated and all(map(self._ignores, servers_w))
         if contradiction := self._implausible(power_w):
             self._contradiction, self._contradicted_at = contradiction, now
+            # A fault can pass for a moving load at first, and drag the overhead down meanwhile.
+            self.overhead_w = max([self.overhead_w, *(each_w for _, each_w in self._overheads)])
         elif self._is_cleared(power_w, then_w, now) and not (repeated and self._ignores(then_w)):
             self._believe(power_w - then_w, snapshot, now)
 
@@ -208,6 +212,9 @@ class SiteMeterValidator:
         return None
 
     def _believe(self, beyond_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
+        self._overheads.append((now, self.overhead_w))
+        while self._overheads[0][0] < now - PROBATION_S:
+            self._overheads.popleft()
         # The meter catches slices at some point of their ripple, which says nothing of the rest.
         ripple_w = max(each.ripple_w for each in self._servers)
         if self._believed_at is not None:

@@ -53,6 +53,8 @@ class StopQuestion:
     """The servers that are paused for it. There are none if an event is slicing it anyway."""
     asked_at: LeaseTime
     until: LeaseTime
+    slow: bool
+    """Its pause waits for the end of a step, which can take minutes. Other kinds do not wait."""
 
 
 class StopProber:
@@ -105,7 +107,7 @@ class StopProber:
         for server, question in list(self._open.items()):
             if now > question.until or self._allocations.token[server] != question.task.token:
                 self._drop(server)
-        if not self._open and self not in self._decisions:
+        if all(each.slow for each in self._open.values()) and self not in self._decisions:
             self._choose(snapshot)
         for server, question in self._open.items():
             self._grants.give(server, question.task)
@@ -138,7 +140,8 @@ class StopProber:
         if (sliced := fresh & (self._allocations.duty[heads] > 0) & ~snapshot.run[heads]).any():
             self._watch(snapshot, sliced & _steady(snapshot))
         hopeless = [kind for kind, count in self._failures.items() if count >= FIRST_SAMPLE]
-        new = fresh & ~self._stops.known[kinds] & ~np.isin(kinds, hopeless)
+        asked = [question.kind for question in self._open.values()]
+        new = fresh & ~self._stops.known[kinds] & ~np.isin(kinds, hopeless + asked)
         self._due, unfinished = False, set()
         if (new.any() or now >= self._routine_at) and not self._event_is_close(now):
             steps_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
@@ -157,7 +160,7 @@ class StopProber:
                     self._try_new(snapshot, able & new, steps_w, room_w)
                 elif now >= self._routine_at:
                     self._try_routine(snapshot, able, steps_w, room_w)
-        self._log(unfinished)
+        self._log(unfinished | set(asked))
 
     def _event_is_close(self, now: LeaseTime) -> bool:
         """A probe would lower the load from which a booked drop is owed."""
@@ -228,6 +231,7 @@ class StopProber:
             np.array(servers * pause, int),
             now,
             now + float(allocations.pause_s[head]) + ANSWER_S,
+            slow=pause and bool(allocations.pause_s[head]),
         )
 
     def _log(self, unfinished: set[int]) -> None:
