@@ -12,3 +12,6 @@ it raises power with no lease. The job stays sliced until the disk is back.
 **Test.** `tests/runner/test_bad_disks.py`.
 
 **Cost.** None measured.
+
+**Tried.** Not raising was not enough. On XFS that has shut down, the slicers' pipes still open, so each took its twin for its relief and
+left the job running freely. Only the rerun on a real file system showed that.

@@ -90,11 +90,12 @@ class Slicing:
 
     def attended(self) -> bool:
         """Whether every bell has a slicer. Half a folder, as it is deleted, has only the twin's."""
-        return all(self._ring(bell, wake=False) for bell in self._bells)
+        # On a dead disk an old bell can still be opened, though it cannot be looked at.
+        return all(os.path.exists(bell) and self._ring(bell, wake=False) for bell in self._bells)
 
     def abandoned(self) -> bool:
         """Whether the bells are there, and none has a slicer."""
-        return all(bell.exists() and not self._ring(bell, wake=False) for bell in self._bells)
+        return all(os.path.exists(x) and not self._ring(x, wake=False) for x in self._bells)
 
     def under_way(self) -> bool:
         """By the processes alone. Only those of our own user are believed."""
