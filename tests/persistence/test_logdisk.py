@@ -204,3 +204,13 @@ print(len(read(pathlib.Path({str(folder / FILE_NAME)!r})).entries))
 """
         said = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert said.stdout == f"{len(stored.entries)}\n", said.stderr
+
+
+@pytest.mark.parametrize("word", [b"NEW.whole", b"< NEW.number"])
+def test_a_flipped_bit_in_the_trigger_is_damage(tmp_path: Path, word: bytes) -> None:
+    filled(tmp_path)
+    data = bytearray((path := tmp_path / FILE_NAME).read_bytes())
+    data[data.index(word) + (4 if b"whole" in word else 0)] ^= 2
+    path.write_bytes(data)
+    with pytest.raises(DamagedError):
+        read(path)

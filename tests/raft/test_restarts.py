@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.raft.cluster import Cluster, Violation, member
@@ -231,3 +232,29 @@ def test_an_empty_disk_is_not_refilled_from_a_log_of_under_three_members(members
     cluster.start("a", Stored())
     cluster.run(5)
     assert cluster["a"].role == "recovering"
+
+
+@pytest.mark.parametrize("compacted", [False, True])
+def test_an_empty_disk_is_refilled_over_a_slow_link_with_few_repeats(compacted: bool) -> None:
+    cluster, bytes_per_s, size = Cluster("abc"), 1e6, 4_000_000
+    leader, emptied, _ = cast(cluster)
+    for _ in range(20):
+        cluster.propose(leader, bytes(size // 20))
+        cluster.run(0.02)
+    cluster.run(1)
+    for name in "abc" * compacted:
+        machine = cluster.machines[name]
+        machine.state = cluster.states[machine.applied] = machine.state + bytes(size)
+        cluster.compact(name)
+    free_at = 0.0
+
+    def queued(sender: str, to: str, message: object) -> list[float]:
+        nonlocal free_at
+        if to != emptied:
+            return [0.001]
+        free_at = max(free_at, cluster.now) + len(msgpack.encode(message)) / bytes_per_s
+        return [free_at - cluster.now]
+
+    cluster.delays = queued
+    cluster.start(emptied, Stored())
+    assert cluster.run(3 * size / bytes_per_s, until=lambda: cluster[emptied].role == "follower")

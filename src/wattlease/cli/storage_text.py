@@ -53,7 +53,7 @@ def _awaited(roll_call: "RollCallView") -> Iterator[str]:
             "`wattlease node declare-dead` once they are surely dead."
         )
     if roll_call.awaits_upgrade:
-        yield "The stores hold jobs that the log lacks: finish the upgrade, so that they are kept."
+        yield "The stores know of jobs that this format cannot log: finish the upgrade."
 
 
 def _size(size_gb: float) -> str:

@@ -269,6 +269,8 @@ class RollCalled(_Entry, frozen=True):
 
     unknown: tuple[int, ...] = ()
     """The jobs of which it found only shards."""
+    last_token: int = 0
+    """No replaced history gave a higher one."""
 
 
 class JobFound(_Entry, frozen=True):

@@ -163,6 +163,7 @@ class Ledger:
                 changed = self._adopt(change, record)
             case entries.RollCalled():
                 restoring.end_roll_call(self.state, change.unknown, record.at)
+                self.state.last_token = max(self.state.last_token, change.last_token)
             case entries.JobFound():
                 changed = self._recover(change, record)
             case entries.ServerExcused():

@@ -357,7 +357,7 @@ class RollCallView(Struct):
     missing: list[str] = []
     """The first 10 of the servers that it lacks, and that stores or relays have named."""
     awaits_upgrade: bool = False
-    """The stores hold shards of jobs that the log lacks, and the format in use is too old."""
+    """The stores know of jobs or tokens that the format in use is too old to log."""
 
 
 class FaultyServer(Struct):

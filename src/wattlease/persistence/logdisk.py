@@ -38,6 +38,8 @@ _SCHEMA = f"""
     PRAGMA user_version = {FORMAT};
     COMMIT;
 """
+_LAYOUT = "SELECT type, name, tbl_name, sql FROM sqlite_master ORDER BY name"
+"""The integrity check does not read a trigger, and a wrong one can fail writes or delete rows."""
 
 Record = TypeVar("Record")
 logger = logging.getLogger(__name__)
@@ -230,6 +232,10 @@ def _read(connection: sqlite3.Connection, path: Path) -> Stored:
         return Stored()
     if version != FORMAT or connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
         raise ValueError("it fails SQLite's integrity check")
+    with closing(sqlite3.connect(":memory:")) as model:
+        model.executescript(_SCHEMA)
+        if connection.execute(_LAYOUT).fetchall() != model.execute(_LAYOUT).fetchall():
+            raise ValueError("its schema is not a log's")
     stored = Stored()
     rows = connection.execute("SELECT body, checksum FROM batches ORDER BY number").fetchall()
     for place, row in enumerate(rows):

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from wattlease.raft.local import Local
 from wattlease.raft.messages import Copy, FetchEntries, Recover, RecoveryResponse
+from wattlease.raft.patience import Patience
 from wattlease.raft.records import Position
 from wattlease.raft.transfer import SnapshotTransfer
 
@@ -19,7 +20,8 @@ class Recovery:
         self._local, self._transfer, self._peers = local, transfer, peers
         self._answers: dict[str, RecoveryResponse] = {}
         self._copied = local.log.last_index
-        self._fetching = False
+        self._fetching_from: str | None = None
+        self._patience = Patience(local)
         self._ask_at = local.now
         self._done_at = inf
         self._barrier = 0
@@ -49,7 +51,7 @@ class Recovery:
         source = self._source()
         if source and local.silent_s(source) > 2 * local.election_s:
             del self._answers[source]
-        self.resume()
+        self._review()
 
     def on_answer(self, sender: str, answer: RecoveryResponse) -> None:
         # Any answer to this boot will do. The lowest can be reached while the log keeps growing.
@@ -83,10 +85,12 @@ class Recovery:
 
     def forget(self, name: str) -> None:
         self._answers.pop(name, None)
+        if name == self._fetching_from:
+            self._fetching_from = None
         self._review()
 
     def resume(self) -> None:
-        self._fetching = False
+        self._patience.answered()
         self._review()
 
     @property
@@ -95,8 +99,10 @@ class Recovery:
 
     def _review(self) -> None:
         local, source = self._local, self._source()
-        if source and not self._fetching and not local.disk_behind:
-            self._fetching = True
+        if source and source != self._fetching_from:
+            self._fetching_from, self._patience = source, Patience(local)
+        if source and self._patience.overdue and not local.disk_behind:
+            self._patience.asked()
             local.send(source, FetchEntries(local.head, self._copied))
         if source or not self._vouched():
             self._done_at = inf

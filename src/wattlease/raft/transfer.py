@@ -1,13 +1,10 @@
 """Snapshots in chunks. The receiver pulls, so the sender keeps no state and feeds no dead peer."""
 
-from math import inf
-
 from msgspec.structs import replace
 
 from wattlease.raft.local import Local
 from wattlease.raft.messages import Chunk, FetchChunk
-
-RETRY_HEARTBEATS = 2
+from wattlease.raft.patience import Patience
 
 
 class SnapshotTransfer:
@@ -16,7 +13,7 @@ class SnapshotTransfer:
         self._source: tuple[str, int] | None = None
         self._index = 0
         self._data = bytearray()
-        self._asked_at = -inf
+        self._patience = Patience(local)
 
     def serve(self, sender: str, request: FetchChunk) -> None:
         local, snapshot = self._local, self._local.log.snapshot
@@ -31,11 +28,13 @@ class SnapshotTransfer:
         if self._source != (source, local.boot_of(source)):
             self.cancel()
             self._source = source, local.boot_of(source)
-        if local.now - self._asked_at >= RETRY_HEARTBEATS * local.heartbeat_s:
+        if self._patience.overdue:
             self._ask(source)
 
     def cancel(self) -> None:
-        self._source, self._index, self._data, self._asked_at = None, 0, bytearray(), -inf
+        if self._source:
+            self._source, self._index, self._data = None, 0, bytearray()
+            self._patience = Patience(self._local)
 
     def on_chunk(self, sender: str, chunk: Chunk) -> bool:
         """Returns whether it completed a snapshot, which is then installed."""
@@ -49,6 +48,7 @@ class SnapshotTransfer:
         if (part.index, chunk.offset) != (self._index, len(self._data)):
             return False
         self._data += part.data
+        self._patience.answered()
         if len(self._data) < chunk.size:
             self._ask(sender)
             return False
@@ -57,5 +57,5 @@ class SnapshotTransfer:
         return True
 
     def _ask(self, source: str) -> None:
-        self._asked_at = self._local.now
+        self._patience.asked()
         self._local.send(source, FetchChunk(self._local.head, self._index, len(self._data)))

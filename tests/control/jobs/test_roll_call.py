@@ -338,6 +338,21 @@ def test_a_server_that_is_not_accounted_for_cannot_be_removed():
     assert "not accounted for" in live.apply(servers=tuple(rest)).refusals[0]
 
 
+def test_a_jobs_token_rises_though_the_backup_is_from_before_two_overrides(site):
+    first = site.backup
+    for _ in range(2):
+        site.back_up()
+        site.restore(8)
+    site.do(api.MoveJob(site.old))
+    _, token, (server,), _ = site.place(site.old)
+    site.backup = first
+    site.restore(0.1)
+    site.crash(server)
+    site.world.run_for(25)
+    state, new_token, *_ = site.place(site.old)
+    assert (state, new_token > token) == ("running", True)
+
+
 def test_load_that_is_not_yet_adopted_is_capped_for_an_event(site):
     site.do(api.SubmitJob("gang", replace(SPEC, servers=3)))
     site.cluster.network.cut[site.job("gang")["servers"][0]] += 1

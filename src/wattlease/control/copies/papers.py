@@ -12,6 +12,8 @@ from wattlease.model.jobs import JobSpec
 from wattlease.model.papers import INVENTORY, PaperAnswer, PaperNews
 
 FIRST_FORMAT = 4
+TOKEN_STEP = 10_000
+"""The inventory's paper is sent again after this many starts."""
 RESEND_S = 2.0
 """An inventory can be megabytes, and answers that were on their way still show the old one."""
 
@@ -26,6 +28,8 @@ class InventoryPaper(Struct, frozen=True, order=True):
     history: int
     revision: int
     packed: bytes
+    token_ceiling: int = 0
+    """Above every token that has been given, by at least `TOKEN_STEP`."""
 
 
 @dataclass
@@ -45,8 +49,10 @@ class Papers:
     def __init__(self, state: State, stores: list[str]) -> None:
         self._state = state
         self._shelves = {name: _Shelf() for name in stores}
-        self._own: tuple[int, bytes, int] | None = None
-        """The revision of the log's inventory, its paper and that paper's checksum."""
+        self._own: tuple[InventoryPaper, bytes, int] | None = None
+        """The log's, with its bytes and their checksum."""
+        self.token_ceiling = 0
+        """The highest that a store has, during a roll call."""
         self._newest = InventoryPaper(-1, 0, b"")
         self.former = packing.Contents(frozenset(), frozenset(), frozenset())
         """The newest inventory that a store has, during a roll call."""
@@ -106,14 +112,18 @@ class Papers:
     def _inventory(self) -> tuple[bytes, int]:
         if (logged := self._state.inventory) is None:
             return b"", 0
-        if self._own is None or self._own[0] != logged.number:
-            text = msgpack.encode(InventoryPaper(self._state.history, logged.number, logged.packed))
-            self._own = logged.number, text, zlib.crc32(text)
+        ceiling = (self._state.last_token // TOKEN_STEP + 2) * TOKEN_STEP
+        paper = InventoryPaper(self._state.history, logged.number, logged.packed, ceiling)
+        if self._own is None or self._own[0] != paper:
+            text = msgpack.encode(paper)
+            self._own = paper, text, zlib.crc32(text)
         return self._own[1:]
 
     def _read_inventory(self, text: bytes) -> None:
         with suppress(DecodeError, zlib.error):
-            if (paper := msgpack.decode(text, type=InventoryPaper)) > self._newest:
+            paper = msgpack.decode(text, type=InventoryPaper)
+            self.token_ceiling = max(self.token_ceiling, paper.token_ceiling)
+            if paper > self._newest:
                 self.former, self._newest = packing.contents(paper.packed), paper
 
 

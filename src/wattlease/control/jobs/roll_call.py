@@ -68,7 +68,7 @@ class RollCaller:
         stores = self.copy_manager.unsurveyed()
         missing = self.missing()
         unlisted = bool(roll_call.unlisted or missing or self._misfit)
-        upgrade = self._state.format < papers.FIRST_FORMAT and bool(self._papers.unknown())
+        upgrade = self._state.format < papers.FIRST_FORMAT and self._needs_upgrade()
         return RollCallView(len(awaited), names, stores, unlisted, sorted(missing)[:NAMED], upgrade)
 
     def awaits(self, server: str) -> bool:
@@ -102,7 +102,8 @@ class RollCaller:
             self._adopt(ranks, everyone and listed)
         complete = self._salvage(snapshot.now) and self._accounted.all() and listed
         if complete and self._recover() and self._write_off(snapshot):
-            self.decisions.decide("roll call", entries.RollCalled(tuple(self._papers.unknown())))
+            called = entries.RollCalled(tuple(self._papers.unknown()), self._papers.token_ceiling)
+            self.decisions.decide("roll call", called)
 
     def applied(self, change: entries.Change, jobs: list[JobRecord], now: LeaseTime) -> None:
         if isinstance(change, entries.RollCalled):
@@ -180,11 +181,15 @@ class RollCaller:
             change = entries.JobStopping(job.number, job.token, "fenced", then, REPLACED)
         self.decisions.decide(job.number, change)
 
+    def _needs_upgrade(self) -> bool:
+        """Whether the stores know what an earlier format cannot log."""
+        return bool(self._papers.unknown()) or self._papers.token_ceiling > self._state.last_token
+
     def _recover(self) -> bool:
         """Queue the jobs that only the stores know. True if none with a usable paper is left."""
         unknown, workloads = self._papers.unknown(), self._inventory.workload_index
-        if self._state.format < papers.FIRST_FORMAT:  # It can neither log nor spare them.
-            return not unknown
+        if self._state.format < papers.FIRST_FORMAT:
+            return not self._needs_upgrade()
         found = [
             entries.JobFound(job, paper.id, paper.spec, paper.submitted_by)
             for job, paper in unknown.items()
