@@ -20,7 +20,7 @@ class Recovery:
         self._local, self._transfer, self._peers = local, transfer, peers
         self._answers: dict[str, RecoveryResponse] = {}
         self._copied = local.log.last_index
-        self._fetching_from: str | None = None
+        self._fetching = False
         self._patience = Patience(local)
         self._ask_at = local.now
         self._done_at = inf
@@ -51,6 +51,8 @@ class Recovery:
         source = self._source()
         if source and local.silent_s(source) > 2 * local.election_s:
             del self._answers[source]
+        if self._patience.overdue or not self._patience.large:
+            self._fetching = False
         self._review()
 
     def on_answer(self, sender: str, answer: RecoveryResponse) -> None:
@@ -62,6 +64,7 @@ class Recovery:
 
     def on_copy(self, sender: str, copy: Copy) -> None:
         log = self._local.log
+        self._patience.saw(sum(len(entry.data) for entry in copy.slice.entries))
         # Only a more up-to-date log may overwrite entries: it holds all that could be committed.
         if sender != self._source() or copy.position <= log.position:
             return
@@ -85,11 +88,10 @@ class Recovery:
 
     def forget(self, name: str) -> None:
         self._answers.pop(name, None)
-        if name == self._fetching_from:
-            self._fetching_from = None
         self._review()
 
     def resume(self) -> None:
+        self._fetching = False
         self._patience.answered()
         self._review()
 
@@ -99,9 +101,8 @@ class Recovery:
 
     def _review(self) -> None:
         local, source = self._local, self._source()
-        if source and source != self._fetching_from:
-            self._fetching_from, self._patience = source, Patience(local)
-        if source and self._patience.overdue and not local.disk_behind:
+        if source and not self._fetching and not local.disk_behind:
+            self._fetching = True
             self._patience.asked()
             local.send(source, FetchEntries(local.head, self._copied))
         if source or not self._vouched():

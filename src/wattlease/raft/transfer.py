@@ -48,6 +48,7 @@ class SnapshotTransfer:
         if (part.index, chunk.offset) != (self._index, len(self._data)):
             return False
         self._data += part.data
+        self._patience.saw(len(part.data))
         self._patience.answered()
         if len(self._data) < chunk.size:
             self._ask(sender)
