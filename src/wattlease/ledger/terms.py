@@ -55,4 +55,5 @@ def _view(terms: Terms, event: EventRecord, until: datetime) -> views.TermsView:
         since=max(terms.since, event.due) if ruled else None,
         until=until if ruled else None,
         within_s=terms.within_s if amended_open else None,
+        attempt=terms.attempt,
     )

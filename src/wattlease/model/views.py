@@ -52,6 +52,8 @@ class TermsView(Struct):
     """Both None if it was replaced, or the event was cancelled, before it applied."""
     within_s: float | None = None
     """For an amendment in an open window: how soon its deeper target was to apply, if it said."""
+    attempt: str = ""
+    """As the amendment gave it. Empty if it was logged before format 4."""
 
 
 class EventView(Struct):

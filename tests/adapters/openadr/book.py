@@ -1,12 +1,16 @@
 """A stand-in for the cluster's book of events, which can shed 20 MW of 38."""
 
+from copy import deepcopy
 from datetime import timedelta
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from tests.adapters.openadr.grid import now
-from tests.api.fakes import NO_LEADER, canned, event_view
+from tests.api.fakes import NO_LEADER, canned
 from wattlease.api import ApiError
+from wattlease.control.events.amending import amended, asks_more
+from wattlease.control.events.views import event_view_at
+from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.site import Server, Site
 
@@ -19,11 +23,16 @@ LONGEST_HOLD_S = 7 * 86_400
 
 
 class Book:
-    """Answers requests as a controller does, and takes the calls of a client."""
+    """Answers requests as a controller does, and takes the calls of a client.
+
+    Records, amendments and views are the product's own. Only admission is made up.
+    """
 
     def __init__(self, calendar=now):
         self.calendar = calendar
-        self.parts = {}
+        self.records = {}
+        self.least_notice = LEAST_NOTICE
+        self.feasible_mw = FEASIBLE_MW
         self.changes = []
         self.amendments = []
         self.down = False
@@ -31,77 +40,82 @@ class Book:
         self.changes_left = float("inf")
 
     @property
+    def parts(self):
+        return {id: self.view(id) for id in self.records}
+
+    @property
     def live(self):
-        return [id for id in self.parts if self.view(id).state in ("booked", "holding")]
+        return [id for id in self.records if self.view(id).state in ("booked", "holding")]
 
     def view(self, id):
-        part, at = self.parts[id], self.calendar()
-        if part.state in ("refused", "cancelled"):
-            return part
-        state = "ended" if part.end <= at else "holding" if part.due <= at else "booked"
-        return replace(part, state=state)
+        return event_view_at(self.records[id], self.calendar(), acting=False)
+
+    def backup(self):
+        return deepcopy(self.records)
 
     def cancel(self, id, by):
-        return self._change(
-            "cancelled", replace(self.parts[id], state="cancelled", cancelled_by=by)
-        )
+        if id not in self.live:
+            return self.view(id)
+        record = replace(self.records[id], cancelled_at=self.calendar(), cancelled_by=by)
+        return self._change("cancelled", record)
 
     def __call__(self, request):
         match request:
             case _ if self.down:
                 return NO_LEADER
             case api.SubmitEvent(event):
-                return self.parts.get(event.id) or self._admit(event)
+                return self.view(event.id) if event.id in self.records else self._admit(event)
             case api.AmendEvent():
                 return self._amend(request)
             case api.CancelEvent(id):
                 return self.cancel(id, by=self.caller)
             case api.ListEvents(prefix=prefix):
-                found = [self.view(id) for id in self.parts if id.startswith(prefix)]
+                found = [self.view(id) for id in self.records if id.startswith(prefix)]
                 return views.Page(found[::-1], len(found))
             case api.GetStatus():
                 return replace(canned(request), at=now())
         return canned(request)
 
-    def _view(self, request, **changes):
-        baseline_mw = request.baseline_mw or LOAD_MW
-        target_mw = request.limit_mw or baseline_mw - request.drop_mw
-        return event_view(request, baseline_mw=baseline_mw, target_mw=target_mw, **changes)
+    def _is_feasible(self, record, due):
+        deep = LOAD_MW - record.target_w / 1e6 > self.feasible_mw
+        return not deep and due >= self.calendar() + self.least_notice
 
     def _admit(self, request):
-        part = self._view(request)
-        if part.due <= self.calendar() or request.hold_s > LONGEST_HOLD_S:
+        baseline_w, at = (request.baseline_mw or LOAD_MW) * 1e6, self.calendar()
+        target_w = request.target_w(baseline_w)
+        record = EventRecord(request, request.start or at, baseline_w, self.caller, target_w)
+        if record.due <= at or not 0 < request.hold_s <= LONGEST_HOLD_S:
             return api.Problem("invalid", "the deadline has passed, or the hold is too long")
-        if LOAD_MW - part.target_mw > FEASIBLE_MW or part.due < self.calendar() + LEAST_NOTICE:
-            part = replace(part, result="refused", state="refused", feasible_mw=FEASIBLE_MW)
-        return self._change(part.result, part)
+        if self._is_feasible(record, record.due):
+            return self._change("accepted", record)
+        record.target_w, record.feasible_w = None, self.feasible_mw * 1e6
+        return self._change("refused", record)
 
     def _amend(self, amendment):
-        old = self.view(amendment.id)
-        moves = amendment.start or amendment.deadline_s
-        if amendment.revision != old.revision + 1 or old.id not in self.live:
-            return api.Problem("conflict", "that is not the next revision of a live event")
-        if (moves and old.state != "booked") or (amendment.hold_s or 0) > LONGEST_HOLD_S:
-            return api.Problem("invalid", "the window is open, or the hold is too long")
-        terms = {key: value for key, value in asdict(amendment).items() if value is not None}
-        if amendment.drop_mw or amendment.limit_mw:
-            terms |= {"drop_mw": amendment.drop_mw, "limit_mw": amendment.limit_mw}
-        request = replace(
-            old.request, **{key: terms[key] for key in terms.keys() & asdict(old.request)}
-        )
-        new = self._view(request, revision=amendment.revision)
-        if LOAD_MW - new.target_mw > FEASIBLE_MW:
-            return views.Amendment(False, FEASIBLE_MW, "too deep", old)
-        self.amendments.append(amendment)
+        old = self.records[amendment.id]
+        if not 0 < (amendment.hold_s or 1) <= LONGEST_HOLD_S or (amendment.within_s or 0) < 0:
+            return api.Problem("invalid", "a time is out of range")
+        try:
+            new = amended(old, amendment, self.caller, self.calendar())
+        except api.ProblemError as error:
+            return error.problem
+        if asks_more(old, new) and not self._is_feasible(new, new.terms[-1].since):
+            return views.Amendment(False, self.feasible_mw, "too deep", self.view(amendment.id))
+        new.terms[-1] = replace(new.terms[-1], attempt=amendment.attempt)
+        if (new.request, new.steps) == (old.request, old.steps):
+            self.records[amendment.id] = new
+            return views.Amendment(True, None, None, self.view(amendment.id))
+        self.amendments.append(replace(amendment, attempt=""))
         answer = self._change("amended", new)
         return answer if answer is NO_LEADER else views.Amendment(True, None, None, answer)
 
-    def _change(self, what, part):
+    def _change(self, what, record):
         """The last change allowed is made, but its answer is lost."""
-        self.parts[part.id] = part
-        self.changes.append((what, part.id.removeprefix("openadr/")))
+        id = record.request.id
+        self.records[id] = record
+        self.changes.append((what, id.removeprefix("openadr/")))
         self.changes_left -= 1
-        return NO_LEADER if self.changes_left == 0 else self.view(part.id)
+        return NO_LEADER if self.changes_left == 0 else self.view(id)
 
     def _call(self, request):
         answer = self(request)

@@ -262,3 +262,8 @@ def test_what_cannot_be_promised_says_why(code, cause):
 def test_a_bad_setting_is_named(change):
     with pytest.raises(ValueError, match=f"openadr.{next(iter(change))}"):
         configured(**change)
+
+
+def test_a_name_under_targets_is_the_whole_sites_even_beside_a_hall():
+    sent = hour(targets=resources("SITE-1", "east"))
+    assert read(sent, targets={"resourceID": ["SITE-1"]}).terms.hall is None

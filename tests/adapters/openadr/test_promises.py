@@ -1,73 +1,18 @@
 """What the log holds, and what the grid is told, as its list of events changes."""
 
-import asyncio
 import math
 from random import Random
 
 import pytest
 
-from tests.adapters.openadr.book import Book
 from tests.adapters.openadr.grid import seconds
-from tests.adapters.openadr.messages import baseline, event, interval, read, signal
+from tests.adapters.openadr.ven import Ven, version
 from tests.api.fakes import NOON
 from wattlease.adapters.openadr.elements import Code
-from wattlease.adapters.openadr.tracker import EventTracker
 from wattlease.model.api import AmendEvent, EventRequest, SubmitEvent
-from wattlease.system.logs import Log
 
 DAY_S = 86_400
 WEEK_S = 7 * DAY_S
-
-
-def version(number, *drops_mw, begin_s=0, each_s=600, issued_s=0, baseline_mw=None, **more):
-    begin, length = NOON + seconds(begin_s), f"PT{each_s * len(drops_mw)}S"
-    streams = [signal(*(interval(mw * 1000, f"PT{each_s}S") for mw in drops_mw))]
-    if baseline_mw:
-        streams.append(baseline(begin, length, interval(baseline_mw * 1000)))
-    issued = NOON + seconds(issued_s)
-    return read(event(begin, length, *streams, modification=number, issued=issued, **more))
-
-
-class Ven:
-    """The adapter's logic on a calendar that the test moves."""
-
-    def __init__(self, **settings):
-        self.at_s = 0
-        self.book = Book(lambda: NOON + seconds(self.at_s))
-        self.restart(**settings)
-
-    def restart(self, implied_cancel=True):
-        self.tracker = EventTracker(self.book, Log("test"), implied_cancel=implied_cancel)
-
-    def hears(self, *dispatches, at_s=None):
-        self.at_s = self.at_s if at_s is None else at_s
-        self.tracker.receive("r", dispatches, self.book.calendar())
-        return self.works()
-
-    def works(self, at_s=None):
-        """Returns whether it opted in, for each event that it answered."""
-        self.at_s, self.said = self.at_s if at_s is None else at_s, {}
-
-        async def answer(_, dispatch, decision):
-            self.said[dispatch.id] = decision
-
-        asyncio.run(self.tracker.work(answer, self.book.calendar))
-        return {id: decision.opt_in for id, decision in self.said.items()}
-
-    @property
-    def owes(self):
-        """Each live part's opening and end, in seconds, and its target."""
-        return {
-            id.removeprefix("openadr/"): (
-                (part.due - NOON).total_seconds(),
-                (part.end - NOON).total_seconds(),
-                part.target_mw,
-            )
-            for id, part in self.book.parts.items()
-            if id in self.book.live
-        }
-
-
 IN, OUT = {"e": True}, {"e": False}
 FIRST = {"e/0/1of1": (10, 600, 32)}
 
@@ -195,7 +140,8 @@ def test_a_new_baseline_takes_over_only_once_it_has_ramped(ven):
 
 
 def test_an_event_can_be_modified_more_often_than_a_part_can_be_amended(ven):
-    for number in range(1, 1010):
+    ven.book.records["openadr/e/0/1of1"].revision = 979
+    for number in range(980, 1010):
         assert ven.hears(version(number, 6, each_s=600 + number)) == IN
     assert max(amendment.revision for amendment in ven.book.amendments) <= 1000
     assert sorted(ven.owes.values()) == [(10, 110, 32), (110, 1609, 32)]
@@ -365,10 +311,10 @@ def test_a_new_token_does_not_make_our_own_cancellation_an_operators(ven, restar
 
 @pytest.mark.parametrize(("feasible_mw", "said", "parts"), [(20, {}, 1), (1, OUT, 0)])
 def test_a_promise_that_a_restored_log_lacks_is_made_again_or_taken_back(
-    ven, monkeypatch, feasible_mw, said, parts
+    ven, feasible_mw, said, parts
 ):
-    monkeypatch.setattr("tests.adapters.openadr.book.FEASIBLE_MW", feasible_mw)
-    ven.book.parts.clear()
+    ven.book.feasible_mw = feasible_mw
+    ven.book.records.clear()
     assert (ven.works(), len(ven.owes)) == (said, parts)
 
 
@@ -452,7 +398,7 @@ def test_a_superseded_event_holds_until_its_successor_is_due_and_resumes_after_i
     ven.hears(version(0, 6), rival(0, 1, begin_s=100, issued_s=100, each_s=0))
     assert ven.owes == {"e/0/1of1": (10, 110, 32), "r/0/1of1": (110, 100 + WEEK_S, 37)}
     assert ven.hears(version(0, 6), at_s=300) == IN
-    assert ven.owes == {"e/0/1of1.2": (310, 600, 32)}
+    assert ven.owes == {"e/0/1of1.2": (302, 600, 32)}
 
 
 def test_at_equal_priority_the_program_that_began_first_wins():

@@ -9,6 +9,7 @@ from xml.etree.ElementTree import Element
 
 from wattlease.adapters.openadr import signals
 from wattlease.adapters.openadr.elements import (
+    NEVER,
     Code,
     UnsupportedError,
     duration,
@@ -27,6 +28,8 @@ class Decision:
     opt_in: bool
     reason: str
     code: Code = Code.OK
+    end: datetime = NEVER
+    """For terms that cannot be promised: when the event ends, if that much can be read."""
 
 
 @dataclass(frozen=True)
@@ -41,6 +44,10 @@ class DispatchTerms:
     rank: float = math.inf
     """The priority: 1 is the highest, and none is the lowest."""
     market: str = ""
+
+    @property
+    def end(self) -> datetime:
+        return self.span.end
 
     def supersede(self, other: "DispatchTerms") -> bool:
         """Whether these terms replace the others where they overlap. If neither does, both hold."""
@@ -88,11 +95,19 @@ class EventReader:
         try:
             return self._terms(event)
         except UnsupportedError as error:
-            return Decision(False, str(error), error.code)
+            return Decision(False, str(error), error.code, self._end(event))
         except (ValueError, OverflowError) as error:
-            return Decision(
-                False, f"its times are outside the calendar: {error}", Code.INVALID_DATA
-            )
+            reason = f"its times are outside the calendar: {error}"
+            return Decision(False, reason, Code.INVALID_DATA, self._end(event))
+
+    def _end(self, event: Element) -> datetime:
+        try:
+            (period,) = find_all(event, "eiActivePeriod/properties")
+            span = signals.read_span(period)
+            name = text_at(event, "eventDescriptor/eventID")
+            return span.end + self._delay(name, period, span.begin)
+        except (ValueError, OverflowError):
+            return NEVER
 
     def _terms(self, event: Element) -> DispatchTerms:
         (descriptor,) = find_all(event, "eventDescriptor")

@@ -1,35 +1,41 @@
 """Changes one event's parts in the log until they are the windows that the grid asks for.
 
-It starts from what the log holds, so it may be cut off anywhere and run again.
+It starts from what the log holds, so it may be cut off anywhere and run again. All that can be
+refused is done by `tighten`, and only `loosen` gives anything up for good.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from wattlease.adapters.openadr import parts
-from wattlease.adapters.openadr.signals import SignalStep
-from wattlease.adapters.openadr.windows import AT_ONCE, LONGEST, RampPeriod, Window
+from wattlease.adapters.openadr.matching import Pair, match
+from wattlease.adapters.openadr.windows import AT_ONCE, Window
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.api import AmendEvent, EventRequest
 from wattlease.model.views import Amendment, EventView
 
 SCRAP = timedelta(seconds=10)
 """So little of a missed interval is not worth the risk of a refusal, if more follow."""
-MOST_REVISIONS = 990
-"""A part is replaced before it reaches the API's limit, so that it can still be ended."""
+TRIES = 2
+"""A slow call makes a deeper target apply later than was asked, so it is asked for once more."""
 
 
 class EditRefusedError(Exception):
     pass
 
 
-class Pair(NamedTuple):
-    part: EventView
-    window: Window
+@dataclass
+class Doings:
+    """What this run of the adapter has done to one event."""
+
+    cancelling: set[str] = field(default_factory=set)
+    """Each part's id goes in before it is cancelled, since the answer may be lost."""
+    signed: bool = False
+    """The log shows that our token's name is the adapter's."""
 
 
 def refusal(answer: EventView | Amendment) -> str:
@@ -40,43 +46,71 @@ class Editor:
     """Its methods raise `ApiError` if a matter is still open."""
 
     def __init__(
-        self, client: AsyncClient, logged: Iterable[EventView], now: datetime, cancelling: set[str]
+        self,
+        client: AsyncClient,
+        logged: Iterable[EventView],
+        calendar: Callable[[], datetime],
+        modification: int,
+        doings: Doings,
     ) -> None:
-        """Each part's id goes into `cancelling` first, since the answer may be lost."""
         self._client = client
-        self._now = now
+        self.calendar = calendar
         self.parts = {part.id: part for part in logged}
-        self._cancelling = cancelling
+        self._modification = modification
+        self._doings = doings
+        self.added_again: set[str] = set()
+        """The ids of the parts that `restore` found missing, and has made anew."""
+        self._paired: dict[str, Window] = {}
+        self._spare: list[EventView] = []
 
     @property
     def live(self) -> list[EventView]:
-        return parts.live(self.parts.values(), self._now)
+        return parts.live(self.parts.values(), self.calendar())
 
-    async def realise(
-        self, windows: Sequence[Window], prefix: str, successors: Iterable[EventView]
-    ) -> None:
-        """Raises `EditRefusedError`. What can be refused comes first, as that can be taken back."""
-        pairs, new, spare = _match(self.live, windows, self._now)
-        new = [window for window in new if window is windows[-1] or not self._is_scrap(window)]
-        for window in new:
-            await self._add(window, f"{prefix}{window.step.number}of{new[-1].step.number}")
-        for pair in sorted(pairs, key=lambda pair: not _asks_more(pair)):
-            await self._change(pair)
-        # A part holds on while another ramps to take its place, or power could rise between.
-        ramping = (one for one in (*self.live, *successors) if one not in spare)
-        until = max([self._now, *(one.due for one in ramping if one.start <= self._now + AT_ONCE)])
-        for part in spare:
-            await self._end(part, until if part.due <= self._now else part.due)
+    async def tighten(self, windows: Sequence[Window], stem: str) -> None:
+        """Returns once the log covers every window. Raises `EditRefusedError`."""
+        for _ in range(TRIES):
+            pairs, new, self._spare = match(self.live, windows, self.calendar())
+            self._paired = {part.id: window for part, window in pairs}
+            new = [window for window in new if self._is_owed(window, windows)]
+            for window in new:
+                label = f"{self._modification}/{window.step.number}of{new[-1].step.number}"
+                await self._add(window, stem + label)
+            await self._ask_more([pair for pair in pairs if pair.tightens(self.calendar())])
+            if not (lacking := self._lacking(windows)):
+                return
+        raise EditRefusedError(f"interval {lacking[0].step.number} was not committed in time")
 
-    async def restore(self, standing: Sequence[EventView]) -> None:
-        """Take back a change that was refused part of the way through."""
-        before = {part.id: part for part in parts.live(standing, self._now)}
+    async def loosen(self, successors: Iterable[EventView]) -> None:
+        """Give up what `tighten` found that nobody asks for."""
         for part in self.live:
-            if part.id not in before:
-                await self.cancel([part])
-            elif part.revision != before[part.id].revision:
-                with suppress(EditRefusedError):
-                    await self._change(Pair(part, _window_of(before[part.id])))
+            if window := self._paired.get(part.id):
+                try:
+                    await self._change(Pair(part, window))
+                except EditRefusedError:  # It gives more than is asked, which breaks no promise.
+                    await self._end(part, window.step.end)
+        # A part holds on while another ramps to take its place, or power could rise between.
+        now, spare = self.calendar(), {part.id for part in self._spare}
+        ramping = (one for one in (*self.live, *successors) if one.id not in spare)
+        until = max([now, *(one.due for one in ramping if one.start <= now + AT_ONCE)])
+        for part in self._spare:
+            await self._end(part, until if part.due <= now else part.due)
+
+    async def restore(self, standing: dict[str, Window]) -> None:
+        """Put parts back as they were, by their ids. Raises `EditRefusedError` after trying all."""
+        refused = None
+        for id, window in sorted(standing.items(), key=lambda item: item[1].step.begin):
+            try:
+                if id not in self.parts or self.parts[id].state == "refused":
+                    live = {part.id for part in self.live}
+                    await self._add(window, parts.plain_id(id))
+                    self.added_again |= {part.id for part in self.live} - live
+                elif self.parts[id] in self.live:
+                    await self._change(Pair(self.parts[id], window))
+            except EditRefusedError as error:
+                refused = error
+        if refused:
+            raise refused
 
     async def end_by(self, end: datetime) -> None:
         for part in self.live:
@@ -84,8 +118,46 @@ class Editor:
 
     async def cancel(self, unwanted: Iterable[EventView]) -> None:
         for part in unwanted:
-            self._cancelling.add(part.id)
+            if not self._doings.signed:
+                # A cancellation shows only a name. An empty amendment shows that the name is ours.
+                with suppress(EditRefusedError), _invalid_as_refused():
+                    await self._amend(AmendEvent(part.id, part.revision + 1))
+            self._doings.cancelling.add(part.id)
             self.parts[part.id] = await self._client.cancel_event(part.id)
+
+    async def _ask_more(self, pairs: list[Pair]) -> None:
+        """A change that also gives something up comes last, and the nearest of those last of all.
+
+        So what is in force is never eased and then taken back.
+        """
+        now = self.calendar()
+        mixed = [pair for pair in pairs if pair.loosens or pair.swaps(now)]
+        for pair in pairs:
+            if pair not in mixed:
+                await self._change(pair)
+        mixed.sort(key=lambda pair: pair.part.due, reverse=True)
+        for pair in mixed[:-1]:
+            if not pair.swaps(now):
+                with suppress(EditRefusedError):  # The whole change may still be feasible.
+                    await self._change(pair.tighter_half())
+                    mixed.remove(pair)
+        for part, window in mixed:
+            await self._change(Pair(self.parts[part.id], window))
+
+    def _lacking(self, windows: Sequence[Window]) -> list[Window]:
+        now = self.calendar()
+        kept = [part for part in self.live if part not in self._spare]
+        return [
+            window
+            for window in windows
+            if self._is_owed(window, windows)
+            and not any(Pair(part, window).covers(now) for part in kept)
+        ]
+
+    def _is_owed(self, window: Window, windows: Sequence[Window]) -> bool:
+        now = self.calendar()
+        scrap = window.ramp.due <= now and window.step.end - now < SCRAP
+        return window.step.end > now and (window is windows[-1] or not scrap)
 
     async def _end(self, part: EventView, end: datetime) -> None:
         if part.state == "ended":
@@ -100,19 +172,16 @@ class Editor:
     async def _end_early(self, part: EventView, end: datetime) -> None:
         """A window that is open stays so until `end`, at the target that is in force."""
         in_force = [terms for terms in part.terms if terms.since and terms.since < end]
-        if end <= max(part.due, self._now) or not in_force:
+        if end <= max(part.due, self.calendar()) or not in_force:
             await self.cancel([part])
             return
         request, hold_s = in_force[-1].request, (end - part.due).total_seconds()
         amount = {"drop_mw": request.drop_mw, "limit_mw": request.limit_mw}
         await self._amend(replace(AmendEvent(part.id, part.revision + 1, hold_s), **amount))
 
-    def _is_scrap(self, window: Window) -> bool:
-        return window.ramp.due <= self._now and window.step.end - self._now < SCRAP
-
     async def _add(self, window: Window, plain_id: str) -> None:
-        step = window.step
-        for ramp in window.ramps(self._now):
+        step, why = window.step, None
+        for ramp in window.ramps(self.calendar):
             request = EventRequest(
                 id=parts.unused_id(plain_id, self.parts),
                 deadline_s=ramp.deadline_s,
@@ -125,24 +194,31 @@ class Editor:
             )
             with _invalid_as_refused():
                 part = self.parts[request.id] = await self._client.submit_event(request)
+            self._doings.signed = True
             if part.result == "accepted":
                 return
-        raise EditRefusedError(refusal(part))
+            why = refusal(part)
+        if why:
+            raise EditRefusedError(why)
 
     async def _change(self, pair: Pair) -> None:
-        for ramp in pair.window.ramps(self._now):
-            amendment = _amendment(pair, ramp, self._now)
-            if amendment == AmendEvent(amendment.id, amendment.revision):
+        why = None
+        for ramp in pair.window.ramps(self.calendar):
+            if (amendment := pair.amendment(ramp, self.calendar())) is None:
                 return
             with _invalid_as_refused():
                 answer = await self._amend(amendment)
             if answer.accepted:
                 return
-        raise EditRefusedError(refusal(answer))
+            why = refusal(answer)
+        if why:
+            raise EditRefusedError(why)
 
     async def _amend(self, amendment: AmendEvent) -> Amendment:
-        answer = await self._client.amend_event(replace(amendment, may_end=True))
+        named = replace(amendment, may_end=True, attempt=parts.attempt(self._modification))
+        answer = await self._client.amend_event(named)
         self.parts[amendment.id] = answer.event
+        self._doings.signed |= answer.accepted
         return answer
 
 
@@ -154,75 +230,3 @@ def _invalid_as_refused() -> Iterator[None]:
         if error.code in ("invalid", "not_found", "over_limit"):
             raise EditRefusedError(error.message) from error
         raise
-
-
-def _window_of(part: EventView) -> Window:
-    step = SignalStep(0, part.due, part.end, part.request.drop_mw, part.request.limit_mw)
-    return Window(step, part.request.hall, RampPeriod(part.start, part.due), part.due - part.start)
-
-
-def _match(
-    live: Sequence[EventView], windows: Sequence[Window], now: datetime
-) -> tuple[list[Pair], list[Window], list[EventView]]:
-    """Parts with their windows, then the windows and the parts that are left over."""
-    pairs, new, spare = [], list(windows), sorted(live, key=lambda part: part.due)
-    for suits in (_is_in_place, _can_move):
-        for window in list(new):
-            options = (Pair(part, window) for part in spare)
-            suitable = [pair for pair in options if _can_amend(pair) and suits(pair, now)]
-            if suitable:
-                pairs.append(min(suitable, key=lambda pair: pair.part.end != pair.window.step.end))
-                new.remove(window)
-                spare.remove(pairs[-1].part)
-    return pairs, new, spare
-
-
-def _can_amend(pair: Pair) -> bool:
-    request, window = pair.part.request, pair.window
-    same_basis = (request.hall, request.baseline_mw) == (window.hall, window.step.baseline_mw)
-    return same_basis and pair.part.revision < MOST_REVISIONS
-
-
-def _can_move(pair: Pair, now: datetime) -> bool:
-    return pair.part.due > now + AT_ONCE
-
-
-def _is_in_place(pair: Pair, now: datetime) -> bool:
-    """Whether the part opens when the window should, or did so, or is on its way there."""
-    part, window = pair
-    if not timedelta(0) < window.step.end - part.due <= LONGEST:
-        return False
-    if part.due <= now:
-        return window.step.begin <= now + AT_ONCE
-    if part.start <= now + AT_ONCE:
-        return window.step.begin <= part.due <= window.ramps(now)[-1].due
-    return (part.start, part.due) == window.ramp
-
-
-def _asks_more(pair: Pair) -> bool:
-    part, step = pair.part, pair.window.step
-    target_mw = step.limit_mw or part.baseline_mw - (step.drop_mw or 0)
-    deeper = _retargets(pair) and target_mw < (part.target_mw or 0)
-    return deeper or step.end > part.end or pair.window.ramp.due < part.due
-
-
-def _retargets(pair: Pair) -> bool:
-    request, step = pair.part.request, pair.window.step
-    return (request.drop_mw, request.limit_mw) != (step.drop_mw, step.limit_mw)
-
-
-def _amendment(pair: Pair, ramp: RampPeriod, now: datetime) -> AmendEvent:
-    """It names only what differs."""
-    part, step = pair.part, pair.window.step
-    amendment, due = AmendEvent(part.id, part.revision + 1), part.due
-    if _can_move(pair, now) and not _is_in_place(pair, now):
-        amendment = replace(amendment, start=ramp.start, deadline_s=ramp.deadline_s)
-        due = ramp.due
-    if (due, step.end) != (part.due, part.end):
-        amendment = replace(amendment, hold_s=(step.end - due).total_seconds())
-    if _retargets(pair):
-        within_s = (ramp.due - now).total_seconds() if due <= now else None
-        amendment = replace(
-            amendment, drop_mw=step.drop_mw, limit_mw=step.limit_mw, within_s=within_s
-        )
-    return amendment

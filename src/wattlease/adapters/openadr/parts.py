@@ -2,9 +2,11 @@
 
 The log is the adapter's only lasting memory. In `openadr/EVENT/MODIFICATION/3of5`, the
 modification is the one that made the part, and 5 is the last interval that got one then.
+An amendment names its modification in its attempt: `openadr/MODIFICATION/RANDOM`.
 """
 
 import re
+import secrets
 from collections.abc import Container, Iterable
 from datetime import datetime
 from hashlib import sha256
@@ -14,13 +16,14 @@ from urllib.parse import quote, unquote
 
 from wattlease.client.asynchronous import AsyncClient
 from wattlease.model.api import MAX_PAGE
-from wattlease.model.views import EventView
+from wattlease.model.views import EventView, TermsView
 
 PREFIX = "openadr/"
 
 _LONGEST_NAME = 150
 _DIGEST = re.compile("#[0-9a-f]{64}")
 _PART = re.compile(rf"({PREFIX}[^/]*/)([0-9]+)/([0-9]+)of([0-9]+)(?:\.[0-9]+)?")
+_ATTEMPT = re.compile(rf"{PREFIX}([0-9]+)/.+")
 
 
 class PartLabel(NamedTuple):
@@ -46,6 +49,20 @@ def label(part: EventView) -> PartLabel:
     if found is None:
         raise ValueError(f"{part.id} is not a part")
     return PartLabel(found[1], int(found[2]), found[3] == found[4])
+
+
+def attempt(modification: int) -> str:
+    return f"{PREFIX}{modification}/{secrets.token_urlsafe(16)}"
+
+
+def made_for(terms: TermsView) -> int | None:
+    """The modification for which the adapter made this amendment, if it did."""
+    found = _ATTEMPT.fullmatch(terms.attempt)
+    return int(found[1]) if found else None
+
+
+def plain_id(id: str) -> str:
+    return re.sub(r"\.[0-9]+$", "", id)
 
 
 def unused_id(plain: str, taken: Container[str]) -> str:

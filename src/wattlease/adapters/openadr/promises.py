@@ -1,12 +1,13 @@
 """What has been promised for one of the grid's events, through all its modifications."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
+from functools import partial
 
-from wattlease.adapters.openadr import parts
+from wattlease.adapters.openadr import history, parts
 from wattlease.adapters.openadr.dispatch import Decision, Dispatch, DispatchTerms
-from wattlease.adapters.openadr.editor import Editor, EditRefusedError, refusal
+from wattlease.adapters.openadr.editor import Doings, Editor, EditRefusedError, refusal
 from wattlease.adapters.openadr.elements import Code
 from wattlease.adapters.openadr.windows import Window, windows
 from wattlease.client.asynchronous import AsyncClient
@@ -14,161 +15,194 @@ from wattlease.model.views import EventView
 
 COMMITTED = Decision(True, "committed")
 OUTDATED = Decision(False, "a later modification has been seen", Code.OUT_OF_SEQUENCE)
+UNDO_AGAIN = timedelta(seconds=30)
+"""Between attempts to put back an old promise, since each refusal is an entry in the log."""
+
+Release = Callable[[], Awaitable[None]]
+"""Gives up what is no longer asked for."""
 
 
 class Promise:
-    """It remembers only to save work and to undo: a new one takes up what the log holds."""
+    """A round calls `tighten` on every event's, and then `finish` on each.
 
-    def __init__(self, client: AsyncClient, adopted: list[EventView] | None = None) -> None:
+    Both raise `ApiError` if the matter is still open. What it remembers counts only for as long as
+    the log is as it left it, and a new one takes up what the log holds.
+    """
+
+    def __init__(self, client: AsyncClient) -> None:
         self._client = client
         self.terms: DispatchTerms | None = None
-        """Those that we last opted in to, for as long as they are in force."""
-        self.standing: list[EventView] | None = adopted
-        """The live parts, as the last finished change left them."""
-        self._windows: list[Window] | None = None
+        """Those of the newest modification, while it has optIn. They may replace other events."""
+        self.horizon: datetime | None = None
+        """After this, neither a restore nor a late call could bring any of it back."""
+        self._accepted: Dispatch | None = None
         self._opted_out: tuple[int, Decision] | None = None
-        self._cancelled: set[str] = set()
-        self._editing = adopted is None
-        """A change may be half made, so the log may differ from `standing` through our doing."""
+        self._veto: str | None = None
+        """An operator's cancellation is read from the log, but a restore may lose it."""
+        self._standing: list[EventView] | None = None
+        """The live parts, as the last finished change left them."""
+        self._seen: history.Parts = {}
+        self._windows: list[Window] | None = None
+        self._doings = Doings()
+        self._editing = True
+        """A change may be half made, so the log may differ from `_standing` through our doing."""
+        self._undo_refused: tuple[datetime, str] | None = None
+        self._editor: Editor
+        self._decision: Decision
+        self._release: Release | None = None
 
-    async def settle(
-        self, dispatch: Dispatch, others: Sequence["Promise"], now: datetime
-    ) -> Decision:
-        """Raises `ApiError` if the matter is still open."""
-        logged = await parts.read(self._client, parts.stem(dispatch.id))
-        if any(parts.label(part).modification > dispatch.modification for part in logged):
-            return OUTDATED
-        editor = Editor(self._client, logged, now, self._cancelled)
-        if any(part.id not in editor.parts for part in parts.live(self.standing or (), now)):
-            self.standing, self._windows = editor.live, None  # The log is an older one's backup.
-        if self.standing is None:
-            self.standing = _whole(editor.live, logged, dispatch.modification)
-        decision = await self._decide(dispatch, others, editor, now)
-        self.standing, self._editing = editor.live, False
-        return decision
+    @property
+    def live(self) -> list[EventView]:
+        return self._editor.live
 
-    async def _decide(
-        self, dispatch: Dispatch, others: Sequence["Promise"], editor: Editor, now: datetime
-    ) -> Decision:
-        terms = dispatch.terms
-        if dispatch.over:
-            await self._wind_up(dispatch, editor, now)
-            return Decision(True, dispatch.status)
-        wanted = None if isinstance(terms, Decision) else _wanted(terms, others, now)
-        if cancelled := self._cancelled_by_staff(editor, wanted):
-            await self._withdraw(editor)
-            return self._opt_out(dispatch, f"{cancelled.id} was cancelled by our operator")
-        if self._opted_out and self._opted_out[0] == dispatch.modification:
-            return self._opted_out[1]
-        if eased := self._eased_by_staff(editor):
-            self.terms = None
-            return self._opt_out(dispatch, f"{eased.id} was amended by our operator")
-        if isinstance(terms, Decision):
-            if terms.code is Code.TARGET_MISMATCH:
-                await self._withdraw(editor)
-            elif self._editing:
-                await editor.restore(self.standing or [])
-            return terms
-        if terms.span.end <= now and all(one.state == "refused" for one in editor.parts.values()):
-            return self._opt_out(dispatch, "it was over before it was seen")
-        try:
-            await self._take(dispatch, terms, others, editor, now)
-        except EditRefusedError as error:
-            await self._fall_back(terms.span.end, editor)
-            return self._opt_out(dispatch, str(error))
-        return COMMITTED
+    @property
+    def lets_go(self) -> bool:
+        """Whether `finish` may give up something that is in force."""
+        if self._release is None:
+            return False
+        return any(part.due <= self._editor.calendar() for part in self.live)
 
-    async def _take(
+    async def tighten(
         self,
         dispatch: Dispatch,
-        terms: DispatchTerms,
-        others: Sequence["Promise"],
-        editor: Editor,
-        now: datetime,
+        logged: list[EventView],
+        earlier: Sequence["Promise"],
+        calendar: Callable[[], datetime],
     ) -> None:
-        senior, wanted = _senior(terms, others), _wanted(terms, others, now)
-        if self._windows is None or wanted != [w for w in self._windows if w.step.end > now]:
-            self._windows, self._editing = None, True
-            _keep_refusal(editor, dispatch.modification)
-            prefix = f"{parts.stem(dispatch.id)}{dispatch.modification}/"
-            successors = [part for other in senior for part in other.standing or ()]
-            await editor.realise(wanted, prefix, successors)
-        self.terms, self._windows = terms, wanted
+        """Decide, and commit all that this asks for. `earlier` have had their turn this round."""
+        self._editor = Editor(self._client, logged, calendar, dispatch.modification, self._doings)
+        self._release = None
+        self._look_as_far_as([history.reach(part) for part in logged if part.result == "accepted"])
+        if any(parts.label(part).modification > dispatch.modification for part in logged):
+            self._decision, self.terms = OUTDATED, None
+            return
+        self._catch_up(dispatch)
+        self._decision = await self._decide(dispatch, earlier)
+        if self._decision is not COMMITTED:
+            self.terms, self._windows = None, None
 
-    async def _fall_back(self, end: datetime, editor: Editor) -> None:
+    async def finish(self) -> Decision:
+        if self._decision is OUTDATED:
+            return OUTDATED
+        if self._release:
+            await self._release()
+        self._seen = {id: it for id, it in self._editor.parts.items() if it.result == "accepted"}
+        if self._undo_refused:
+            why = f"{self._decision.reason}. {self._undo_refused[1]}"
+            return replace(self._decision, reason=why)
+        self._standing, self._editing = self.live, False
+        return self._decision
+
+    def _look_as_far_as(self, ends: list[datetime]) -> None:
+        self.horizon = max([*ends, self.horizon] if self.horizon else ends, default=None)
+
+    def _catch_up(self, dispatch: Dispatch) -> None:
+        log, now = self._editor.parts, self._editor.calendar()
+        if not self._editing and history.has_drifted(self._seen, log, now):
+            self._editing, self._doings.signed = True, False
+            if self._decision.opt_in:
+                self._standing = None
+        if self._standing is None:
+            self._standing = history.before(dispatch.modification, log, now)
+
+    async def _decide(self, dispatch: Dispatch, earlier: Sequence["Promise"]) -> Decision:
+        terms, log = dispatch.terms, self._editor.parts
+        if dispatch.over:
+            self._wind_up(dispatch)
+            return Decision(True, dispatch.status)
+        unchanged = [] if self._editing else self._standing or []
+        self._veto = self._veto or history.cancelled_by_staff(
+            log, self._doings.cancelling, {part.id for part in unchanged}
+        )
+        if self._veto:
+            self._let_go(self._withdraw)
+            return self._opt_out(dispatch, f"{self._veto} was cancelled by our operator")
+        if self._opted_out and self._opted_out[0] == dispatch.modification:
+            return await self._fall_back(self._opted_out[1], terms.end, changed=self._editing)
+        if eased := history.eased_since(unchanged, log):
+            return self._opt_out(dispatch, f"{eased} was amended by our operator")
+        if isinstance(terms, DispatchTerms):
+            return await self._take(dispatch, terms, earlier)
+        if terms.code is Code.TARGET_MISMATCH:
+            self._let_go(self._withdraw)
+        elif not terms.opt_in:
+            self._opted_out = dispatch.modification, terms
+            await self._fall_back(terms, terms.end)
+        return terms
+
+    async def _take(
+        self, dispatch: Dispatch, terms: DispatchTerms, earlier: Sequence["Promise"]
+    ) -> Decision:
+        editor, now = self._editor, self._editor.calendar()
+        has_opt_in = bool(self._accepted and self._accepted.modification == dispatch.modification)
+        never_held = all(part.state == "refused" for part in editor.parts.values())
+        if terms.span.end <= now and never_held and not has_opt_in:
+            return self._opt_out(dispatch, "it was over before it was seen")
+        senior = [other for other in earlier if other.terms and other.terms.supersede(terms)]
+        wanted = windows(terms, [other.terms.span for other in senior if other.terms], now)
+        made = None if self._windows is None else [w for w in self._windows if w.step.end > now]
+        if self._editing or wanted != made:
+            self._editing = True
+            self._look_as_far_as([window.step.end for window in wanted])
+            owed = bool(has_opt_in and self.terms) or any(other.lets_go for other in earlier)
+            try:
+                if not (has_opt_in and self.terms):
+                    _keep_refusal(editor, dispatch.modification)
+                asked = [replace(window, owed=owed) for window in wanted]
+                await editor.tighten(asked, parts.stem(dispatch.id))
+            except EditRefusedError as error:
+                self._undo_refused = None
+                return await self._fall_back(self._opt_out(dispatch, str(error)), terms.end)
+            self._let_go(partial(editor.loosen, [part for it in senior for part in it.live]))
+        self.terms, self._windows, self._accepted = terms, wanted, dispatch
+        return COMMITTED
+
+    async def _fall_back(self, decision: Decision, end: datetime, changed: bool = True) -> Decision:
         """The old promise stands, but does not outlast the event."""
-        await editor.restore(self.standing or [])
-        await editor.end_by(end)
-        if self.terms and end < self.terms.span.end:
-            self.terms = replace(self.terms, span=self.terms.span._replace(end=end))
+        if not changed:
+            return decision
+        editor, now = self._editor, self._editor.calendar()
+        standing = parts.live(self._standing or (), now)
+        self._editing = True
+        if self._undo_refused is None or self._undo_refused[0] <= now:
+            was = {part.id: history.window_of(part, end) for part in standing if part.due < end}
+            try:
+                await editor.restore(was)
+                self._undo_refused = None
+            except EditRefusedError as error:
+                why = f"The earlier promise could not be put back: {error}"
+                self._undo_refused = now + UNDO_AGAIN, why
+        self._release = partial(
+            self._trim, {part.id for part in standing} | editor.added_again, end
+        )
+        return decision
 
-    async def _wind_up(self, dispatch: Dispatch, editor: Editor, now: datetime) -> None:
+    async def _trim(self, standing: set[str], end: datetime) -> None:
+        await self._editor.cancel([part for part in self.live if part.id not in standing])
+        await self._editor.end_by(end)
+
+    def _wind_up(self, dispatch: Dispatch) -> None:
         """An event that began after a random delay ends after the same one."""
-        terms = dispatch.terms if isinstance(dispatch.terms, DispatchTerms) else self.terms
-        self.terms, self._windows, self._editing = None, None, True
-        if terms and (dispatch.status == "completed" or (terms.delay and terms.span.begin <= now)):
-            await editor.end_by(min(now + terms.delay, terms.span.end))
+        now, terms = self._editor.calendar(), dispatch.terms
+        if isinstance(terms, Decision) and self._accepted:
+            terms = self._accepted.terms
+        if isinstance(terms, DispatchTerms) and (
+            dispatch.status == "completed" or (terms.delay and terms.span.begin <= now)
+        ):
+            self._let_go(partial(self._editor.end_by, min(now + terms.delay, terms.end)))
         else:
-            await self._withdraw(editor)
+            self._let_go(self._withdraw)
 
-    async def _withdraw(self, editor: Editor) -> None:
-        self.terms, self._windows, self._editing = None, None, True
-        await editor.cancel(editor.live)
+    def _let_go(self, release: Release) -> None:
+        self._release, self._editing, self._undo_refused = release, True, None
+
+    async def _withdraw(self) -> None:
+        await self._editor.cancel(self.live)
 
     def _opt_out(self, dispatch: Dispatch, reason: str) -> Decision:
         if self._opted_out is None or self._opted_out[0] != dispatch.modification:
-            self._opted_out, self._windows = (dispatch.modification, Decision(False, reason)), None
+            self._opted_out = dispatch.modification, Decision(False, reason)
         return self._opted_out[1]
-
-    def _cancelled_by_staff(self, editor: Editor, wanted: list[Window] | None) -> EventView | None:
-        """A part that was cancelled while we did nothing, or that we had no reason to cancel.
-
-        A name proves little, since our own changes with our token.
-        """
-        ours = {part.submitted_by for part in editor.parts.values()}
-        untouched = set() if self._editing else {part.id for part in self.standing or ()}
-        for part in editor.parts.values():
-            if part.state != "cancelled" or part.id in self._cancelled:
-                continue
-            theirs = part.cancelled_by not in ours and _is_wanted(part, wanted)
-            if (theirs or part.id in untouched) and not _was_replaced(part, editor):
-                return part
-        return None
-
-    def _eased_by_staff(self, editor: Editor) -> EventView | None:
-        for was in () if self._editing else self.standing or ():
-            part = editor.parts.get(was.id, was)
-            shallower = (part.target_mw or 0) > (was.target_mw or 0)
-            if part.revision > was.revision and (
-                shallower or part.end < was.end or part.due > was.due
-            ):
-                return part
-        return None
-
-
-def _senior(terms: DispatchTerms, others: Sequence[Promise]) -> list[Promise]:
-    return [other for other in others if other.terms and other.terms.supersede(terms)]
-
-
-def _wanted(terms: DispatchTerms, others: Sequence[Promise], now: datetime) -> list[Window]:
-    return windows(terms, [it.terms.span for it in _senior(terms, others) if it.terms], now)
-
-
-def _is_wanted(part: EventView, wanted: list[Window] | None) -> bool:
-    """Whether the grid still asks for some of the time that it was to cover."""
-    end = part.due + timedelta(seconds=part.request.hold_s)
-    return wanted is None or any(it.step.begin < end and part.due < it.step.end for it in wanted)
-
-
-def _was_replaced(part: EventView, editor: Editor) -> bool:
-    """Whether a later modification has promised the rest of its time anew."""
-    modification = parts.label(part).modification
-    end = part.due + timedelta(seconds=part.request.hold_s)
-    return any(
-        parts.label(other).modification > modification and other.due < end and part.due < other.end
-        for other in editor.parts.values()
-        if other.state not in ("refused", "cancelled")
-    )
 
 
 def _keep_refusal(editor: Editor, modification: int) -> None:
@@ -176,10 +210,3 @@ def _keep_refusal(editor: Editor, modification: int) -> None:
     newest = next(iter(editor.parts.values()), None)
     if newest and newest.state == "refused" and parts.label(newest).modification == modification:
         raise EditRefusedError(refusal(newest))
-
-
-def _whole(live: list[EventView], logged: list[EventView], modification: int) -> list[EventView]:
-    """The parts of earlier modifications that were not cut off. Parts go in in order."""
-    labels = [parts.label(part) for part in logged if part.result == "accepted"]
-    whole = {label.modification for label in labels if label.last} - {modification}
-    return [part for part in live if parts.label(part).modification in whole]

@@ -14,6 +14,8 @@ class Targets:
     def __init__(self, site: Site, settings: OpenAdrSettings, ven_id: str) -> None:
         self._halls = set(site.halls)
         self._whole_site = {("resourceID", site.name)}
+        aliases = set(settings.targets.get("resourceID", ())) - self._halls
+        self._whole_site |= {("resourceID", name) for name in aliases}
         self._ours: set[tuple[str, str]] = {("venID", ven_id), *self._whole_site}
         self._ours |= {("resourceID", hall) for hall in site.halls}
         self._ours |= {(key, name) for key, names in settings.targets.items() for name in names}

@@ -2,13 +2,15 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from datetime import datetime
 
 from wattlease.adapters.openadr import parts
 from wattlease.adapters.openadr.dispatch import Decision, Dispatch, DispatchTerms
 from wattlease.adapters.openadr.elements import NEVER
+from wattlease.adapters.openadr.exchange import NoReplyError
 from wattlease.adapters.openadr.promises import COMMITTED, OUTDATED, Promise
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.system.logs import Log
@@ -28,8 +30,10 @@ class _Case:
     decision: Decision | None = None
     told: Decision | None = None
     listed: bool = True
+    idle: bool = False
+    """Nothing is promised for it, nor will be without another modification."""
     finished: bool = False
-    """Only another modification could call for any change."""
+    """It is idle, and too old for a restore to bring any of it back."""
     on_list: bool = False
     """It has been in the server's whole list, so leaving that list is a sure sign."""
     repeated: bool = False
@@ -37,6 +41,8 @@ class _Case:
     adopted: bool = False
     """It is known only from the log."""
     notices: int = 0
+    failures: int = 0
+    """How often in a row the server has failed to take its answer."""
 
 
 class EventTracker:
@@ -46,7 +52,9 @@ class EventTracker:
         self._implied_cancel = implied_cancel
         self._cases: dict[str, _Case] = {}
         self._outdated: list[tuple[str, Dispatch]] = []
-        self._asked = self._has_list = self._adopted = False
+        self._has_list = False
+        self._asked = False
+        """The server has been asked for its list since the whole log was last read."""
 
     def receive(
         self, request_id: str, dispatches: Iterable[Dispatch], since: datetime, whole: bool = True
@@ -68,18 +76,18 @@ class EventTracker:
         """The server was asked for its list and sent none, which need not mean an empty one."""
         self._asked = True
         for case in list(self._cases.values()):
-            if case.repeated or case.finished:
+            if case.repeated or case.idle:
                 self._unlist(case, sure=False)
 
     def _take(self, request_id: str, dispatch: Dispatch, since: datetime) -> None:
         case = self._cases.get(dispatch.id)
-        if case is None or case.adopted:
+        if case is None or case.adopted or (case.idle and not case.listed):
             promise = Promise(self._client)
             self._cases[dispatch.id] = _Case(_dated(dispatch, since), request_id, promise)
         elif dispatch.modification < case.dispatch.modification:
             self._outdated.append((request_id, dispatch))
         elif case.listed and _version(dispatch) <= _version(case.dispatch):
-            case.request_id, case.told = request_id, None
+            case.request_id, case.told, case.finished = request_id, None, False
         else:
             fresh = _Case(_dated(dispatch, since), request_id, case.promise)
             self._cases[dispatch.id] = replace(fresh, on_list=case.on_list, repeated=case.repeated)
@@ -88,7 +96,7 @@ class EventTracker:
         """Unless we are sure that the grid has dropped it too, it is told that we have."""
         if not case.listed:
             return
-        if case.finished or case.dispatch.over:
+        if case.idle or case.dispatch.over:
             case.dispatch = replace(case.dispatch, wants_answer=False)
         elif self._implied_cancel:
             self._log("implied_cancel", id=case.dispatch.id)
@@ -98,48 +106,66 @@ class EventTracker:
 
     async def work(self, answer: Answer | None, calendar: Callable[[], datetime]) -> None:
         """Settle each event and tell the grid. What stays open is taken up in the next round."""
-        try:
-            await self._go_through(self._cases.values(), answer, calendar)
-            if self._asked and not self._adopted:
-                await self._go_through(await self._adopt(calendar()), answer, calendar)
-        except ApiError as error:
-            self._log.rarely("cluster_not_answering", code=error.code, why=error.message)
-        while answer is not None and self._outdated:
-            request_id, dispatch = self._outdated.pop()
-            if dispatch.wants_answer:
-                await answer(request_id, dispatch, OUTDATED)
-
-    async def _go_through(
-        self, cases: Iterable[_Case], answer: Answer | None, calendar: Callable[[], datetime]
-    ) -> None:
-        for case in sorted(cases, key=_turn):
-            if await self._settle(case, calendar()) and answer is not None:
-                await self._tell(case, answer)
+        if self._asked:
+            with self._or_next_round("cluster_not_answering"):
+                await self._adopt(calendar())
+        settled = [case for case in self._cases.values() if case.finished]
+        # No event lets go of anything until those that take its place are in the log.
+        for case in await self._tighten(calendar):
+            with self._or_next_round("trying_again", id=case.dispatch.id):
+                self._decided(case, await case.promise.finish(), calendar())
+                settled.append(case)
+        if answer is not None:
+            await self._tell_all(settled, answer)
+        for case in settled:
             if case.finished and not case.listed and not case.notices:
                 del self._cases[case.dispatch.id]
 
-    async def _settle(self, case: _Case, now: datetime) -> bool:
-        """False if the log changed under our hands, which need not hold up the other events."""
-        if not case.finished:
-            others = [other.promise for other in self._cases.values() if other is not case]
-            try:
-                self._decided(case, await case.promise.settle(case.dispatch, others, now), now)
-            except ApiError as error:
-                if error.code != "conflict":
-                    raise
-                self._log.rarely("trying_again", id=case.dispatch.id, why=error.message)
-                return False
-        return True
+    @contextmanager
+    def _or_next_round(self, what: str, **fields: str) -> Iterator[None]:
+        try:
+            yield
+        except ApiError as error:
+            self._log.rarely(what, code=error.code, why=error.message, **fields)
+
+    async def _tighten(self, calendar: Callable[[], datetime]) -> list[_Case]:
+        """One event's error holds up no other. If the log cannot be read, the round is over."""
+        ready: list[_Case] = []
+        earlier: list[Promise] = []
+        with self._or_next_round("cluster_not_answering"):
+            for case in sorted((it for it in self._cases.values() if not it.finished), key=_turn):
+                logged = await parts.read(self._client, parts.stem(case.dispatch.id))
+                with self._or_next_round("trying_again", id=case.dispatch.id):
+                    await case.promise.tighten(case.dispatch, logged, earlier, calendar)
+                    ready.append(case)
+                earlier.append(case.promise)
+            return ready
+        return []
 
     def _decided(self, case: _Case, decision: Decision, now: datetime) -> None:
-        dispatch, terms = case.dispatch, case.promise.terms
+        dispatch, promise = case.dispatch, case.promise
         if decision != case.decision:
             what = "opt_in" if decision.opt_in else "opt_out"
             self._log(
                 what, id=dispatch.id, modification=dispatch.modification, reason=decision.reason
             )
         case.decision = decision
-        case.finished = not case.promise.standing and (terms is None or terms.span.end <= now)
+        case.idle = not promise.live and (promise.terms is None or promise.terms.end <= now)
+        case.finished = case.idle and (promise.horizon or now) <= now
+
+    async def _tell_all(self, cases: list[_Case], answer: Answer) -> None:
+        """A failure can take all of `reply_s`, so it ends the round, and is last in the next."""
+        try:
+            while self._outdated:
+                request_id, dispatch = self._outdated.pop()
+                if dispatch.wants_answer:
+                    await answer(request_id, dispatch, OUTDATED)
+            for case in sorted(cases, key=lambda case: case.failures):
+                case.failures += 1
+                await self._tell(case, answer)
+                case.failures = 0
+        except NoReplyError as error:
+            self._log.rarely("answer_not_taken", why=str(error))
 
     async def _tell(self, case: _Case, answer: Answer) -> None:
         dispatch, decision = case.dispatch, case.decision
@@ -152,22 +178,19 @@ class EventTracker:
             await answer(case.request_id, dispatch, DROPPED)
             case.notices = 0
 
-    async def _adopt(self, now: datetime) -> list[_Case]:
-        """Take up what an earlier adapter promised, and the server has not sent again."""
+    async def _adopt(self, now: datetime) -> None:
+        """Take up what an earlier adapter or a restore left, and the server does not send."""
         live = defaultdict(list)
         for part in parts.live(await parts.read(self._client, parts.PREFIX), now):
             live[parts.label(part).stem].append(part)
-        cases = []
         for stem in live.keys() - map(parts.stem, self._cases):
             newest = max(parts.label(part).modification for part in live[stem])
             dispatch = Dispatch(parts.event_id(stem), newest, "active", True, COMMITTED)
-            case = _Case(dispatch, "", Promise(self._client, live[stem]), told=COMMITTED)
+            case = _Case(dispatch, "", Promise(self._client), told=COMMITTED)
             self._cases[dispatch.id], case.adopted = case, True
-            cases.append(case)
             if self._has_list:
                 self._unlist(case, sure=True)
-        self._adopted = True
-        return cases
+        self._asked = False
 
 
 def _version(dispatch: Dispatch) -> tuple[int, bool]:
@@ -175,12 +198,11 @@ def _version(dispatch: Dispatch) -> tuple[int, bool]:
 
 
 def _turn(case: _Case) -> tuple[float, bool, datetime]:
-    """An event comes before those that it may supersede, and otherwise new ones come first."""
+    """An event comes before those that it may replace or make way for. Otherwise new first."""
     terms = case.dispatch.terms
-    rank, begin = (
-        (terms.rank, terms.span.begin) if isinstance(terms, DispatchTerms) else (math.inf, NEVER)
-    )
-    return rank, case.decision is not None, begin
+    if case.dispatch.over or not isinstance(terms, DispatchTerms):
+        return -math.inf, False, NEVER
+    return terms.rank, terms.rank == math.inf and case.decision is not None, terms.span.begin
 
 
 def _dated(dispatch: Dispatch, since: datetime) -> Dispatch:

@@ -1,6 +1,6 @@
 """The windows that one of the grid's events asks for from now on, and when each is due."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, timedelta
 from typing import NamedTuple
@@ -16,6 +16,8 @@ LONGEST = timedelta(days=7)
 """The API's longest hold. A longer interval is promised a week at a time."""
 RENEWAL = timedelta(days=1)
 """How long before one week ends the next is asked for."""
+HURRIED = tuple(timedelta(seconds=count) for count in (2, 10, 60, 600))
+"""The deadlines that are tried, in turn, for what should be in force already."""
 
 
 class RampPeriod(NamedTuple):
@@ -34,13 +36,25 @@ class Window:
     ramp: RampPeriod
     """By the grid's own times, so that time spent on the way counts at admission."""
     ramp_up: timedelta
+    owed: bool = False
+    """The grid counts on it already, so a deadline that is past earns no new ramp-up period."""
 
-    def ramps(self, now: datetime) -> list[RampPeriod]:
+    def ramps(self, calendar: Callable[[], datetime]) -> Iterator[RampPeriod]:
         """What to ask for, in turn. If the grid's deadline is past, that is the rest from now."""
-        ramps = [self.ramp] if now < self.ramp.due else []
-        if self.ramp.due - now < min(NEARLY_DUE, (self.ramp.due - self.ramp.start) / 2):
-            ramps.append(_ramp_from(max(now, self.step.begin), self.ramp_up, self.step.end))
-        return ramps
+        late = self._is_late(calendar())
+        if calendar() < self.ramp.due:
+            yield self.ramp
+        hurried = [length for length in HURRIED if self.owed and length < self.ramp_up]
+        for length in (*hurried, self.ramp_up) if late else ():
+            if (start := max(calendar(), self.step.begin)) < self.step.end:
+                yield _ramp_from(start, length, self.step.end)
+
+    def latest(self, now: datetime) -> datetime:
+        """When the target is due at the latest."""
+        return max(now, self.step.begin) + self.ramp_up if self._is_late(now) else self.ramp.due
+
+    def _is_late(self, now: datetime) -> bool:
+        return self.ramp.due - now < min(NEARLY_DUE, (self.ramp.due - self.ramp.start) / 2)
 
 
 def windows(terms: DispatchTerms, superseded: Sequence[SignalSpan], now: datetime) -> list[Window]:

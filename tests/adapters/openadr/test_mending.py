@@ -1,0 +1,188 @@
+"""The log is brought into line with the grid's word, whatever was refused, lost or cut off."""
+
+import asyncio
+
+import pytest
+
+from tests.adapters.openadr.grid import seconds
+from tests.adapters.openadr.ven import Ven, version
+from tests.api.fakes import NO_LEADER, NOON
+from wattlease.adapters.openadr.exchange import NoReplyError
+from wattlease.model.api import EventRequest, SubmitEvent
+
+IN, OUT = {"e": True}, {"e": False}
+
+
+def holding(*dispatches):
+    ven = Ven()
+    assert all(ven.hears(*dispatches).values())
+    ven.book.changes.clear()
+    ven.at_s = 100
+    return ven
+
+
+def targets(ven, id="e/0/1of1"):
+    owed = ven.book.view(f"openadr/{id}").targets
+    return [((target.since - NOON).total_seconds(), target.target_mw) for target in owed]
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_refused_modification_never_eases_what_is_in_force(restart):
+    ven = holding(version(0, 10, 6))
+    before = ven.owes
+    if restart:
+        ven.restart()
+    assert ven.hears(version(1, 2, 30, each_s=660)) == OUT
+    assert (ven.owes, targets(ven, "e/0/1of2")) == (before, [(10, 28)])
+
+
+def test_a_shorter_ramp_brings_a_deeper_target_forward_or_gets_opt_out():
+    able, unable = holding(version(0, 2)), holding(version(0, 2))
+    for ven, notice_s, said, due_s in ((able, 1, IN, 110), (unable, 60, OUT, 400)):
+        ven.book.least_notice = seconds(notice_s)
+        assert ven.hears(version(1, 9, ramp="PT5M")) == IN
+        assert ven.hears(version(2, 9, ramp="PT10S")) == said
+        assert targets(ven) == [(10, 36), (due_s, 29)]
+
+
+def test_a_deeper_target_that_a_slow_call_made_late_is_asked_for_again():
+    ven = holding(version(0, 2))
+    amend = ven.book.amend_event
+
+    async def slow(amendment):
+        ven.at_s, ven.book.amend_event = ven.at_s + 4, amend
+        return await amend(amendment)
+
+    ven.book.amend_event = slow
+    assert ven.hears(version(1, 9)) == IN
+    assert targets(ven) == [(10, 36), (110, 29)]
+
+
+@pytest.mark.parametrize(("notice_s", "due_s"), [(1, 202), (30, 260)])
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("stated", [False, True])
+def test_a_replaced_event_resumes_at_once_and_before_the_other_is_cancelled(
+    stated, restart, notice_s, due_s
+):
+    day = version(0, 6, each_s=3600, begin_s=50, ramp="PT10M", priority=2)
+    urgent = {"id": "u", "begin_s": 60, "each_s": 1800, "priority": 1}
+    ven = holding(day, version(0, 8, **urgent))
+    ven.book.least_notice = seconds(notice_s)
+    if restart:
+        ven.restart()
+    cancelled = [version(1, 8, status="cancelled", **urgent)] if stated else []
+    assert ven.hears(day, *cancelled, at_s=200)["e"]
+    assert list(ven.owes.values()) == [(due_s, 3650, 32)]
+    assert ven.book.changes[-1] == ("cancelled", "u/0/1of1")
+
+
+def test_an_event_whose_modification_got_opt_out_replaces_nothing():
+    junior = version(0, 9, begin_s=200, priority=2)
+    senior = {"id": "s", "begin_s": 200, "each_s": 300, "priority": 1}
+    ven = holding(junior, version(0, 1, **senior))
+    assert ven.hears(junior, version(1, 30, **senior)) == {"e": True, "s": False}
+    assert sorted(ven.owes.values()) == [(200, 500, 37), (200, 800, 29)]
+
+
+@pytest.mark.parametrize(
+    ("change", "owed"),
+    [
+        ([version(1, 9)], [(10, 600, 29)]),
+        ([version(1, 2)], [(10, 600, 36)]),
+        ([version(1, 6, status="cancelled")], []),
+        ([], []),
+    ],
+    ids=["deeper", "easier", "cancelled", "dropped"],
+)
+def test_a_change_that_a_restore_loses_is_made_again(change, owed):
+    ven = holding(version(0, 6))
+    backup = ven.book.backup()
+    ven.hears(*change)
+    ven.works()
+    ven.book.records = backup
+    assert (ven.works(at_s=200), list(ven.owes.values())) == ({}, owed)
+
+
+def test_a_change_that_a_restore_loses_gets_opt_out_if_it_no_longer_fits():
+    ven = holding(version(0, 6))
+    backup = ven.book.backup()
+    assert ven.hears(version(1, 9)) == IN
+    ven.book.records, ven.book.feasible_mw = backup, 7
+    assert (ven.works(), list(ven.owes.values())) == (OUT, [(10, 600, 32)])
+
+
+def test_a_submission_that_commits_after_its_cancellation_is_cancelled():
+    ven = Ven()
+    ven.book.down = True
+    ven.hears(version(0, 6))
+    ven.book.down = False
+    assert ven.hears(version(1, 6, status="cancelled")) == IN
+    ven.hears()
+    ven.book(SubmitEvent(EventRequest("openadr/e/0/1of1", 10, 590, drop_mw=6, start=NOON)))
+    ven.hears()
+    assert ven.owes == {}
+
+
+def test_an_amendment_made_before_a_restart_is_taken_back_if_the_next_is_refused():
+    ven = holding(version(0, 6, 6))
+    before, ven.book.changes_left = ven.owes, 1
+    assert ven.hears(version(1, 8, 30)) == {}
+    assert ven.owes != before
+    ven.restart()
+    assert (ven.hears(version(1, 8, 30)), ven.owes) == (OUT, before)
+
+
+def test_an_undo_that_is_refused_is_told_and_tried_again():
+    ven = holding(version(0, 6, 9, begin_s=1000))
+    before, ven.book.feasible_mw = ven.owes, 5
+    assert ven.hears(version(1, 6, 2, begin_s=1100)) == OUT
+    assert "could not be put back" in ven.said["e"].reason
+    ven.book.feasible_mw = 20
+    assert (ven.works(at_s=130), ven.owes) == (OUT, before)
+    assert "could not be put back" not in ven.said["e"].reason
+
+
+def test_an_unusable_modification_still_ends_the_old_promise_with_it():
+    ven = holding(version(0, 6))
+    assert ven.hears(version(1, -1, each_s=200)) == OUT
+    assert ven.owes == {"e/0/1of1": (10, 200, 32)}
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_an_operators_cancel_outlasts_the_interval_that_was_cancelled(restart):
+    ven = holding(version(0, 6, 7))
+    ven.book.cancel("openadr/e/0/1of2", by="operator")
+    assert ven.works() == OUT
+    if restart:
+        ven.restart()
+    assert (ven.hears(version(1, 6, 8), at_s=700), ven.owes) == (OUT, {})
+
+
+def test_an_interval_that_we_cancelled_under_a_new_token_can_come_back():
+    ven = holding(version(0, 6, 7))
+    ven.book.caller = "grid2"
+    for change in (version(1, 6), version(2, 6, 7)):
+        ven.restart()
+        assert ven.hears(change) == IN
+    assert len(ven.owes) == 2
+
+
+def test_an_answer_that_the_server_never_takes_holds_up_no_other():
+    ven, told = Ven(), []
+
+    async def answer(_, dispatch, decision):
+        if dispatch.id == "first":
+            raise NoReplyError("HTTP status 500")
+        told.append(dispatch.id)
+
+    ven.tracker.receive("r", [version(0, 1, id="first"), version(0, 1, begin_s=50)], NOON)
+    for _ in range(2):
+        asyncio.run(ven.tracker.work(answer, ven.book.calendar))
+    assert told == ["e"]
+
+
+def test_an_event_that_the_cluster_never_decides_holds_up_no_other():
+    ven = Ven()
+    admit = ven.book._admit
+    ven.book._admit = lambda request: NO_LEADER if "first" in request.id else admit(request)
+    assert ven.hears(version(0, 1, id="first"), version(0, 1, begin_s=50)) == IN
