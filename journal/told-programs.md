@@ -10,6 +10,7 @@ one side for all cases, and testers broke both. This is the evidence that there 
 
 | evidence | points to | why |
 | --- | --- | --- |
+| it has deleted some of its files | finished | it would need them to go on |
 | it was told in its first 1.5 s, or as soon as it had a handler | obeyed | it had no time to be near its end |
 | it has written its files at each order, and never by itself | finished | it would have written them now. An empty file in the checkpoint carries this to the next instance |
 | it ended within 1 s | obeyed | a job of half an hour ends in a given second once in 1,800 times |

@@ -7,13 +7,13 @@
 
 **Cause.** Only the wrapper's code was seen.
 
-**Fix.** The children of shells are traced from the order on, so their ends are known. Death by a crash signal voids the save, and so does
-exit 1 after a traceback in the output.
+**Fix.** A pidfd is held for each child of a shell, and gives its end from Linux 6.15 on. Death by a crash signal voids the save, and so does exit 1
+after a traceback in the output, unless it is a launcher's.
 
 **Test.** `TestBehindAWrapper` and `test_a_crash_is_not_taken_for_the_code_that_means_saved` in `tests/runner/test_habits.py`.
 
-**Cost.** A traced process waits up to 5 ms at each signal while it saves. A program that saves and then ends with a traceback now fails. A
-silent exit 1 in mid-save is still kept.
+**Cost.** A program that saves and then ends with a traceback now fails. A silent exit 1 in mid-save is still kept, and so is any hidden crash on
+an older kernel.
 
-**Tried.** An earlier attempt judged every hidden code, and so broke programs that exit 85 behind a wrapper. A pidfd gives the code only
-from Linux 6.15.
+**Tried.** An earlier attempt judged every hidden code, and so broke programs that exit 85 behind a wrapper. `ptrace` works on every kernel, and was
+used first. An independent model tester showed that it fails LeakSanitizer, stalls a program with a 1 kHz timer, and lets threads escape a pause.

@@ -6,10 +6,12 @@
 
 **Cause.** It could not be told from an MPI rank that never writes.
 
-**Fix.** It is judged by its past, its connections and how long after the others it ends. See `journal/told-programs.md`.
+**Fix.** Only in part. It is left out if it has saved before, deletes its files, or overruns a declared `--pause-within` with no connection.
+Otherwise the save fails and it is resumed, so the tester's own case remains open.
 
 **Test.** `TestAGangWithARankThatWritesNothing` in `tests/runner/test_habits.py`.
 
 **Cost.** None measured.
 
-**Tried.** An earlier attempt went by TCP sockets alone, and dropped the workers of gangs that hold none.
+**Tried.** An earlier attempt went by TCP sockets alone, and dropped the workers of gangs that hold none. To go by lateness alone passed the tester's
+case, but dropped for good a worker that first ends an 8 s task. That happens at every first checkpoint and hangs the gang, so it is the worse bug.

@@ -6,7 +6,7 @@
 
 **Cause.** The program was told once, and awaited without end.
 
-**Fix.** The stop file is kept in place. A signal is repeated when a wrapper's program first has its handler, or at a newer order, after a minute with nothing written.
+**Fix.** The stop file is kept in place. A signal is repeated when a wrapper's program first has its handler, or at a newer order, after ten minutes with nothing written.
 
 **Test.** `test_a_stop_file_that_the_wrapper_removes_is_made_again` in `tests/runner/test_habits.py`.
 

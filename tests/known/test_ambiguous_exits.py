@@ -38,3 +38,20 @@ def test_a_silent_exit_with_the_saved_code_in_mid_save_gives_no_checkpoint(yard)
     except AssertionError as error:
         raise RuntimeError("it never answered") from error
     assert runner.snapshot(1) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a slow worker")
+def test_a_rank_that_finishes_at_its_gangs_first_checkpoint_is_not_run_again(yard):  # noqa: F811
+    body = f"listen(); {OLD}; wait(); time.sleep(5) if rank else save()"
+    gang = tell(yard, job(yard, body, servers=2))
+    try:
+        eventually(lambda: gang[0].log(1).count("ready") > 1)
+    except AssertionError as error:
+        raise RuntimeError("the rank that saved was not resumed") from error
+    (yard.work("a") / "stop").touch()
+    (yard.work("b") / "stop").touch()
+    try:
+        eventually(lambda: scan(gang[1]).exit_code is not None)
+    except AssertionError as error:
+        raise RuntimeError("it never ended") from error
+    assert gang[1].log(1).count("ready") == 1

@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.runner.harness import eventually, exit_code, job_python, scan, ship, stop
+from tests.runner.test_habits import sees_hidden_codes
 from wattlease.model.jobs import ExitCheckpoint, JobSpec, Shard
 from wattlease.model.ports import SaveError
 
@@ -130,6 +131,7 @@ class StandInLeader:
 
 
 @pytest.mark.full
+@sees_hidden_codes
 @pytest.mark.parametrize("seed", range(int(os.environ.get("WATTLEASE_TEST_HABITS", 16))))
 def test_no_checkpoint_is_torn_and_only_a_crash_takes_a_job_back(yard, seed):
     random = Random(seed)

@@ -294,3 +294,22 @@ def test_a_meeting_survives_strangers_and_broken_connections():
         assert again.maximum([0, 0, 0, 9]) == second.result() == [0, 0, 0, 9]
     again.close()
     chair.close()
+
+
+def test_the_last_answer_is_not_repeated_to_the_next_stages_process(monkeypatch):
+    port = free_port()
+    first, second = (Participant("127.0.0.1", port, token=7, rank=1) for _ in range(2))
+    chair = Coordinator("127.0.0.1", port, token=7, size=2)
+    with ThreadPoolExecutor() as pool:
+        asked = pool.submit(first.maximum, [1, 0, 0, 0])
+        assert chair.maximum([0] * 4) == asked.result()
+        first.close()
+        monkeypatch.setattr(os, "getpid", lambda: 1)
+        asked = pool.submit(second.maximum, [2, 0, 0, 0])
+        with pytest.raises(RuntimeError, match="started again"):
+            chair.maximum([0] * 4)
+        chair.close()
+        chair = Coordinator("127.0.0.1", port, token=7, size=2)
+        assert chair.maximum([0] * 4) == asked.result() == [2, 0, 0, 0]
+    second.close()
+    chair.close()

@@ -1,6 +1,7 @@
 """What ordinary wrappers, helpers and programs do when they are told to save."""
 
 import os
+import re
 from pathlib import Path
 
 import pytest
@@ -37,6 +38,8 @@ HIDES_THE_CODE = "trap 'kill -USR1 $p; wait $p' USR1; PROGRAM & p=$!; wait $p"
 MAPS_THE_CODE = "trap 'kill -USR1 $p' USR1; PROGRAM & p=$!; wait $p; wait $p; exit 0"
 OLD = "time.sleep(2.5)"
 """After this a program is no longer taken to have only just begun."""
+SEES_HIDDEN_CODES = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 15)
+sees_hidden_codes = pytest.mark.skipif(not SEES_HIDDEN_CODES, reason="it needs Linux 6.15")
 
 
 def job(yard, body, wrapper="exec PROGRAM", files=("state",), servers=1, **rule):
@@ -121,14 +124,14 @@ class TestBehindAWrapper:
         body = f"listen(); wait(); save(); sys.exit({code})"
         assert kept(tell(yard, job(yard, body, wrapper))) == "saved"
 
-    @pytest.mark.parametrize(
-        ("crash", "code"), [("os.abort()", 134), ("os.kill(os.getpid(), 9)", 137), ("1 / 0", 1)]
-    )
+    @pytest.mark.parametrize(("crash", "code"), [("os.abort()", 134), ("1 / 0", 1)])
+    @sees_hidden_codes
     def test_a_crash_in_mid_save_gives_no_checkpoint(self, yard, wrapper, crash, code):
         runner = tell(yard, job(yard, f"listen(); wait(); save(); {crash}", wrapper))
         assert exit_code(runner, 20) == code and runner.snapshot(1) is None
 
 
+@sees_hidden_codes
 def test_a_crash_is_seen_behind_a_wrapper_of_a_program_that_watches_for_a_file(yard):
     runner = tell(yard, job(yard, "wait(); save(); os.abort()", "PROGRAM; echo", stop_file="stop"))
     assert exit_code(runner, 20) == 134 and runner.snapshot(1) is None
@@ -217,7 +220,67 @@ def test_an_abandoned_copy_is_deleted_before_room_is_counted(yard):
     assert refusal(runner, 2) and not abandoned.exists()
 
 
+@sees_hidden_codes
+def test_a_program_that_is_killed_in_mid_save_gives_no_checkpoint(yard):
+    body = "listen(); wait(); save(); os.kill(os.getpid(), 9)"
+    assert exit_code(tell(yard, job(yard, body, HIDES_THE_CODE)), 20) == 137
+
+
+def test_a_wrapper_may_kill_its_program_once_that_has_saved(yard):
+    trap = "kill -USR1 $p; until [ -s state ]; do sleep 0.02; done; kill -9 $p; wait $p; exit 0"
+    wrapper = f"trap '{trap}' USR1; PROGRAM & p=$!; wait $p"
+    spec = job(yard, "listen(); wait(); save(); time.sleep(99)", wrapper)
+    assert kept(tell(yard, spec)) == "saved"
+
+
+def test_a_launcher_may_end_with_a_traceback_when_its_worker_has_saved(yard):
+    body = "listen()\nif worker := os.fork(): wait(); os.kill(worker, 10); os.wait(); 1 / 0"
+    spec = job(yard, f"{body}\nwait(); save()", saved_codes=(1,))
+    assert kept(tell(yard, spec)) == "saved"
+
+
+def test_a_program_may_begin_a_session(yard):
+    assert kept(tell(yard, job(yard, "os.setsid(); listen(); wait(); save()"))) == "saved"
+
+
+def test_a_program_with_a_quick_timer_is_not_held_up_as_it_saves(yard):
+    body = "listen(); signal.signal(14, lambda *_: 0); signal.setitimer(0, 0.001, 0.001); wait()"
+    body += "; sum(range(10**7)); signal.setitimer(0, 0); save()"
+    assert kept(tell(yard, job(yard, body, HIDES_THE_CODE))) == "saved"
+
+
+def test_a_wrapper_that_was_told_in_its_set_up_is_told_again_after_its_exec(yard):
+    wrapper = "trap true EXIT; echo loading; sleep 2; exec PROGRAM"
+    runner = tell(yard, job(yard, "listen(); wait(); save()", wrapper), word="loading")
+    assert refusal(runner, 1)
+    runner.save(2, hold=True)
+    assert kept(runner, number=2) == "saved"
+
+
+@pytest.mark.full
+class TestBystanders:
+    def test_one_that_rewrites_its_earlier_files_is_not_killed(self, yard):
+        body = "for n in range(16): Path(f'part{n}').write_text('1')\nwait()"
+        body += "\nfor n in range(16): save(f'part{n}'); time.sleep(0.5)"
+        spec = job(yard, body, "trap 'touch stop' USR1; PROGRAM & wait", ("part*",))
+        assert kept(tell(yard, spec, hold=True), "part15") == "saved"
+
+    def test_a_file_that_the_program_kept_open_counts_as_written(self, yard):
+        body = f"f = open('state', 'w'); {OLD}; wait(); time.sleep(2); f.write('saved'); f.close()"
+        spec = job(yard, body, "sleep 999 & PROGRAM; exit", stop_file="stop")
+        assert kept(tell(yard, spec)) == "saved"
+
+    def test_the_programs_own_monitor_and_one_on_a_here_document_are_killed(self, yard):
+        body = "os.system('sleep 999 &'); import subprocess; subprocess.Popen(['sleep', '999'])"
+        spec = job(yard, f"{body}; listen(); wait(); save()", f"sleep 999 <<< x & {MAPS_THE_CODE}")
+        assert kept(tell(yard, spec)) == "saved"
+
+
 class TestAnExitWithNothingWritten:
+    def test_a_program_that_deletes_its_files_has_finished(self, yard):
+        body = "listen(); save(); wait(); os.unlink('state'); os._exit(0)"
+        assert exit_code(tell(yard, job(yard, body)), 20) == 0
+
     def test_a_program_that_saves_by_itself_has_a_checkpoint(self, yard):
         runner = tell(yard, job(yard, f"listen(); save(); {OLD}; wait(); os._exit(0)"))
         assert kept(runner) == "saved" and starts(runner, 2)
@@ -270,11 +333,18 @@ class TestAGangWithARankThatWritesNothing:
     @pytest.mark.full
     def test_a_rank_that_has_finished_is_not_run_again(self, yard):
         body = f"listen(); {OLD}; wait(); time.sleep(6) if rank else save()"
-        gang = tell(yard, job(yard, body, servers=2), hold=True)
+        gang = tell(yard, replace(job(yard, body, servers=2), pause_s=0.5), hold=True)
         assert [refusal(runner, 1) for runner in gang][1].endswith("no whole gang to resume")
         assert starts(gang[0], 2) and gang[1].log(1).count("ready") == 1
         (yard.work() / "stop").touch()
         assert [exit_code(runner) for runner in gang] == [0, 0]
+
+    @pytest.mark.full
+    def test_a_worker_that_first_ends_a_long_task_is_resumed(self, yard):
+        body = f"listen(); {OLD}; wait(); time.sleep(6) if rank else save()"
+        gang = tell(yard, job(yard, body, servers=2))
+        assert "long after the others" in refusal(gang[1], 1)
+        assert all(starts(runner, 2) for runner in gang)
 
     def test_old_files_of_a_connected_rank_that_finishes_are_not_mixed_with_new(self, yard):
         body = f"{CONNECT}\nlisten(); again = os.path.exists('state'); again and {OLD}; wait()"

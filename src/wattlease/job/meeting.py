@@ -5,6 +5,7 @@ over plain TCP instead: each sends its numbers to rank 0, which answers with the
 """
 
 import ipaddress
+import os
 import resource
 import selectors
 import socket
@@ -28,7 +29,7 @@ COMPLAIN_S = 30.0
 # Format, token, round, rank, then the numbers.
 _MESSAGE = struct.Struct(f"!IQQI{WIDTH}q")
 GREETING = 0
-"""In place of a round. A guest says how many it takes the gang to be, and which round it is at.
+"""In place of a round. A guest says its count of the gang, which round it is at, and its pid.
 
 Rank 0 answers only if it has begun again since the guest did. Older releases ignore a greeting.
 """
@@ -52,6 +53,7 @@ class Coordinator:
         self._closed = threading.Event()
         self._error: RuntimeError | None = None
         self._answer = b""
+        self._pids: dict[int, int] = {}
         self._partial: dict[socket.socket, bytes] = {}
         self._guests: dict[int, socket.socket] = {}
         soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -132,7 +134,7 @@ class Coordinator:
         version, token, round_number, rank, *numbers = _MESSAGE.unpack(self._partial[connection])
         self._partial[connection] = b""
         if (version, token, round_number) == (FORMAT, self._token, GREETING):
-            self._greet(connection, *numbers[:2])
+            self._greet(connection, rank, *numbers[:3])
         elif (version, token) != (FORMAT, self._token) or not 0 < rank < self._size:
             self._drop(connection)
         elif round_number == self._round:
@@ -142,13 +144,16 @@ class Coordinator:
             # Its connection broke before the last answer arrived.
             self._send_answer(connection)
 
-    def _greet(self, connection: socket.socket, size: int, round_number: int) -> None:
+    def _greet(
+        self, connection: socket.socket, rank: int, size: int, round_number: int, pid: int
+    ) -> None:
         if size != self._size:
             raise RuntimeError(
                 f"one server counts {self._size} processes in the gang, and another {size}: "
                 "LOCAL_WORLD_SIZE must be the same on every server"
             )
-        if round_number == 1 and self._round > 2:
+        # The last answer is only for the process that asked, and not for its successor.
+        if self._pids.setdefault(rank, pid) != pid or (round_number == 1 and self._round > 2):
             raise RuntimeError(OUT_OF_STEP)
         if round_number > self._round:
             with suppress(OSError):
@@ -204,7 +209,7 @@ class Participant:
             self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10)
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
-            numbers = self._size, self._round, 0, 0
+            numbers = self._size, self._round, os.getpid(), 0
             question = _MESSAGE.pack(FORMAT, self._token, GREETING, self._rank, *numbers) + question
         self._connection.sendall(question, socket.MSG_NOSIGNAL)
         answer = b""

@@ -7,6 +7,7 @@ and a link in the working folder leads nowhere that the job could not go itself.
 import encodings.idna  # noqa: F401  (sockets load it late, when the job's user may not read it)
 import os
 import signal
+from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -26,8 +27,8 @@ from wattlease.runner.unmodified import AwakeClock, ProcessTree
 
 HANDLER_PATIENCE_S = 30.0
 """How long an order waits for a starting program to be ready, before it is answered "no"."""
-FORKING_S = 1.0
-"""A script that is this young, and has no child that listens, may be about to start one."""
+FORKING_S = 0.3
+"""A script that is this young may be about to start its program."""
 REORDER_S = 8.0
 """A failed save is ordered again after 3 s, or by a new leader about 5 s after the old one died."""
 NO_FORMAT = 256
@@ -120,17 +121,16 @@ class ExitMode:
         patient = program.age_s < HANDLER_PATIENCE_S
         if number is not None:
             listeners = self._order.listeners(program.processes())
-            names = {each.name for each in listeners if each.pid != program.pid}
-            deaf = history.too_few is not None and names <= history.too_few
+            counts = Counter(each.name for each in listeners)
+            deaf = history.too_few is not None and counts <= history.too_few
             if deaf or not habits.expects(program.pid, number):
                 if not patient:
                     raise ValueError(f"the program has no handler for {self._rule.signal}")
                 self._waited = True
                 return False
             # A wrapper has its trap long before the program that it passes the signal on to.
-            forking = not names and program.age_s < FORKING_S and habits.is_shell(program.pid)
-            if forking or (patient and not history.listeners <= {x.name for x in listeners}):
-                self._waited = True
+            forking = program.age_s < FORKING_S and habits.is_shell(program.pid)
+            if forking or (patient and not history.listeners <= counts.keys()):
                 return False
         return not (patient and history.told_in_vain and self._files.stamps() == self._at_start)
 

@@ -38,10 +38,11 @@ def files_mapped_for_writing(pid: int) -> set[int]:
     return {int(row[4]) for row in rows if row[1][1] == "w" and row[1][3] == "s"}
 
 
-def reads_a_pipe(pid: int) -> bool:
-    """One that it does not write itself, as event loops do."""
-    pipes = [(x.st_ino, writes) for _, writes, x in _open_files(pid) if stat.S_ISFIFO(x.st_mode)]
-    return any((inode, True) not in pipes for inode, _ in pipes)
+def pipes(pid: int, writing: bool) -> set[int]:
+    """The inodes of those that it has open for writing, or else only for reading."""
+    ends = [(x.st_ino, writes) for _, writes, x in _open_files(pid) if stat.S_ISFIFO(x.st_mode)]
+    written = {inode for inode, writes in ends if writes}
+    return written if writing else {inode for inode, _ in ends} - written
 
 
 def is_connected(pid: int) -> bool:

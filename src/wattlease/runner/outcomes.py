@@ -4,6 +4,7 @@ One that wrote its files has saved. One that did not may have finished. Or it ma
 be a rank whose gang saves through another. Only its past and the moment of its exit tell which.
 """
 
+from collections import Counter
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -12,7 +13,7 @@ from wattlease.runner.telling import PROMPT_S, Answer, HowToTell, Telling
 YOUNG_S = 1.5
 """A program that is told this soon after its start was not about to finish."""
 LAG_S = 3.0
-"""A rank that writes nothing, and ends this much later than those that saved, has finished."""
+"""A rank that writes nothing, and ends this much later than those that saved, may have finished."""
 
 # Each rank's vote, of which the meeting gives the greatest. Older keepers say 0, or 1 for "saved".
 NO_FILES, OLD_FILES, FINISHED, SAVED = -2, -1, 0, 1
@@ -39,8 +40,8 @@ class EarlierAnswers:
     told_in_vain: bool = False
     listeners: set[str] = field(default_factory=set)
     """By name: the processes under its wrapper that had handlers when it last saved."""
-    too_few: set[str] | None = None
-    """The same, when the signal last killed it."""
+    too_few: Counter[str] | None = None
+    """All that had handlers, if the signal has just killed it."""
 
 
 @dataclass(eq=False)
@@ -58,10 +59,10 @@ class Sequel:
         history.has_files |= answer.wrote or history.saves_by_itself
         history.saves_when_told |= answer.wrote
         history.saves_when_told &= not history.saves_by_itself
-        history.too_few = names if answer.unready else None
+        history.too_few = self.telling.every_listener if answer.unready else None
         history.listeners = names if answer.wrote else history.listeners
         prompt = answer.took_s <= PROMPT_S and not history.saves_when_told
-        self._stopped = answer.unready or self.young or prompt
+        self._stopped = answer.unready or ((self.young or prompt) and not answer.tidied)
 
     @property
     def vote(self) -> int:
@@ -99,13 +100,13 @@ class Sequel:
         """Another rank has saved, and this one wrote nothing."""
         history, connected = self.history, self.telling.connected
         in_step = self.answer.took_s <= save_s + LAG_S + self.order.pause_s
-        if history.saves_when_told and not self.young:
+        if self.answer.tidied or (history.saves_when_told and not self.young):
             if connected:  # The others can neither go on without it, nor with its old files.
                 return Next.FAIL, "it finished as the rest of its gang saved"
         elif in_step or self.young or history.never_writes:
             history.never_writes = not history.has_files
             return Next.RESUME, ""
-        elif connected:
+        elif connected or not self.order.pause_s:  # It may be a worker that ended its task first.
             history.never_writes = True
             return Next.RESUME, "a rank wrote none of its files, and ended long after the others"
         return Next.WAIT, "a rank has finished, so there is no whole gang to resume"

@@ -7,6 +7,7 @@ short and keep the files.
 import os
 import signal
 import time
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -14,8 +15,8 @@ from pathlib import Path
 
 from wattlease.job.mailbox import say
 from wattlease.model.jobs import ExitCheckpoint
-from wattlease.runner import habits, procfs, tracing
-from wattlease.runner.kept_files import KeptFiles, Stamps, changed
+from wattlease.runner import habits, procfs
+from wattlease.runner.kept_files import KeptFiles, Stamp, Stamps, changed
 from wattlease.runner.procfs import Process
 from wattlease.runner.tracebacks import Tracebacks
 from wattlease.runner.unmodified import AwakeClock, End, ProcessTree
@@ -24,14 +25,12 @@ HELPER_PATIENCE_S = 5.0
 """How long the files must stand still before a bystander, such as a monitor, is killed."""
 WRITER_PATIENCE_S = 600.0
 """How long anything may outlive the first process. It is the leader's patience with a save."""
-TELL_AGAIN_S = 60.0
+TELL_AGAIN_S = WRITER_PATIENCE_S - 10
 """Many programs abort at a second signal, so one is sent only after this long with no answer."""
 PROMPT_S = 1.0
 """An exit this soon after the order was caused by it."""
 LOOK_S = 0.5
 """Each look at what is left reads the whole process table."""
-TRACE_S = 0.005
-"""A traced process waits for us at each signal that it gets."""
 PASSED_ON = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM)
 """A wrapper may turn our signal into any of these."""
 KILLED = 128 + signal.SIGKILL
@@ -76,6 +75,8 @@ class Answer:
     unready: bool
     """The signal killed it before it had a handler, or had touched its files."""
     took_s: float
+    tidied: bool = False
+    """It has deleted some of its files, as a program does that has its result."""
 
 
 class Telling:
@@ -108,22 +109,33 @@ class Telling:
         self._mapped = bool(mappers)
         idle = _bystanders(others, self.listeners + [x for x in mappers if x in others])
         self._bystanders = set(map(_identity, idle))
-        self._their_files = self._held(idle) - self._held([x for x in everyone if x not in idle])
-        self._hidden = [each.pid for each in others if habits.is_shell(each.parent)]
+        self._owners = _owners(everyone, self._before)
+        self._their_files = self._owned_by({each.pid for each in idle})
+        self._hidden = [each for each in others if habits.is_shell(each.parent)]
+        self._launchers = _ancestors(self.listeners, everyone)
+        read, fed = (
+            {inode for x in everyone for inode in habits.pipes(x.pid, writing)}
+            for writing in (False, True)
+        )
+        self._dry_pipes = read - fed
+        """Such as a here-document's."""
+        self.every_listener = Counter(each.name for each in order.listeners(everyone))
 
     def carry_out(self, newest_order: Callable[[], int], tracebacks: Tracebacks) -> Answer:
         """Tell the program, and wait until no process of it is left."""
         program = self._program
         tracebacks.forget()
         code = self._await_first(newest_order)
-        whole = code in self._order.saved_codes and self._outwait(self._prompt)
+        whole = code in self._order.saved_codes and self._outwait(code)
         ends = {pid: end for pid, end in program.ends.items() if pid not in self._killed}
+        hit = self._hit
         program.kill()
         failure = code if code not in self._order.saved_codes else 0 if whole else KILLED
         if crash := self._crash(code, ends, tracebacks):
-            say(f"it crashed with {crash} after it was told to save, so its files are not used")
+            advice = f". If its wrapper kills it, use --saved-code {KILLED}" * (crash == KILLED)
+            say(f"it crashed with {crash} when told to save, so its files are not used{advice}")
             return Answer(crash, False, False, 0.0)
-        return self._answer(code, failure or self._orphans_failure(ends), ends)
+        return self._answer(code, failure or self._orphans_failure(ends), ends, hit)
 
     @property
     def saved_untold(self) -> bool:
@@ -145,26 +157,24 @@ class Telling:
                         self._sort()
                     self._tell()
                 looked_s = self._clock.now_s
-            self._clock.sleep(TRACE_S)
+            self._clock.sleep()
         self._ended_s = self._clock.now_s
         return code
 
     def _was_missed(self, ordered_again: bool) -> bool:
         """A wrapper that has yet to start its program has nobody to pass the signal on to."""
         overdue = self._clock.now_s - self._told_s > TELL_AGAIN_S + self._order.pause_s
-        if not (overdue and ordered_again):
-            if self._principals or not habits.is_shell(self._program.pid):
-                return False
-            known = {each.pid for each in self.listeners}
-            new = [x for x in self._program.processes() if x.pid not in known]
-            if not self._order.principals([x for x in new if not habits.is_shell(x.pid)]):
-                return False
+        if overdue and ordered_again:
+            return not self._written(self._files.stamps())
+        if self._principals or not habits.is_shell(self._program.pid):
+            return False
+        new = [x for x in self._program.processes() if x.pid not in _pids(self.listeners)]
+        if not self._order.principals([x for x in new if not habits.is_shell(x.pid)]):
+            return False
         return not self._written(self._files.stamps()) - self.written_untold
 
     def _tell(self) -> None:
-        self._program.ends.clear()
-        for pid in self._hidden:
-            tracing.trace(pid)
+        self._program.watch(self._hidden)
         self._keep_stop_file()
         number, pid = self._order.signal, self._program.pid
         if number is not None and habits.expects(pid, number):
@@ -183,38 +193,44 @@ class Telling:
             with suppress(OSError):
                 Path(name).touch()
 
-    def _outwait(self, interrupted: bool) -> bool:
+    def _outwait(self, code: int) -> bool:
         """A wrapper's `wait` returns at the signal, while its program has yet to write.
 
         False if it gives up on a process that may have been saving.
         """
         began_s = still_since_s = self._clock.now_s
-        seen, working = self._before, True
+        seen, working, logs = self._before, True, set(self.written_untold)
+        interrupted = self._prompt and self._order.signal is not None
         while self._lingers(working):
             stamps, left = self._files.stamps(), self._program.processes()
-            if changed(seen, stamps) - self.written_untold:
+            news = changed(seen, stamps)
+            logs -= {name for name in news if not _grew(seen.get(name), stamps[name])}
+            # With no sign of the program, it may be any of those that catch no signal.
+            unknown = interrupted and not (self._principals or self._mapped or self._hit)
+            ignored = set() if unknown and code == self._order.signal_code else logs
+            if news - (ignored & changed(self._before, seen)):
                 still_since_s = self._clock.now_s
-            seen, writers = stamps, self._writers(left, stamps)
-            idle = self._idle(left, writers)
-            # Until something is written, the program may be one that catches no signal.
-            awaited = interrupted and self._order.signal and not self._written(stamps)
-            awaited = awaited and not (self._principals or self._mapped or self._hit)
-            working = bool(awaited) or len(idle) < len(left)
+            seen, awaited = stamps, unknown and not self._written(stamps)
+            idle = self._idle(left, self._writers(left, stamps, ignored))
+            working = awaited or len(idle) < len(left)
             if self._clock.now_s - began_s > WRITER_PATIENCE_S:
+                saving = self._writers(left, stamps, logs) or self._principals & _pids(left)
                 self._kill(left)
-                saving = writers or any(each.pid in self._principals for each in left)
                 return not saving and bool(self._written(stamps) or not self.listeners)
             still_s = self._clock.now_s - still_since_s
             # A pipe's reader waits for its writers. No other part of the program is hurried.
-            alone = all(each in idle or habits.reads_a_pipe(each.pid) for each in left)
+            alone = all(each in idle or self._is_fed(each) for each in left)
             if alone and not awaited and still_s > HELPER_PATIENCE_S + self._order.pause_s:
                 self._kill(idle)
         return True
 
+    def _is_fed(self, process: Process) -> bool:
+        return bool(habits.pipes(process.pid, writing=False) - self._dry_pipes)
+
     def _lingers(self, working: bool) -> bool:
         until_s, ends = self._clock.now_s + LOOK_S, len(self._program.ends)
         while not self._program.gone and self._clock.now_s < until_s:
-            self._clock.sleep(TRACE_S)
+            self._clock.sleep()
             self._program.poll()
             if working and len(self._program.ends) > ends:
                 ends, self._ended_s = len(self._program.ends), self._clock.now_s
@@ -227,23 +243,17 @@ class Telling:
             if _identity(each) in self._bystanders or each.parent in pids:
                 self._bystanders.add(_identity(each))
                 pids.add(each.pid)
-        busy = [x for x in left if x in writers or habits.reads_a_pipe(x.pid)]
+        busy = [x for x in left if x in writers or self._is_fed(x)]
         return [each for each in left if each.pid in pids and each not in busy]
 
-    def _writers(self, processes: list[Process], stamps: Stamps) -> list[Process]:
-        """Those that have a kept file open, unless that is a log: begun earlier, and added to."""
-        logs = {
-            name
-            for name in self.written_untold & stamps.keys()
-            if (now := stamps[name]) == (was := self._before[name])
-            or (now[0] == was[0] and now[2] > was[2])
-        }
+    def _writers(self, processes: list[Process], stamps: Stamps, logs: set[str]) -> list[Process]:
+        """Those that have a kept file open, unless that is a log that a bystander had open."""
+        logs = logs & self._their_files
         inodes = {inode for name, (inode, _, _) in stamps.items() if name not in logs}
         return [each for each in processes if inodes & habits.files_being_written(each.pid)]
 
-    def _held(self, processes: list[Process]) -> set[str]:
-        inodes = {inode for each in processes for inode in habits.files_being_written(each.pid)}
-        return {name for name, (inode, _, _) in self._before.items() if inode in inodes}
+    def _owned_by(self, pids: set[int]) -> set[str]:
+        return {name for name, owners in self._owners.items() if owners <= pids}
 
     def _written(self, stamps: Stamps) -> set[str]:
         """A bystander's open files are no sign of a save."""
@@ -258,10 +268,14 @@ class Telling:
     def _crash(self, code: int, ends: dict[int, End], tracebacks: Tracebacks) -> int:
         """A wrapper may hide any code that means "saved" to its program, but not these."""
         for pid, end in ends.items():
-            crashed = end.code in CRASHES or (end.code == KILLED and pid in self._principals)
-            if crashed and end.code not in self._order.saved_codes:
+            # A wrapper that goes on to give its own code may itself have killed the program.
+            unjudged = end.orphan or code == self._order.signal_code
+            killed = end.code == KILLED and pid in self._principals and unjudged
+            if (killed or end.code in CRASHES) and end.code not in self._order.saved_codes:
                 return end.code
-        if 1 not in (code, *(end.code for end in ends.values())):
+        codes = {self._program.pid: code} | {pid: end.code for pid, end in ends.items()}
+        # A launcher such as torchrun ends with a traceback whenever it is signalled.
+        if not any(each == 1 and pid not in self._launchers for pid, each in codes.items()):
             return 0
         while tracebacks.unread:
             self._clock.sleep()
@@ -278,11 +292,11 @@ class Telling:
             excused |= stopped
         return next((code for code, orphan in codes if orphan and code not in excused), 0)
 
-    def _answer(self, code: int, failure: int, ends: dict[int, End]) -> Answer:
+    def _answer(self, code: int, failure: int, ends: dict[int, End], hit: bool) -> Answer:
         stamps, took_s = self._files.stamps(), self._ended_s - self._told_s
-        # With no bystander left to kill, the one that held a file may have been the program.
-        excused = self._killed or self._hit
-        written = self._written(stamps) if excused else changed(self._before, stamps)
+        # A bystander that ended by itself may have been the program.
+        logs = self._their_files if hit else self._owned_by(self._killed)
+        written = changed(self._before, stamps) - logs
         if written or self._mapped:
             if failure:
                 say(
@@ -295,25 +309,46 @@ class Telling:
         theirs = [ends[pid].code for pid in self._principals if pid in ends]
         if code == signalled and theirs:  # The wrapper's `wait` was interrupted, and says nothing.
             code = next(filter(None, theirs), 0)
-        hit = self._hit or 0 < signalled == code
+        hit = hit or 0 < signalled == code
         if hit and not (self._principals or self.saved_untold):
             return Answer(0, False, True, took_s)
         if failure := failure or code:
             say(f"it was told to save, but exited with {failure} and wrote none of its files")
-        return Answer(failure, False, False, took_s)
+        return Answer(failure, False, False, took_s, bool(self._before.keys() - stamps.keys()))
 
 
 def _identity(process: Process) -> tuple[int, int]:
     return process.pid, process.started
 
 
-def _bystanders(processes: list[Process], listeners: list[Process]) -> list[Process]:
-    """Those that cannot be told, and neither started one that can nor were started by it."""
-    parents = {each.pid: each.parent for each in processes}
-    pids = [each.pid for each in listeners]
-    involved = {each.pid for each in procfs.descendants(pids, processes)}
-    for pid in pids:
+def _pids(processes: list[Process]) -> set[int]:
+    return {each.pid for each in processes}
+
+
+def _grew(was: Stamp | None, now: Stamp) -> bool:
+    return was is not None and now[0] == was[0] and now[2] > was[2]
+
+
+def _ancestors(processes: list[Process], table: list[Process]) -> set[int]:
+    parents, found = {each.pid: each.parent for each in table}, set()
+    for pid in (each.parent for each in processes):
         while pid in parents:
-            involved.add(pid)
+            found.add(pid)
             pid = parents[pid]
+    return found
+
+
+def _bystanders(processes: list[Process], listeners: list[Process]) -> list[Process]:
+    """Those that cannot be told, and did not start one that can."""
+    involved = _pids(listeners) | _ancestors(listeners, processes)
     return [each for each in processes if each.pid not in involved]
+
+
+def _owners(processes: list[Process], stamps: Stamps) -> dict[str, set[int]]:
+    """By file: the processes that have it open for writing, and did not just inherit it."""
+    held = {each.pid: habits.files_being_written(each.pid) for each in processes}
+    by_inode = defaultdict(set)
+    for each in processes:
+        for inode in held[each.pid] - held.get(each.parent, set()):
+            by_inode[inode].add(each.pid)
+    return {name: by_inode[inode] for name, (inode, _, _) in stamps.items() if inode in by_inode}

@@ -4,11 +4,12 @@ import os
 import signal
 import subprocess
 import time
+from contextlib import suppress
 from typing import NamedTuple
 
 from wattlease.job.attendance import POLL_S
 from wattlease.job.mailbox import say
-from wattlease.runner import procfs, tracing
+from wattlease.runner import procfs
 from wattlease.runner.folders import CANNOT_START
 from wattlease.runner.procfs import Process
 
@@ -46,15 +47,17 @@ class ProcessTree:
         self.command = command
         self.pid = 0
         self.ends: dict[int, End] = {}
-        """By pid, of orphans and traced processes."""
+        """By pid, of orphans and watched processes."""
         self.gone = False
         """No process is left, of any generation."""
         self._clock = clock
         self._started_s = clock.now_s
         self._code: int | None = None
+        self._watched: dict[int, int] = {}
         try:
-            # In a group of its own, so that `kill 0` in a wrapper spares us.
-            self._first = subprocess.Popen(command, env=environment, process_group=0)
+            # Its own group spares us from `kill 0`. It must not lead it, or `setsid` would fail.
+            with subprocess.Popen(("/bin/sh", "-c", ""), process_group=0) as leader:
+                self._first = subprocess.Popen(command, env=environment, process_group=leader.pid)
             self.pid = self._first.pid
         except OSError as error:
             say(f"cannot run {command[0]!r} as {environment['USER']}: {error}")
@@ -67,11 +70,28 @@ class ProcessTree:
     def poll(self) -> int | None:
         """The first process's exit code."""
         try:
-            while changed := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-                self._collect(changed.si_pid)
+            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                pid, code = ended[0], shell_code(os.waitstatus_to_exitcode(ended[1]))
+                if pid == self.pid and self._code is None:
+                    self._first.returncode = self._code = code
+                else:
+                    self.ends[pid] = End(code, orphan=True)
         except ChildProcessError:
             self.gone = True
+        for pid, handle in self._watched.items():
+            if pid not in self.ends and (status := procfs.wait_status(handle)) is not None:
+                self.ends[pid] = End(shell_code(os.waitstatus_to_exitcode(status)), orphan=False)
         return self._code
+
+    def watch(self, processes: list[Process]) -> None:
+        """Learn how these end, though their parents may hide it. Earlier ends are forgotten."""
+        self.ends.clear()
+        while self._watched:
+            os.close(self._watched.popitem()[1])
+        for process in processes:
+            with suppress(OSError):
+                if (handle := procfs.open_handle(process)) is not None:
+                    self._watched[process.pid] = handle
 
     def processes(self) -> list[Process]:
         """Parents first."""
@@ -82,17 +102,4 @@ class ProcessTree:
             procfs.send(self.processes(), signal.SIGKILL)
             self._clock.sleep()
             self.poll()
-
-    def _collect(self, pid: int) -> None:
-        orphan = procfs.status(pid).get("PPid") == [str(os.getpid())]
-        found, status = os.waitpid(pid, os.WNOHANG)
-        if not found:
-            return
-        if os.WIFSTOPPED(status):
-            tracing.let_go_on(pid, status)
-            return
-        code = shell_code(os.waitstatus_to_exitcode(status))
-        if pid == self.pid and self._code is None:
-            self._first.returncode = self._code = code
-        else:
-            self.ends[pid] = End(code, orphan)
+        self.watch([])

@@ -1,0 +1,18 @@
+# The first rules for told programs broke programs that had worked
+
+**Found by.** an independent model tester of the fixes, before any release
+
+**How it showed.** A program with no handler that had dumped its files before was killed in mid-save. One that held its restart file open
+was `done`. `setsid` failed. A program's own monitor was awaited for 10 minutes. A wrapper told before its `exec` was never told again. A
+wrapper's `kill -9` and torchrun's traceback counted as crashes. A program that had tidied up was run again. A second signal came after a
+minute. A second stage's process was given the first's answer.
+
+**Cause.** Each rule took one sign for proof: an earlier write for a log, an open file for a bystander's, a pipe for a feed, a name for a
+process.
+
+**Fix.** A log must grow twice and never be rewritten. Only killed processes' files are left out. A throwaway process leads the group. Pipes
+with no writer do not count. A wrapper that gives its own code is believed about a kill. Deleted files mean finished. A guest gives its pid.
+
+**Test.** `TestBystanders` and the six tests before it in `tests/runner/test_habits.py`, and the last test in `tests/runner/test_gangs.py`.
+
+**Cost.** None measured.
