@@ -11,4 +11,5 @@ rule, so ranks with an older library stay in step.
 
 **Test.** `test_one_agent_that_lifts_its_hold_frees_the_gang` in `tests/runner/test_gangs.py`.
 
-**Cost.** None. If every agent of the gang is silent, it stays held.
+**Cost.** None. If every agent of the gang is silent, it stays held, and `job show` says so. Going on unasked
+would lose work if the move had been logged after all.

@@ -125,3 +125,24 @@ def test_a_gang_leaves_a_drained_server_for_the_only_spare_one():
     live.wait(15)
     job = live.ask(api.GetJob("job-1"))
     assert (job.state, len(job.servers), drained in job.servers) == ("running", 3, False)
+
+
+def held_by_a_silent_agent():
+    live = LiveSite(2, jobs=(JobGroup("work", 1, checkpoint_gb=200, checkpoint_every_s=1e6),))
+    agent = live.cluster.agents[live.cluster.genesis.running[0].servers[0]]
+    live.ask(api.MoveJob("job-1"))
+    live.wait(0.8)
+    if not agent.hardware.scan().held or live.state("job-1") != "leaving":
+        raise RuntimeError("the job is not held for its move")
+    agent.freeze()
+    live.wait(65)
+    return live, agent
+
+
+def test_a_job_that_only_a_silent_agent_could_release_is_not_shown_as_working():
+    live, agent = held_by_a_silent_agent()
+    view = live.ask(api.GetJob("job-1"))
+    assert (view.state, view.action) == ("running", "saving") and "stands still" in view.why
+    agent.thaw()
+    live.wait(10)
+    assert live.ask(api.GetJob("job-1")).action != "saving" and not agent.hardware.scan().held

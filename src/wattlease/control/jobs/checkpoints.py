@@ -73,6 +73,7 @@ class Setback:
     why: str
     cause: str = ""
     count: int = 1
+    hold: bool = False
 
 
 @dataclass(eq=False)
@@ -301,7 +302,9 @@ class Checkpoints:
         self._not_before[attempt.servers] = now + rest_s
         if rest_s:
             count = last.count + 1 if (last := self.setback(job)) else 1
-            self._setbacks[job.number] = Setback(job, job.token, attempt.number, why, count=count)
+            self._setbacks[job.number] = Setback(
+                job, job.token, attempt.number, why, count=count, hold=attempt.hold
+            )
             wait_s = min(rest_s * max(1, count - 1) ** 2, LONGEST_RETRY_S)
             self._routine_after[attempt.servers[0]] = now + wait_s
         self._release(job, attempt.servers, attempt.number)

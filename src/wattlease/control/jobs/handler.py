@@ -233,6 +233,9 @@ class JobRequestHandler:
         elif job.number in self.checkpoints.attempts or job.state == "leaving":
             view.action = "saving"
             view.why = f"to be {job.why}" if job.state == "leaving" else "a checkpoint"
+        elif len(silent) == len(servers) and self._was_held(job, snapshot.phase[servers]):
+            view.action = "saving"
+            view.why = f"its move is off, but it stands still until {job.servers[0]} is heard again"
         elif job.state == "stopping":
             view.why = job.note or f"to be {job.why}"
         elif not _launched(snapshot, servers):
@@ -243,6 +246,11 @@ class JobRequestHandler:
             stopped = not snapshot.running[servers].all()
             view.sliced = stopped and bool(snapshot.draws.sliced[head])
             view.action, view.why = "paused" if stopped or not view.speed else "capped", cause
+
+    def _was_held(self, job: JobRecord, phases: Ints) -> bool:
+        setback = self.checkpoints.setback(job)
+        last_seen = bool(np.isin(phases, (Phase.SAVING, Phase.HELD)).any())
+        return job.state == "running" and setback is not None and setback.hold and last_seen
 
     def _add_trouble(self, job: JobRecord, view: views.JobView) -> None:
         """Say what is failing, and being tried again."""
