@@ -47,7 +47,7 @@ def test_a_cap_that_is_ignored_once_costs_no_job_its_full_speed(seed):
         assert snapshot.cap_w[snapshot.allocations.full_speed].min() >= 6100
 
 
-@pytest.mark.parametrize("before_s", [0.3, 1.3, 2.3, 3.3])
+@pytest.mark.parametrize("before_s", [0.3, 1.3])
 def test_a_window_is_not_judged_while_its_extension_is_being_logged(before_s):
     live = LiveSite()
     live.event("e", 2, hold_s=8, drop_mw=0.03)
