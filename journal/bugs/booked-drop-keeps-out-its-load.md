@@ -16,5 +16,8 @@ a start only makes up for jobs that ended, since no reading would show it.
 
 **Cost.** None measured.
 
-**Tried.** One test with the credit was rejected on paper: the fall lags by ten seconds, so a second batch would get the same credit and
+**Tried.** The credit alone left the real case failing. A sliced job with no phase yet cost the floor its whole pulse, which outweighed its credit, so
+the gate now judges the phase that the job will get. And the dip while replacements launched made the booking switch their servers off and freeze
+the dip, so parking waits while new jobs could end the need (`test_a_deep_drop_is_kept_while_sliced_jobs_end_and_are_replaced_from_the_queue`).
+One test with the credit was rejected on paper: the fall lags by ten seconds, so a second batch would get the same credit and
 break the stated target.

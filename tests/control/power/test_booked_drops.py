@@ -293,3 +293,21 @@ def test_a_short_dip_in_load_does_not_stay_in_a_drop_that_nothing_can_be_parked_
     live.cluster.network.cut.clear()
     live.wait(50)
     assert fallen_mw(live, "e") < 0.001
+
+
+@pytest.mark.full
+def test_a_deep_drop_is_kept_while_sliced_jobs_end_and_are_replaced_from_the_queue():
+    live = LiveSite(100, jobs=(JobGroup("work", 0),), layout={"ramp_mw_per_s": 0.2})
+    live.submit("gang", 55, servers=8)
+    for number in range(92):
+        live.submit(f"single{number}", 58 + number if number < 20 else None)
+    live.wait(5)
+    live.submit("next-gang", servers=8)
+    for number in range(20):
+        live.submit(f"next{number}")
+    live.wait(40)
+    drop_mw = 0.95 * live.event("?", 10, notice_s=65, drop_mw=99).feasible_mw
+    assert live.event("e", 10, hold_s=10, notice_s=65, drop_mw=drop_mw).result == "accepted"
+    live.wait(90)
+    assert "queued" not in live.status().jobs
+    assert live.ask(api.GetEvent("e")).verdict == "kept"

@@ -214,7 +214,7 @@ class Capacity:
         """What these jobs add to a booking's load at its start."""
         return sum(
             self._snapshot.demand_w(spec, servers[0])
-            for spec, servers, end in arrivals
+            for spec, servers, end, _ in arrivals
             if end > limit.start and limit.covers(int(self._inventory.hall[servers[0]]))
         )
 

@@ -127,12 +127,24 @@ class Placement:
             batch = list(islice(self._starts(capacity, snapshot), self._batch))
         if not batch:
             return []
+        batch = self._phased(batch)
         if (objection := capacity.objection([x for _, x in batch], returning=new)) is None:
             return batch
         if len(batch) == 1:
             self._backoff(*batch[0], objection, capacity, snapshot, in_turn=new)
         self._batch = max(len(batch) // BATCH_STEP, 1)
         return []
+
+    def _phased(self, batch: list[tuple[JobRecord, Arrival]]) -> list[tuple[JobRecord, Arrival]]:
+        """With no phase a job's whole pulse would count, though it may fill another's gap."""
+        phases = self.allocations.phases
+        phased = [
+            (job, x._replace(phase_s=phases.choose(job.number, job.spec, x.servers[0])))
+            for job, x in batch
+        ]
+        for job, _ in batch:
+            phases.remove(job.number)
+        return phased
 
     def _returns(
         self, back: list[JobRecord], capacity: Capacity, restoring_until: LeaseTime, now: LeaseTime
@@ -253,20 +265,22 @@ class Placement:
     def _adopt(self, job: JobRecord) -> None:
         servers = [self.inventory.site.index_of.get(name, -1) for name in job.servers]
         if min(servers) >= 0 and self._known(job) and not self.allocations.number[servers].any():
-            self._log(job, servers)
+            self._log(
+                job, servers, self.allocations.phases.choose(job.number, job.spec, servers[0])
+            )
 
     def _place(self, job: JobRecord, arrival: Arrival, snapshot: FleetSnapshot) -> None:
         now = snapshot.now
-        if self._log(job, arrival.servers):
+        self.allocations.phases.add(job.number, job.spec, arrival.servers[0], arrival.phase_s)
+        if self._log(job, arrival.servers, arrival.phase_s):
             if not any(_kind(x.job) == _kind(job) for x in self._backoffs):
                 self._objections.pop(_kind(job), None)
             self.arrivals.appended(job.number, arrival)
             self._restoring_until = max(self._restoring_until, now) + self._restore_s(job)
 
-    def _log(self, job: JobRecord, servers: list[int]) -> bool:
+    def _log(self, job: JobRecord, servers: list[int], phase_s: float) -> bool:
         names = tuple(self.inventory.names[server] for server in servers)
         sessions = tuple(self.fleet.readings["session"][servers].tolist())
-        phase_s = self.allocations.phases.choose(job.number, job.spec, servers[0])
         placed = JobPlaced(job.number, job.token, names, sessions, phase_s)
         self.decisions.decide(job.number, placed)
         return job.number in self.decisions

@@ -29,6 +29,8 @@ class Arrival(NamedTuple):
     spec: JobSpec
     servers: list[int]
     ends_at: LeaseTime = NEVER
+    phase_s: float = np.nan
+    """Where its slices will begin, if that has been chosen."""
 
 
 @dataclass(frozen=True)
@@ -117,19 +119,26 @@ class Load:
         servers: list[int] = []
         rows: list[tuple[float, ...]] = []
         stops: list[tuple[float, ...]] = []
-        for spec, its_servers, ends_at in arrivals:
+        for spec, its_servers, ends_at, phase_s in arrivals:
             workload = inventory.workload_index[spec.workload]
             span_w = snapshot.profiles.new_span_w(workload)
             stop = snapshot.allocations.stops.for_new(workload, spec.pause == "slice")
             stops += [stop.values] * len(its_servers)
             servers += its_servers
             rows += [
-                (its_servers[0], ends_at, not spec.external, *span_w, *traits_of(spec, site))
+                (
+                    its_servers[0],
+                    ends_at,
+                    phase_s,
+                    not spec.external,
+                    *span_w,
+                    *traits_of(spec, site),
+                )
             ] * len(its_servers)
         if not servers:
             return self
         at: Ints = np.array(servers)
-        heads, ends_at_s, native, low_w, high_w, *traits = np.array(rows).T
+        heads, ends_at_s, phases_s, native, low_w, high_w, *traits = np.array(rows).T
         new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
         head, draws = self.gangs.head.copy(), self.draws
         curve = np.array(draws.stop)
@@ -142,7 +151,7 @@ class Load:
             duty=new["duty"],
             phase_s=draws.phase_s.copy(),
         )
-        draws.phase_s[at] = np.nan
+        draws.phase_s[at] = phases_s
         # Our own job takes its servers over, though one may still seem busy with the last.
         shared = self.busy[at] & (native == 0)
         split = self.busy[heads.astype(int)] & (native == 0)
