@@ -39,6 +39,13 @@ class Loan(NamedTuple):
         """The time that the job must have left once this is taken back, to be warned in full."""
         return min(own_min, LONGEST_WARNING_MIN) if self.unwarned else 0.0
 
+    def warned_end(self, own: HoldSpan, now: float) -> float:
+        """The latest end that its warning could leave it, if this were taken back now."""
+        notice_min = self.notice_min((own.until - own.since) / 60)
+        return (
+            min(now + 60 * (notice_min + 1), own.until + 60 * self.minutes) if notice_min else now
+        )
+
     def covering(self, until: float, booked: list[HoldSpan], own_end: float) -> "Loan":
         """With time for an event that lasts until then, and for each booking that the job reaches.
 
@@ -106,12 +113,12 @@ def wanted_loan(
         first = Loan(loan.minutes if loan else 0, int(began), False, bool(loan))
         return first.covering(until, upcoming.booked, own.until)
     own_end = own.until + 60 * (loan.earned_min(own.since, now) if loan else 0)
-    if own_end <= now:
-        return None
-    if loan and in_force and loan.began < until:
+    if loan and in_force and loan.began < until and now < own_end:
         return loan.covering(until, upcoming.booked, own_end)
+    # What it kept for its warning could take it into the next booking, to be lent for that again.
+    kept_end = max(own_end, loan.warned_end(own, now)) if loan else own_end
     following = min(upcoming.booked, default=None)
-    if following is None or following.since >= own_end:
+    if following is None or following.since >= kept_end:
         return None
     if not (loan and loan.early and abs(loan.began - following.since) < DRIFT_S):
         loan = Loan(0, int(following.since), early=True, unwarned=True)

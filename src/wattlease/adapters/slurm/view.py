@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from wattlease.adapters.slurm import loans
+from wattlease.adapters.slurm.holds import HoldSpan
 from wattlease.adapters.slurm.ports import JobStep, Policy, QueueEntry, SlurmReservation
 from wattlease.model.api import Occupied
 
@@ -43,8 +44,8 @@ class SlurmView:
         loan, lent_min = loans.loan_of(job), loans.lent_min(job)
         if loan is None or not loan.early:
             return job.ends_at
-        warned_at = self.now + 60 * (loan.notice_min(job.limit_s / 60 - lent_min) + 1)
-        return min(max(job.ends_at - 60 * lent_min, warned_at), job.ends_at)
+        own = HoldSpan(job.started_at, job.ends_at - 60 * lent_min)
+        return min(max(own.until, loan.warned_end(own, self.now)), job.ends_at)
 
     def evicted_at(self, job: QueueEntry) -> float:
         """When the end of its reservation kills it."""
