@@ -10,6 +10,8 @@ from step 17.
 **Fix.** The newest whole attempt wins. It is passed over only if it has a single copy while every store answers and an older one has both:
 then it was an upload cut short.
 
+An emptied store, or an older checkpoint that is kept on purpose, spoils that proof, so the newest wins then too.
+
 **Test.** `test_a_checkpoint_with_a_copy_on_a_late_store_wins_over_the_backups`.
 
 **Cost.** With a store silent, an attempt that was never acknowledged may be logged with one copy, until it is repaired.

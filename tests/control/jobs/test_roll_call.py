@@ -206,6 +206,27 @@ def test_a_checkpoint_with_a_copy_on_a_late_store_wins_over_the_backups(site):
     assert (site.place(site.old), site.status()["roll_call"]) == (place, None)
 
 
+def test_a_checkpoint_that_lost_a_copy_with_a_disk_wins_over_an_older_one_with_both(site):
+    stores = site.cluster.stores
+    older = [{it: x for it, x in store.disk.blobs.items() if it[0].job == 1} for store in stores]
+    for _ in range(10):
+        assert site.saves(site.old)
+        place = site.place(site.old)
+        holders = [x for x in stores if any(key.number == place[3] for key, _ in x.disk.blobs)]
+        if emptied := next((x for x in holders if not older[stores.index(x)]), None):
+            break
+    site.restore(0.1)
+    for store, copies in zip(stores, older, strict=True):
+        store.kill()
+        store.disk.blobs |= copies
+    emptied.disk.blobs, emptied.disk.filed = {}, {}
+    for store in stores:
+        store.disk.saved = {}
+        store.revive()
+    site.world.run_for(15)
+    assert site.place(site.old) == place
+
+
 def submit_and_save(site):
     site.do(api.SubmitJob("later", SPEC))
     assert site.saves("later")

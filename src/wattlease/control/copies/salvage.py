@@ -54,14 +54,17 @@ class Salvage:
     def _best(self, job: JobRecord, all_heard: bool) -> Manifest | None:
         """The newest, unless it was surely an upload cut short. Logging one deletes the older.
 
-        That is sure only if no store is silent, and an older one still has both of its copies.
+        That is sure only if no store is silent or empty, and an older one still has both of its
+        copies. An unmodified program's older one proves nothing, as it is kept in any case.
         """
         known = job.checkpoint or Manifest(0, 0, 0.0, ())
         attempts = {x: parts for x, parts in self._attempts(job) if x >= known.number}
         safe = [
             number
             for number, parts in attempts.items()
-            if all_heard and min(map(len, parts.values())) >= COPIES
+            if all_heard
+            and job.spec.checkpoint != "exit"
+            and min(map(len, parts.values())) >= COPIES
         ]
         if (number := max(safe or attempts, default=known.number)) == known.number:
             return None

@@ -227,7 +227,7 @@ class RollCaller:
         """Log the later checkpoints that the stores hold. True if none is left to find."""
         if self.copy_manager.unsurveyed():
             return False
-        all_heard = all(self.copy_manager.up(now).values())
+        all_heard = all(self.copy_manager.up(now).values()) and not self._papers.blank()
         found = list(islice(self.copy_manager.salvage.whole(all_heard), MOST_A_ROUND))
         for job, manifest in found:
             self.decisions.decide(("salvage", job), entries.CheckpointFound(job, manifest))
