@@ -23,10 +23,8 @@ their 2.0a wording. The forms of each field come from the 2.0b schema that openl
 The same matching then serves a modification, an event first seen late, the weekly renewal of an
 open-ended event, and a lower priority that is cut and resumed. They differ only in the windows.
 
-The API has no request that changes several events at once. So whatever can be refused goes first:
-new events, then amendments that ask more. A refusal undoes those from the adapter's memory. If the
-adapter is killed between two amendments and the second is then refused, the first stays: the site
-sheds more than it promised, never less.
+The API has no request that changes several events at once. [openadr-mending.md](openadr-mending.md) has the order that
+makes up for it.
 
 ## Where the rules leave a choice
 

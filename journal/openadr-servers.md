@@ -17,8 +17,8 @@ costs the answer one round trip.
 ## Whose cancellation
 
 The adapter knew its own cancellations by its token's name, so a new token turned them into an operator's. The log has no field for a reason. But a cancellation
-matters only if the grid still asks for that time, and the adapter never cancels such a part for good. One case is still misjudged, toward optOut: a new token,
-a restart, and then a modification that brings a dropped interval back.
+matters only if the grid still asks for that time, and the adapter never cancels such a part for good. That rule misjudged cases both ways, and
+[openadr-mending.md](openadr-mending.md) has the one that replaced it.
 
 ## Registration
 

@@ -42,7 +42,7 @@ issued. The schema gives a delta no sign either, so the site file must.
 | the server sends a change once, even if the reply is lost | ask for the whole list after any failure, and every 30 s |
 | `add_raw_event` always replaces the active period, which drops the ramp-up period | documented; `ramp_up_s` is the fallback |
 | the server does not move an event's modification time | a change is dated by the poll before it |
-| a report is sent only when it has exactly the expected number of values | all points have a value, or none |
+| its reports run on a cron rule, share their points, and wait for an exact number of values | we keep the requests and their times |
 | a silent server holds a request for 10 s | our own limit of 4 s |
 | its TLS context has Python's ciphers, which leave out the profile's RSA suite | our own HTTP session |
 | its report worker dies on an empty reply, and never sees a cancellation in one | our own worker, beside the polling |

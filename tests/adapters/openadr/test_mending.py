@@ -76,6 +76,13 @@ def test_a_replaced_event_resumes_at_once_and_before_the_other_is_cancelled(
     assert ven.book.changes[-1] == ("cancelled", "u/0/1of1")
 
 
+def test_a_resumption_that_is_on_its_way_is_brought_forward():
+    day = version(0, 6, each_s=3600, begin_s=50, ramp="PT10M", priority=2)
+    ven = holding(day, version(0, 8, id="u", begin_s=60, priority=1))
+    ven.hears(day, at_s=200)
+    assert list(ven.owes.values()) == [(202, 3650, 32)]
+
+
 def test_an_event_whose_modification_got_opt_out_replaces_nothing():
     junior = version(0, 9, begin_s=200, priority=2)
     senior = {"id": "s", "begin_s": 200, "each_s": 300, "priority": 1}

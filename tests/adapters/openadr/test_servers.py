@@ -17,7 +17,6 @@ from tests.adapters.openadr.messages import ei, event, interval, oadr, pyld, sig
 from tests.adapters.openadr.test_adapter import adapter, book, drop, grid, pytestmark  # noqa: F401
 from wattlease.adapters.openadr import adapter as adapter_module
 from wattlease.adapters.openadr.elements import find_all, kind, text_at
-from wattlease.adapters.openadr.exchange import as_fields
 
 
 def response(code=200):
@@ -175,9 +174,3 @@ def test_events_hold_on_a_server_that_delivers_them_one_by_one(grid, adapter, bo
         assert {said["opt_type"] for said in answers} == {"optIn"} and len(book.live) == 3
 
     asyncio.run(story())
-
-
-def test_the_ids_of_a_report_request_are_echoed_as_they_were_written():
-    names = pyld.requestID("1.2.3"), ei.reportRequestID("007"), pyld.reportToFollow("false")
-    fields = as_fields(fromstring(etree.tostring(oadr.oadrCancelReport(*names))))
-    assert (fields["request_id"], fields["report_request_id"]) == ("1.2.3", "007")

@@ -77,6 +77,8 @@ class Editor:
                 label = f"{self._modification}/{window.step.number}of{new[-1].step.number}"
                 await self._add(window, stem + label)
             await self._ask_more([pair for pair in pairs if pair.tightens(self.calendar())])
+            for part, window in pairs:
+                await self._hurry(Pair(self.parts[part.id], window))
             if not (lacking := self._lacking(windows)):
                 return
         raise EditRefusedError(f"interval {lacking[0].step.number} was not committed in time")
@@ -143,6 +145,17 @@ class Editor:
                     mixed.remove(pair)
         for part, window in mixed:
             await self._change(Pair(self.parts[part.id], window))
+
+    async def _hurry(self, pair: Pair) -> None:
+        """What should be in force already may be on its way, to a time that no longer holds."""
+        if not pair.window.owed or pair.window.ramp.due > self.calendar():
+            return
+        for ramp in pair.window.ramps(self.calendar):
+            if pair.reached <= ramp.due + AT_ONCE:
+                return
+            with suppress(EditRefusedError), _invalid_as_refused():
+                if (await self._amend(pair.sooner(ramp, self.calendar()))).accepted:
+                    return
 
     def _lacking(self, windows: Sequence[Window]) -> list[Window]:
         now = self.calendar()

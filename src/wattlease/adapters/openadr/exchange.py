@@ -1,27 +1,19 @@
 """Single requests to the grid's server, in openleadr's messages."""
 
 import ssl
-from collections.abc import Awaitable
-from contextvars import ContextVar
-from copy import deepcopy
 from http import HTTPStatus
 from typing import Any
-from xml.etree.ElementTree import Element, fromstring, tostring
+from xml.etree.ElementTree import Element, fromstring
 from xml.sax.saxutils import escape
 
 import aiohttp
 from openleadr import OpenADRClient, messaging, objects
 
-from wattlease.adapters.openadr.elements import Code, find_all, kind, text_at
+from wattlease.adapters.openadr.elements import Code, find_all, text_at
 from wattlease.adapters.openadr.settings import OpenAdrSettings
 
 PROFILE_CIPHERS = ("ECDHE-ECDSA-AES128-SHA256", "AES128-SHA256")
 """The two suites that a server may insist on. Python offers no suite without forward secrecy."""
-
-_AS_TEXT = "text:"
-"""Put before each id while openleadr parses it, which would take `007` or `1.2.3` for a number."""
-_reply: ContextVar[Element | None] = ContextVar("reply")
-"""The message that this task last got back, once its schema and signature have been checked."""
 
 
 class NoReplyError(Exception):
@@ -74,12 +66,6 @@ class Ven(OpenADRClient):  # type: ignore[misc]
         message = self._create_message(message_kind, **{"ven_id": self.ven_id} | fields)
         return await self._post(service, message)
 
-    async def _perform_request(self, service: str, message: str) -> tuple[str | None, Any]:
-        """What openleadr's own calls, for reports, go through."""
-        reply = await self._post(service, message)
-        _reply.set(reply)
-        return (None, {}) if reply is None else (kind(reply), as_fields(reply))
-
     async def _post(self, service: str, message: str) -> Element | None:
         try:
             async with self.client_session.post(f"{self.vtn_url}/{service}", data=message) as reply:
@@ -98,38 +84,8 @@ class Ven(OpenADRClient):  # type: ignore[misc]
         return message
 
 
-def as_fields(message: Element) -> Any:
-    """The message as openleadr's calls take it, with its ids as they were written."""
-    marked = deepcopy(message)
-    for node in marked.iter():
-        if node.tag.endswith("ID") and node.text:
-            node.text = _AS_TEXT + escape(node.text.strip())
-    space = message.tag.removesuffix(kind(message))
-    payload, signed = Element(f"{space}oadrPayload"), Element(f"{space}oadrSignedObject")
-    payload.append(signed)
-    signed.append(marked)
-    return _unmarked(messaging.parse_message(tostring(payload))[1])
-
-
-def _unmarked(value: Any) -> Any:
-    if isinstance(value, dict):
-        return {key: _unmarked(each) for key, each in value.items()}
-    if isinstance(value, list):
-        return list(map(_unmarked, value))
-    return value.removeprefix(_AS_TEXT) if isinstance(value, str) else value
-
-
-async def exchange(call: Awaitable[Any]) -> Element:
-    """The last reply that one of openleadr's calls got, which it does not hand over."""
-    _reply.set(None)
-    await call
-    if (reply := _reply.get()) is None:
-        raise NoReplyError("the server's reply is empty")
-    return reply
-
-
-def acknowledgement(request_id: str = "") -> Any:
-    return objects.Response(int(Code.OK), "OK", escape(request_id))
+def acknowledgement(request_id: str = "", code: Code = Code.OK) -> Any:
+    return objects.Response(int(code), code.name, escape(request_id))
 
 
 def complaint(message: Element) -> str | None:

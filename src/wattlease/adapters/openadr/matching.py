@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
+from functools import partial
 from typing import NamedTuple
 
 from wattlease.adapters.openadr.windows import AT_ONCE, LONGEST, RampPeriod, Window
@@ -84,10 +85,23 @@ class Pair(NamedTuple):
             deadline_s=ramp.deadline_s if moves else None,
         )
 
-    def _is_deep_in_time(self, now: datetime) -> bool:
+    @property
+    def reached(self) -> datetime:
+        """From when the part is as deep as the window."""
         part, most_mw = self.part, self.asked_mw + WATT_MW
-        reached = max([part.due, *(it.until for it in part.targets if it.target_mw > most_mw)])
-        return reached < min(part.end, self.window.latest(now) + AT_ONCE)
+        return max([part.due, *(it.until for it in part.targets if it.target_mw > most_mw)])
+
+    def sooner(self, ramp: RampPeriod, now: datetime) -> AmendEvent:
+        """It brings the part's own target forward, and changes nothing else."""
+        part = self.part
+        amendment = partial(AmendEvent, part.id, part.revision + 1)
+        if part.due <= now:
+            return amendment(within_s=ramp.deadline_s)
+        hold_s = (part.end - ramp.due).total_seconds()
+        return amendment(hold_s=hold_s, start=ramp.start, deadline_s=ramp.deadline_s)
+
+    def _is_deep_in_time(self, now: datetime) -> bool:
+        return self.reached < min(self.part.end, self.window.latest(now) + AT_ONCE)
 
     def _moves(self, now: datetime) -> bool:
         return _can_move(self, now) and not _is_in_place(self, now)

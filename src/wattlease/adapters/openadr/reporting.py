@@ -2,23 +2,18 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 from xml.etree.ElementTree import Element
+from xml.sax.saxutils import escape
 
 from openleadr import objects, utils
 
-from wattlease.adapters.openadr.elements import kind, text_at
-from wattlease.adapters.openadr.exchange import (
-    NoReplyError,
-    Ven,
-    acknowledgement,
-    as_fields,
-    complaint,
-    exchange,
-)
+from wattlease.adapters.openadr.elements import Code, find_all, kind, text_at
+from wattlease.adapters.openadr.exchange import NoReplyError, Ven, acknowledgement, complaint
 from wattlease.adapters.openadr.settings import OpenAdrSettings
+from wattlease.adapters.openadr.subscriptions import LONGEST_PERIOD, REPORT_ID, Sample, Subscription
 from wattlease.adapters.openadr.telemetry import POINTS, Telemetry
 from wattlease.system.logs import Log
 
@@ -28,47 +23,52 @@ OFFER_AGAIN_S = 5.0
 Chore = Callable[[], Awaitable[object]]
 
 
+class _Served(NamedTuple):
+    subscription: Subscription
+    held: list[Sample]
+    task: asyncio.Task[None]
+
+
 class Reporter:
     def __init__(self, ven: Ven, settings: OpenAdrSettings, telemetry: Telemetry, log: Log) -> None:
         self._ven = ven
         self._log = log
         self._chores: asyncio.Queue[Chore] = asyncio.Queue(MAX_WAITING)
         self.has_tried = asyncio.Event()
-        ven.pending_reports = self
+        self._telemetry = telemetry
+        self._served: dict[str, _Served] = {}
         for point in POINTS:
             ven.add_report(
-                partial(telemetry.read, point.name),
+                lambda: None,  # openleadr only describes the report.
                 resource_id=point.name,
                 r_id=point.name,
-                report_specifier_id="wattlease",
+                report_specifier_id=REPORT_ID,
                 report_type=point.report_type,
                 reading_type=point.reading_type,
                 measurement=_watts(settings),
-                sampling_rate=objects.SamplingRate(timedelta(seconds=1), timedelta(hours=1)),
+                sampling_rate=objects.SamplingRate(timedelta(seconds=1), LONGEST_PERIOD),
                 report_duration=timedelta(hours=1),
             )
 
     async def run(self) -> None:
-        self._ven.scheduler.start()
-        while not await self._attempt(self._offer):
-            await asyncio.sleep(OFFER_AGAIN_S)
-        while True:
-            await self._attempt(await self._chores.get())
+        try:
+            while not await self._attempt(self._offer):
+                await asyncio.sleep(OFFER_AGAIN_S)
+            while True:
+                await self._attempt(await self._chores.get())
+        finally:
+            for served in self._served.values():
+                served.task.cancel()
 
     def receive(self, message: Element) -> None:
         """Take a polled message, if it is about reports."""
         match kind(message):
             case "oadrCreateReport":
-                self._queue(lambda: exchange(self._ven.create_report(as_fields(message))))
+                self._queue(partial(self._create, message, text_at(message, "requestID")))
             case "oadrCancelReport":
-                self._queue(lambda: exchange(self._ven.cancel_report(as_fields(message))))
+                self._queue(partial(self._cancel, message))
             case "oadrRegisterReport":
                 self._queue(partial(self._decline, text_at(message, "requestID")))
-
-    async def put(self, report: Any) -> None:
-        """openleadr hands over each finished report here."""
-        if report.intervals:
-            self._queue(partial(self._send, report))
 
     def _queue(self, chore: Chore) -> None:
         if self._chores.full():
@@ -79,7 +79,7 @@ class Reporter:
         try:
             await chore()
         except Exception as error:
-            # openleadr raises whatever its parser trips over.
+            # openleadr raises whatever its templates trip over.
             self._log.rarely("reports_failing", why=repr(error))
             return False
         finally:
@@ -87,17 +87,70 @@ class Reporter:
         return True
 
     async def _offer(self) -> None:
-        self._ven.scheduler.remove_all_jobs()
-        self._ven.report_requests.clear()
-        reply = await exchange(self._ven.register_reports(self._ven.reports))
+        for report in self._ven.reports:
+            report.created_date_time, report.report_request_id = datetime.now(UTC), 0
+        fields = {"request_id": utils.generate_id(), "reports": self._ven.reports}
+        reply = await self._ven.ask("EiReport", "oadrRegisterReport", report_request_id=0, **fields)
         if why := complaint(reply):
             raise NoReplyError(why)
+        if find_all(reply, "oadrReportRequest"):
+            await self._create(reply, text_at(reply, "eiResponse/requestID"))
 
-    async def _send(self, report: Any) -> None:
+    async def _create(self, message: Element, request_id: str) -> None:
+        code = Code.OK
+        for request in find_all(message, "oadrReportRequest"):
+            id = text_at(request, "reportRequestID")
+            try:
+                subscription = Subscription.read(request)
+            except (ValueError, OverflowError) as error:
+                self._log.rarely("report_declined", id=id, why=str(error))
+                code = Code.INVALID_DATA
+                continue
+            if id in self._served:
+                self._served[id].task.cancel()
+            held: list[Sample] = []
+            task = asyncio.create_task(self._serve(id, subscription, held))
+            self._served[id] = _Served(subscription, held, task)
+        await self._confirm("oadrCreatedReport", request_id, code)
+
+    async def _serve(self, id: str, subscription: Subscription, held: list[Sample]) -> None:
+        async for _ in subscription.reports(self._telemetry, held):
+            self._hand_over(id, held)
+        del self._served[id]
+
+    async def _cancel(self, message: Element) -> None:
+        """What has been sampled is still sent."""
+        for node in find_all(message, "reportRequestID"):
+            id = (node.text or "").strip()
+            if served := self._served.pop(id, None):
+                served.task.cancel()
+                if text_at(message, "reportToFollow") in ("true", "1"):
+                    served.held.extend(await served.subscription.sample(self._telemetry))
+                self._hand_over(id, served.held)
+        await self._confirm("oadrCanceledReport", text_at(message, "requestID"))
+
+    async def _confirm(self, message_kind: str, request_id: str, code: Code = Code.OK) -> None:
+        pending = [{"report_request_id": escape(id)} for id in self._served]
+        fields = {"response": acknowledgement(request_id, code), "pending_reports": pending}
+        await self._ven.tell("EiReport", message_kind, **fields)
+
+    def _hand_over(self, id: str, held: list[Sample]) -> None:
+        if held:
+            self._queue(partial(self._send, id, list(held)))
+            held.clear()
+
+    async def _send(self, id: str, samples: list[Sample]) -> None:
+        intervals = [
+            objects.ReportInterval(at, objects.ReportPayload(point, watts))
+            for point, at, watts in samples
+        ]
+        report = objects.Report(
+            REPORT_ID, "TELEMETRY_USAGE", escape(id), dtstart=samples[0].at, intervals=intervals
+        )
         fields = {"request_id": utils.generate_id(), "reports": [report]}
-        reply = as_fields(await self._ven.ask("EiReport", "oadrUpdateReport", **fields))
-        if "cancel_report" in reply:
-            await exchange(self._ven.cancel_report(reply["cancel_report"]))
+        reply = await self._ven.ask("EiReport", "oadrUpdateReport", **fields)
+        for cancellation in find_all(reply, "oadrCancelReport"):
+            await self._cancel(cancellation)
 
     async def _decline(self, request_id: str) -> None:
         fields = {"response": acknowledgement(request_id), "report_requests": []}

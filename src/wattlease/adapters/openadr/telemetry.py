@@ -38,16 +38,12 @@ class Telemetry:
         self._read_at = -math.inf
         self._readings: dict[str, tuple[datetime, float]] = {}
 
-    async def read(self, name: str) -> list[tuple[datetime, float]]:
-        """Watts now, or nothing: a stale figure must not pass for a fresh one.
-
-        All points have a value or none has, since openleadr sends a report only when it has
-        exactly the number of values that it expects.
-        """
+    async def read(self) -> dict[str, tuple[datetime, float]]:
+        """Each point's watts now, or nothing: a stale figure must not pass for a fresh one."""
         if clock.now() > self._read_at + FRESH_S:
             self._readings = await self._fetch()
             self._read_at = clock.now()
-        return [self._readings[name]] if self._readings else []
+        return self._readings
 
     async def _fetch(self) -> dict[str, tuple[datetime, float]]:
         try:
