@@ -13,7 +13,12 @@ from openleadr import objects, utils
 from wattlease.adapters.openadr.elements import Code, find_all, kind, text_at
 from wattlease.adapters.openadr.exchange import NoReplyError, Ven, acknowledgement, complaint
 from wattlease.adapters.openadr.settings import OpenAdrSettings
-from wattlease.adapters.openadr.subscriptions import LONGEST_PERIOD, REPORT_ID, Sample, Subscription
+from wattlease.adapters.openadr.subscriptions import (
+    LONGEST_PERIOD,
+    REPORT_ID,
+    ReportSample,
+    Subscription,
+)
 from wattlease.adapters.openadr.telemetry import POINTS, Telemetry
 from wattlease.system.logs import Log
 
@@ -25,7 +30,7 @@ Chore = Callable[[], Awaitable[object]]
 
 class _Served(NamedTuple):
     subscription: Subscription
-    held: list[Sample]
+    held: list[ReportSample]
     task: asyncio.Task[None]
 
 
@@ -108,12 +113,12 @@ class Reporter:
                 continue
             if id in self._served:
                 self._served[id].task.cancel()
-            held: list[Sample] = []
+            held: list[ReportSample] = []
             task = asyncio.create_task(self._serve(id, subscription, held))
             self._served[id] = _Served(subscription, held, task)
         await self._confirm("oadrCreatedReport", request_id, code)
 
-    async def _serve(self, id: str, subscription: Subscription, held: list[Sample]) -> None:
+    async def _serve(self, id: str, subscription: Subscription, held: list[ReportSample]) -> None:
         async for _ in subscription.reports(self._telemetry, held):
             self._hand_over(id, held)
         del self._served[id]
@@ -134,12 +139,12 @@ class Reporter:
         fields = {"response": acknowledgement(request_id, code), "pending_reports": pending}
         await self._ven.tell("EiReport", message_kind, **fields)
 
-    def _hand_over(self, id: str, held: list[Sample]) -> None:
+    def _hand_over(self, id: str, held: list[ReportSample]) -> None:
         if held:
             self._queue(partial(self._send, id, list(held)))
             held.clear()
 
-    async def _send(self, id: str, samples: list[Sample]) -> None:
+    async def _send(self, id: str, samples: list[ReportSample]) -> None:
         intervals = [
             objects.ReportInterval(at, objects.ReportPayload(point, watts))
             for point, at, watts in samples

@@ -25,7 +25,7 @@ REPORT_ID = "wattlease"
 LONGEST_PERIOD = timedelta(hours=1)
 
 
-class Sample(NamedTuple):
+class ReportSample(NamedTuple):
     point: str
     at: datetime
     watts: float
@@ -56,7 +56,7 @@ class Subscription:
         sample_s, report_s = int((sample or report).total_seconds()), int(report.total_seconds())
         return cls(points, sample_s, report_s, instant(begin) if begin else now)
 
-    async def reports(self, telemetry: Telemetry, held: list[Sample]) -> AsyncIterator[None]:
+    async def reports(self, telemetry: Telemetry, held: list[ReportSample]) -> AsyncIterator[None]:
         """Adds samples to `held`, and yields whenever a report is due."""
         if not self.report_s:
             await asyncio.sleep((self.begin - datetime.now(UTC)).total_seconds())
@@ -76,9 +76,9 @@ class Subscription:
                 report_at = _next_multiple(past_s, self.report_s)
                 yield
 
-    async def sample(self, telemetry: Telemetry) -> list[Sample]:
+    async def sample(self, telemetry: Telemetry) -> list[ReportSample]:
         readings = await telemetry.read()
-        return [Sample(point, *readings[point]) for point in self.points if point in readings]
+        return [ReportSample(point, *readings[point]) for point in self.points if point in readings]
 
 
 def _next_multiple(past_s: int, period_s: int) -> int:
