@@ -436,7 +436,7 @@ class Leader:
         self._time_limits.tick(snapshot)
         self.prober.tick(snapshot)
         limited = bool(self.commitments.begun(now))
-        self._checkpoints.tick(snapshot, limited, self.evacuation.parking, bool(self.commitments))
+        self._checkpoints.tick(snapshot, limited, self.evacuation.parking, self.evacuation.needs)
         self._move_and_start(snapshot)
         self.sleep.tick(snapshot, self.evacuation.sleepy, self.may_raise(now))
         self.sample(snapshot)

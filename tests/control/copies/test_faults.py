@@ -3,7 +3,9 @@
 from msgspec.structs import replace
 
 from tests.control.copies.world import World
+from wattlease.model.copies import FetchShard
 from wattlease.model.jobs import Shard
+from wattlease.store.memory import MemoryDisk
 
 
 def test_copies_go_to_two_machines_and_no_others_are_acknowledged():
@@ -15,6 +17,18 @@ def test_copies_go_to_two_machines_and_no_others_are_acknowledged():
         assert first == fourth != second == third
     boots = world.stores["s0"].boot, world.stores["s1"].boot
     assert not world.copy_manager.vouches(Shard(1, b"", ("s0", "s1")), boots, world.now)
+
+
+def test_a_slow_store_is_given_one_large_repair_at_a_time():
+    world = World(halls="ab")
+    world.site = replace(world.site, storage_gb_per_s=0.05)
+    for _ in range(6):
+        world.start()
+    world.restart("s1", MemoryDisk())
+    world._fetch = lambda *_: None  # None of them ends.
+    world.elect()
+    world.run(3)
+    assert len({x.key for _, x in world.to_stores if isinstance(x, FetchShard)}) == 1
 
 
 def test_either_of_the_first_choices_has_a_stand_in_in_its_own_hall():

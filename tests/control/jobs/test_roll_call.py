@@ -14,7 +14,7 @@ from wattlease.model.release import THIS
 from wattlease.model.views import RollCallView, Status
 from wattlease_lab import checks
 from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.disks import CORRUPT, DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.ownership import OwnershipCheck
 from wattlease_lab.backends.simulated.restores import Restorer
@@ -419,3 +419,27 @@ def test_the_roll_call_waits_for_servers_that_the_backups_inventory_lacks():
     assert live.apply(ramp_mw_per_s=0.2).applied
     live.wait(10)
     assert live.status().roll_call is None
+
+
+def test_a_checkpoint_with_no_copy_is_called_lost_however_long_the_roll_call_lasts(site):
+    site.cluster.network.cut[site.job(site.bystander)["servers"][0]] += 1
+    site.restore(0.1)
+    for store in site.cluster.stores:
+        store.kill()
+        store.disk.blobs = {copy: it for copy, it in store.disk.blobs.items() if copy[0].job != 1}
+        store.revive()
+    site.world.run_for(20)
+    assert site.status()["roll_call"] and site.status()["lost_copies"] == 1
+
+
+@pytest.mark.parametrize("damaged", [0, 1])
+def test_a_copy_that_was_cut_short_does_not_hide_its_intact_twin(site, damaged):
+    assert site.saves(site.old)
+    logged = site.place(site.old)
+    disks = (store.disk for store in site.cluster.stores)
+    copies = [(x, copy) for x in disks for copy in x.blobs if copy[0].number == logged[3]]
+    disk, copy = copies[damaged]
+    disk.blobs[copy] = CORRUPT
+    site.restore(0.1)
+    site.world.run_for(20)
+    assert (site.place(site.old), site.job(site.old)["checkpoint"]["copies"]) == (logged, 2)

@@ -1,7 +1,7 @@
 """Which copies that the log names are known not to be there."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Set
+from collections.abc import Callable, Iterable, Set
 
 from wattlease.ledger.records import State
 from wattlease.model.jobs import Shard, ShardKey
@@ -37,9 +37,11 @@ class Census:
     def least_copies(self, job: int) -> int:
         return self._least.get(job, COPIES)
 
-    def counts(self, doubted: Set[int]) -> tuple[int, int]:
-        lost, single = self._jobs_with
-        return len((single | doubted) - lost), len(lost)
+    def counts(self, doubted: Set[int], has_later: Callable[[int], bool]) -> tuple[int, int]:
+        """A job with no copy of its logged checkpoint, but a later one, is only in doubt."""
+        lacking, single = self._jobs_with
+        lost = {number for number in lacking if not has_later(number)}
+        return len((single | doubted | lacking) - lost), len(lost)
 
     def kept_bytes(self) -> int:
         """Both copies of the checkpoints that failed jobs keep."""

@@ -63,8 +63,16 @@ class CopyManager:
         self.salvage = Salvage(state, [link.name for link in self._stores])
         self.papers = Papers(state, [link.name for link in self._stores])
         self._spread = Spread(site.stores)
-        self._repairs = Repairs(self._census, self._links, self._spread, send, relocate, rng)
+        self._store_gb_per_s = site.storage_gb_per_s / max(len(site.stores), 1)
+        self._repairs = Repairs(
+            self._census, self._links, self._spread, send, relocate, rng, self._fetch_s
+        )
         self._chosen: dict[StoreLink, int] = {}
+
+    def _fetch_s(self, key: ShardKey) -> float:
+        """For one copy, which takes half of the bandwidth that a save of both does."""
+        spec = self._state.jobs[key.job].spec
+        return spec.checkpoint_gb / spec.servers / 2 / self._store_gb_per_s
 
     def receive(self, store: str, message: FromStore, now: float) -> None:
         link = self._links.get(store)
@@ -232,10 +240,15 @@ class CopyManager:
         A copy counts only while its store is heard, and has shown it since it last started.
         """
         doubted = set[int]().union(*(self._doubted(link) for link in self._links.values()))
-        single, lost = self._census.counts(doubted)
-        if self._state.roll_call:  # A later checkpoint, yet to be found, may have replaced it.
-            single, lost = single + lost, 0
+        single, lost = self._census.counts(doubted, self._may_have_later)
         return single + len(self._first_look), lost
+
+    def _may_have_later(self, number: int) -> bool:
+        """In a roll call, the log's checkpoint may be gone because a later one replaced it."""
+        if not self._state.roll_call:
+            return False
+        unheard = (link for link in self._stores if not link.gone)
+        return self.salvage.has_later(number) or any(x.not_shown({number}) for x in unheard)
 
     def copies(self, job: JobRecord) -> int:
         """Of the job's least-copied shard."""

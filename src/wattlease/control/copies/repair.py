@@ -17,6 +17,9 @@ from wattlease.model.jobs import Shard, ShardKey
 from wattlease.model.spread import Spread
 
 FETCHES_PER_STORE = 4
+QUEUED_S = 5.0
+"""A fetch cannot be called back, and promised parking waits behind it. So beyond its first, a store
+is given only as many as it can take in this time."""
 RESEND_S = 1.0
 RETRY_S = 2.0
 STALLED_S = 10.0
@@ -55,7 +58,9 @@ class Repairs:
         send: Callable[[str, ToStore], None],
         relocate: Callable[[list[Relocation]], None],
         rng: Random,
+        fetch_s: Callable[[ShardKey], float],
     ) -> None:
+        self._fetch_s = fetch_s
         self._census = census
         self._links = links
         self._spread = spread
@@ -176,7 +181,9 @@ class Repairs:
         apart = [
             x for x in able if not (holder and self._spread.share_hall(x.name, holder))
         ] or able
-        free = [link for link in apart if self._load.get(link.name, 0) < FETCHES_PER_STORE]
+        loads = range(1, FETCHES_PER_STORE + 1)
+        most = max((load for load in loads if load * self._fetch_s(key) <= QUEUED_S), default=1)
+        free = [link for link in apart if self._load.get(link.name, 0) < most]
         return min(
             free, key=lambda link: self._load.get(link.name, 0) + self._rng.random(), default=None
         )

@@ -47,6 +47,13 @@ class Salvage:
         had_one = job.checkpoint is not None and self._is_replaced(job.checkpoint.number)
         return had_one and not self._held[job.number]
 
+    def has_later(self, number: int) -> bool:
+        """Whether the stores have shown a whole checkpoint that is later than the log's."""
+        job = self._state.jobs.get(number)
+        if job is None or job.checkpoint is None or number not in self._held:
+            return False
+        return any(found > job.checkpoint.number for found, _ in self._attempts(job))
+
     def _is_replaced(self, number: int) -> bool:
         roll_call = self._state.roll_call
         return roll_call is not None and number < first_number(roll_call.first_term)
@@ -80,7 +87,9 @@ class Salvage:
                     continue  # The job may have gone back from it.
                 attempts[copy.key.number].setdefault(copy, []).append(store)
         for number, holders in attempts.items():
-            copies = sorted(holders, key=lambda copy: copy.key.rank)
+            # Sizes differ under one digest only through damage, which as a rule cuts a file short.
+            longest = {(x.key, x.digest): x for x in sorted(holders, key=lambda copy: copy.size)}
+            copies = sorted(longest.values(), key=lambda copy: copy.key.rank)
             # Two different shards for one rank leave no way to tell which fits the others.
             if [copy.key.rank for copy in copies] == list(range(job.spec.servers)):
                 yield number, {copy: holders[copy] for copy in copies}

@@ -1,5 +1,6 @@
 """Taking checkpoints: all shards or nothing, acknowledged only once the log has the manifest."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -26,6 +27,8 @@ from wattlease.model.tasks import Release, Save, Saved
 from wattlease.model.timing import LeaseTime
 
 Size = TypeVar("Size", float, Floats)
+Needed = Callable[[FleetSnapshot, int], bool]
+"""Whether an event needs this server to be emptied."""
 
 ASK_AGAIN_S = 0.5
 VOUCH_S = 2.0
@@ -123,10 +126,10 @@ class Checkpoints:
         """The servers whose job's last attempt failed a moment ago."""
         return self._not_before > now
 
-    def tick(self, snapshot: FleetSnapshot, limited: bool, parking: bool, owing: bool) -> None:
+    def tick(self, snapshot: FleetSnapshot, limited: bool, parking: bool, needed: Needed) -> None:
         """While `parking`, the storage belongs to the jobs that are leaving.
 
-        Unless some event is still `owing`, no save is begun in order to park a job.
+        No save is begun in order to park a job, unless that is still `needed`.
         """
         now = snapshot.now
         able = snapshot.responsive & snapshot.current & snapshot.running & snapshot.run
@@ -139,7 +142,7 @@ class Checkpoints:
                 self._give_up(attempt, "a job that is leaving goes first", now, rest_s=0.0)
             else:
                 self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
-        self._begin_for_leaving(snapshot, unfit, owing)
+        self._begin_for_leaving(snapshot, unfit, needed)
         if not (parking or self.urgent(now)):
             restoring = bool((snapshot.phase == Phase.FETCHING).any())
             self._begin_routine(snapshot, unfit, limited or restoring)
@@ -180,7 +183,7 @@ class Checkpoints:
         )
         self._attempting[servers] = True
 
-    def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask, owing: bool) -> None:
+    def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask, needed: Needed) -> None:
         now = snapshot.now
         leaving = [job for job in self.allocations.departing.values() if job.state == "leaving"]
         since = self._leaving_since
@@ -190,7 +193,7 @@ class Checkpoints:
             if job.number in self.attempts or job.number in self.decisions:
                 continue
             servers = self.allocations.servers_of[job.number]
-            if job.why == "parked" and not owing:
+            if job.why == "parked" and not needed(snapshot, servers[0]):
                 self.decisions.decide(job.number, JobStaying(job.number, job.token))
             elif stores and not unfit[servers[0]] and self._not_before[servers[0]] <= now:
                 self._begin(job, now)

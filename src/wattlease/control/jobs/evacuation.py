@@ -9,6 +9,7 @@ from wattlease.control.arrays import NEVER, Ints, Mask, fitting
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.checkpoints import SLOW_S, transfer_s
@@ -70,6 +71,12 @@ class Evacuation:
     @property
     def staying_parked(self) -> Collection[int]:
         return self._parked_for.keys()
+
+    def needs(self, snapshot: FleetSnapshot, server: int) -> bool:
+        """Whether some event would keep a job that is parked from this server away."""
+        acting = (x for name in self.commitments.acting for x in self.commitments.of(name))
+        scopes = self.schedules.current(snapshot).kept_down | {limit.scope for limit in acting}
+        return not scopes.isdisjoint((int(self.allocations.inventory.hall[server]), WHOLE_SITE))
 
     def parking_needs(self, starved: bool) -> ParkingNeeds:
         next_up = self.promised.next_up | self.allocations.leaving
