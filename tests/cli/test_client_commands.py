@@ -100,6 +100,7 @@ def test_a_refusal_says_what_is_feasible_and_why(cluster, run):
         ("job submit --workload w --least-run 0.25 x", "3%"),
         ("job submit --workload w --least-run 120% x", "least_run"),
         ("job submit --workload w --checkpoint exit x", "--resume"),
+        ("job submit --workload w --checkpoint-every 5m x", "nothing would be saved"),
         ("job submit --workload w --env NOT_SET_ANYWHERE x", "not set"),
         ("node declare-dead n", "--yes"),
         ("member add c nowhere", "not an address"),

@@ -1,5 +1,6 @@
 import asyncio
 import inspect
+import math
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,6 +13,8 @@ from tests.api.fakes import NO_LEADER, STATUS, canned
 from tests.ports import free_address
 from wattlease.api import ApiError, AsyncClient, Client, Profile
 from wattlease.api.routes import ROUTE_OF
+from wattlease.client.failover import Failover, loop_time
+from wattlease.client.link import HttpAnswer, Message
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease.security import certificates
@@ -118,6 +121,33 @@ def test_it_passes_over_dead_frozen_and_cut_off_controllers(cluster, frozen):
     with Client(cluster.profile(controllers=addresses), timeout_s=60) as client:
         assert client.submit_event(EVENT).result == "accepted"
     assert set(cluster.asked) == {api.SubmitEvent(EVENT)}
+
+
+@pytest.mark.parametrize("number", [math.inf, -math.inf, math.nan])
+def test_a_number_that_json_cannot_hold_is_not_sent_as_null(cluster, client, number):
+    with pytest.raises(ApiError, match="baseline_mw must be a finite number"):
+        client.submit_event(replace(EVENT, baseline_mw=number))
+    with pytest.raises(ApiError, match="hold_s must be a finite number"):
+        client.amend_event(api.AmendEvent("e", 1, hold_s=number, drop_mw=2))
+    assert not cluster.asked
+
+
+def test_an_endless_time_limit_is_none(cluster, client):
+    client.submit_job("j", JobSpec("w", ("x",), time_limit_s=math.inf))
+    assert cluster.asked[0].spec.time_limit_s is None
+
+
+def test_a_controller_that_is_crowded_is_not_the_only_one_asked():
+    async def send(address, _):
+        crowded = ApiError("rate_limited", "too many connections")
+        return HttpAnswer(crowded if address == "a" else b"{}", None)
+
+    async def race():
+        failover = Failover(["a", "b"], send)
+        failover.ranked = lambda: ["a", "b"]
+        return await failover.race(Message("GET", "/"), loop_time() + 5, urgent=False)
+
+    assert asyncio.run(race()) == ("b", b"{}")
 
 
 def test_it_goes_to_the_leader_once_it_has_heard_of_it(cluster, client):

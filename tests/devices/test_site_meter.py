@@ -37,7 +37,7 @@ class Panel:
 
 
 @asynccontextmanager
-async def metered(**changes):
+async def metered(in_force=None, **changes):
     panel = Panel()
     await panel.start()
     table = {
@@ -48,7 +48,7 @@ async def metered(**changes):
         "scale_w": "1kW",
         "timeout_s": 10,
     }
-    meter = open_site_meter(site_with({"site_meter": table | changes}, SERVERS))
+    meter = open_site_meter(site_with({"site_meter": table | changes}, SERVERS), in_force)
     try:
         yield panel, meter
     finally:
@@ -146,3 +146,17 @@ def test_reading_resumes_when_the_meter_is_back():
             return await meter.read_w()
 
     assert asyncio.run(run()) == 30e6
+
+
+def test_what_is_plausible_follows_the_inventory():
+    sites = [site_with({}, SERVERS // 10)]
+
+    async def run():
+        async with metered(lambda: sites[-1]) as (panel, meter):
+            await panel.show("f", 38_000.0)
+            with pytest.raises(DeviceError, match="check register"):
+                await meter.read_w()
+            sites.append(site_with({}, SERVERS))
+            return await trusted_w(meter)
+
+    assert asyncio.run(run()) == 38e6

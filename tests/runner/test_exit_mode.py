@@ -170,6 +170,13 @@ def test_a_program_that_fails_after_its_wrapper_has_left_gives_no_checkpoint(yar
     assert exit_code(runner) == 3 and runner.snapshot(1) is None
 
 
+def test_a_failure_does_not_wait_for_what_the_program_left_behind(yard):
+    [runner] = yard.launch_gang(wrapped(yard, code=3, also="(trap : TERM; sleep 1000; :) &"))
+    eventually(lambda: runner.log(1))
+    runner.save(1, hold=True)
+    assert exit_code(runner) == 3
+
+
 def test_another_exit_code_means_saved_only_if_the_owner_says_so(yard):
     [runner] = yard.launch_gang(counter(yard, {"signal": "USR1"}, code=85))
     runner.save(1, hold=False)

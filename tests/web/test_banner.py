@@ -124,7 +124,7 @@ def test_power_is_judged_by_the_target_that_is_owed_now(page, cluster):
     steps = [views.Target(PEAK.due, deeper, 32.0), views.Target(deeper, PEAK.end, 27.5)]
     amended = replace(PEAK, target_mw=28.0, fallen_mw=0.5, revision=1, targets=steps)
     show(page, cluster, status_with(amended))
-    assert "becomes 27.50 MW in 1 min" in wait_for(page, "#verdict", "Shedding to a deeper target")
+    assert "becomes 27.50 MW in 1 min" in wait_for(page, "#verdict", "a deeper target is to come")
     assert "target 32.00 MW, then 27.50 MW" in text_of(page, "#events")
     script(cluster, GetStatus=status_with(amended, at=deeper, power_mw=28.5))
     assert "over the target of 27.50 MW" in wait_for(page, "#verdict", "Over the limit")
@@ -185,3 +185,17 @@ def test_full_stores_refusals_and_a_roll_call_are_labelled(page, cluster):
     show(page, cluster, status_with(PEAK, storage=storage, roll_call=roll_call, refusals=refusals))
     for alert in ("1 store full", "3 requests refused", "Restored jobs wait"):
         wait_for(page, "#alerts", alert)
+
+
+def test_an_event_with_two_risks_counts_once(page, cluster):
+    risks = [views.Risk("peak", None, why) for why in ("too many are silent", "jobs have grown")]
+    show(page, cluster, status_with(PEAK, at_risk=True, risks=risks))
+    assert "1 event at risk" in wait_for(page, "#alerts", "at risk")
+
+
+def test_an_events_times_gain_their_date_once_the_day_is_over(page, cluster):
+    page.clock.set_fixed_time(NOON)
+    show(page, cluster, status_with(replace(PEAK, state="ended", verdict="kept")))
+    assert str(NOON.year) not in wait_for(page, "#events", "kept")
+    page.clock.set_fixed_time(NOON + timedelta(days=2))
+    wait_for(page, "#events", str(NOON.year))

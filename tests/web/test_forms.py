@@ -319,3 +319,25 @@ def test_a_click_is_not_lost_when_its_event_changes_under_it(page, cluster):
     wait_for(page, "#events", "by other")
     page.mouse.up()
     page.wait_for_selector("#confirm")
+
+
+def test_after_a_lost_answer_an_old_preview_cannot_be_submitted_either(page, cluster):
+    page.clock.install()
+    visit(page, cluster)
+    script(cluster, SubmitEvent=NO_LEADER)
+    preview(page, mw="6")
+    send(page, "No answer")
+    assert page.is_enabled("#send")
+    page.clock.fast_forward("02:00")
+    assert page.is_disabled("#send")
+
+
+def test_the_word_of_an_amendment_goes_when_another_cancels_the_event(page, cluster):
+    amended = replace(PEAK, revision=1)
+    script(cluster, GetStatus=status_with(PEAK), AmendEvent=views.Amendment(True, 0, "", amended))
+    open_form(page, cluster)
+    amend(page, mw="7")
+    wait_for(page, "#events-outcome", "Amended")
+    script(cluster, GetStatus=status_with(replace(amended, state="cancelled")))
+    wait_for(page, "#events", "cancelled")
+    assert text_of(page, "#events-outcome") == ""

@@ -63,7 +63,7 @@ def command(
         Checkpoint, _saving("none|api|exit", "By our Python API, or by files written on exit.")
     ] = Checkpoint.NONE,
     checkpoint_size: Annotated[str, _saving("SIZE", "About how large, for the whole job.")] = "1GB",
-    checkpoint_every: Annotated[str, _saving("TIME", "How often.")] = "30m",
+    checkpoint_every: Annotated[str | None, _saving("TIME", "How often; 30m if unsaid.")] = None,
     files: Annotated[
         list[str] | None, _saving("GLOB", "With exit: the files it writes. Repeatable.", "--file")
     ] = None,
@@ -82,6 +82,9 @@ def command(
 
     from wattlease.model.jobs import JobSpec
 
+    if checkpoint_every is not None and checkpoint is Checkpoint.NONE:
+        fail("--checkpoint-every needs --checkpoint api or exit, or nothing would be saved")
+    every = "30m" if checkpoint_every is None else checkpoint_every
     fields = {
         "workload": workload,
         "command": program,
@@ -95,7 +98,7 @@ def command(
         "env": dict(map(_variable, env or ())),
         "checkpoint": checkpoint.value,
         "checkpoint_gb": quantity(gigabytes, "--checkpoint-size", checkpoint_size),
-        "checkpoint_every_s": quantity(seconds, "--checkpoint-every", checkpoint_every),
+        "checkpoint_every_s": quantity(seconds, "--checkpoint-every", every),
         "on_exit": _on_exit(checkpoint, files, resume, signal, stop_file, saved_codes or []),
     }
     try:

@@ -103,7 +103,7 @@ async def _site_meter(daemon: "ControllerDaemon") -> None:
     from wattlease.daemons import metering
     from wattlease.devices.factory import open_site_meter
 
-    if meter := open_site_meter(daemon.site):
+    if meter := open_site_meter(daemon.site, lambda: daemon.site):
         with closing(meter):
             await metering.poll(
                 meter, lambda: daemon.health().role == "leader", daemon.site_meter, daemon.log

@@ -176,6 +176,8 @@ class _Race:
             # Going to the other controllers at once would defeat the limit.
             resume_at = loop_time() + BACK_OFF_S
             self._rest_until.update(dict.fromkeys(self._failover.ranked(), resume_at))
+            # It may only have too many connections, so another is asked next.
+            self._rest_until[address] += BACK_OFF_S
         elif error.code == "unavailable":
             self._rest_until[address] = loop_time() + RETRY_S
             self._unanswered |= not isinstance(error, NotConnectedError)

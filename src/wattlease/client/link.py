@@ -1,6 +1,7 @@
 """One request to one controller, over kept-alive connections."""
 
 import asyncio
+import math
 import ssl
 import time
 from collections.abc import Mapping
@@ -19,6 +20,8 @@ from wattlease.model.api import FinishJob, Request, ReserveStart, SubmitJob
 _LATER_FIELDS: dict[type, str] = {FinishJob: "servers", ReserveStart: "full_speed"}
 """Left out unless they are set: during an upgrade a controller that lacks them would refuse."""
 KEEP_ALIVE_S = 600.0
+ENDLESS = ("time_limit_s", "left_s")
+"""In these fields null means that there is no end, so it can stand for infinity."""
 
 
 class Message(NamedTuple):
@@ -53,11 +56,26 @@ def encode(route: Route, request: Request) -> Message:
         if route.has_body:
             body = rest[route.body_field] if route.body_field else _given(request, rest)
             body = _without_default_pause(body) if isinstance(request, SubmitJob) else body
+            _check_numbers(msgspec.to_builtins(body))
             return Message(route.method, path, msgspec.json.encode(body))
         query = urlencode({name: _text(value) for name, value in rest.items() if value is not None})
     except UnicodeError as error:
         raise ApiError("invalid", "the request holds text that is not valid Unicode") from error
     return Message(route.method, f"{path}?{query}" if query else path)
+
+
+def _check_numbers(value: object, name: str = "") -> None:
+    """JSON has no infinity and no NaN. They would be sent as null, which means "not given"."""
+    if isinstance(value, dict):
+        for key, each in value.items():
+            _check_numbers(each, key)
+    elif isinstance(value, list | tuple):
+        for each in value:
+            _check_numbers(each, name)
+    elif isinstance(value, float):
+        endless = value == math.inf and name in ENDLESS
+        if not (math.isfinite(value) or endless):
+            raise ApiError("invalid", f"{name} must be a finite number, not {value}")
 
 
 def _given(request: Request, fields: dict[str, Any]) -> dict[str, Any]:

@@ -219,6 +219,7 @@ class Leader:
             self._checkpoints,
             self.seen,
             self._placement.held_by,
+            self.prober.pauses,
         )
         self._round_s = max(ROUND_S, S_PER_SERVER * inventory.count)
         self._round_at = self._chase_at = self._look_at = now

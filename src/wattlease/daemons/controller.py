@@ -45,6 +45,7 @@ from wattlease.security.keys import Keyring, Role
 from wattlease.security.tokens import Tokens
 from wattlease.system import clock
 from wattlease.system.files import CredentialError, read_private
+from wattlease.system.limits import raise_file_limit
 from wattlease.system.logs import Log
 from wattlease.system.service import Ticker, run_service, start_task, stop_daemon
 from wattlease.transport.links import Peer
@@ -301,6 +302,7 @@ def run_controller(
     tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     certificate_ends = _load_certificate(tls, node_folder / TLS_FILE)
     authority = (node_folder / AUTHORITY_FILE).read_bytes()
+    raise_file_limit()
     sys.setswitchinterval(THREAD_TURN_S)
 
     running: list[ControllerDaemon] = []

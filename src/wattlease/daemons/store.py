@@ -1,7 +1,6 @@
 """The store daemon. It dials the controllers, and listens for shards."""
 
 import asyncio
-import resource
 import threading
 from pathlib import Path
 
@@ -16,6 +15,7 @@ from wattlease.shards.scrub import StoreSettings, retry_suspects, scrub, try_wri
 from wattlease.shards.server import ShardServer
 from wattlease.shards.throttle import Throttle
 from wattlease.store.controllers import KnownControllers
+from wattlease.system.limits import raise_file_limit
 from wattlease.system.logs import Log
 from wattlease.system.service import run_service
 from wattlease.transport.links import Peer
@@ -31,8 +31,7 @@ def run_store(
     """Serve until SIGTERM. Nothing needs saving then: a stop is no different from a crash."""
     log = Log(keys.name)
     settings = sitefile.section(site, "store", StoreSettings) or StoreSettings()
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    raise_file_limit()
     disk = ShardDisk(folder, keys.cluster_id, log, throttle.byte_scale if throttle else 1.0)
 
     async def serve(stop: asyncio.Event) -> None:

@@ -104,8 +104,24 @@ def open_switches(site: Site) -> "RedfishSwitches | None":
     return RedfishSwitches(redfish)
 
 
-def open_site_meter(site: Site) -> "ModbusMeter | None":
-    """Call it inside the running loop."""
+class _SiteRange:
+    """A site meter's plausible readings, worked out once for each inventory."""
+
+    def __init__(self, in_force: Callable[[], Site]) -> None:
+        self._in_force = in_force
+        self._site: Site | None = None
+        self._range_w = 0.0, 0.0
+
+    def __call__(self) -> tuple[float, float]:
+        if (site := self._in_force()) is not self._site:
+            kinds = [site.type_named[server.type] for server in site.servers]
+            idle_w, peak_w = sum(x.idle_w for x in kinds), sum(x.peak_w for x in kinds)
+            self._site, self._range_w = site, (METER_LOW_SHARE * idle_w, METER_HIGH_SHARE * peak_w)
+        return self._range_w
+
+
+def open_site_meter(site: Site, in_force: Callable[[], Site] | None = None) -> "ModbusMeter | None":
+    """Call it inside the running loop. `in_force` gives the inventory, if that can change."""
     meter = settings.read(site.sections).site_meter
     if meter is None:
         return None
@@ -114,9 +130,7 @@ def open_site_meter(site: Site) -> "ModbusMeter | None":
     except ImportError as error:
         raise ValueError('a site meter needs the modbus extra: pip install ".[modbus]"') from error
 
-    kinds = [site.type_named[server.type] for server in site.servers]
-    lowest_w = METER_LOW_SHARE * sum(kind.idle_w for kind in kinds)
-    return ModbusMeter(meter, (lowest_w, METER_HIGH_SHARE * sum(kind.peak_w for kind in kinds)))
+    return ModbusMeter(meter, _SiteRange(in_force or (lambda: site)))
 
 
 def _unconfigured(kind: str) -> Found:

@@ -15,14 +15,14 @@ TRUST_READINGS = 5
 
 
 class ModbusMeter:
-    """Make it inside the running loop. `range_w` is what the site's servers could draw."""
+    """Make it inside the running loop. `range_w` gives what the site's servers could draw."""
 
     trust_readings = TRUST_READINGS
 
     def __init__(
         self,
         settings: SiteMeterSettings,
-        range_w: tuple[float, float],
+        range_w: Callable[[], tuple[float, float]],
         now: Callable[[], float] = time.monotonic,
     ) -> None:
         self.poll_s = settings.poll_s
@@ -95,14 +95,16 @@ class ModbusMeter:
         return value * settings.scale_w - settings.other_load_w
 
     def _plausible(self, draw_w: float) -> bool:
-        return self._range_w[0] <= draw_w <= self._range_w[1]
+        lowest_w, highest_w = self._range_w()
+        return lowest_w <= draw_w <= highest_w
 
     def _implausible(self, words: list[int]) -> str:
         swapped = self._plausible(self._decode(words[::-1]))
         hint = "word_order looks wrong" if swapped else "check register, format and scale_w"
+        lowest_w, highest_w = self._range_w()
         return (
             f"the site meter leaves {self._decode(words):.4g} W for the servers, which draw "
-            f"{self._range_w[0]:.0f} to {self._range_w[1]:.0f} W: {hint}"
+            f"{lowest_w:.0f} to {highest_w:.0f} W: {hint}"
         )
 
     def _require_moving(self, words: list[int]) -> None:

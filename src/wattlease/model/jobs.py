@@ -1,5 +1,6 @@
 """Jobs and their checkpoints."""
 
+import signal
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, StructMeta, field
@@ -25,6 +26,13 @@ class ExitCheckpoint(Struct, frozen=True, gc=False, forbid_unknown_fields=True, 
     stop_file: Name | None = None
     saved_codes: tuple[Annotated[int, Meta(ge=1, le=255)], ...] = ()
     """Exit codes that mean "saved" once it has been told, besides 0 and 128 + the signal."""
+
+
+def signal_named(name: str) -> signal.Signals:
+    number = signal.Signals.__members__.get("SIG" + name.upper().removeprefix("SIG"))
+    if number is None or number in (signal.SIGKILL, signal.SIGSTOP):
+        raise ValueError(f"{name!r} is not a signal that a program can catch")
+    return number
 
 
 def default_pause(full_speed: bool) -> PauseMode:

@@ -6,7 +6,6 @@ and a link in the working folder leads nowhere that the job could not go itself.
 
 import encodings.idna  # noqa: F401  (sockets load it late, when the job's user may not read it)
 import os
-import signal
 from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
@@ -15,7 +14,7 @@ from pathlib import Path, PurePath
 
 from wattlease.job.attendance import GangMember, Proposal
 from wattlease.job.mailbox import say
-from wattlease.model.jobs import DEFAULT_CHECKPOINT_GB, ExitCheckpoint, JobSpec
+from wattlease.model.jobs import DEFAULT_CHECKPOINT_GB, ExitCheckpoint, JobSpec, signal_named
 from wattlease.model.tasks import Start
 from wattlease.runner import habits, outcomes
 from wattlease.runner.folders import KEEPER_LOST
@@ -224,10 +223,3 @@ def checked_rule(spec: JobSpec) -> ExitCheckpoint:
         if PurePath(name).is_absolute() or ".." in PurePath(name).parts:
             raise ValueError(f"{name!r} is outside the job's working folder")
     return rule
-
-
-def signal_named(name: str) -> signal.Signals:
-    number = signal.Signals.__members__.get("SIG" + name.upper().removeprefix("SIG"))
-    if number is None or number in (signal.SIGKILL, signal.SIGSTOP):
-        raise ValueError(f"{name!r} is not a signal that a program can catch")
-    return number

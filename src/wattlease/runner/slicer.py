@@ -5,7 +5,6 @@ does follows from the pause marker and the calendar alone.
 """
 
 import os
-import resource
 import select
 import threading
 from contextlib import suppress
@@ -21,6 +20,7 @@ from wattlease.runner.instance import group_of
 from wattlease.runner.slicing import FOLDER_VARIABLE, SLICING, WAITING, Slices, Slicing
 from wattlease.runner.timetable import Timetable
 from wattlease.system import clock
+from wattlease.system.limits import raise_file_limit
 
 BELL = 0
 """Its standard input, to which a daemon writes when it has moved the pause marker."""
@@ -115,8 +115,7 @@ def _take_favours() -> None:
         os.setpriority(os.PRIO_PROCESS, 0, NICE)
     with suppress(OSError):
         Path("/proc/self/oom_score_adj").write_bytes(b"-1000")
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # It holds one for each process.
+    raise_file_limit()  # It holds one for each process.
 
 
 def main() -> None:

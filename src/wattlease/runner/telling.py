@@ -33,6 +33,7 @@ LOOK_S = 0.5
 """Each look at what is left reads the whole process table."""
 PASSED_ON = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM)
 """A wrapper may turn our signal into any of these."""
+STOPPED = {128 + number for number in PASSED_ON}
 KILLED = 128 + signal.SIGKILL
 CRASHES = {
     128 + number
@@ -201,7 +202,7 @@ class Telling:
         began_s = still_since_s = self._clock.now_s
         seen, working, logs = self._before, True, set(self.written_untold)
         interrupted = self._prompt and self._order.signal is not None
-        while self._lingers(working):
+        while self._lingers(working) and not self._has_failed():
             stamps, left = self._files.stamps(), self._program.processes()
             news = changed(seen, stamps)
             logs -= {name for name in news if not _grew(seen.get(name), stamps[name])}
@@ -226,6 +227,11 @@ class Telling:
 
     def _is_fed(self, process: Process) -> bool:
         return bool(habits.pipes(process.pid, writing=False) - self._dry_pipes)
+
+    def _has_failed(self) -> bool:
+        """The program itself has, and nothing that is left can change that."""
+        failure = self._orphans_failure(self._program.ends) if self._principals else 0
+        return bool(failure) and failure not in STOPPED
 
     def _lingers(self, working: bool) -> bool:
         until_s, ends = self._clock.now_s + LOOK_S, len(self._program.ends)
@@ -284,12 +290,11 @@ class Telling:
 
     def _orphans_failure(self, ends: dict[int, End]) -> int:
         """A helper that its wrapper stopped has not failed. The program itself has."""
-        stopped = {128 + number for number in PASSED_ON}
         judged = self._principals or {each.pid for each in self.listeners}
         codes = [(end.code, end.orphan) for pid, end in ends.items() if pid in judged]
         excused = self._order.saved_codes
-        if not self._principals or any(code not in stopped for code, _ in codes):
-            excused |= stopped
+        if not self._principals or any(code not in STOPPED for code, _ in codes):
+            excused |= STOPPED
         return next((code for code, orphan in codes if orphan and code not in excused), 0)
 
     def _answer(self, code: int, failure: int, ends: dict[int, End], hit: bool) -> Answer:

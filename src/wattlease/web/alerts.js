@@ -10,7 +10,7 @@ function alerts(status) {
     ["bad", judged("missed"), "recent event", "missed"],
     ["bad", status.lost_copies, "checkpoint", "lost"],
     ["bad", status.stranded_jobs, "job", "stranded"],
-    ["warn", status.risks.length, "event", "at risk"],
+    ["warn", new Set(status.risks.map(({ id }) => id)).size, "event", "at risk"],
     ["warn", judged("unknown"), "recent event", "with an unknown verdict"],
     ["warn", silent, "controller", "silent"],
     ["warn", down(status.relays), "relay", "down"],

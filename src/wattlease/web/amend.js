@@ -1,6 +1,7 @@
 // The dialog that extends, shortens, moves or deepens a live event.
 import { eventPath, post } from "./api.js";
 import { byId, setOutcome, setText } from "./dom.js";
+import { say as sayInList, sayOfTerms } from "./events.js";
 import { FieldError, explain, isEmpty, offerZones, readNumber, readStart } from "./fields.js";
 import { answerAbout, eventTerms, isLimit, isLive, quoted, refusal } from "./terms.js";
 import { power } from "./units.js";
@@ -98,7 +99,7 @@ export class AmendDialog {
       if (!Object.keys(changes).length) return say("idle", "Nothing has been changed.");
       say("busy", "Amending…");
       const amendment = await post(`${eventPath(event.id)}/amend`, { revision: event.revision + 1, ...changes });
-      if (amendment.accepted) this.#conclude(event, "good", `Amended ${quoted(event.id)}.`, eventTerms(amendment.event));
+      if (amendment.accepted) this.#conclude(event, amendment.event);
       else this.#fail(event, ...refused(amendment, changes));
     } catch (error) {
       byId("amend-controls").disabled = false;
@@ -112,14 +113,14 @@ export class AmendDialog {
     }
   }
 
-  #conclude(event, ...outcome) {
+  #conclude(event, amended) {
     if (event === this.#event) this.#dialog.close();
-    setOutcome("events-outcome", ...outcome);
+    sayOfTerms(amended, "good", `Amended ${quoted(event.id)}.`, eventTerms(amended));
   }
 
   // The dialog may have been closed, or opened for another event, while the answer was on its way.
   #fail(event, tone, ...lines) {
     if (this.#dialog.open && event === this.#event) say(tone, ...lines);
-    else setOutcome("events-outcome", tone, `Amending ${quoted(event.id)}:`, ...lines);
+    else sayInList(tone, `Amending ${quoted(event.id)}:`, ...lines);
   }
 }

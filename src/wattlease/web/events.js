@@ -14,7 +14,20 @@ const CSV_TABLES = ["figures", "samples", "jobs", "terms"];
 let latest = new Map();
 
 const note = (...children) => element("div", "quiet", ...children);
-const say = (...outcome) => setOutcome("events-outcome", ...outcome);
+
+// The event whose terms the outcome states, as it was then.
+let stated = null;
+
+export function say(...outcome) {
+  stated = null;
+  setOutcome("events-outcome", ...outcome);
+}
+
+// It goes once the event is over, or has been amended again.
+export function sayOfTerms(event, ...outcome) {
+  say(...outcome);
+  stated = event;
+}
 
 async function save(event, part) {
   try {
@@ -102,6 +115,8 @@ export function showEvents(events, actions, meanings) {
   const sorted = [...live, ...events.filter((event) => !isLive(event))];
   setText("events-count", live.length < MOST_LIVE ? "" : `of the live ones, the ${live.length} that are due first`);
   latest = new Map(sorted.map((event) => [event.id, event]));
+  const now = latest.get(stated?.id);
+  if (now && (!isLive(now) || now.revision > stated.revision)) say("idle");
   const rows = sorted.map((event) => eventRow(event, actions, meanings));
   update(byId("events"), rows.length ? rows : [emptyRow("No events.")]);
 }

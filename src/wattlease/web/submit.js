@@ -165,6 +165,8 @@ export class SubmitForm {
     if (error.undecided) {
       this.#lostRound = this.#say("bad", "No answer: it may have been accepted.", explain(error, this.#fields));
       this.#allow(request);
+      const round = this.#round;
+      setTimeout(() => round === this.#round && this.#allow(null), PREVIEW_LIFE_MS);
       return;
     }
     // This copy changed nothing, which says nothing of an earlier one.

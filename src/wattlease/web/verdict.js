@@ -22,7 +22,7 @@ const STANDINGS = [
   [(it) => it.open && it.mostlySilent, "warn", "Seems on target, but most servers are silent"],
   [(it) => it.open && it.catchingUp, "warn", "On target now; checking the time with no data"],
   [(it) => !it.open && !it.within && it.event.state !== "booked", "busy", "Shedding"],
-  [(it) => it.open && !it.nextWithin, "busy", "Shedding to a deeper target"],
+  [(it) => it.open && !it.nextWithin, "busy", "On target; a deeper target is to come"],
   [(it) => it.open, "good", "Promise being kept"],
   [(it) => it.within, "busy", "On target, ahead of the deadline"],
   [() => true, "busy", "An event has started; shedding begins nearer its deadline"],

@@ -10,7 +10,7 @@ from random import Random
 import msgspec
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints
+from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Reply
 from wattlease.control.fleet.allocations import Allocations
@@ -22,6 +22,7 @@ from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.checkpoints import Checkpoints
 from wattlease.control.jobs.failures import describe
 from wattlease.control.jobs.instances import InstanceReconciler
+from wattlease.control.jobs.placement import LOOK_AHEAD
 from wattlease.control.jobs.validation import check_job
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.limits import Limit
@@ -55,6 +56,8 @@ class JobRequestHandler:
     checkpoints: Checkpoints
     seen: Callable[[], tuple[FleetSnapshot, Floats]]
     held_by: Callable[[JobRecord], str | None]
+    probed: Callable[[LeaseTime], Mask]
+    """The servers that are paused so that their stop can be measured."""
 
     def __post_init__(self) -> None:
         self._log_reads: dict[int, Callable[[str], None]] = {}
@@ -181,7 +184,9 @@ class JobRequestHandler:
         costs = allocations.weight[heads] * snapshot.gangs.size[rows] * (1 - speeds[rows])
         cost_of = dict(zip(allocations.number[heads].tolist(), costs.tolist(), strict=True))
         parked = (job for job in allocations.waiting.values() if job.state == "parked")
-        for job in (*parked, *allocations.departing.values()):
+        next_up = islice(allocations.waiting.values(), LOOK_AHEAD)
+        kept_out = (job for job in next_up if job.state == "queued" and self.held_by(job))
+        for job in (*parked, *kept_out, *allocations.departing.values()):
             cost_of.setdefault(job.number, job.spec.weight * job.spec.servers)
         numbers = sorted(cost_of, key=cost_of.__getitem__, reverse=True)
         return [jobs[number] for number in numbers if number in jobs]
@@ -222,6 +227,8 @@ class JobRequestHandler:
         view.speed = float(speeds[row]) if row < len(speeds) else 0.0
         near = self._binding_event(hall, snapshot)
         cause = f"to keep event {near}" if near else "waiting its turn to ramp back"
+        if self.probed(snapshot.now)[servers].any():
+            cause = "for a few seconds, to measure what a stop gives"
         if silent := np.flatnonzero(snapshot.silent[servers]).tolist():
             cause = f"{job.servers[silent[0]]} is silent, and caps itself"
         if stranded := self.stranded_on(job):

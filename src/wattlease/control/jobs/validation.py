@@ -6,7 +6,7 @@ import msgspec
 
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.model.api import ProblemError, SubmitJob
-from wattlease.model.jobs import MAX_SPEC_BYTES, JobSpec
+from wattlease.model.jobs import MAX_SPEC_BYTES, JobSpec, signal_named
 from wattlease.model.site import ServerType, Site
 
 
@@ -18,14 +18,14 @@ def server_type(workload: str, site: Site) -> ServerType:
 
 
 def check_job(request: SubmitJob, inventory: Inventory) -> None:
+    if len(msgspec.msgpack.encode(request.spec)) > MAX_SPEC_BYTES:
+        raise ProblemError("over_limit", f"the job's description is over {MAX_SPEC_BYTES} bytes")
     for mistakes in (_in_spec(request.spec), _in_place(request, inventory)):
         for mistake in mistakes:
             raise ProblemError("invalid", mistake)
 
 
 def _in_spec(spec: JobSpec) -> Iterator[str]:
-    if len(msgspec.msgpack.encode(spec)) > MAX_SPEC_BYTES:
-        yield f"the job's description is over {MAX_SPEC_BYTES} bytes"
     if any("=" in name for name in spec.env):
         yield "the name of an environment variable cannot contain ="
     if spec.pause == "step" and spec.pause_s == 0:
@@ -41,6 +41,11 @@ def _in_spec(spec: JobSpec) -> Iterator[str]:
     if on_exit := spec.on_exit:
         if (on_exit.signal is None) == (on_exit.stop_file is None):
             yield "on_exit needs exactly one of signal and stop_file"
+        if on_exit.signal:
+            try:
+                signal_named(on_exit.signal)
+            except ValueError as error:
+                yield str(error)
         for path in (*on_exit.files, on_exit.stop_file or ""):
             if path.startswith("/") or ".." in path.split("/"):
                 yield f"on_exit names {path!r}, which is outside the job's folder"
