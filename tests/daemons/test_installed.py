@@ -117,6 +117,17 @@ def test_a_controller_with_no_room_for_a_new_log_says_so_without_a_traceback(clu
     assert "Traceback" not in ended.stderr
 
 
+def test_a_controller_is_not_held_to_a_shells_limit_on_open_files(cluster):
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(1000, hard - 1), hard))
+    try:
+        cluster.start("controller", "c0", "--state", "secrets/logs/c0")
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
+    pid = cluster.processes["controller", "c0"].pid
+    wait_for(lambda: resource.prlimit(pid, resource.RLIMIT_NOFILE) == (hard, hard))
+
+
 def test_a_cluster_serves_through_a_rotation_of_keys_and_tokens_and_stops_cleanly(cluster):
     for name in ("c0", "c1", "c2"):
         cluster.start("controller", name, "--state", f"secrets/logs/{name}")
