@@ -2,12 +2,13 @@ import pytest
 
 from tests.control.live import LiveSite
 
-COOLING_W = 100e3
+COOLING_W = 35e3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a fall in other load")
 def test_a_site_meter_that_loses_a_phase_while_the_servers_draw_little_is_not_believed():
-    live, share = LiveSite(4, sections={"devices": {"site_meter": {}}}), 1.0
+    live = LiveSite(24, sections={"devices": {"site_meter": {}}}, jobs=())
+    share = 1.0
 
     def read(each):
         each.core.site_meter(share * (live.power_mw() * 1e6 + COOLING_W), each.clock.read())
@@ -20,7 +21,7 @@ def test_a_site_meter_that_loses_a_phase_while_the_servers_draw_little_is_not_be
     live.world.after(2, poll)
     live.wait(30)
     if live.status().site_meter_fault:
-        raise RuntimeError("the sound meter was not believed")
+        raise RuntimeError(live.status().site_meter_fault)
     share = 2 / 3
     live.wait(20)
     status = live.status()
