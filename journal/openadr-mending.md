@@ -21,6 +21,9 @@ request for the server's list. An operator's cancellation is read from the log, 
 shows which token names are the adapter's, so any other name on a cancellation is an operator's. A new token may cancel before it has
 submitted anything, so an empty amendment goes first.
 
+**The test.** `test_histories.py` draws modifications, priorities, cancels, restores and the adapter's death after any call. With the adapter of
+0.3.0, 28 of its 60 seeds fail: on restores, operators' cancels, late resumptions, and events with optOut that replace others.
+
 **Rejected.** A move cannot go in two halves: the first would cover the whole gap, and a site would shed for a day if the adapter died
 there. Holding a cancelled event until the other has resumed would outlast the grid's cancellation by up to a ramp-up period.
 

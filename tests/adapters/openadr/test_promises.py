@@ -417,8 +417,8 @@ def test_what_does_not_supersede_leaves_an_event_whole(ven, other):
     assert {id: owed for id, owed in ven.owes.items() if id.startswith("e/")} == FIRST
 
 
-def target_at(ven, at_s):
-    return min((mw for due, end, mw in ven.owes.values() if due <= at_s < end), default=38)
+def target_at(owes, at_s):
+    return min((mw for due, end, mw in owes.values() if due <= at_s < end), default=38)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -439,12 +439,13 @@ def test_after_any_history_an_opt_in_means_that_the_log_holds_what_was_asked(see
         if random.random() < 0.3:
             ven.restart()
         opted_in, changes = ven.hears(change)["e"], len(ven.book.changes)
-        assert target_at(ven, max(ven.at_s + 11, begin_s + each_s * len(drops_mw))) == 38
+        owes = ven.owes
+        assert target_at(owes, max(ven.at_s + 11, begin_s + each_s * len(drops_mw))) == 38
         if opted_in:
             opt_ins += 1
             for at_s in range(int(ven.at_s) + 15, int(ven.at_s) + 1300, 7):
                 asked = dict(enumerate(drops_mw)).get((at_s - begin_s) // each_s, 0)
-                assert begin_s <= at_s < begin_s + 10 or target_at(ven, at_s) == 38 - asked
+                assert begin_s <= at_s < begin_s + 10 or target_at(owes, at_s) == 38 - asked
             ven.restart()
             assert (ven.hears(change), len(ven.book.changes)) == (IN, changes)
     assert opt_ins

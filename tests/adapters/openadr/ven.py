@@ -55,5 +55,5 @@ class Ven:
                 part.target_mw,
             )
             for id, part in self.book.parts.items()
-            if id in self.book.live
+            if part.state in ("booked", "holding")
         }
