@@ -7,12 +7,16 @@ was `done`. `setsid` failed. A program's own monitor was awaited for 10 minutes.
 wrapper's `kill -9` and torchrun's traceback counted as crashes. A program that had tidied up was run again. A second signal came after a
 minute. A second stage's process was given the first's answer.
 
+A second look found three more: a sidecar's crash voided a good save, a helper with an exit trap hid the program's failure, and a rank with
+nothing new to write was taken to have finished. Now a bystander's end counts only if it may be the program, a shell is never the only
+process judged, and a rank that ends with the others is resumed.
+
 **Cause.** Each rule took one sign for proof: an earlier write for a log, an open file for a bystander's, a pipe for a feed, a name for a
 process.
 
 **Fix.** A log must grow twice and never be rewritten. Only killed processes' files are left out. A throwaway process leads the group. Pipes
 with no writer do not count. A wrapper that gives its own code is believed about a kill. Deleted files mean finished. A guest gives its pid.
 
-**Test.** `TestBystanders` and the six tests before it in `tests/runner/test_habits.py`, and the last test in `tests/runner/test_gangs.py`.
+**Test.** `TestBystanders` and the eight tests before it in `tests/runner/test_habits.py`, and the last test in `tests/runner/test_gangs.py`.
 
 **Cost.** None measured.

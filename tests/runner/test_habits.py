@@ -239,6 +239,19 @@ def test_a_launcher_may_end_with_a_traceback_when_its_worker_has_saved(yard):
     assert kept(tell(yard, spec)) == "saved"
 
 
+def test_a_sidecar_that_crashes_once_the_program_has_gone_does_not_void_the_save(yard):
+    body = "if not os.fork():\n while not os.path.exists('state'): time.sleep(0.02)"
+    body += "\n time.sleep(0.5); 1 / 0\nlisten(); wait(); save()"
+    assert kept(tell(yard, job(yard, body))) == "saved"
+
+
+def test_a_failed_save_is_seen_beside_a_helper_that_catches_every_signal(yard):
+    body = "signal.signal(15, lambda *_: told.append(1)); wait(); time.sleep(1); save(); exit(2)"
+    helper = "bash -c 'trap true EXIT; until [ -f state ]; do sleep 0.1; done'"
+    wrapper = f"trap 'kill $p' USR1; {helper} & PROGRAM & p=$!; wait $p"
+    assert exit_code(tell(yard, job(yard, body, wrapper)), 20) == 2
+
+
 def test_a_program_may_begin_a_session(yard):
     assert kept(tell(yard, job(yard, "os.setsid(); listen(); wait(); save()"))) == "saved"
 
@@ -346,9 +359,19 @@ class TestAGangWithARankThatWritesNothing:
         assert "long after the others" in refusal(gang[1], 1)
         assert all(starts(runner, 2) for runner in gang)
 
+    def test_a_rank_with_nothing_new_to_write_is_resumed(self, yard):
+        body = f"listen(); again = os.path.exists('state'); again and {OLD}; wait()"
+        gang = tell(yard, job(yard, f"{body}; (rank and again) or save()", servers=2))
+        assert all(snapshot(runner, 1) for runner in gang) and all(starts(x, 2) for x in gang)
+        for runner in gang:
+            runner.save(2, hold=True)
+        assert [kept(runner, number=2) for runner in gang] == ["saved"] * 2
+
+    @pytest.mark.full
     def test_old_files_of_a_connected_rank_that_finishes_are_not_mixed_with_new(self, yard):
         body = f"{CONNECT}\nlisten(); again = os.path.exists('state'); again and {OLD}; wait()"
-        gang = tell(yard, job(yard, f"{body}; (rank and again) or save()", servers=2))
+        body += "; time.sleep(6) if rank and again else save()"
+        gang = tell(yard, job(yard, body, servers=2))
         assert all(snapshot(runner, 1) for runner in gang) and all(starts(x, 2) for x in gang)
         for runner in gang:
             runner.acknowledge(1)

@@ -112,7 +112,8 @@ class Telling:
         self._bystanders = set(map(_identity, idle))
         self._owners = _owners(everyone, self._before)
         self._their_files = self._owned_by({each.pid for each in idle})
-        self._hidden = [each for each in others if habits.is_shell(each.parent)]
+        self._shells = {each.pid for each in everyone if habits.is_shell(each.pid)}
+        self._hidden = [each for each in others if each.parent in self._shells]
         self._launchers = _ancestors(self.listeners, everyone)
         read, fed = (
             {inode for x in everyone for inode in habits.pipes(x.pid, writing)}
@@ -271,8 +272,16 @@ class Telling:
         self._killed.update(each.pid for each in processes)
         procfs.send(processes, signal.SIGKILL)
 
+    def _may_be_program(self, pid: int, end: End, code: int) -> bool:
+        """A sidecar may crash because the program has gone, and that says nothing of the save."""
+        if pid not in {bystander for bystander, _ in self._bystanders}:
+            return True
+        wrapped = self._program.pid in self._shells and not self._principals
+        return wrapped and (not end.orphan or code == self._order.signal_code)
+
     def _crash(self, code: int, ends: dict[int, End], tracebacks: Tracebacks) -> int:
         """A wrapper may hide any code that means "saved" to its program, but not these."""
+        ends = {pid: end for pid, end in ends.items() if self._may_be_program(pid, end, code)}
         for pid, end in ends.items():
             # A wrapper that goes on to give its own code may itself have killed the program.
             unjudged = end.orphan or code == self._order.signal_code
@@ -290,7 +299,8 @@ class Telling:
 
     def _orphans_failure(self, ends: dict[int, End]) -> int:
         """A helper that its wrapper stopped has not failed. The program itself has."""
-        judged = self._principals or {each.pid for each in self.listeners}
+        # A shell with a trap on its exit catches every signal, whatever its part.
+        judged = self._principals - self._shells or _pids(self.listeners)
         codes = [(end.code, end.orphan) for pid, end in ends.items() if pid in judged]
         excused = self._order.saved_codes
         if not self._principals or any(code not in STOPPED for code, _ in codes):
