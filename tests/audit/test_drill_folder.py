@@ -37,7 +37,10 @@ def rules(folder, sound):
 )
 def test_a_changed_line_is_caught(sound, tmp_path, rule, kind, changes):
     lines = plant.read_lines(sound / "history.jsonl")
-    plant.of_type(lines, kind)[-1].update(changes)
+    last = plant.of_type(lines, kind)[-1]
+    if rule == "progress":  # It may be its job's first, with nothing to fall behind.
+        lines.insert(lines.index(last), dict(last))
+    last.update(changes)
     shutil.copy(sound / "meter.csv", tmp_path)
     (tmp_path / "history.jsonl").write_text("\n".join(map(json.dumps, lines)))
     assert rule in rules(tmp_path, sound)
