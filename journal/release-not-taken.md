@@ -6,6 +6,8 @@ history, with none of its files. `git show 9449c45:journal/README.md` lists what
 
 **Method.** Its fixes were listed from its changelog, its journal and parts of its diff. Where a fix had a test that needs none of its
 features, that test was run on this release, and the fix was carried over if it failed. A row that says *read* had no such test.
+We also replayed 14 of its stored plans, chosen by their causes. Ten pass here, and four are expected failures in
+`tests/known/test_open_plans.py`. Its other plans were not replayed; the later ones name reserves, and do not load.
 
 ## Carried over
 
@@ -34,17 +36,18 @@ features, that test was run on this release, and the fix was carried over if it 
 | A window's mean ended over its target, from a shortfall that had been lent and was gone | Its three tests pass here unchanged |
 | The same, when a job ended unseen before a booked drop | Its test passes here unchanged |
 | A store that had just started refused saves until its audit reached the job | Its test passes here unchanged, on 40 servers. A very large site was not tried |
-| An offer counted too much on the stops of jobs that draw less than they declare | Its test with true meters passes. Its other test fails on the safe side: a stop that leaves 2,200 W counts as 2,660 |
+| An offer counted too much on the stops of jobs that draw less than they declare | Its test with true meters passes. Its other test fails on the safe side: a stop that leaves 2,200 W counts as 2,660. Plan 2004984 passes |
 | A booked drop read `kept` or `missed` wrongly when its load fell | [The fall is followed](bugs/booked-drop-stops-following-the-load.md) by other rules. Its tests need its own fields, and were not run |
-| The ramp limit broke beside checkpoints, slices and quick caps | [Saves](bugs/saves-return-outside-the-ramp.md), [slices](bugs/slices-overfill-the-ramp.md) and [caps](bugs/quick-caps-break-the-ramp.md) have rules of their own. Its tests need its `ramp_room.py`, and gave no result here |
+| The ramp limit broke beside checkpoints, slices and quick caps | [Saves](bugs/saves-return-outside-the-ramp.md), [slices](bugs/slices-overfill-the-ramp.md) and [caps](bugs/quick-caps-break-the-ramp.md) have rules of their own. Its tests need its `ramp_room.py`, and gave no result here. Plans 2000358 and 2003978 pass |
 
 ## Not carried over
 
 | its change | why not |
 | --- | --- |
 | A back-off for a job that pauses and resumes over and over | About 60 simulated small sites did not show the bug here, and the change is woven into its new planner |
-| Fifteen corrections to the envelope's bounds, and a wider cover for failed caps on small sites | *Read.* They were made to code that has since been [rebuilt on bounds](bounds-and-guesses.md), and were not compared one by one. The wider cover took 17% off the offer of twenty servers |
-| Three rules against offers that are refused when taken; the order of resumes for promised parking; forecasts for caps slower than rated | *Read.* Each has only a stored plan or a test that needs its governor. There was no time to show them here |
+| Fifteen corrections to the envelope's bounds, and a wider cover for failed caps on small sites | They were made to code that has since been [rebuilt on bounds](bounds-and-guesses.md), and there was no time to fit them to it. Of five plans, 2000366 and 3006339 pass, and **2002477, 2002107 and 2004635 are open**. The wider cover took 17% off the offer of twenty servers |
+| Three rules against offers that are refused when taken | They need its governor. Plans 2003587, 2008752 and 1000385 pass here, and **2003417 is open** |
+| The order of resumes for promised parking; forecasts for caps slower than rated | Their plans, 3004330 and 2006560, pass here. That may be chance, since the causes were not looked for |
 | At most 100 routine shards in flight for each store | Speed. It took 12,000 jobs that each saved every 8 s |
 | Pulses between controllers, and the leader's and relays' work at scale | Speed, and a new protocol. Leaders depose each other only past the stated size |
 | Slicing shared nodes and parts of large gangs; switching empty servers off sooner; a longer probe of slowdown | They raise the offer or the throughput, and mend no wrong answer |

@@ -170,3 +170,19 @@ def test_a_job_that_is_only_taken_to_be_done_says_so_and_can_be_restarted(told):
     site.ask(api.RestartJob(JOB))
     site.wait(5)
     assert job(site).state == ("running" if told else "done")
+
+
+def test_the_time_that_a_job_waits_to_start_elsewhere_is_no_proof_against_a_server():
+    site = LiveSite(
+        4, layout={"storage_gb_per_s": 2}, jobs=(JobGroup("work", 1, checkpoint_gb=20),)
+    )
+    afflict(site, "full_disk", [1])
+    site.ask(api.MoveJob(JOB))
+    for _ in range(400):
+        site.wait(1)
+        if (view := job(site)).restarts and view.speed > 0 and view.action == "none":
+            break
+    site.wait(3)
+    assert (view.restarts, faulty(site)) == (1, [])
+    site.wait(15)
+    assert faulty(site) == [1]

@@ -49,6 +49,8 @@ class Blames:
         self._state = self.allocations.ledger.state
         self._suspicions: dict[int, dict[int, Suspicion]] = {}
         """By server, then by job."""
+        self._working_since: dict[int, datetime] = {}
+        """By token, while any server is suspected: when an instance was first seen at work."""
         self._looked_at = LONG_AGO
 
     def suspect(self, job: JobRecord, failure: Failure) -> None:
@@ -66,6 +68,8 @@ class Blames:
         for name, blame in list(self._state.blames.items()):
             if blame.until < at or any(map(self._was_at_fault, blame.witnesses)):
                 self.decisions.decide(name, ServiceChanged(name, None, blame))
+        if not self._suspicions:
+            self._working_since.clear()
         blamed = len(self._state.blames)
         for server in list(self._suspicions):
             suspicions = self._standing(server, snapshot, at)
@@ -133,9 +137,12 @@ class Blames:
     ) -> bool:
         """Whether the job's present instance has run well past the point of that failure."""
         servers = self.allocations.servers_of.get(job.number)
-        if not servers or job.state == "stopping" or job.started_at is None:
+        if not servers or job.state == "stopping":
             return False
         phases = snapshot.phase[servers]
         working = snapshot.current[servers] & (phases >= Phase.RUNNING) & (phases <= Phase.HELD)
-        lasted_s = (at - job.started_at).total_seconds()
-        return bool(working.all()) and lasted_s > max(PROOF_S, 2 * failure.lasted_s)
+        if not working.all():
+            return False
+        # Not from its placing: an event or a restore may have kept it waiting since then.
+        lasted_s = (at - self._working_since.setdefault(job.token, at)).total_seconds()
+        return lasted_s > max(PROOF_S, 2 * failure.lasted_s)
