@@ -15,5 +15,7 @@ power. While format 2 is in use nothing can be logged, so the rating stands.
 **Cost.** Four to eleven jobs of a new frozen kind are frozen for about 4 s, where one was. A sample can still miss a rare program among
 small jobs.
 
-**Tried.** With the freeze counted as nothing, a reading from before the probe stood through it as a trim, and a site meter's overhead fell
+**Tried.** The real case still failed once on busy cores, with four samples and none that showed the gang. A gang whose reading fails is now tried again, and
+the sample waits for any job that is much larger than those tried.
+With the freeze counted as nothing, a reading from before the probe stood through it as a trim, and a site meter's overhead fell
 by a quarter. A stop now always ends a reading, and estimates take an unmeasured freeze to work.

@@ -71,6 +71,23 @@ def test_the_largest_job_of_a_kind_is_in_its_first_sample(pause):
     assert allocations.stops.own[allocations.gangs.size.argmax()]
 
 
+def test_a_gang_whose_stop_could_not_be_read_is_tried_again_before_its_kind_is_offered():
+    run = started(2, jobs=(JobGroup("work", 37), JobGroup("work", 1, 3)))
+    prober = run.cluster.leader().core.leader.prober
+    answered, lost = prober.answered, []
+
+    def lose_the_first(server, reply):
+        if not lost and server < 3:
+            lost.append(reply := replace(reply, measure=None))
+        answered(server, reply)
+
+    prober.answered = lose_the_first
+    run.world.run_for(30)
+    allocations = run.cluster.leader().core.leader.allocations
+    assert lost
+    assert allocations.stops.own[allocations.gangs.size.argmax()]
+
+
 def test_a_gang_with_long_steps_holds_up_no_other_kinds_sample():
     steps = JobGroup("work", 1, 9, pause="step", pause_s=3000)
     run = started(40, jobs=(steps, JobGroup("work", 30, pause="default")))

@@ -27,6 +27,9 @@ FIRST_SAMPLE = 8
 """How many jobs of a new kind are tried at once, if the ramp has room for them."""
 ENOUGH = 4
 """It is logged, and so offered, once it has this many samples or no more jobs to try."""
+LARGER = 1.5
+"""Nor while it has a job that draws this many times as much as any that was tried."""
+GANG_TRIES = 3
 ROUTINE_S = 600.0
 ROUTINE_SHARE = 0.01
 """That often, jobs that draw this share of the site's power are tried: 0.01% of its throughput."""
@@ -116,9 +119,15 @@ class StopProber:
         """Slices that ended before they were read, as a last leader's probe does, tell nothing."""
         question = self._open.pop(server)
         if len(question.paused):
-            self._failures[question.kind] += 1
+            self._failed(question)
         else:
             self._tried_at[self._allocations.head[server]] = LONG_AGO
+
+    def _failed(self, question: StopQuestion) -> None:
+        """Another job can stand in for a small one, but not for a gang."""
+        self._failures[question.kind] += 1
+        if len(question.paused) > 1 and self._failures[question.kind] < GANG_TRIES:
+            self._tried_at[question.paused] = LONG_AGO
 
     def answered(self, server: int, reply: StopMeasured) -> None:
         question = self._open.get(server)
@@ -126,7 +135,7 @@ class StopProber:
             return
         del self._open[server]
         if (measure := reply.measure) is None or not measure.plausible:
-            self._failures[question.kind] += 1
+            self._failed(question)
             return
         if not len(question.paused):
             # Fans have wound down by now, which they will not have at an event's deadline.
@@ -146,19 +155,21 @@ class StopProber:
         if (new.any() or now >= self._routine_at) and not self._event_is_close(now):
             steps_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
             room_w = self._governor.sure_ramp_w(snapshot) / SUSTAINED
-            able = fresh & _within_ramp(snapshot, steps_w, room_w)
-            able &= _steady(snapshot) & ~_lone(snapshot, steps_w)
-            able &= snapshot.gangs.tally(~snapshot.run) == 0
-            unfinished = {x for x in kinds[able & new].tolist() if not self._has_enough(x)}
+            fits = fresh & _within_ramp(snapshot, steps_w, room_w) & ~_lone(snapshot, steps_w)
+            able = fits & _steady(snapshot) & (snapshot.gangs.tally(~snapshot.run) == 0)
+            wanted = self._wanted(able & new, ~fresh, steps_w)
             # A job that has just started will be tried as soon as its own draw is known.
             unread = snapshot.gangs.tally(~(snapshot.controlled & snapshot.measured)) > 0
-            starting = now < self._governor.raised_at + ANSWER_S and (new & unread).any()
-            self._due = bool(unfinished or starting)
+            starting = new & unread & (now < self._governor.raised_at + ANSWER_S)
+            resuming = new & (snapshot.gangs.tally(snapshot.controlled & ~snapshot.run) > 0)
+            soon = fits & (starting | resuming) & (snapshot.gangs.size > 1)
+            unfinished = set(kinds[wanted | self._wanted(soon, ~fresh, steps_w)].tolist())
+            self._due = bool(unfinished or starting.any())
             # Raises in flight have spent the ramp that the slices would need.
             if now > self._governor.raised_at + snapshot.ratings.cap_settle_s:
-                if unfinished:
-                    self._try_new(snapshot, able & new, steps_w, room_w)
-                elif now >= self._routine_at:
+                if wanted.any():
+                    self._try_new(snapshot, wanted, steps_w, room_w)
+                elif now >= self._routine_at and not unfinished:
                     self._try_routine(snapshot, able, steps_w, room_w)
         self._log(unfinished | set(asked))
 
@@ -184,7 +195,6 @@ class StopProber:
         turns = [
             (turn, row)
             for kind in np.unique(kinds[jobs]).tolist()
-            if not self._has_enough(kind)
             for turn, row in enumerate(self._first_sample(jobs & (kinds == kind), steps_w))
         ]
         self._try(snapshot, [row for _, row in sorted(turns)], steps_w, room_w)
@@ -194,8 +204,13 @@ class StopProber:
         drawn, largest = self._drawn(jobs, steps_w), int(np.argmax(steps_w * jobs))
         return [largest, *(row for row in drawn if row != largest)][:FIRST_SAMPLE]
 
-    def _has_enough(self, kind: int) -> bool:
-        return len(self._found.get(kind, ())) >= ENOUGH
+    def _wanted(self, jobs: Mask, tried: Mask, steps_w: Floats) -> Mask:
+        """Those of these jobs that their kind's first sample still needs."""
+        wanted, kinds = jobs.copy(), self._stops.kinds
+        for kind in (kind for kind, found in self._found.items() if len(found) >= ENOUGH):
+            its = kinds == kind
+            wanted &= ~its | (steps_w > LARGER * steps_w[its & tried].max(initial=0))
+        return wanted
 
     def _try(
         self, snapshot: FleetSnapshot, rows: list[int], steps_w: Floats, room_w: float

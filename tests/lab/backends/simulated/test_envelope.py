@@ -50,7 +50,8 @@ def plan(faults=(), sim_faults=(), **tables):
     return finish(SimPlan(scenario, "wild", sim_faults=sim_faults))
 
 
-CRASH = ScenarioFault("crash", "agent", at_s=1, count=2, for_s=3)
+CRASH = ScenarioFault("crash", "agent", at_s=1, count=2, for_s=7)
+"""Long enough for a switch to be read off twice, which is when it is believed."""
 SAVING = (JobGroup("work", 12, checkpoint_every_s=3),)
 BUGS = {
     "a booting server counted as off": (
