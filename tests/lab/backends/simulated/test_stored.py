@@ -1,4 +1,4 @@
-"""Every random plan that once failed passes."""
+"""Random plans that once failed now pass."""
 
 import pytest
 
