@@ -6,7 +6,7 @@
 
 **Cause.** It could not be told from an MPI rank that never writes.
 
-**Fix.** Only in part. It is left out if it deletes its files, or ends late and has either saved before or overrun a declared `--pause-within`.
+**Fix.** Only in part. It is left out if it ends late and has either saved before or overrun a declared `--pause-within`.
 Otherwise the save fails and it is resumed, so the tester's own case remains open.
 
 **Test.** `TestAGangWithARankThatWritesNothing` in `tests/runner/test_habits.py`.

@@ -11,12 +11,16 @@ A second look found three more: a sidecar's crash voided a good save, a helper w
 nothing new to write was taken to have finished. Now a bystander's end counts only if it may be the program, a shell is never the only
 process judged, and a rank that ends with the others is resumed.
 
+A third look found that `xz` after a save was taken for the program, that a monitor killed by the job's own signal hid the save, and that a
+worker that removed its lock was dropped. Now nothing is told again once a file has changed, only dead processes' files are left out, and
+deleted files say nothing of a gang's rank.
+
 **Cause.** Each rule took one sign for proof: an earlier write for a log, an open file for a bystander's, a pipe for a feed, a name for a
 process.
 
 **Fix.** A log must grow twice and never be rewritten. Only killed processes' files are left out. A throwaway process leads the group. Pipes
 with no writer do not count. A wrapper that gives its own code is believed about a kill. Deleted files mean finished. A guest gives its pid.
 
-**Test.** `TestBystanders` and the eight tests before it in `tests/runner/test_habits.py`, and the last test in `tests/runner/test_gangs.py`.
+**Test.** `TestBystanders` and the ten tests before it in `tests/runner/test_habits.py`, and the last test in `tests/runner/test_gangs.py`.
 
 **Cost.** None measured.

@@ -252,6 +252,20 @@ def test_a_failed_save_is_seen_beside_a_helper_that_catches_every_signal(yard):
     assert exit_code(tell(yard, job(yard, body, wrapper)), 20) == 2
 
 
+def test_a_compressor_that_runs_after_the_save_is_not_taken_for_the_program(yard):
+    body = "if sys.argv[1:]: listen(); time.sleep(2)\nelse: Path('state').write_text('0'); wait()"
+    wrapper = "trap 'touch stop' USR1; PROGRAM & wait; wait; PROGRAM compress; exit"
+    spec = job(yard, f"{body}; save()", wrapper)
+    runner = tell(yard, spec, hold=True)
+    assert kept(runner) == "saved" and scan(runner).exit_code is None
+
+
+def test_a_monitor_that_dies_of_the_same_signal_does_not_hide_the_save(yard):
+    body = "f = open('state', 'w'); wait(); f.write('saved'); f.close()"
+    wrapper = "trap 'touch stop' TERM; sleep 999 & m=$!; PROGRAM & p=$!; wait $p; wait $p; kill $m"
+    assert kept(tell(yard, job(yard, body, wrapper, signal="TERM"), hold=True)) == "saved"
+
+
 def test_a_program_may_begin_a_session(yard):
     assert kept(tell(yard, job(yard, "os.setsid(); listen(); wait(); save()"))) == "saved"
 
@@ -358,6 +372,11 @@ class TestAGangWithARankThatWritesNothing:
         gang = tell(yard, job(yard, body, servers=2))
         assert "long after the others" in refusal(gang[1], 1)
         assert all(starts(runner, 2) for runner in gang)
+
+    def test_a_worker_that_removes_its_lock_is_resumed(self, yard):
+        body = "save('lock'); listen(); wait(); os.unlink('lock') if rank else save()"
+        gang = tell(yard, job(yard, body, files=("*",), servers=2))
+        assert all(snapshot(runner, 1) and starts(runner, 2) for runner in gang)
 
     def test_a_rank_with_nothing_new_to_write_is_resumed(self, yard):
         body = f"listen(); again = os.path.exists('state'); again and {OLD}; wait()"

@@ -100,11 +100,10 @@ class Sequel:
         """Another rank has saved, and this one wrote nothing."""
         history, connected = self.history, self.telling.connected
         in_step = self.answer.took_s <= save_s + LAG_S + self.order.pause_s
-        tidied = self.answer.tidied
-        if not tidied and (in_step or self.young or history.never_writes):
+        if in_step or self.young or history.never_writes:
             history.never_writes |= not history.has_files
             return Next.RESUME, ""
-        if tidied or history.saves_when_told:
+        if history.saves_when_told:
             if connected:  # The others can neither go on without it, nor with its old files.
                 return Next.FAIL, "it finished as the rest of its gang saved"
         elif connected or not self.order.pause_s:  # It may be a worker that ended its task first.

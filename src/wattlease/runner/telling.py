@@ -130,14 +130,13 @@ class Telling:
         code = self._await_first(newest_order)
         whole = code in self._order.saved_codes and self._outwait(code)
         ends = {pid: end for pid, end in program.ends.items() if pid not in self._killed}
-        hit = self._hit
         program.kill()
         failure = code if code not in self._order.saved_codes else 0 if whole else KILLED
         if crash := self._crash(code, ends, tracebacks):
             advice = f". If its wrapper kills it, use --saved-code {KILLED}" * (crash == KILLED)
             say(f"it crashed with {crash} when told to save, so its files are not used{advice}")
             return Answer(crash, False, False, 0.0)
-        return self._answer(code, failure or self._orphans_failure(ends), ends, hit)
+        return self._answer(code, failure or self._orphans_failure(ends), ends)
 
     @property
     def saved_untold(self) -> bool:
@@ -173,7 +172,7 @@ class Telling:
         new = [x for x in self._program.processes() if x.pid not in _pids(self.listeners)]
         if not self._order.principals([x for x in new if not habits.is_shell(x.pid)]):
             return False
-        return not self._written(self._files.stamps()) - self.written_untold
+        return not self._written(self._files.stamps())
 
     def _tell(self) -> None:
         self._program.watch(self._hidden)
@@ -307,10 +306,12 @@ class Telling:
             excused |= STOPPED
         return next((code for code, orphan in codes if orphan and code not in excused), 0)
 
-    def _answer(self, code: int, failure: int, ends: dict[int, End], hit: bool) -> Answer:
+    def _answer(self, code: int, failure: int, ends: dict[int, End]) -> Answer:
         stamps, took_s = self._files.stamps(), self._ended_s - self._told_s
         # A bystander that ended by itself may have been the program.
-        logs = self._their_files if hit else self._owned_by(self._killed)
+        signalled = self._order.signal_code
+        struck = {pid for pid, end in ends.items() if 0 < signalled == end.code}
+        logs = self._owned_by(self._killed | struck) & self._their_files
         written = changed(self._before, stamps) - logs
         if written or self._mapped:
             if failure:
@@ -320,11 +321,10 @@ class Telling:
                     f"--saved-code {failure}"
                 )
             return Answer(failure, True, False, took_s)
-        signalled = self._order.signal_code
         theirs = [ends[pid].code for pid in self._principals if pid in ends]
         if code == signalled and theirs:  # The wrapper's `wait` was interrupted, and says nothing.
             code = next(filter(None, theirs), 0)
-        hit = hit or 0 < signalled == code
+        hit = (struck and self._prompt) or 0 < signalled == code
         if hit and not (self._principals or self.saved_untold):
             return Answer(0, False, True, took_s)
         if failure := failure or code:
