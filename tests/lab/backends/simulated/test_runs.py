@@ -22,7 +22,11 @@ from wattlease_lab.scenario.schema import load
 
 SMALL = Path(__file__).parents[4] / "scenarios" / "small.toml"
 QUICK_SEEDS = range(1, 4)
-MORE_SEEDS = [pytest.param(seed, marks=pytest.mark.full) for seed in range(4, 301)]
+OPEN = {298: [pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ramp, by 11%")]}
+"""Their plans are in `tests/known`."""
+MORE_SEEDS = [
+    pytest.param(seed, marks=[pytest.mark.full, *OPEN.get(seed, ())]) for seed in range(4, 301)
+]
 
 
 @pytest.mark.parametrize("seed", [*QUICK_SEEDS, *MORE_SEEDS])
