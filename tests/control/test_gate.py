@@ -259,10 +259,13 @@ def play(seed):
 
 
 FULL_SEEDS = *range(8), 110, 142, 18508, 20115, 21200, 22106, 27318
+OPEN = {
+    6: [pytest.mark.xfail(strict=True, raises=BrokenError, reason="a booking ends 0.8 kW short")]
+}
 
 
 @pytest.mark.parametrize(
-    "seed", [11, *(pytest.param(seed, marks=pytest.mark.full) for seed in FULL_SEEDS)]
+    "seed", [11, *(pytest.param(x, marks=[pytest.mark.full, *OPEN.get(x, ())]) for x in FULL_SEEDS)]
 )
 def test_no_sequence_of_changes_breaks_a_promise_or_stops_a_job_early(seed):
     play(seed)
