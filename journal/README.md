@@ -3,6 +3,20 @@
 One entry for each design decision: the problem, the options, what was measured, and the wrong guesses. An entry's figures, names and
 paths are those of its time, and [the manual](../README.md#manual) has today's. **Superseded** marks what a later entry replaced.
 
+## Bugs, and the rules that close them
+
+[bugs/](bugs/) has one file for each: who found it, how it showed, its cause, its fix and its test.
+
+- [calls](calls.md): every change is decided once, and late copies expire.
+- [told-programs](told-programs.md): judging an unmodified program's answer to an order.
+- [previous-checkpoint](previous-checkpoint.md): the second generation, and its room.
+- [papers](papers.md): after a restore, the world outranks the log.
+- [bounds-and-guesses](bounds-and-guesses.md): what may back a promise, and what is only a guess.
+- [failing-safe](failing-safe.md): capping needs no disk, and no evidence is never good evidence.
+- [slurm-grants-and-loans](slurm-grants-and-loans.md): a grant is a bound, and time is lent at booking.
+- [openadr-mending](openadr-mending.md): each pass reads the log, and mends the difference.
+- [release-not-taken](release-not-taken.md): the release with reserves, and which of its fixes were carried over.
+
 ## The whole
 
 - [starting-point](starting-point.md): the measurements, made before any code, that gave the system its shape.
