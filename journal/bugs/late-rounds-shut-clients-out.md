@@ -7,9 +7,10 @@
 **Cause.** Only events could go before a round that was due, and when rounds leave no gap one always is. The rig also ran 192 agents and
 guards at the controllers' priority, though controllers have machines of their own.
 
-**Fix.** Another lane gets one step once requests have waited 0.4 s. The rig lowers agents' and guards' priority on small sites too, as it
-did on large ones. The test itself is unchanged.
+**Fix.** Another lane gets one step once requests have waited 0.4 s. The test and its rig are unchanged.
 
 **Test.** `tests/control/requests/test_late_rounds.py`.
 
 **Cost.** A late round can be one request later.
+
+**Tried.** Lowering agents' and guards' priority in the rig. A second reader judged that an easing of the test, and it was taken back.

@@ -268,7 +268,12 @@ OPEN = {
     "seed", [11, *(pytest.param(x, marks=[pytest.mark.full, *OPEN.get(x, ())]) for x in FULL_SEEDS)]
 )
 def test_no_sequence_of_changes_breaks_a_promise_or_stops_a_job_early(seed):
-    play(seed)
+    try:
+        play(seed)
+    except BrokenError as broken:
+        if seed in OPEN and broken.args[0] != "not in the schedule":
+            pytest.fail(f"it breaks more than is known: {broken}")
+        raise
 
 
 if __name__ == "__main__":

@@ -107,12 +107,22 @@ def test_a_gang_with_a_finished_rank_is_not_resumed(yard):
     assert gang[0].log(1) == "done\n" + ENDED
 
 
+LOOKS_LIKE_A_STOP = pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is run again")
+"""Not strict: on busy cores it may take over the second within which an exit counts as a stop."""
+
+
 @pytest.mark.parametrize(
-    ("ending", "code"), [("exit 0", 0), ("echo torn > state; exit 1", 1)], ids=["done", "crash"]
+    ("pause", "ending", "code"),
+    [
+        pytest.param("sleep 2;", "exit 0", 0, id="done after a last phase"),
+        pytest.param("sleep 2;", "echo torn > state; exit 1", 1, id="crash after a last phase"),
+        pytest.param("", "exit 0", 0, id="done", marks=[pytest.mark.full, LOOKS_LIKE_A_STOP]),
+        pytest.param("", "echo torn > state; exit 1", 1, id="crash"),
+    ],
 )
-def test_an_end_just_after_the_order_is_not_taken_for_a_checkpoint(yard, ending, code):
-    script = "echo old > state; sleep 2; echo begun; until [ -f stop ]; do sleep 0.02; done"
-    script += f"; sleep 2; {ending}"
+def test_an_end_just_after_the_order_is_not_taken_for_a_checkpoint(yard, pause, ending, code):
+    script = f"echo old > state; {pause} echo begun; until [ -f stop ]; do sleep 0.02; done"
+    script += f"; {pause} {ending}"
     [runner] = yard.launch_gang(scripted(script))
     eventually(lambda: runner.log(1))
     runner.save(1, hold=True)

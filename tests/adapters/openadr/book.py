@@ -102,7 +102,8 @@ class Book:
         if asks_more(old, new) and not self._is_feasible(new, new.terms[-1].since):
             return views.Amendment(False, self.feasible_mw, "too deep", self.view(amendment.id))
         new.terms[-1] = replace(new.terms[-1], attempt=amendment.attempt)
-        if (new.request, new.steps) == (old.request, old.steps):
+        only_signs = api.AmendEvent(amendment.id, amendment.revision)
+        if replace(amendment, attempt="", may_end=False) == only_signs:
             self.records[amendment.id] = new
             return views.Amendment(True, None, None, self.view(amendment.id))
         self.amendments.append(replace(amendment, attempt=""))

@@ -139,9 +139,10 @@ def test_a_new_baseline_takes_over_only_once_it_has_ramped(ven):
     assert ven.owes == {"e/0/1of1": (10, 110, 32), "e/1/1of1": (110, 600, 30)}
 
 
-def test_an_event_can_be_modified_more_often_than_a_part_can_be_amended(ven):
-    ven.book.records["openadr/e/0/1of1"].revision = 979
-    for number in range(980, 1010):
+@pytest.mark.parametrize("first", [980, pytest.param(1, marks=pytest.mark.full)])
+def test_an_event_can_be_modified_more_often_than_a_part_can_be_amended(ven, first):
+    ven.book.records["openadr/e/0/1of1"].revision = first - 1
+    for number in range(first, 1010):
         assert ven.hears(version(number, 6, each_s=600 + number)) == IN
     assert max(amendment.revision for amendment in ven.book.amendments) <= 1000
     assert sorted(ven.owes.values()) == [(10, 110, 32), (110, 1609, 32)]

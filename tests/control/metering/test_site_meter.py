@@ -166,9 +166,13 @@ def test_a_promise_is_held_but_not_called_kept_if_the_meter_fails(fails):
     assert report(metered.run).trace.event.verdict == "unknown"
 
 
-def test_a_miss_that_only_the_site_meter_sees_is_called_one():
-    """No job can be paused, so that the leader cannot make up for it."""
-    metered = Metered(lambda true_w: true_w + 10e3, jobs=(JobGroup("work", 40, pausable=False),))
+SHORT_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads unknown")
+
+
+@pytest.mark.parametrize("pausable", [False, pytest.param(True, marks=SHORT_MISS)])
+def test_a_miss_that_only_the_site_meter_sees_is_called_one(pausable):
+    """With pauses the leader soon makes up for it, and the miss is short."""
+    metered = Metered(lambda true_w: true_w + 10e3, jobs=(JobGroup("work", 40, pausable=pausable),))
     metered.submit()
     metered.world.run_for(10)
     metered.shown = lambda true_w: true_w + 60e3

@@ -36,6 +36,7 @@ def test_no_mix_of_quick_slow_and_late_rises_passes_the_limit_in_any_second(seed
         now += rng.uniform(0.05, 0.5)
     second = round(1 / STEP_S)
     assert (power_w[second:] - power_w[:-second]).max() <= 1e6
+    assert power_w[-1] > 10.5e6
     assert power_w[-1] > 28 * ramp.sure_w_per_s(np.zeros(0), np.zeros(0))
 
 

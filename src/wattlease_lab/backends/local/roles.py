@@ -32,8 +32,7 @@ class Roles:
         self._panel = Panel(blueprint.site, blueprint.panel)
 
     def run(self, unit: Unit) -> None:
-        crowding = self._blueprint.packed or unit.role in ("agent", "guard")
-        os.nice(NICENESS.get(unit.role, 0) if crowding else 0)
+        os.nice(NICENESS.get(unit.role, 0) if self._blueprint.packed else 0)
         self._panel.reseed(f"{self._blueprint.seed} {unit} {clock.now()}")
         if unit.role in ("agent", "guard"):
             pack = AgentPack if unit.role == "agent" else GuardPack

@@ -49,7 +49,6 @@ class EnvelopeOracle:
         self._unreported = np.zeros((KEPT_STEPS, scenario.servers), bool)
         self._copied = np.zeros(scenario.servers, int)
         self._there_step = np.zeros(scenario.servers, int)
-        self._most_w = np.zeros(scenario.servers)
         self._steps = 0
         self._look: _Look | None = None
         self.findings: list[Finding] = []
@@ -81,9 +80,7 @@ class EnvelopeOracle:
         """A job counts as declared until it has been watched, so a wrong profile is excused."""
         if not self._misdeclared:
             return np.zeros(snapshot.inventory.count)
-        # The plant forgets a job as it ends, and the leader hears of that later.
-        self._most_w = np.maximum(self._plant.span_w()[1], self._most_w * snapshot.has_job)
-        unknown_w: Floats = np.maximum(self._most_w - snapshot.draws.low_w, 0)
+        unknown_w: Floats = np.maximum(self._plant.span_w()[1] - snapshot.draws.low_w, 0)
         return unknown_w
 
     def _ahead(self, snapshot: FleetSnapshot, unknown_w: Floats) -> tuple[Floats, Floats]:

@@ -119,10 +119,10 @@ class LeaseOracle:
     def lowered(self) -> None:
         self._version = None
 
-    def rose(self, how: str) -> None:
+    def rose(self, how: str, needs_raise: bool = True) -> None:
         if self._world.now > self._lease_end + _SLACK_S:
             raise ViolationError("lease", f"{self._name} {how} without a lease")
-        if not self._may_rise:
+        if needs_raise and not self._may_rise:
             raise ViolationError("lease", f"{self._name} {how} on no raise, or on an outdated one")
 
     def check(self, attended: bool) -> None:

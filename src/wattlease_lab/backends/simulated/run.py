@@ -103,7 +103,7 @@ class Run:
             status = self._clients.status
             leased = all(server.oracle.leased for server in self.cluster.servers)
             steady_s = steady_s + 0.5 if status and status.steady and leased else 0.0
-            if self.world.now > WARM_UP_S + sum(job.pause_s for job in self._scenario.jobs):
+            if self.world.now > WARM_UP_S:
                 doing = status.doing if status else "no status read was answered"
                 raise ViolationError("process", f"the site never became steady: {doing}")
         self.cluster.begin()

@@ -91,8 +91,8 @@ class WatchedServer(PlantServer):
 
     def launch(self, start: Start) -> None:
         self._effect("launch", job=start.job_id, token=start.token, rank=start.rank)
-        if not start.spec.external:  # Another scheduler has started it, and this only adopts it.
-            self._oracle.rose(f"launched {start.job_id}")
+        # Another scheduler's job is only adopted, which starts nothing.
+        self._oracle.rose(f"launched {start.job_id}", needs_raise=not start.spec.external)
         super().launch(start)
 
     def pause(self) -> None:

@@ -76,6 +76,10 @@ def test_a_bug_in_the_envelope_is_caught_though_no_event_is_harmed(bug):
     assert (rules(plan, parts), rules(plan)) == ({"envelope"}, set())
 
 
+def test_a_crash_that_is_over_before_a_switch_is_believed_breaks_nothing():
+    assert rules(plan((replace(CRASH, for_s=3),))) == set()
+
+
 def asking(at_s, name="e", **terms):
     return ScenarioEvent(name, at_s, **{"deadline_s": 2, "hold_s": 3, "drop_mw": 0.01} | terms)
 

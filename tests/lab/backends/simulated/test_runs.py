@@ -31,7 +31,10 @@ MORE_SEEDS = [
 
 @pytest.mark.parametrize("seed", [*QUICK_SEEDS, *MORE_SEEDS])
 def test_a_random_run_breaks_nothing(seed):
-    assert Run(draw_plan(seed)).play().violations == []
+    violations = Run(draw_plan(seed)).play().violations
+    if seed in OPEN and (others := [each for each in violations if each.rule != "ramp"]):
+        pytest.fail(f"it breaks more than is known: {others}")
+    assert violations == []
 
 
 @pytest.mark.full
