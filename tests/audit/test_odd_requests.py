@@ -78,7 +78,7 @@ def test_odd_requests_are_answered_and_crash_nothing(seed):
 
     for server in run.cluster.servers:
         # The lease oracle takes the adoption of an external job, which runs already, for a launch.
-        server.oracle.rose = lambda _: None
+        server.oracle.rose = lambda *_, **__: None
     run.world.after(0, ask, REQUESTS)
     violations = run.play().violations
     assert run.world.t_s >= SCENARIO.duration_s, violations[0]
