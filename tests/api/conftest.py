@@ -1,4 +1,5 @@
 import ssl
+from contextlib import closing
 
 import httpx
 import pytest
@@ -6,17 +7,11 @@ import pytest
 from tests.api.fakes import FakeCluster
 
 
-@pytest.fixture(scope="module")
-def _served(tmp_path_factory):
-    cluster = FakeCluster(tmp_path_factory.mktemp("cluster"))
-    yield cluster
-    cluster.close()
-
-
 @pytest.fixture
-def cluster(_served):
-    _served.reset()
-    return _served
+def cluster(tmp_path_factory):
+    """One for each test, since a request that a client gave up can still arrive later."""
+    with closing(FakeCluster(tmp_path_factory.mktemp("cluster"))) as served:
+        yield served
 
 
 @pytest.fixture

@@ -127,16 +127,13 @@ class FakeController:
     """`answer` gives a view, a `Problem`, or `None` to hang."""
 
     def __init__(self, name, site, secrets, authority):
-        self.name, self.site, self._secrets, self.authority = name, site, secrets, authority
-        self.reset()
-
-    def reset(self):
+        self.name, self.site, self.authority = name, site, authority
         self.asked, self.roles, self.calls = [], [], []
         self.ahead_s = 0.0
         self.answer = canned
         self.leader = "c0"
         self.fault = None
-        self.confirmed = {hashed(it): Identity(role, role) for role, it in self._secrets.items()}
+        self.confirmed = {hashed(it): Identity(role, role) for role, it in secrets.items()}
         known = {key: TokenRecord(it.name, it.role, NOON, "") for key, it in self.confirmed.items()}
         self.access = Access(known)
 
@@ -208,10 +205,6 @@ class FakeCluster:
     @property
     def asked(self):
         return [request for one in self.controllers for request, _ in one.asked]
-
-    def reset(self):
-        for controller in self.controllers:
-            controller.reset()
 
     def close(self):
         async def stop():

@@ -1,1 +1,1 @@
-from tests.api.conftest import _served, cluster, http  # noqa: F401
+from tests.api.conftest import cluster, http  # noqa: F401

@@ -19,16 +19,10 @@ EVENT = event_view(api.EventRequest("e", 10, 1800, drop_mw=6, hall="east"), revi
 BOOKED = replace(EVENT, state="booked")
 
 
-@pytest.fixture(scope="module")
-def served(tmp_path_factory):
+@pytest.fixture
+def cluster(tmp_path_factory):
     with closing(FakeCluster(tmp_path_factory.mktemp("cluster"))) as cluster:
         yield cluster
-
-
-@pytest.fixture
-def cluster(served):
-    served.reset()
-    return served
 
 
 @pytest.fixture(autouse=True)

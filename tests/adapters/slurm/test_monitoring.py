@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 from rich.console import Console
 
-from tests.api.conftest import _served, cluster, http  # noqa: F401
+from tests.api.conftest import cluster, http  # noqa: F401
 from tests.api.fakes import STATUS, canned
 from tests.api.test_metrics import ALERTS, scrape
 from wattlease.cli.status import render
