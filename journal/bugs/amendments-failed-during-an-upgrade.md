@@ -14,4 +14,4 @@
 **Cost.** None measured.
 
 **Tried.** `site apply` still names its attempt, which 0.2.0 refuses. Leaving that out would let a late copy act at a controller of 0.3.0,
-which is worse than a clear error.
+which is worse than a clear error. It was [fixed later](site-apply-refused-by-0-2-0.md).

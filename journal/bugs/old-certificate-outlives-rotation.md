@@ -13,6 +13,3 @@ controller that showed its old `tls.pem`, and sent it the operator's token. That
 
 No change on the cluster's side can tell a client what it does not ask. So the manual's table of stolen keys now states the limit, and
 `tests/known/test_security_records.py` shows it.
-
-The same file shows that enrolling 20,000 nodes pushes every other line out of the audit record. Dropping lines from its middle would upset
-the listing, which pages by position, so that was left too.

@@ -4,6 +4,7 @@ import re
 import shutil
 import tempfile
 import time
+import tomllib
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -12,6 +13,7 @@ from statistics import mean
 
 import psutil
 import pytest
+import tomli_w
 
 from tests.formats.installs import Install, in_history
 from tests.formats.later import successor
@@ -189,6 +191,22 @@ def test_a_rolling_upgrade_from_0_2_0_keeps_an_event_and_every_jobs_meaning(fold
         roll(site, (old, EARLIER[RELEASE_0_2]), (new, THIS), meanwhile)
         assert {job["spec"]["pause"] for job in site.get("jobs")["items"]} == {"never"}
         assert (submit(old, "old-client"), submit(new, "new-client")) == ("never", "slice")
+
+
+@pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
+def test_this_release_changes_a_site_whose_controllers_are_on_0_2_0(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
+    with closing(Site(folder, servers=1)) as site:
+        set_up(site, old)
+        changed = tomllib.loads((folder / "site.toml").read_text())
+        changed["workloads"].append(changed["workloads"][0] | {"name": "added"})
+        (folder / "site.toml").write_text(tomli_w.dumps(changed))
+        assert "applied as revision 1" in site.do(new, "site", "apply", "site.toml", "--revision=0")
+        assert 'name = "added"' in site.do(old, "site", "export", "site.toml")
+
+        (folder / "site.toml").write_text(tomli_w.dumps(changed | {"power_off_s": 7}))
+        too_new = site.run(new, "site", "apply", "site.toml", "--revision=1")
+        assert too_new.returncode and "finish the upgrade first" in too_new.stderr
 
 
 @pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)

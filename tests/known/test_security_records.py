@@ -1,20 +1,13 @@
-"""What a rotation of keys leaves behind, and what it pushes out."""
+"""What a rotation of keys leaves behind."""
 
-from datetime import UTC, datetime, timedelta
-
-import msgspec
 import pytest
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from typer.testing import CliRunner
 
-from tests.control.live import LiveSite
 from tests.daemons.rig import small_site
 from wattlease.cli.main import app
 from wattlease.config import sitefile
-from wattlease.ledger import entries
-from wattlease.ledger.access import EnrolmentOpened, NodeEnrolled
-from wattlease.ledger.state import KEPT_AUDIT_LINES
 from wattlease.security.credentials import TLS_FILE, Credentials
 
 
@@ -42,19 +35,3 @@ def test_a_rotation_ends_the_trust_in_a_controllers_old_certificate(tmp_path, mo
         wattlease(f"keys rotate site.toml {step}")
     trusted = x509.load_pem_x509_certificates(secrets.ca_file.read_bytes())
     assert not any(vouches_for(each, x509.load_pem_x509_certificate(old)) for each in trusted)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the newest lines are kept")
-def test_enrolling_a_large_site_leaves_the_rest_of_the_audit_record():
-    ledger, at = LiveSite(2).leader.ledger, datetime.now(UTC)
-    names = tuple(f"n{number}" for number in range(KEPT_AUDIT_LINES))
-    changes = [
-        entries.Noted("checkpoint asked", "j"),
-        EnrolmentOpened("hash", names, at + timedelta(days=1)),
-        *(NodeEnrolled("hash", name, "claim") for name in names),
-    ]
-    for change in changes:
-        ledger.apply(msgspec.msgpack.encode(entries.Record(4, at, "operator", change)))
-    if ledger.state.audit[-1].subject != names[-1]:
-        raise RuntimeError("the enrolments were not applied")
-    assert any(line.action == "checkpoint asked" for line in ledger.state.audit)

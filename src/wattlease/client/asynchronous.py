@@ -14,7 +14,9 @@ from wattlease.client.failover import Failover, loop_time
 from wattlease.client.link import HttpLink, Message, encode
 from wattlease.model import api, views
 from wattlease.model.access import NAMES_PER_REQUEST, EnrolmentView, Identity, Role, TokenView
+from wattlease.model.formats import TooNewError
 from wattlease.model.jobs import JobSpec
+from wattlease.model.release import THIS
 from wattlease.model.site_changes import SitePlan, SiteRevision
 from wattlease.model.views import Page
 from wattlease.security.profile import Profile
@@ -207,7 +209,19 @@ class AsyncClient:
 
     async def apply_site(self, request: api.ApplySite) -> SitePlan:
         named = replace(request, attempt=request.attempt or secrets.token_urlsafe())
-        return await self._view(named, SitePlan)
+        try:
+            return await self._view(named, SitePlan)
+        except ApiError as error:
+            if error.code != "invalid" or not await self._uses_format(2):
+                raise
+        try:  # A controller of 0.2.0 refuses every later field, even at its default.
+            return await self._view(THIS.as_held_in(2, request), SitePlan)
+        except TooNewError as error:
+            raise ApiError("invalid", f"finish the upgrade first: {error}") from None
+
+    async def _uses_format(self, number: int) -> bool:
+        versions = (await self.status()).versions
+        return versions is not None and versions.format == number
 
     async def audit(self, *, offset: int = 0, limit: int = 100) -> Page[views.AuditLine]:
         return await self._view(api.ListAudit(offset, limit), Page[views.AuditLine])

@@ -6,6 +6,7 @@ from datetime import datetime, timedelta
 
 from msgspec import Struct, field
 
+from wattlease.ledger.audit import ENROLLED
 from wattlease.model.access import ID_DIGITS, Identity, Role, TokenChanges
 
 REPEAT_GRACE = timedelta(hours=1)
@@ -203,4 +204,4 @@ class Access(Struct):
         if enrolment.claims.get(enrolled.name) != "":
             return []
         enrolment.claims[enrolled.name] = enrolled.claim
-        return [("node enrolled", enrolled.name)]
+        return [(ENROLLED, enrolled.name)]

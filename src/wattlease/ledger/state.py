@@ -11,6 +11,7 @@ import msgspec
 
 from wattlease.ledger import entries, restoring
 from wattlease.ledger.access import AccessEntry
+from wattlease.ledger.audit import AuditRecord
 from wattlease.ledger.records import EventRecord, JobRecord, State
 from wattlease.ledger.stops import add_samples
 from wattlease.ledger.terms import all_terms, newest_terms
@@ -32,7 +33,6 @@ KEPT_REFUSALS = 20_000
 """For each submitter, so that one client's flood cannot change the answer to another's retry."""
 KEPT_ATTEMPTS = 100
 KEPT_TRACES = 100
-KEPT_AUDIT_LINES = 20_000
 MAX_FAILURES = 3
 """Before format 3 the ledger itself failed a job, at this many. Now the leader decides."""
 ADOPTER = "wattlease"
@@ -90,6 +90,7 @@ class Ledger:
             self._index(event)
         traced = (event for event in self._accepted if event.closed and event.points)
         self.stops_version = 0
+        self._audit_record = AuditRecord(state.audit)
         self._traced = sorted(traced, key=_by_end)
         self._listed = packing.contents(state.inventory.packed) if state.inventory else None
 
@@ -198,9 +199,8 @@ class Ledger:
 
     def _audit(self, record: entries.Record, action: str, subject: str) -> None:
         if record.actor:
-            audit = self.state.audit
-            audit.append(AuditLine(record.at, record.actor, action, subject))
-            del audit[:-KEPT_AUDIT_LINES]
+            line = AuditLine(record.at, record.actor, action, subject)
+            self._audit_record.add(line, record.format)
 
     def _answer(self, event: EventRecord, record: entries.Record) -> None:
         name = event.request.id

@@ -1,0 +1,34 @@
+"""The audit record, and which of its lines are forgotten."""
+
+from collections import Counter
+
+from wattlease.model.views import AuditLine
+
+KEPT_LINES = 20_000
+"""Of enrolments, and again of all the rest: a rotation of keys enrols each server three times."""
+SPARE_LINES = 1_000
+"""Old lines go this many at a time, since they are found by reading the whole record."""
+ENROLLED = "node enrolled"
+
+
+class AuditRecord:
+    def __init__(self, lines: list[AuditLine]) -> None:
+        self._lines = lines
+        self._counts = self._count()
+
+    def add(self, line: AuditLine, format: int) -> None:
+        """`format` is that of the entry which made the line."""
+        lines, enrolled = self._lines, line.action == ENROLLED
+        lines.append(line)
+        self._counts[enrolled] += 1
+        if format < 4:
+            self._counts.subtract(each.action == ENROLLED for each in lines[:-KEPT_LINES])
+            del lines[:-KEPT_LINES]
+        elif self._counts[enrolled] >= KEPT_LINES + SPARE_LINES:
+            alike = [at for at, each in enumerate(lines) if (each.action == ENROLLED) == enrolled]
+            old = set(alike[:-KEPT_LINES])
+            lines[:] = [each for at, each in enumerate(lines) if at not in old]
+            self._counts = self._count()
+
+    def _count(self) -> Counter[bool]:
+        return Counter(line.action == ENROLLED for line in self._lines)
