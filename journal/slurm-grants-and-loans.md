@@ -15,6 +15,4 @@ thing, and Slurm was then free to do a larger one. Three rules replace the cases
 more than the schedule allows for. In 1,500 seeds no job was cut short. 17 were lent too much. In 11, minutes that a job kept for its
 warning took it into the next booking, which was then lent a second time. That is fixed: the test of what a job reaches now includes those minutes.
 
-The other 6 remain, as `tests/known/test_slurm_loan_after_outage.py`. I traced three. An adapter that was dead through an event's end counts all
-the time since its start as lost, and lends the next booking again. Subtracting that booking's share would be wrong if it was accepted just as the adapter died,
-and would then cost the job its work, so I left the error on this side. A cure needs the note to list the events that it covers, which 0.3.0's adapter would not read.
+In the other 6, an adapter that was dead through an event's end [lent the next booking again](bugs/slurm-loan-after-an-outage.md).

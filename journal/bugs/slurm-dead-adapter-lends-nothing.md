@@ -12,8 +12,8 @@ request. Every booking gets a hold, so no job that reaches one starts unseen. Wh
 lengthened that a job with a known limit could run into. A listing of slowed jobs that fails now counts as an outage, in which every job is
 lent.
 
-**Test.** `tests/adapters/slurm/test_limits.py`, `test_no_event_slows_a_job_whose_limit_a_silent_adapter_cannot_move`. What is left is in
-`tests/known/test_slurm_adapter_dies_at_acceptance.py`: the adapter dies in the seconds around an acceptance. So are a job that starts
+**Test.** `tests/adapters/slurm/test_limits.py`, `test_no_event_slows_a_job_whose_limit_a_silent_adapter_cannot_move`. What was left is
+[fixed by deputies](slurm-adapter-dies-at-acceptance.md): the adapter dies in the seconds around an acceptance. So are a job that starts
 unseen before an event is accepted, a step that begins while the adapter is dead, and a job that its reservation's end kills.
 
 **Cost.** With the adapter silent, a site whose jobs have limits offers nothing. After a failover, acceptance waits for the adapter's next

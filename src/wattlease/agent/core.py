@@ -19,6 +19,7 @@ from wattlease.model.roster import Assignment
 from wattlease.model.site import ServerType
 from wattlease.model.tasks import (
     Describe,
+    LendTime,
     LogText,
     MeasureStop,
     ReadLog,
@@ -45,6 +46,8 @@ class Ports(Struct, frozen=True):
     watchdog: Watchdog
     boot: int = 0
     """Names this boot of the server; 0 if unknown."""
+    lend: Callable[[LendTime], None] | None = None
+    """Where another scheduler runs the jobs. It must neither wait nor raise."""
 
 
 class Agent:
@@ -309,6 +312,8 @@ class Agent:
                 self._lifecycle.describe(task.token)
             case MeasureStop():
                 self._measure_stop(task, now)
+            case LendTime() if self._ports.lend:
+                self._ports.lend(task)
             case ReadLog():
                 self._lifecycle.replies.append(
                     LogText(task.challenge, self._ports.runner.log(task.job))

@@ -32,6 +32,7 @@ BAD_SETUP = 2
 def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -> None:
     from wattlease.agent.core import Ports
     from wattlease.daemons.agent import Agents
+    from wattlease.daemons.deputy import Deputy
     from wattlease.runner.procfs import boot_id
     from wattlease.shards.shipper import StoreShipper
 
@@ -50,7 +51,8 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         runner = _claim(held, site, keys, state, watchdog.with_name(f"{watchdog.name}.launched"))
         power = held.enter_context(_power(site, FoundLimits(state), log))
         shipper = held.enter_context(closing(StoreShipper(site, keys)))
-        ports = Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int)
+        lend = Deputy(site_file).lend if "slurm" in site.sections else None
+        ports = Ports(power, runner, shipper, FileWatchdog(watchdog), UUID(boot_id()).int, lend)
         agents.add(keys, ports, file=AssignmentFile(state, power.follow))
         log("started", role="agent", cluster=keys.cluster_id, generation=keys.current)
         log.tally(agents.drops, loop.call_later)

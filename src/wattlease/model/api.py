@@ -1,6 +1,6 @@
 """What clients ask of the cluster. Each request names the view, in `views`, that answers it."""
 
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
@@ -32,6 +32,11 @@ ExternalPause = Literal["slice", "freeze", "never"]
 Limit = Annotated[int, Meta(ge=1, le=MAX_PAGE)]
 
 Role = access.Role
+
+
+def lent_from(start: datetime, due: datetime) -> datetime:
+    """Where the span begins for which an event's jobs are lent time."""
+    return max(start, due - timedelta(seconds=LOAN_LEAD_S))
 
 
 class Caller(NamedTuple):

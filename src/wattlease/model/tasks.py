@@ -95,6 +95,13 @@ class Describe(_Tagged, frozen=True):
     token: int
 
 
+class LendTime(_Tagged, frozen=True):
+    """The other scheduler's adapter is silent in an event: lend all its jobs time, once."""
+
+    spans: tuple[tuple[float, float], ...]
+    """Those of the nearest events, past and to come, in seconds from now."""
+
+
 class Saved(_Tagged, frozen=True):
     token: int
     number: int
@@ -150,5 +157,5 @@ class ShutDownFailed(_Tagged, frozen=True):
     cause: str
 
 
-Task = Start | Save | Release | Stop | ShutDown | ReadLog | MeasureStop | Describe
+Task = Start | Save | Release | Stop | ShutDown | ReadLog | MeasureStop | Describe | LendTime
 Reply = Saved | Stopped | LogText | Failed | StopMeasured | Described | ShutDownFailed

@@ -7,8 +7,9 @@ from types import SimpleNamespace
 
 from msgspec.structs import asdict, replace
 
+from wattlease.adapters.slurm import deputy
 from wattlease.adapters.slurm.adapter import SlurmAdapter
-from wattlease.adapters.slurm.holds import is_hold
+from wattlease.adapters.slurm.holds import HoldSpan, is_hold
 from wattlease.adapters.slurm.ports import (
     JobStep,
     Policy,
@@ -18,6 +19,7 @@ from wattlease.adapters.slurm.ports import (
     SlurmReservation,
 )
 from wattlease.adapters.slurm.rules import slurm_settings
+from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError
 from wattlease.model.site import Server, ServerType, Site, Workload
 from wattlease.model.views import Hold, Holds, Page, Reservation
@@ -173,6 +175,7 @@ class FakeCluster:
         self._slurm = slurm
         self.views: dict[str, SimpleNamespace] = {}
         self.windows: list[tuple[float, float]] = []
+        self.cut_short: list[tuple[float, float]] = []
         self.deadline_s = 0.0
         self.capped: set[str] = set()
         self.grants = 0
@@ -194,6 +197,15 @@ class FakeCluster:
 
     def book(self, in_s: float, for_s: float) -> None:
         self.windows.append((self._slurm.now + in_s, self._slurm.now + in_s + for_s))
+
+    def cancel(self, index: int) -> None:
+        since, until = self.windows.pop(index)
+        if since < self._slurm.now:
+            self.cut_short.append((since, min(until, self._slurm.now)))
+
+    @property
+    def logged(self) -> list[tuple[float, float]]:
+        return sorted(self.windows + self.cut_short)
 
     @property
     def live(self) -> list[SimpleNamespace]:
@@ -217,16 +229,16 @@ class FakeCluster:
         return _date(self._slurm.now), [tuple(map(_date, window)) for window in live]
 
     def status(self):
-        at, spans = self._spans()
+        at, _ = self._spans()
         events = [
             SimpleNamespace(
-                state="holding" if due <= at else "booked",
+                state="ended" if end <= at else "holding" if due <= at else "booked",
                 start=due - timedelta(seconds=self.deadline_s),
                 due=due,
                 end=end,
-                targets=[],
+                targets=[SimpleNamespace(since=due)],
             )
-            for due, end in spans
+            for due, end in (map(_date, window) for window in self.logged)
         ]
         return SimpleNamespace(at=at, events=events, versions=SimpleNamespace(format=self.format))
 
@@ -294,10 +306,19 @@ class World:
     def _log(self, event: str, /, **fields: object) -> None:
         self.logged.append(event)
 
-    def run(self, seconds: int = 1, adapter: bool = True) -> None:
+    def deputise(self) -> None:
+        slurm, spans = self.slurm, [HoldSpan(*window) for window in self.cluster.logged]
+        found = slurm.placed(), slurm.steps(), slurm.reservations(), slurm.policy()
+        deputy.lend(
+            slurm, SlurmView(slurm.now, *found), self.site.index_of.keys(), spans, self._log
+        )
+
+    def run(self, seconds: int = 1, adapter: bool = True, deputies: bool = False) -> None:
         for _ in range(seconds):
             if adapter:
                 self.adapter.step(self.slurm.now)
+            if deputies:
+                self.deputise()
             self.slurm.schedule()
             self.slurm.now += 1
 

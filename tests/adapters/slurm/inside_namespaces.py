@@ -21,12 +21,28 @@ from wattlease.adapters.slurm.parsing import NEXT_TASKS
 from wattlease.adapters.slurm.ports import JobChange, SlurmReservation
 from wattlease.config import sitefile
 from wattlease.config.sitefile.hosts import expand
+from wattlease.daemons.deputy import Deputy
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S, pattern_of
+from wattlease.model.tasks import LendTime
 from wattlease.model.views import EventView
 from wattlease.runner import procfs
 from wattlease_lab.backends.local.sandbox import Sandbox
+
+SITE_FILE = """
+name = "one"
+servers = [{ names = "g1", type = "gpu", hall = "a", hosts = "127.0.0.1" }]
+server_types = [{ name = "gpu", idle_w = 1000, min_cap_w = 4000, peak_w = 7000 }]
+workloads = [{ name = "w", server_type = "gpu", busy_w = 6000, slowdown = 0.5 }]
+controllers = [{ name = "c", address = "127.0.0.1:1", api = "127.0.0.1:2" }]
+relays = [{ name = "r1", address = "127.0.0.1:3" }, { name = "r2", address = "127.0.0.1:4" }]
+stores = [
+  { name = "s1", address = "127.0.0.1:5", hall = "a" },
+  { name = "s2", address = "127.0.0.1:6", hall = "a" },
+]
+[slurm]
+"""
 
 
 def counter(name: str, to: int) -> str:
@@ -131,6 +147,18 @@ def test_every_kind_of_limit_is_moved_and_outlasts_a_dead_adapter(yard):
     limits = {job.id: (job.limit_min, job.admin_comment) for job in commands.placed()}
     assert [limits[job] for job in jobs[:4]] == [(3, ""), (None, ""), (11, ""), (3, "")]
     assert "limit_not_set" not in world.logged and "step_failed" not in world.logged
+
+
+def test_an_agent_lends_time_for_an_adapter_that_is_dead(yard, tmp_path):
+    slurm, commands = RealSlurm(yard.results, ["g1", "login1"]), SlurmCommands()
+    ours = slurm.submit("srun --time=8 sleep 900", "--time=9", "--nodelist=g1")
+    other = slurm.submit("sleep 900", "--time=9", "--nodelist=login1")
+    eventually(lambda: len(commands.placed()) == 2 and commands.steps())
+    (tmp_path / "site.toml").write_text(SITE_FILE, "ascii")
+    deputy, task = Deputy(tmp_path / "site.toml"), LendTime(((0, 1800),))
+    eventually(lambda: deputy.lend(task) or commands.steps()[0].limit_min > 8 + 30, 60)
+    limits = {job.id: job.limit_min for job in commands.placed()}
+    assert limits[ours] >= 9 + 30 and limits[other] == 9
 
 
 def test_under_a_hold_the_queue_keeps_its_order_its_preemption_and_its_users(yard):

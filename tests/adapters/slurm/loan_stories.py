@@ -9,8 +9,11 @@ from wattlease.model.api import LOAN_SLACK_S
 TICK_S = 20
 
 
-def play(seed):
-    """The job must get its own time, and no more than the leader allows for."""
+def play(seed, deputies=False):
+    """The job must get its own time, and no more than the leader allows for.
+
+    With `deputies`, the adapter can also die before it has seen an event.
+    """
     rng, world = Random(seed), World(default={"pause": "freeze"})
     slurm, cluster, own_min = world.slurm, world.cluster, rng.randint(10, 150)
     stepped = rng.random() < 0.3
@@ -23,15 +26,18 @@ def play(seed):
             lasts_s = rng.choice([20, 300, 1800])
             cluster.book(rng.choice([0, 100, 1000, 5000]), lasts_s)
             allowed_s += lasts_s + LOAN_SLACK_S + 60
-            world.run(3)
+            if deputies and rng.random() < 0.5:
+                dead_until = slurm.now + rng.choice([100, 3000, 20_000])
+                world.restart()
+            world.run(3, adapter=slurm.now >= dead_until, deputies=deputies)
         elif cluster.windows and rng.random() < 0.002:
-            cluster.windows.pop(rng.randrange(len(cluster.windows)))
+            cluster.cancel(rng.randrange(len(cluster.windows)))
         elif slurm.now >= dead_until and rng.random() < 0.005:
             world.run(3)
             dead_until = slurm.now + rng.choice([100, 3000, 20_000])
             world.restart()
         began = slurm.now
-        world.run(adapter=slurm.now >= dead_until)
+        world.run(adapter=slurm.now >= dead_until, deputies=deputies and slurm.now < dead_until)
         slurm.now += TICK_S - 1
         ran_s += TICK_S * (not any(a <= began < b for a, b in cluster.windows))
         if not stepped and world.running():

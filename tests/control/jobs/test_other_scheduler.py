@@ -1,6 +1,7 @@
 """A site whose jobs another scheduler starts."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 from msgspec import structs
@@ -221,3 +222,30 @@ def test_grants_that_are_counted_twice_make_no_room_for_another():
     report(live, busy=3)
     live.wait(1)
     assert not live.ask(api.ReserveStart("work", 3)).granted
+
+
+def lending(live):
+    """Fills with each server whose agent is asked to lend time, and the spans that it is given."""
+    asked = []
+    for index, server in enumerate(live.cluster.servers):
+        agent = server.agent._core
+        lend = partial(lambda index, task: asked.append((index, task.spans)), index)
+        agent._ports = structs.replace(agent._ports, lend=lend)
+    return asked
+
+
+def test_agents_take_turns_to_lend_time_only_in_an_event_with_the_adapter_silent(live):
+    asked = lending(live)
+    report(live)
+    live.take_offer("e", 10, hold_s=40)
+    for _ in range(10):
+        report(live)
+        live.wait(1)
+    assert asked == []
+    live.wait(15)
+    assert len({server for server, _ in asked}) == len(asked) >= 3
+    assert all(since < 0 and until - since == pytest.approx(50) for _, [(since, until)] in asked)
+    live.wait(26)
+    asked.clear()
+    live.wait(10)
+    assert asked == []

@@ -9,14 +9,7 @@ from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import HoldSpan
 from wattlease.adapters.slurm.limits import TimeLimits
 from wattlease.adapters.slurm.loans import UpcomingEvents
-from wattlease.adapters.slurm.ports import (
-    ClusterApi,
-    LogPort,
-    Policy,
-    QueueEntry,
-    Slurm,
-    SlurmError,
-)
+from wattlease.adapters.slurm.ports import ClusterApi, LogPort, Policy, Slurm, SlurmError
 from wattlease.adapters.slurm.registry import Registry, slurm_jobs
 from wattlease.adapters.slurm.rules import JobRules, SlurmSettings
 from wattlease.adapters.slurm.slowing import Slowing, upcoming_of
@@ -128,19 +121,14 @@ class SlurmAdapter:
         # An event caps the servers of jobs that the cluster has not been told of.
         unknown = self._registry.unregistered(view.free_at) if in_event else set()
         slowed = self._slowing.slowed(view, affected, unknown, in_event)
-        return self._limits.update(view, self._on_site(view), slowed, upcoming)
+        return self._limits.update(view, view.on(self._site.index_of.keys()), slowed, upcoming)
 
     def _lend_blindly(self, view: SlurmView) -> None:
-        now, jobs = view.now, self._on_site(view)
+        now, jobs = view.now, view.on(self._site.index_of.keys())
         self._watched = watched = self._watched or HoldSpan(now, now)
         if now - watched.until > OUTAGE_S:
             slowed = dict.fromkeys((job.id for job in jobs), watched.until)
-            self._limits.update(view, jobs, slowed, UpcomingEvents(now, None, [], now))
-
-    def _on_site(self, view: SlurmView) -> list[QueueEntry]:
-        servers = self._site.index_of.keys()
-        ids = view.with_components([job for job in view.jobs if not servers.isdisjoint(job.nodes)])
-        return [job for job in view.jobs if job.id in ids]
+            self._limits.update(view, jobs, slowed, UpcomingEvents.of([], now, now))
 
     @contextmanager
     def _trying(self, step: str, now: float) -> Iterator[None]:

@@ -122,8 +122,8 @@ class TimeLimits:
         upcoming: UpcomingEvents,
     ) -> Iterator[Change]:
         noted = loans.loan_of(job)
-        loan = loans.as_it_stands(noted, upcoming)
         ends_at = min(job.ends_at - 60 * loans.lent_min(job), view.evicted_at(job))
+        loan = loans.as_it_stands(noted, ends_at, upcoming)
         wanted = loans.wanted_loan(loan, HoldSpan(job.started_at, ends_at), slowed_since, upcoming)
         if wanted and wanted.began > view.now + LEAVE_S and _must_leave(job, wanted, view):
             wanted = None

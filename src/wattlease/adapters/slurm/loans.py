@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from wattlease.adapters.slurm.holds import HoldSpan
 from wattlease.adapters.slurm.ports import QueueEntry
-from wattlease.model.api import LOAN_SLACK_S
+from wattlease.model.api import LOAN_LEAD_S, LOAN_SLACK_S
 
 AHEAD_MIN = int(LOAN_SLACK_S / 60 / 2)
 """A loan has at least this to spare for each event, and is renewed by as much again."""
@@ -20,7 +20,9 @@ DRIFT_S = 30.0
 LONGEST_WARNING_MIN = 60
 """Slurm does not show how long before its limit a job has asked to be warned with `--signal`."""
 
-_NOTE = re.compile(r" ?wattlease-lent=(\d+)min@(\d+)(,early)?(?:,to=(\d+))?(,unwarned)?")
+_NOTE = re.compile(
+    r" ?wattlease-lent=(\d+)min@(\d+)(,early)?(?:,to=(\d+))?(,unwarned)?(?:,first=(\d+))?"
+)
 
 
 class Loan(NamedTuple):
@@ -30,6 +32,8 @@ class Loan(NamedTuple):
     """Made for a booked event in case the adapter is down by then. It has earned nothing yet."""
     unwarned: bool = False
     """The job has run freely under it, so it may have passed the time of its warning."""
+    first: int = 0
+    """When it really began, if `began` has been moved up past time in which nothing was lost."""
 
     def earned_min(self, since: float, now: float) -> int:
         elapsed_min = math.ceil((now - max(self.began, since)) / 60)
@@ -63,20 +67,41 @@ class Loan(NamedTuple):
 
 
 class UpcomingEvents(NamedTuple):
-    """The events that are in force or booked, on our own clock."""
+    """The spans of the events, on our own clock."""
 
     now: float
     in_force: HoldSpan | None
     booked: list[HoldSpan]
     watched_since: float
     """Since then we have seen every job that was slowed."""
+    begun: list[HoldSpan]
+    """Each that is in force, and the latest of those that are over."""
+
+    @classmethod
+    def of(cls, spans: list[HoldSpan], watched_since: float, now: float) -> "UpcomingEvents":
+        begun = [span for span in spans if span.since <= now]
+        live = [span for span in begun if now < span.until]
+        in_force = HoldSpan(min(live).since, max(span.until for span in live)) if live else None
+        booked = [span for span in spans if now < span.since]
+        return cls(now, in_force, booked, watched_since, begun)
+
+    def in_events_s(self, since: float) -> float:
+        """How much of the time since then lay in an event, or in the ramp back after one."""
+        total_s = 0.0
+        for span in sorted(self.begun):
+            until = min(span.until + 60 * AHEAD_MIN, self.now)
+            total_s += max(until - max(span.since, since), 0)
+            since = max(since, until)
+        return total_s
 
 
 def loan_of(job: QueueEntry) -> Loan | None:
     note = _NOTE.search(job.admin_comment)
     if note is None:
         return None
-    return Loan(int(note[1]), int(note[2]), bool(note[3]), bool(note[3] or note[5]))
+    return Loan(
+        int(note[1]), int(note[2]), bool(note[3]), bool(note[3] or note[5]), int(note[6] or 0)
+    )
 
 
 def lent_min(job: QueueEntry) -> int:
@@ -91,13 +116,29 @@ def noted(job: QueueEntry, loan: Loan | None, limit_min: int | None) -> str:
         return comment
     details = ",early" * loan.early + (f",to={limit_min}" if limit_min else "")
     details += ",unwarned" * (loan.unwarned and not loan.early)
+    details += f",first={loan.first}" * bool(loan.first)
     return f"{comment} wattlease-lent={loan.minutes}min@{loan.began}{details}".lstrip()
 
 
-def as_it_stands(loan: Loan | None, upcoming: UpcomingEvents) -> Loan | None:
-    """An event that we did not watch from its start may have slowed the job."""
-    missed = loan is not None and loan.began < upcoming.watched_since
-    return loan._replace(early=False) if loan and missed else loan
+def as_it_stands(loan: Loan | None, own_end: float, upcoming: UpcomingEvents) -> Loan | None:
+    """While we did not watch, the job may have been slowed in every event.
+
+    Between events it lost no more than the minutes that no event accounts for. The loan's beginning
+    is moved up by the rest of that time, or what was lent for a booking would count as used.
+    """
+    if loan is None or (first := loan.first or loan.began) >= upcoming.watched_since:
+        return loan
+    now, in_force = upcoming.now, upcoming.in_force
+    in_events = Loan(0, int(now - upcoming.in_events_s(first)))
+    until = in_force.until if in_force else now
+    accounted_min = in_events.covering(until, upcoming.booked, own_end).minutes - AHEAD_MIN
+    began = in_events.began - 60 * max(loan.minutes - accounted_min, 0)
+    for_events = loan.early or any(
+        span.since - LOAN_LEAD_S <= first < span.until for span in upcoming.begun
+    )
+    if for_events and began > loan.began + 60:
+        loan = loan._replace(began=began, first=first)
+    return loan._replace(early=False)
 
 
 def wanted_loan(

@@ -1,31 +1,26 @@
 """Which of Slurm's jobs the cluster is slowing, since when, and for how long it may go on."""
 
-from datetime import timedelta
-
 from wattlease.adapters.slurm.holds import HoldSpan
 from wattlease.adapters.slurm.loans import UpcomingEvents
 from wattlease.adapters.slurm.view import SlurmView
-from wattlease.model.api import LOAN_LEAD_S
-from wattlease.model.views import JobView, Status
+from wattlease.model.api import LOAN_LEAD_S, lent_from
+from wattlease.model.views import LIVE_STATES, JobView, Status
 
 PASSING_S = 30.0
 """Outside an event, a cap that lasts less is a job's ordinary ramp up, and earns no time."""
 
 
 def upcoming_of(status: Status, watched_since: float, now: float) -> UpcomingEvents:
-    begun: list[HoldSpan] = []
-    booked: list[HoldSpan] = []
+    spans = []
     for event in status.events:
         due = min((target.since for target in event.targets), default=event.due)
-        times = max(event.start, due - timedelta(seconds=LOAN_LEAD_S)), event.end
-        span = HoldSpan(*(now + (at - status.at).total_seconds() for at in times))
-        if event.state in ("booked", "shedding", "holding"):
-            early_s = 0.0 if event.state == "booked" else LOAN_LEAD_S
-            (begun if span.since - early_s <= now else booked).append(span)
-    in_force = None
-    if begun:
-        in_force = HoldSpan(min(min(begun).since, now), max(span.until for span in begun))
-    return UpcomingEvents(now, in_force, booked, watched_since)
+        times = lent_from(event.start, due), event.end
+        since, until = (now + (at - status.at).total_seconds() for at in times)
+        if event.state == "shedding" and since - LOAN_LEAD_S <= now:
+            since = min(since, now)
+        if event.state in LIVE_STATES or (event.targets and until <= now):
+            spans.append(HoldSpan(since, until))
+    return UpcomingEvents.of(spans, watched_since, now)
 
 
 class Slowing:

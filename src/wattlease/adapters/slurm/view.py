@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Set
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -53,6 +53,11 @@ class SlurmView:
         if reservation is None or "FLEX" in reservation.flags:
             return math.inf
         return reservation.ends_at + self.policy.reservation_overrun_s
+
+    def on(self, servers: Set[str]) -> list[QueueEntry]:
+        """The jobs that have one of these, with all their components."""
+        ids = self.with_components([job for job in self.jobs if not servers.isdisjoint(job.nodes)])
+        return [job for job in self.jobs if job.id in ids]
 
     def with_components(self, jobs: list[QueueEntry]) -> set[str]:
         """Their ids, and those of the other components of any heterogeneous job among them."""
