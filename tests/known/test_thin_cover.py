@@ -1,0 +1,52 @@
+"""Events that take the whole offer, and meet a fault for which it has no room."""
+
+import pytest
+
+from tests.control.live import LiveSite
+from tests.known.marks import known, setting_up
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
+
+
+def take_offer(live, deadline_s, **terms):
+    with setting_up():
+        return live.take_offer("e", deadline_s, hold_s=10, **terms)
+
+
+def until(live, moment):
+    live.wait(max((moment - live.world.calendar(0)).total_seconds(), 0) + 0.05)
+
+
+@known("four standard deviations of a rare fault are less than one server")
+def test_a_site_of_two_keeps_an_event_with_one_stuck_cap():
+    """At the rated share, one such site in a hundred has one."""
+    live = LiveSite(2, jobs=(JobGroup("work", 2, pausable=False),))
+    live.cluster.plant.physics.stuck[0] = True
+    event = take_offer(live, 30)
+    until(live, event.due)
+    assert live.power_mw() <= 1.03 * event.target_mw
+
+
+@known("nothing measures how fast caps are")
+def test_a_short_deadline_is_met_though_caps_are_slower_than_rated():
+    slow = PhysicsSettings(true_cap_settle_s=5, cap_fail_rate=0, cap_stuck_share=0)
+    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),), physics=slow)
+    event = take_offer(live, 4)
+    until(live, event.due)
+    assert live.power_mw() <= 1.03 * event.target_mw
+
+
+@pytest.mark.full
+@known("each cut starts a gang's checkpoint again, and the slot has time for one")
+def test_parking_is_done_in_time_though_a_partition_of_one_server_keeps_moving():
+    gangs = JobGroup("work", 2, nodes=10, checkpoint_gb=160, pause_s=1)
+    live = LiveSite(layout={"ramp_mw_per_s": 1, "storage_gb_per_s": 20}, jobs=(gangs,))
+    event, cut = take_offer(live, 150), live.cluster.network.cut
+    for turn in range(48):
+        for job in live.ask(api.ListJobs()).items:
+            if job.action == "saving":
+                cut.clear()
+                cut.update([job.servers[turn % 10]])
+        live.wait(3)
+    until(live, event.due)
+    assert live.power_mw() <= 1.03 * event.target_mw
