@@ -20,11 +20,25 @@ no simulated run changed. While a roll call lasts the leader sends no inventory,
 
 A shard with no paper is spared by an ordinary fence with token and number 0, which stores of every release obey.
 
+## Witnesses
+
+Papers lie beside the shards, so they go wrong with them. A store on an old disk cannot know what it lacks, and one that was away cannot know
+what has ended. But every store hears of every job. So each now remembers the last thing that it heard of any job with a checkpoint, and the roll
+call takes the latest word. Terms rise from one history to the next, so the words of two histories can be compared.
+
+| option | trouble |
+| --- | --- |
+| always wait for every store | One dead machine would hold every old job after each restore |
+| a stamp on each store, to show which disk is older | It says that a disk is behind, but not whether that matters, nor what has ended |
+| take a missing fence for an ended job | A damaged row, or a new history, would then end a live one |
+| write each word in `fences.db` | A synced write on every store at every checkpoint, on the path that answers the leader. A store with a slow disk would fall silent |
+| a file of its own, rewritten by a thread (chosen) | A power loss forgets the last second, and the roll call then knows only what it did without witnesses |
+
 ## What is left
 
 - A job that was queued and had no checkpoint is lost with the log. It had done no work that was acknowledged.
-- A store that was away while a job ended still has its shard and paper, so a restore can run that job again from there.
-- A found checkpoint's stated progress is that of the last one that the log had. The program goes on from the checkpoint all the same.
+- A job that never had a checkpoint, and ended after the backup, runs again.
+- Three faults at once can still hide a checkpoint: one holder silent, the other on an old disk, and every witness old or away too.
 
 ## The format of a new history
 

@@ -13,4 +13,4 @@ late copy was deleted as an abandoned attempt.
 
 **Cost.** In format 3 no store has an inventory, so the roll call waits for them all.
 
-**Tried.** A store on an old image still passes for a good one, so that together with a silent store is still two faults too many.
+**Tried.** This did not catch [a store on an old image](roll-call-trusted-an-old-image.md).

@@ -11,7 +11,14 @@ from wattlease.model.members import Members
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
 from wattlease.shards.disk import ShardDisk
-from wattlease.shards.scrub import StoreSettings, retry_suspects, scrub, try_writing, watch
+from wattlease.shards.scrub import (
+    StoreSettings,
+    retry_suspects,
+    scrub,
+    try_writing,
+    watch,
+    write_testimony,
+)
 from wattlease.shards.server import ShardServer
 from wattlease.shards.throttle import Throttle
 from wattlease.store.controllers import KnownControllers
@@ -59,7 +66,8 @@ def run_store(
         stopped = threading.Event()
         for task in (scrub, retry_suspects, watch):
             threading.Thread(target=task, args=(server, settings, stopped), daemon=True).start()
-        threading.Thread(target=try_writing, args=(disk, stopped), daemon=True).start()
+        for chore in (try_writing, write_testimony):
+            threading.Thread(target=chore, args=(disk, stopped), daemon=True).start()
         log("store_started", copies=len(server.copies()))
         await stop.wait()
         stopped.set()

@@ -33,6 +33,8 @@ class Fence(Struct, frozen=True, array_like=True, gc=False):
     """The checkpoint before that one, if it is kept too. Its copies give way to any new one."""
     claimed: bool = False
     """The job may go back to `previous`: its copies stay, and are listed in `Synced.held`."""
+    progress_s: float = 0.0
+    """That of checkpoint `number`."""
 
 
 class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):

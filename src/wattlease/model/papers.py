@@ -1,13 +1,24 @@
 """Papers: what the leader leaves on the stores, so that a restored log can learn what it lacks.
 
 A store keeps the inventory, and the description of each job of which it holds a shard. It never
-looks inside them.
+looks inside them. It is also a witness: it remembers what it last heard of each job.
 """
 
 from msgspec import Struct
 
+FIRST_FORMAT = 4
 INVENTORY = 0
 """No job has this number, so the inventory is filed under it."""
+
+
+class LastHeard(Struct, frozen=True, order=True, array_like=True, gc=False):
+    """Of a job that has had a checkpoint. Of two, the greater is the later, in any history."""
+
+    term: int
+    ended: bool
+    number: int = 0
+    """Its acknowledged checkpoint, unless it has ended."""
+    progress_s: float = 0.0
 
 
 class PaperNews(Struct, frozen=True, array_like=True):
@@ -17,6 +28,8 @@ class PaperNews(Struct, frozen=True, array_like=True):
     """By job. An empty one says that the log does not know the job."""
     list_from: int | None = None
     """Asks for `PaperAnswer.listed`, from this number on."""
+    testify_from: int | None = None
+    """The same for `PaperAnswer.testimony`."""
 
 
 class PaperAnswer(Struct, frozen=True, array_like=True):
@@ -26,3 +39,4 @@ class PaperAnswer(Struct, frozen=True, array_like=True):
     """The CRC-32 of the one that it has."""
     listed: dict[int, bytes] = {}
     """The next few of the inventory and the jobs of which it holds a shard, paper or none."""
+    testimony: dict[int, LastHeard] = {}

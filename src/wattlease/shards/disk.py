@@ -15,9 +15,11 @@ from blake3 import blake3
 
 from wattlease.model.copies import Fence, Room
 from wattlease.model.jobs import ShardKey
+from wattlease.model.papers import LastHeard
 from wattlease.shards import layout
 from wattlease.shards.fences import FenceFile
 from wattlease.shards.health import DiskHealth
+from wattlease.shards.testimony import TestimonyFile
 from wattlease.store.core import Copy
 from wattlease.system.files import make_private_folder, sync_folder, write_private
 from wattlease.system.logs import Log
@@ -73,6 +75,7 @@ class ShardDisk:
             self.sync_folder(path)
         sync_folder(folder.parent)
         self._fences = FenceFile(folder, log)
+        self.testimony_file = TestimonyFile(folder, log)
         self._follow_earlier_release()
         self._closer = ThreadPoolExecutor(1, "closer")
 
@@ -105,6 +108,12 @@ class ShardDisk:
 
     def save_papers(self, papers: Mapping[int, bytes | None]) -> bool:
         return self._fences.save_papers(papers)
+
+    def testimony(self) -> dict[int, LastHeard]:
+        return self.testimony_file.read()
+
+    def save_testimony(self, testimony: Mapping[int, LastHeard]) -> None:
+        self.testimony_file.set(testimony)
 
     def remove(self, key: ShardKey, digest: bytes) -> None:
         """Freeing a large file is slow and happens at its last close, so a thread does that."""

@@ -44,6 +44,11 @@ def try_writing(disk: ShardDisk, stop: threading.Event) -> None:
         disk.try_writing()
 
 
+def write_testimony(disk: ShardDisk, stop: threading.Event) -> None:
+    while not stop.wait(WATCH_S):
+        disk.testimony_file.write()
+
+
 def retry_suspects(server: ShardServer, settings: StoreSettings, stop: threading.Event) -> None:
     """A failed read is not left for the next pass, which can be days away."""
     while not stop.wait(RETRY_S):

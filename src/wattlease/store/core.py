@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import Literal, Protocol
 
+from msgspec.structs import replace
+
 from wattlease.model.copies import (
     Fence,
     Fetched,
@@ -21,6 +23,7 @@ from wattlease.model.release import THIS
 from wattlease.store.papers import PaperDisk, PaperFile
 from wattlease.store.spares import Copy as Copy
 from wattlease.store.spares import Spares
+from wattlease.store.witness import Witness, WitnessDisk
 
 ENDED_KEPT = 100_000
 """A write for a job that ended longer ago is refused as unfenced, not as stale."""
@@ -30,7 +33,7 @@ MAX_FETCHES = 16
 Refusal = Literal["stale", "unfenced", "superseded", "absent"]
 
 
-class Disk(PaperDisk, Protocol):
+class Disk(PaperDisk, WitnessDisk, Protocol):
     def history(self) -> int:
         """The one that its fences are from."""
 
@@ -80,6 +83,7 @@ class StoreCore:
         self._send = send
         self._fetch = fetch
         self._papers = PaperFile(disk)
+        self._witness = Witness(disk)
         self.history = self._saved_history = disk.history()
         # A saved number does not say which older checkpoint is kept, so it deletes nothing.
         self._fences = {fence.job: Fence(fence.job, fence.token, 0) for fence in disk.fences()}
@@ -199,7 +203,9 @@ class StoreCore:
             spare = fence.previous if newest and not fence.claimed else None
             held = self._held.get(fence.job, ()) if spare else ()
             self._spares.set(fence.job, (copy for copy in held if copy[0].number == spare))
-        for job in (*sync.ended, *self._left_out(sync)):
+        ended = *sync.ended, *self._left_out(sync)
+        self._witness.hear(sync, ended)
+        for job in ended:
             self._end(job)
         self._save()
         missing = [
@@ -224,7 +230,10 @@ class StoreCore:
         )
 
     def _file(self, news: PaperNews) -> PaperAnswer:
-        return self._papers.answer(news, self._held.keys(), self._fences.keys())
+        answer = self._papers.answer(news, self._held.keys(), self._fences.keys())
+        if news.testify_from is None:
+            return answer
+        return replace(answer, testimony=self._witness.page(news.testify_from))
 
     def _begin_history(self, history: int) -> None:
         """The log was restored, so what it once said may be untrue. The copies stay."""
@@ -255,7 +264,8 @@ class StoreCore:
         if sync.span is None:
             return []
         first, last = sync.span
-        known = {job for jobs in (self._fences, self._held) for job in jobs if first <= job <= last}
+        known = {*self._fences, *self._held, *self._witness.live}
+        known = {job for job in known if first <= job <= last}
         return sorted(known - {fence.job for fence in sync.fences})
 
     def _end(self, job: int) -> None:

@@ -6,6 +6,7 @@ from msgspec import Struct, structs
 
 from wattlease.model.copies import Fence, Room
 from wattlease.model.jobs import ShardKey
+from wattlease.model.papers import LastHeard
 from wattlease.store.core import Copy
 
 
@@ -20,6 +21,7 @@ class MemoryDisk(Struct):
     hung: bool = False
     filed: dict[int, bytes] = {}
     """Replaced at each change, so that clones can share it."""
+    heard: Mapping[int, LastHeard] = {}
 
     def clone(self) -> "MemoryDisk":
         return structs.replace(self, blobs=dict(self.blobs), saved=dict(self.saved))
@@ -54,6 +56,13 @@ class MemoryDisk(Struct):
         if not self.full:
             self.filed = {job: it for job, it in {**self.filed, **papers}.items() if it is not None}
         return not self.full
+
+    def testimony(self) -> dict[int, LastHeard]:
+        return dict(self.heard)
+
+    def save_testimony(self, testimony: Mapping[int, LastHeard]) -> None:
+        if not self.full:
+            self.heard = testimony
 
     def remove(self, key: ShardKey, digest: bytes) -> None:
         self.blobs.pop((key, digest), None)

@@ -60,8 +60,8 @@ class CopyManager:
         self._budget = min(MESSAGE_BUDGET, 1 + TICK_BUDGET // max(1, len(self._stores)))
         self._first_look = Walk(state)
         self._census = Census(state)
-        self.salvage = Salvage(state, [link.name for link in self._stores])
         self.papers = Papers(state, [link.name for link in self._stores])
+        self.salvage = Salvage(state, [link.name for link in self._stores], self.papers)
         self._spread = Spread(site.stores)
         self._store_gb_per_s = site.storage_gb_per_s / max(len(site.stores), 1)
         self._repairs = Repairs(
@@ -138,7 +138,8 @@ class CopyManager:
     def unsurveyed(self) -> list[str]:
         """The stores that have yet to say what they hold. One that is gone can be done without.
 
-        Not so if another has come back empty, since those two may have had both copies of a shard.
+        Not so if another has come back empty, or on an old disk, since those two may have had both
+        copies of a shard. Only a third can tell that a disk is old.
         """
         gone = [link.name for link in self._stores if link.gone]
         late = [
@@ -146,7 +147,9 @@ class CopyManager:
             for link in self._stores
             if not link.gone and (link.unchecked != set() or not self.papers.has_listed(link.name))
         ]
-        return late + gone * (len(gone) + self.papers.blank() >= COPIES)
+        if len(gone) + self.papers.blank() >= COPIES or len(self._stores) <= COPIES:
+            return late + gone
+        return late or (gone if gone and self.salvage.lacks_a_checkpoint() else [])
 
     def audit(self, now: float) -> None:
         for link in self._stores:

@@ -9,9 +9,9 @@ from msgspec import DecodeError, Struct, msgpack
 from wattlease.ledger.records import State
 from wattlease.model import packing
 from wattlease.model.jobs import JobSpec
-from wattlease.model.papers import INVENTORY, PaperAnswer, PaperNews
+from wattlease.model.papers import FIRST_FORMAT as FIRST_FORMAT
+from wattlease.model.papers import INVENTORY, LastHeard, PaperAnswer, PaperNews
 
-FIRST_FORMAT = 4
 TOKEN_STEP = 10_000
 """The inventory's paper is sent again after this many starts."""
 RESEND_S = 2.0
@@ -41,6 +41,7 @@ class _Shelf:
     inventory_at: float = float("-inf")
     list_from: int | None = INVENTORY
     """None once it has listed all."""
+    testify_from: int | None = 0
     blank: bool = False
     """It had no inventory to list, so its disk may be new."""
 
@@ -57,6 +58,8 @@ class Papers:
         self.former = packing.Contents(frozenset(), frozenset(), frozenset())
         """The newest inventory that a store has, during a roll call."""
         self._found: dict[int, JobPaper | None] = {}
+        self.last_heard: dict[int, LastHeard] = {}
+        """By job: the latest that any store knows, during a roll call."""
 
     def news(self, store: str, now: float) -> PaperNews | None:
         state, shelf = self._state, self._shelves[store]
@@ -69,13 +72,19 @@ class Papers:
                 if text and checksum != answer.inventory:
                     papers[INVENTORY], shelf.inventory_at = text, now
         if state.roll_call:
-            return PaperNews(papers, shelf.list_from)
+            return PaperNews(papers, shelf.list_from, shelf.testify_from)
         return PaperNews(papers) if state.format >= FIRST_FORMAT else None
 
     def hear(self, store: str, asked: PaperNews | None, answer: PaperAnswer | None) -> None:
         """A store of an earlier release gives no answer, and has nothing to list."""
         shelf, roll_call = self._shelves[store], self._state.roll_call
         shelf.answer = answer
+        if roll_call and asked and asked.testify_from is not None:
+            testimony = answer.testimony if answer else {}
+            if asked.testify_from == shelf.testify_from:
+                shelf.testify_from = max(testimony) + 1 if testimony else None
+            for job, heard in testimony.items():
+                self.last_heard[job] = max(heard, self.last_heard.get(job, heard))
         if not (roll_call and asked) or asked.list_from is None:
             return
         listed = answer.listed if answer else {}
@@ -90,7 +99,8 @@ class Papers:
                 self._found[job] = _decode_job(text)
 
     def has_listed(self, store: str) -> bool:
-        return self._state.roll_call is None or self._shelves[store].list_from is None
+        shelf = self._shelves[store]
+        return self._state.roll_call is None or (shelf.list_from, shelf.testify_from) == (None,) * 2
 
     def blank(self) -> int:
         """How many stores may have lost what they held, by their answers to the roll call."""
@@ -98,7 +108,21 @@ class Papers:
 
     def unknown(self) -> dict[int, JobPaper | None]:
         """The jobs of a replaced history that have shards on the stores, and that the log lacks."""
-        return {job: paper for job, paper in self._found.items() if job not in self._state.jobs}
+        lacked = (job for job in self._found if job not in self._state.jobs)
+        return {job: self._found[job] for job in lacked if not self.has_ended(job)}
+
+    def has_ended(self, job: int) -> bool:
+        """A store that was away at the time still has its shards."""
+        return job in self.last_heard and self.last_heard[job].ended
+
+    def lacks_a_job(self) -> bool:
+        """Whether a store knows of one with a checkpoint, which no store has shown a shard of."""
+        if (roll_call := self._state.roll_call) is None:
+            return False
+        return any(
+            roll_call.known_job < job <= roll_call.last_job and not self.last_heard[job].ended
+            for job in self.last_heard.keys() - self._found.keys() - self._state.jobs.keys()
+        )
 
     def _describe(self, numbers: tuple[int, ...]) -> dict[int, bytes]:
         papers = {}

@@ -8,19 +8,22 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from wattlease.control.copies.census import COPIES
+from wattlease.control.copies.papers import Papers
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.copies import HeldCopy, Sync, first_number
 from wattlease.model.jobs import Manifest, Shard
+from wattlease.model.papers import LastHeard
 
 Holders = dict[HeldCopy, list[str]]
 
 
 class Salvage:
-    def __init__(self, state: State, stores: list[str]) -> None:
-        self._state, self._stores = state, stores
+    def __init__(self, state: State, stores: list[str], papers: Papers) -> None:
+        self._state, self._stores, self._papers = state, stores, papers
         self._held: defaultdict[int, dict[str, list[HeldCopy]]] = defaultdict(dict)
         """By job and store: copies of the log's checkpoint, and of later attempts."""
         self._unjudged: dict[int, None] = {}
+        self._unproved: dict[int, None] = {}
 
     def hear(self, store: str, question: Sync, held: Iterable[HeldCopy]) -> None:
         if self._state.roll_call is None:
@@ -28,7 +31,7 @@ class Salvage:
             return
         for fence in question.fences:
             self._held[fence.job].pop(store, None)
-            self._unjudged[fence.job] = None
+            self._unjudged[fence.job] = self._unproved[fence.job] = None
         for copy in held:
             if self._is_replaced(copy.key.number):
                 self._held[copy.key.job].setdefault(store, []).append(copy)
@@ -43,9 +46,28 @@ class Salvage:
                 del self._unjudged[number]
 
     def left_nothing(self, job: JobRecord) -> bool:
-        """Whether it had a checkpoint, and the stores have no shard of that or of any later one."""
-        had_one = job.checkpoint is not None and self._is_replaced(job.checkpoint.number)
-        return had_one and not self._held[job.number]
+        """Whether it had a checkpoint, and either a store saw it end or none has a shard of it."""
+        if job.checkpoint and not self._is_replaced(job.checkpoint.number):
+            return False
+        gone = job.checkpoint is not None and not self._held[job.number]
+        return gone or self._papers.has_ended(job.number)
+
+    def lacks_a_checkpoint(self) -> bool:
+        """Whether a store knows of an acknowledged one that none of them has shown."""
+        for number in list(self._unproved):
+            if self._is_short(number):
+                return True
+            del self._unproved[number]
+        return self._papers.lacks_a_job()
+
+    def _is_short(self, number: int) -> bool:
+        job, heard = self._state.jobs.get(number), self._papers.last_heard.get(number)
+        if job is None or job.over or heard is None or heard.ended:
+            return False
+        logged = job.checkpoint.number if job.checkpoint else 0
+        if logged > heard.number or (job.previous and job.previous.number == heard.number):
+            return False
+        return all(found < heard.number for found, _ in self._attempts(job))
 
     def has_later(self, number: int) -> bool:
         """Whether the stores have shown a whole checkpoint that is later than the log's."""
@@ -61,22 +83,26 @@ class Salvage:
     def _best(self, job: JobRecord, all_heard: bool) -> Manifest | None:
         """The newest, unless it was surely an upload cut short. Logging one deletes the older.
 
-        That is sure only if no store is silent or empty, and an older one still has both of its
-        copies. An unmodified program's older one proves nothing, as it is kept in any case.
+        That is sure only if no store is silent or empty, and an older one, which none knows to have
+        been replaced, still has both of its copies. An unmodified program's older one proves
+        nothing, as it is kept in any case.
         """
         known = job.checkpoint or Manifest(0, 0, 0.0, ())
+        heard = self._papers.last_heard.get(job.number, LastHeard(0, False))
         attempts = {x: parts for x, parts in self._attempts(job) if x >= known.number}
         safe = [
             number
             for number, parts in attempts.items()
             if all_heard
+            and number >= heard.number
             and job.spec.checkpoint != "exit"
             and min(map(len, parts.values())) >= COPIES
         ]
         if (number := max(safe or attempts, default=known.number)) == known.number:
             return None
         shards = tuple(self._shard(*part) for part in attempts[number].items())
-        return Manifest(number, job.token, known.progress_s, shards)
+        progress_s = heard.progress_s if known.number < heard.number <= number else known.progress_s
+        return Manifest(number, job.token, progress_s, shards)
 
     def _attempts(self, job: JobRecord) -> Iterator[tuple[int, Holders]]:
         """Those of which every rank's shard is found, each in the order of its ranks."""

@@ -218,9 +218,8 @@ class RollCaller:
         sure = all(self.copy_manager.up(snapshot.now).values())
         for job in jobs:
             if not job.placed:
-                self.decisions.decide(
-                    job.number, entries.JobWrittenOff(job.number, job.token, sure)
-                )
+                change = entries.JobWrittenOff(job.number, job.token, sure or not job.checkpoint)
+                self.decisions.decide(job.number, change)
         return not jobs
 
     def _salvage(self, now: LeaseTime) -> bool:

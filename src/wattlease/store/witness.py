@@ -1,0 +1,57 @@
+"""What a store last heard of every job that has had a checkpoint, wherever its shards are.
+
+A store on an old disk cannot know what it lacks. After a restore, the others can say so.
+"""
+
+from collections.abc import Mapping, Sequence
+from heapq import nsmallest
+from typing import Protocol
+
+from wattlease.model.copies import Sync, first_number
+from wattlease.model.papers import FIRST_FORMAT, LastHeard
+
+ENDED_KEPT = 20_000
+"""As many as the log keeps."""
+PAGE = 5000
+
+
+class WitnessDisk(Protocol):
+    def testimony(self) -> dict[int, LastHeard]: ...
+
+    def save_testimony(self, testimony: Mapping[int, LastHeard]) -> None:
+        """Returns at once. A slow disk must not hold up the answer to the leader."""
+
+
+class Witness:
+    def __init__(self, disk: WitnessDisk) -> None:
+        self._disk = disk
+        self._heard = disk.testimony()
+        self.live = {job for job, heard in self._heard.items() if not heard.ended}
+
+    def hear(self, sync: Sync, ended: Sequence[int]) -> None:
+        if sync.format < FIRST_FORMAT:
+            return
+        # Until its roll call is over, a restored log is sure only of what it has done itself.
+        least = first_number(sync.term) if sync.survey else 1
+        news = {
+            fence.job: LastHeard(sync.term, False, fence.number, fence.progress_s)
+            for fence in sync.fences
+            if fence.number >= least
+        }
+        news |= {job: LastHeard(sync.term, True) for job in ended if job in self.live}
+        if news := {job: heard for job, heard in news.items() if self._is_new(job, heard)}:
+            for job, heard in news.items():
+                self._heard.pop(job, None)
+                self._heard[job] = heard
+                (self.live.discard if heard.ended else self.live.add)(job)
+            while len(self._heard) - len(self.live) > ENDED_KEPT:
+                del self._heard[next(job for job in self._heard if job not in self.live)]
+            self._disk.save_testimony(dict(self._heard))
+
+    def page(self, first: int) -> dict[int, LastHeard]:
+        jobs = nsmallest(PAGE, (job for job in self._heard if job >= first))
+        return {job: self._heard[job] for job in jobs}
+
+    def _is_new(self, job: int, news: LastHeard) -> bool:
+        old = self._heard.get(job)
+        return old is None or (news > old and news.number != old.number)

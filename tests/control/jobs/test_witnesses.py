@@ -1,0 +1,73 @@
+"""After a restore, the stores that kept up speak for those that did not."""
+
+import pytest
+
+from tests.control.jobs.test_roll_call import SPEC, Site, kept_on, site  # noqa: F401
+from wattlease.model import api
+
+
+def job_in(site, backup):  # noqa: F811
+    """The name and number of a job that the backup has, with a checkpoint or none, or lacks."""
+    if backup == "has a checkpoint":
+        return site.old, 1
+    site.do(api.SubmitJob("job", SPEC))
+    if backup == "has the job":
+        site.back_up()
+    return "job", site.ranks()[site.job("job")["servers"][0]][0]
+
+
+BACKUPS = pytest.mark.parametrize("backup", ["has a checkpoint", "has the job", "lacks the job"])
+
+
+@BACKUPS
+def test_with_one_store_on_an_old_disk_and_one_away_nothing_is_given_up(site, backup):  # noqa: F811
+    name, number = job_in(site, backup)
+    images = {store.name: store.disk.clone() for store in site.cluster.stores}
+    assert site.saves(name)
+    place, (old, late) = site.place(name), kept_on(site, number)
+    site.restore(0.1)
+    site.crash(place[2][0])
+    for store in site.cluster.stores:
+        store.kill()
+    old.disk = images[old.name]
+    for store in (each for each in site.cluster.stores if each is not late):
+        store.revive()
+    site.world.run_for(20)
+    assert site.status()["roll_call"]["stores"] == [late.name]
+    late.revive()
+    site.world.run_for(10)
+    assert (site.place(name)[0], site.place(name)[3]) == ("running", place[3])
+
+
+@BACKUPS
+def test_a_job_that_ended_while_a_store_was_away_does_not_run_again(site, backup):  # noqa: F811
+    name, number = job_in(site, backup)
+    assert site.saves(name)
+    away = kept_on(site, number)[0]
+    away.kill()
+    site.do(api.CancelJob(name), 15)
+    ranks = site.ranks()
+    site.restore(0.1)
+    away.revive()
+    site.world.run_for(25)
+    assert (site.ranks(), site.status()["roll_call"], kept_on(site, number)) == (ranks, None, [])
+
+
+def test_a_checkpoint_that_is_gone_from_every_store_does_not_hold_the_roll_call():
+    lost = Site(ownership=False)
+    images = [store.disk.clone() for store in lost.cluster.stores]
+    assert lost.saves(lost.old)
+    lost.restore(0.1)
+    for store, image in zip(lost.cluster.stores, images, strict=True):
+        store.kill()
+        store.disk.blobs = image.blobs
+        store.revive()
+    lost.world.run_for(15)
+    assert lost.status()["roll_call"] is None
+
+
+def test_a_found_checkpoint_states_its_own_progress(site):  # noqa: F811
+    assert site.saves(site.old)
+    saved = site.job(site.old)["checkpoint"]
+    site.restore()
+    assert site.job(site.old)["checkpoint"]["progress_s"] == saved["progress_s"]
