@@ -27,8 +27,8 @@ submitted anything, so an empty amendment goes first.
 **Rejected.** A move cannot go in two halves: the first would cover the whole gap, and a site would shed for a day if the adapter died
 there. Holding a cancelled event until the other has resumed would outlast the grid's cancellation by up to a ramp-up period.
 
-**Left.** Only a request that changes several events at once would make a move safe to take back. If the way back is refused, the grid is
-told, and it is tried again. If the adapter dies inside one modification and the next one it sees is refused, the first one's amendments
+**Left.** Several moves [are booked twice first](bugs/openadr-half-made-moves.md). If a way back is still refused, the grid is
+told, and it is tried again. If the adapter dies after making one modification and the next one it sees is refused, the first one's amendments
 stay. Until format 4 is in use attempts are not logged, so a new adapter takes back no amendment, and may take a new token's cancellation
 for an operator's, which gives optOut.
 

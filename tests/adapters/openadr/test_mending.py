@@ -1,14 +1,17 @@
 """The log is brought into line with the grid's word, whatever was refused, lost or cut off."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from tests.adapters.openadr.grid import seconds
 from tests.adapters.openadr.ven import Ven, version
 from tests.api.fakes import NO_LEADER, NOON
+from wattlease.adapters.openadr import parts
 from wattlease.adapters.openadr.exchange import NoReplyError
-from wattlease.model.api import EventRequest, SubmitEvent
+from wattlease.model.api import MAX_PAGE, EventRequest, SubmitEvent
+from wattlease.model.views import Page
 
 IN, OUT = {"e": True}, {"e": False}
 
@@ -139,10 +142,52 @@ def test_an_amendment_made_before_a_restart_is_taken_back_if_the_next_is_refused
     assert (ven.hears(version(1, 8, 30)), ven.owes) == (OUT, before)
 
 
-def test_an_undo_that_is_refused_is_told_and_tried_again():
+def test_no_booking_moves_while_another_move_can_be_refused():
     ven = holding(version(0, 6, 9, begin_s=1000))
     before, ven.book.feasible_mw = ven.owes, 5
     assert ven.hears(version(1, 6, 2, begin_s=1100)) == OUT
+    assert ven.owes == before
+
+
+def test_moves_that_were_cut_off_are_taken_back_if_the_next_modification_is_refused():
+    ven = holding(version(0, 6, 9, begin_s=1000))
+    before, ven.book.changes_left = ven.owes, 1
+    assert ven.hears(version(1, 6, 9, begin_s=1100)) == {}
+    ven.restart()
+    assert ven.hears(version(2, 30, 30, begin_s=1100)) == OUT
+    assert ven.owes == before
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("changes", range(1, 7))
+def test_moves_are_finished_wherever_they_were_cut_off(changes, restart):
+    ven = holding(version(0, 6, 9, begin_s=1000))
+    ven.book.changes_left, moved = changes, version(1, 6, 9, begin_s=1100)
+    assert ven.hears(moved) == {}
+    if restart:
+        ven.restart()
+    assert ven.hears(moved) == IN
+    assert sorted(ven.owes.values()) == [(1100, 1700, 32), (1700, 2300, 29)]
+
+
+def test_a_part_is_read_though_older_events_are_forgotten_between_two_pages():
+    listed = [SimpleNamespace(id=f"openadr/e{n}/0/1of1") for n in range(2 * MAX_PAGE)]
+    kept = listed[1:]
+
+    async def events(prefix, offset, limit):
+        page = Page(listed[offset : offset + limit], len(listed))
+        listed[:] = kept
+        return page
+
+    found = asyncio.run(parts.read(SimpleNamespace(events=events), parts.PREFIX))
+    assert found[1:] == kept
+
+
+def test_an_undo_that_is_refused_is_told_and_tried_again():
+    ven = holding(version(0, 9, begin_s=1000))
+    before, ven.book.feasible_mw, ven.book.changes_left = ven.owes, 5, 1
+    assert ven.hears(version(1, 2, begin_s=1100)) == {}
+    assert ven.hears(version(2, 6, begin_s=1100)) == OUT
     assert "could not be put back" in ven.said["e"].reason
     ven.book.feasible_mw = 20
     assert (ven.works(at_s=130), ven.owes) == (OUT, before)

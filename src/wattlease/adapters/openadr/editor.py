@@ -12,7 +12,7 @@ from datetime import datetime, timedelta
 from msgspec.structs import replace
 
 from wattlease.adapters.openadr import parts
-from wattlease.adapters.openadr.matching import Pair, match
+from wattlease.adapters.openadr.matching import Pair, match, too_many_moves
 from wattlease.adapters.openadr.windows import AT_ONCE, Window
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.api import AmendEvent, EventRequest
@@ -62,6 +62,8 @@ class Editor:
         """The ids of the parts that `restore` found missing, and has made anew."""
         self._paired: dict[str, Window] = {}
         self._spare: list[EventView] = []
+        self._moving: list[Pair] = []
+        """Their windows have got new parts, until nothing can be refused any more."""
 
     @property
     def live(self) -> list[EventView]:
@@ -71,8 +73,13 @@ class Editor:
         """Returns once the log covers every window. Raises `EditRefusedError`."""
         for _ in range(TRIES):
             pairs, new, self._spare = match(self.live, windows, self.calendar())
+            for pair in too_many_moves(pairs, self.calendar()):
+                pairs.remove(pair)
+                new.append(pair.window)
+                self._spare.append(pair.part)
+                self._moving.append(pair)
             self._paired = {part.id: window for part, window in pairs}
-            new = [window for window in new if self._is_owed(window, windows)]
+            new = [window for window in windows if window in new and self._is_owed(window, windows)]
             for window in new:
                 label = f"{self._modification}/{window.step.number}of{new[-1].step.number}"
                 await self._add(window, stem + label)
@@ -85,6 +92,8 @@ class Editor:
 
     async def loosen(self, successors: Iterable[EventView]) -> None:
         """Give up what `tighten` found that nobody asks for."""
+        for pair in self._moving:
+            await self._take_over(pair)
         for part in self.live:
             if window := self._paired.get(part.id):
                 try:
@@ -133,7 +142,7 @@ class Editor:
         So what is in force is never eased and then taken back.
         """
         now = self.calendar()
-        mixed = [pair for pair in pairs if pair.loosens or pair.swaps(now)]
+        mixed = [pair for pair in pairs if pair.is_mixed(now)]
         for pair in pairs:
             if pair not in mixed:
                 await self._change(pair)
@@ -145,6 +154,19 @@ class Editor:
                     mixed.remove(pair)
         for part, window in mixed:
             await self._change(Pair(self.parts[part.id], window))
+
+    async def _take_over(self, pair: Pair) -> None:
+        """Move a booking to where a new part stands for it, so that it keeps its id."""
+        now, ramp = self.calendar(), pair.window.ramp
+        booked = (it for it in self.live if now + AT_ONCE < it.start and it not in self._spare)
+        double = next((it for it in booked if (it.start, it.due) == ramp), None)
+        if double is None or pair.part not in self._spare or not pair.swaps(now):
+            return
+        with suppress(EditRefusedError):  # Then the new part stays, and the old one goes.
+            await self._change(pair)
+            if Pair(self.parts[pair.part.id], pair.window).covers(self.calendar()):
+                self._spare[self._spare.index(pair.part)] = double
+                self._paired.pop(double.id, None)
 
     async def _hurry(self, pair: Pair) -> None:
         """What should be in force already may be on its way, to a time that no longer holds."""

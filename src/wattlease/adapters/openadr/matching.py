@@ -57,6 +57,10 @@ class Pair(NamedTuple):
     def tightens(self, now: datetime) -> bool:
         return self.swaps(now) or not self.covers(now)
 
+    def is_mixed(self, now: datetime) -> bool:
+        """Whether one amendment would both ask more and give something up."""
+        return self.swaps(now) or (self.loosens and not self.covers(now))
+
     def tighter_half(self) -> "Pair":
         """What it asks, without what it gives up."""
         request, step = self.part.request, self.window.step
@@ -121,6 +125,12 @@ def match(
                 new.remove(window)
                 spare.remove(pairs[-1].part)
     return pairs, new, spare
+
+
+def too_many_moves(pairs: Sequence[Pair], now: datetime) -> list[Pair]:
+    """The bookings that may not yet move: another change could be refused, and the way back too."""
+    mixed = [pair for pair in pairs if pair.is_mixed(now)]
+    return [it for it in mixed if len(mixed) > 1 and it.swaps(now) and _can_move(it, now)]
 
 
 def _can_move(pair: Pair, now: datetime) -> bool:

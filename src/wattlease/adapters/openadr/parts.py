@@ -11,10 +11,12 @@ from collections.abc import Container, Iterable
 from datetime import datetime
 from hashlib import sha256
 from itertools import chain, count
+from operator import attrgetter
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
 from wattlease.client.asynchronous import AsyncClient
+from wattlease.client.paging import Reading
 from wattlease.model.api import MAX_PAGE
 from wattlease.model.views import EventView, TermsView
 
@@ -73,12 +75,10 @@ def unused_id(plain: str, taken: Container[str]) -> str:
 
 async def read(client: AsyncClient, prefix: str) -> list[EventView]:
     """Newest first."""
-    found: dict[str, EventView] = {}
-    while True:
-        page = await client.events(prefix=prefix, offset=len(found), limit=MAX_PAGE)
-        found.update((part.id, part) for part in page.items)
-        if len(page.items) < MAX_PAGE:
-            return [part for part in found.values() if _PART.fullmatch(part.id)]
+    reading = Reading[EventView](attrgetter("id"))
+    while reading.whole is None:
+        reading.take(await client.events(prefix=prefix, offset=reading.offset, limit=MAX_PAGE))
+    return [part for part in reading.whole.items if _PART.fullmatch(part.id)]
 
 
 def live(parts: Iterable[EventView], now: datetime) -> list[EventView]:

@@ -1,0 +1,21 @@
+# OpenADR: a refused modification left some intervals moved
+
+**Found by.** The fixer of [the mending](../openadr-mending.md), who left it open.
+
+**How it showed.** Two booked intervals were to move by 100 s. The second moved, the first was refused, and so was the second's way back.
+The grid had optOut, and its old promise was not in the log. The same followed a death between the two moves.
+
+**Cause.** A move both asks and gives up, and the API makes one at a time. Only the last such change is safe.
+
+**Fix.** If there is more than one, each new window first gets a part of its own, which can be cancelled with no admission. Once all are in,
+each old part moves to its window and the new one is cancelled, so ids are kept as the manual says. If that move is refused, or the window
+is about to begin, the new part stays instead.
+
+**Test.** `tests/adapters/openadr/test_mending.py`: `test_no_booking_moves_while_another_move_can_be_refused`, and the two after it. What is
+left is in `tests/known/test_openadr_half_made_moves.py`: a modification that is made but unanswered when the next one is refused.
+
+**Cost.** The old and the new intervals must be feasible at once. Each moved interval leaves a cancelled part in the log, and takes three
+calls for one.
+
+**Tried.** Keeping the new parts is simpler, but the manual promises that an interval keeps its id. Making the last move directly saves a
+part, but then the parts' labels cannot say whether the modification was whole.
