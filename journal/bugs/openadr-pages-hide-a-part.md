@@ -7,7 +7,7 @@ read.
 
 **Cause.** The adapter asked for each page at the count of what it had.
 
-**Fix.** It uses the client's `Reading`, whose pages overlap. That now holds no I/O, so the blocking and the asynchronous reader share it.
+**Fix.** It uses the client's `PagedList`, whose pages overlap. That now holds no I/O, so the blocking and the asynchronous reader share it.
 
 **Test.** `test_a_part_is_read_though_older_events_are_forgotten_between_two_pages`.
 

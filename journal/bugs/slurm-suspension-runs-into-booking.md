@@ -7,12 +7,15 @@ the window: 20 kW against 12.
 
 **Cause.** A hold looks only at the starting job's own limit.
 
-**Fix.** Open.
+**Fix.** A job that ends before a hold has some time to spare, and only a start with a longer limit can take it in. So the adapter keeps one
+more hold, that far from now, which sends just those starts through it. Each is kept off the nodes of the jobs that it could push. If it has
+no others, it is confined to its nodes and asked for with its victims' servers and remaining time. Slurm shows no end for a suspended job,
+so that counts as having none to spare, and no second start adds to a suspension unseen.
 
-**Test.** `tests/known/test_slurm_suspension.py`.
+**Test.** `tests/adapters/slurm/test_suspension.py`, and on real Slurm `test_no_start_suspends_a_job_into_a_booking`.
 
-**Cost.** None.
+**Cost.** Only where `PreemptMode` has `GANG`, and while something is booked: on a busy site some job has little to spare, so nearly
+every start needs a grant, and waits a poll or two for it.
 
-**Tried.** Reasoned, not built: suspensions can follow each other without bound, so the only sure hold begins at the booking, and counts
-every job that can be suspended as having no limit. A booking weeks away would then keep out two-minute jobs. Keeping the victims suspended
-through the window would cost less, and is the next thing to try.
+**Tried.** On paper: beginning the booking's own hold that much sooner, which with a dead adapter stops every start for weeks. A hold on the
+victims' nodes alone changes with every job. Keeping victims suspended through the window fights Slurm's gang scheduler, which resumes them.

@@ -11,7 +11,7 @@ OVERLAP = MAX_PAGE // 10
 Item = TypeVar("Item")
 
 
-class Reading(Generic[Item]):
+class PagedList(Generic[Item]):
     """Of the first `count` items, or all. One that is listed throughout is given, and only once.
 
     Items that come or go move the rest, so a page counts only if it overlaps what has been read.
@@ -40,8 +40,8 @@ class Reading(Generic[Item]):
 def collect(
     fetch: Callable[..., Page[Item]], key: Callable[[Item], Hashable], count: int = 0
 ) -> Page[Item]:
-    """A whole `Reading`. `fetch` takes `offset` and `limit`."""
-    reading = Reading(key, count)
+    """A whole `PagedList`. `fetch` takes `offset` and `limit`."""
+    reading = PagedList(key, count)
     while reading.whole is None:
         reading.take(fetch(offset=reading.offset, limit=min(MAX_PAGE, count or MAX_PAGE)))
     return reading.whole

@@ -187,6 +187,31 @@ def test_under_a_hold_the_queue_keeps_its_order_its_preemption_and_its_users(yar
     assert "step_failed" not in world.logged
 
 
+def test_no_start_suspends_a_job_into_a_booking(yard):
+    suspending = "PreemptType=preempt/partition_prio", "PreemptMode=SUSPEND,GANG"
+    urgent = "PartitionName=urgent Nodes=ALL PriorityTier=9 PreemptMode=OFF"
+    slurm = RealSlurm(yard.results, ["g1", "g2"], *suspending, urgent)
+    late, early = (slurm.submit("sleep 900", f"--time={minutes}") for minutes in (100, 30))
+    slurm.wait_for("RUNNING", late, early)
+    world = OnRealSlurm()
+    world.cluster.book(150 * 60, 60)
+    world.run()
+    world.cluster.grants, world.cluster.most_servers = 100, 0
+    first = slurm.submit("sleep 900", "--partition=urgent", "--time=80")
+    eventually(lambda: world.run() or world.cluster.asked)
+    world.cluster.most_servers = 1
+    eventually(lambda: world.run() or slurm.show(early, "JobState") == "SUSPENDED", 120)
+    assert [slurm.show(job, "JobState") for job in (late, first)] == ["RUNNING"] * 2
+
+    world.cluster.most_servers = 0
+    second = slurm.submit("sleep 900", "--partition=urgent", "--time=80")
+    eventually(lambda: world.run() or world.cluster.asked[-1][2] > 150 * 60)
+    world.run(3)
+    assert slurm.show(second, "JobState") == "PENDING"
+    world.cluster.most_servers = 1
+    eventually(lambda: world.run() or slurm.show(late, "JobState") == "SUSPENDED", 120)
+
+
 def test_granted_jobs_keep_to_their_own_reservations_and_out_of_others(yard):
     slurm = RealSlurm(yard.results, ["g1", "g2", "g3", "g4", "g5"])
     booking = ("ReservationName=class", "StartTime=now", "Duration=9-0", "Users=root")

@@ -48,6 +48,7 @@ exit
         "test_every_kind_of_limit_is_moved_and_outlasts_a_dead_adapter",
         "test_an_agent_lends_time_for_an_adapter_that_is_dead",
         "test_under_a_hold_the_queue_keeps_its_order_its_preemption_and_its_users",
+        "test_no_start_suspends_a_job_into_a_booking",
         "test_granted_jobs_keep_to_their_own_reservations_and_out_of_others",
         "test_a_far_booking_holds_only_the_jobs_that_could_break_it",
         "test_with_the_adapter_down_status_says_so_and_holds_stay",

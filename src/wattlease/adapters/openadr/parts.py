@@ -16,7 +16,7 @@ from typing import NamedTuple
 from urllib.parse import quote, unquote
 
 from wattlease.client.asynchronous import AsyncClient
-from wattlease.client.paging import Reading
+from wattlease.client.paging import PagedList
 from wattlease.model.api import MAX_PAGE
 from wattlease.model.views import EventView, TermsView
 
@@ -75,7 +75,7 @@ def unused_id(plain: str, taken: Container[str]) -> str:
 
 async def read(client: AsyncClient, prefix: str) -> list[EventView]:
     """Newest first."""
-    reading = Reading[EventView](attrgetter("id"))
+    reading = PagedList[EventView](attrgetter("id"))
     while reading.whole is None:
         reading.take(await client.events(prefix=prefix, offset=reading.offset, limit=MAX_PAGE))
     return [part for part in reading.whole.items if _PART.fullmatch(part.id)]

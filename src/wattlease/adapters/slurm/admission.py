@@ -14,6 +14,7 @@ from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import NodeHold, is_place
 from wattlease.adapters.slurm.ports import QueueEntry, Slurm, SlurmReservation
 from wattlease.adapters.slurm.registry import Registered
+from wattlease.adapters.slurm.suspension import Suspensions
 from wattlease.adapters.slurm.turns import TURN_S, Turn, Turns
 from wattlease.adapters.slurm.view import SlurmView
 
@@ -29,6 +30,10 @@ _WAITS_FOR_NODES = re.compile(
 )
 
 
+def _nodes_of(jobs: list[QueueEntry]) -> set[str]:
+    return {node for job in jobs for node in job.nodes}
+
+
 @dataclass
 class QueueAdmission:
     view: SlurmView
@@ -38,6 +43,7 @@ class QueueAdmission:
     holding: bool
     """An event is near, in force or being recovered from."""
     availability: NodeAvailability
+    suspensions: Suspensions
     turns: Turns
     grants: StartGrants
     gate: ReservationGate
@@ -79,6 +85,10 @@ class QueueAdmission:
         now, freezable = self.view.now, self.registered.freezable
         held = self._is_held(job, now)
         barred = self.availability.barred(job, now) | (self._forbidden(job) if held else set())
+        pushed = self.suspensions.pushed_by(job) if held else []
+        if pushed and self._start_by_pushing(job, pushed, barred):
+            return True
+        barred |= _nodes_of(pushed)
         nodes = self.availability.open_to(job, barred)
         if held and not job.exclusive and not freezable.isdisjoint(nodes):
             # A job that it joins can no longer be frozen, so it joins none unless it has to.
@@ -96,6 +106,32 @@ class QueueAdmission:
             nodes = [node for node in nodes if node not in bounds]
         self.turns.give(Turn(job, nodes[: job.node_count], now, held, preempts))
         self.availability.take(job, nodes[: job.node_count])
+        return True
+
+    def _start_by_pushing(
+        self, job: QueueEntry, pushed: list[QueueEntry], barred: set[str]
+    ) -> bool:
+        """If it has no other nodes, ask for its victims too, as jobs that end so much later."""
+        availability, now, sparing = self.availability, self.view.now, barred | _nodes_of(pushed)
+        if availability.open_to(job, sparing) or availability.preemptible(job, sparing):
+            return False
+        nodes = availability.preemptible(job, barred)
+        staying = _nodes_of([x for x in self.view.jobs if not self.view.policy.may_preempt(job, x)])
+        nodes.sort(key=lambda node: (node not in job.required, node in staying, node in sparing))
+        chosen = set(nodes[: job.node_count])
+        victims = [victim for victim in pushed if not chosen.isdisjoint(victim.nodes)]
+        if not victims:
+            return False
+        left_s = max(min(victim.ends_at - now, victim.limit_s) for victim in victims)
+        taken = _nodes_of(victims) | chosen
+        question = self.grants.question(job, taken, len(taken), True, self.view)
+        if question is None or not self.grants.granted(
+            question._replace(pause="never", for_s=question.for_s + left_s), now
+        ):
+            return False
+        self.gate.let_in(job, self.holds[-1].name, availability.within_reach(job) - chosen)
+        self.turns.give(Turn(job, sorted(chosen), now, True, True))
+        availability.take(job, chosen)
         return True
 
     def _is_held(self, job: QueueEntry, starts_by: float) -> bool:

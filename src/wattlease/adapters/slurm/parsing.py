@@ -182,6 +182,8 @@ def policy(config: str, partitions: str, associations: str) -> Policy:
     preempts = preempts_by(config) in ("qos", "partition_prio")
     return Policy(
         partition_grace_s={name: float(grace_s) for name, grace_s in graces if preempts},
+        # Whichever partition or QOS suspends, the cluster's own mode must have GANG.
+        suspends=bool(re.search(r"^PreemptMode\s*= \S*GANG", config, re.MULTILINE)),
         tiers={name: int(tier) for name, tier in tiers},
         preemptible_partitions=frozenset(giving_way * (preempts_by(config) == "partition_prio")),
         overrun_s=max(map(_overrun_s, over)) + dying_s,

@@ -143,6 +143,8 @@ class Policy(Struct, frozen=True):
     partition_grace_s: dict[str, float] = field(default_factory=dict)
     qos_grace_s: dict[str, float] = field(default_factory=dict)
     """`GraceTime`, where there is one: how long a preempted job runs on."""
+    suspends: bool = False
+    """A job that gives way may be suspended, and go on afterwards."""
 
     @property
     def longest_grace_s(self) -> float:
@@ -155,6 +157,14 @@ class Policy(Struct, frozen=True):
 
     def tier(self, job: QueueEntry) -> int:
         return max((self.tiers.get(name, 0) for name in job.partitions), default=0)
+
+    def may_be_suspended(self, job: QueueEntry) -> bool:
+        if not self.suspends:
+            return False
+        if any(job.qos in victims for victims in self.preempts_qos.values()):
+            return True
+        gives_way = not self.preemptible_partitions.isdisjoint(job.partitions)
+        return gives_way and max(self.tiers.values(), default=0) > self.tier(job)
 
     def may_preempt(self, job: QueueEntry, victim: QueueEntry) -> bool:
         if victim.qos in self.preempts_qos.get(job.qos, ()):

@@ -19,6 +19,7 @@ from wattlease.adapters.slurm.holds import (
 )
 from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, QueueEntry, Slurm, SlurmReservation
 from wattlease.adapters.slurm.registry import Registered
+from wattlease.adapters.slurm.suspension import Suspensions
 from wattlease.adapters.slurm.turns import Turns
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.site import Site
@@ -77,6 +78,7 @@ class Starts:
         self.in_event = False
         self.next_at = math.inf
         """When the first span that an event needs begins."""
+        self._suspensions: Suspensions
         self._idle_at = -math.inf
         """When last no hold was on, and no waiting job was left altered."""
 
@@ -94,6 +96,8 @@ class Starts:
         early_s = view.policy.overrun_s + view.policy.longest_grace_s
         padded = [HoldSpan(max(since - early_s, now), until) for since, until in spans]
         padded += [HoldSpan(now, now)] * self._backlog.waits(now)
+        self._suspensions = Suspensions(view, spans)
+        padded += self._suspensions.holds()
         nodes = self._servers() if padded else frozenset()
         return self._holds.keep([NodeHold(nodes, span) for span in bounded(padded)], made, now)
 
@@ -118,6 +122,7 @@ class Starts:
             registered,
             holding,
             availability,
+            self._suspensions,
             self._turns,
             self._grants,
             self._gate,

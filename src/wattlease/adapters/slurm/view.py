@@ -34,12 +34,12 @@ class SlurmView:
 
     def occupancy(self, servers: Container[str]) -> list[Occupied]:
         groups: dict[float | None, list[str]] = defaultdict(list)
-        for node, free_at in _last_by_node(self.jobs, self._end_unless_slowed).items():
+        for node, free_at in _last_by_node(self.jobs, self.end_unless_slowed).items():
             if node in servers:
                 groups[_rounded(max(free_at - self.now, 0) + self.policy.overrun_s)].append(node)
         return [Occupied(tuple(nodes), left_s) for left_s, nodes in groups.items()]
 
-    def _end_unless_slowed(self, job: QueueEntry) -> float:
+    def end_unless_slowed(self, job: QueueEntry) -> float:
         """If a loan for events to come were taken back now. The leader allows for those itself."""
         loan, lent_min = loans.loan_of(job), loans.lent_min(job)
         if loan is None or not loan.early:
