@@ -7,7 +7,7 @@
 **Cause.** Only its range was checked.
 
 **Fix.** [Failing safe](../failing-safe.md): a reading that should have moved, at a start or a raise, and is the same to the bit, is no
-reading. One that freezes under a running job that later draws more is not found.
+reading. One that freezes under a running job is [left to the leader](reading-freezes-under-a-running-job.md).
 
 **Test.** `tests/agent/test_device_faults.py`, `test_a_reading_that_should_have_moved_and_did_not_is_no_reading`.
 

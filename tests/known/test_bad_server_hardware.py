@@ -4,11 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.agent.fakes import Bench, Machine
-from tests.agent.test_device_faults import hold
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import advances, pause, scan
-from wattlease.model import leases
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause is a file on that disk")
@@ -26,11 +23,3 @@ def test_a_paused_job_is_resumed_though_its_disk_is_read_only(yard, monkeypatch)
         patched.setattr(Path, "rename", read_only)
         runner.resume()
     assert not scan(runner).paused
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that it should move")
-def test_a_reading_that_freezes_while_a_job_reads_its_input_is_doubted():
-    hold(bench := Bench(machine := Machine()), 5)
-    machine.read_w = lambda: 300
-    hold(bench, 600)
-    assert bench.report.flags & leases.BLIND

@@ -10,7 +10,6 @@ from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 
 OPEN = {
-    298: "power rises 11% over a tight ramp limit, beside a wide swing and sliced jobs",
     2003417: "an offer is refused 70 ms later, by 5%",
     2002477: "a hall draws 1.8% over its bound",
     2002107: "a server that counts as empty draws a job's power",

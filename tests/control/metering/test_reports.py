@@ -64,7 +64,7 @@ KINDS = {
 
 @pytest.mark.parametrize("seed", [1, *(pytest.param(x, marks=pytest.mark.full) for x in (2, 3))])
 @pytest.mark.parametrize("kind", KINDS)
-def test_the_figures_are_the_plants(kind, seed, request):
+def test_the_figures_are_the_plants(kind, seed):
     event, faults = KINDS[kind]
     run, outcome = play(
         event, faults=faults, seed=seed, layout={"ramp_mw_per_s": 0.03}, duration_s=60
@@ -75,10 +75,6 @@ def test_the_figures_are_the_plants(kind, seed, request):
     assert own.trace.event.verdict == "kept"
     assert own.figures.delivered_mwh == pytest.approx(true_mwh, rel=0.02)
     assert own.figures.work_lost == pytest.approx(true.work_lost, rel=0.1)
-    if (kind, seed) == ("calm", 3):
-        assert own.figures.recovery_s == pytest.approx(true.recovery_s, rel=0.15, abs=ROUND_S)
-        why = "an error of 0.3% in jobs' speeds moves the end of a slow recovery by 11%"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=why))
     assert own.figures.recovery_s == pytest.approx(true.recovery_s, rel=0.1, abs=ROUND_S)
 
 

@@ -166,10 +166,7 @@ def test_a_promise_is_held_but_not_called_kept_if_the_meter_fails(fails):
     assert report(metered.run).trace.event.verdict == "unknown"
 
 
-SHORT_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads unknown")
-
-
-@pytest.mark.parametrize("pausable", [False, pytest.param(True, marks=SHORT_MISS)])
+@pytest.mark.parametrize("pausable", [False, True])
 def test_a_miss_that_only_the_site_meter_sees_is_called_one(pausable):
     """With pauses the leader soon makes up for it, and the miss is short."""
     metered = Metered(lambda true_w: true_w + 10e3, jobs=(JobGroup("work", 40, pausable=pausable),))

@@ -9,6 +9,7 @@ from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power.governor import hidden_w
 from wattlease.control.power.raising import Raises
+from wattlease.model import leases
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import (
@@ -73,14 +74,23 @@ def test_the_readback_closes_the_gap(physics, seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_the_window_is_kept_with_half_of_the_servers_stuck_since_they_booted(seed, request):
+def test_the_window_is_kept_with_half_of_the_servers_stuck_since_they_booted(seed):
     outcome, _, window = excess(seed, PhysicsSettings(true_cap_stuck_share=0.5), from_boot=True)
     assert window.mean() <= 0
-    if seed == 9:
-        why = "the window opens 5.6% over"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=why))
     assert window.max() <= 0.03
     assert [each for each in outcome.violations if each.rule not in ("lease", "ramp")] == []
+
+
+def test_stuck_servers_are_not_cleared_by_a_cap_at_what_their_jobs_want():
+    live = LiveSite(8, jobs=(JobGroup("work", 8, pausable=False),))
+    stuck = live.cluster.plant.physics.stuck
+    stuck[:] = np.arange(8) < 2
+    live.take_offer("finds them", 10, hold_s=5)
+    live.wait(25)
+    assert (live.snapshot().flags[stuck] & leases.STUCK).all()
+    assert live.event("e", 10, drop_mw=0.003).result == "accepted"
+    live.wait(10)
+    assert (live.snapshot().flags[stuck] & leases.STUCK).all()
 
 
 def test_a_resume_leaves_room_for_a_stuck_cap_on_a_job_that_then_writes_a_checkpoint():

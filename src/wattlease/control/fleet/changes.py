@@ -18,6 +18,8 @@ DATED_S = 0.1
 """An agent's date for a freeze is taken if it is earlier by this much."""
 FAILURE_S = 60.0
 """An ignored command looks like a stuck cap, so one failure is held against a server this long."""
+FROZEN_S = 30.0
+"""A meter that is rated with noise does not repeat one value under a running job for this long."""
 FAR_ABOVE = 1.05
 """A server that is first seen this far over its level is carrying out another leader's order."""
 
@@ -44,10 +46,14 @@ class Changes:
         self._from_w = np.zeros(count, np.float32)
         self._capped_at = np.full(count, LONG_AGO)
         self._failed_at = np.full(count, LONG_AGO)
+        self._reading_w: Floats = np.zeros(count, np.float32)
+        self._moved_at = np.full(count, LONG_AGO)
         self._tried_s = self._ratings.cap_check_s + self._timing.renew_s
         self._misread = self._ratings.meter_bias + 2 * self._ratings.meter_noise + 1e-3
         self._by_run, self._rising, self._silent = np.zeros((3, count), bool)
         self.trimmed = np.zeros(count, bool)
+        self.frozen: Mask = np.zeros(count, bool)
+        """Its meter has long repeated a value that is under what its job should draw."""
         self.proved_cap_w = inventory.peak_w.copy()
         """The highest cap that it has had since its meter last showed one holding it down."""
 
@@ -79,7 +85,9 @@ class Changes:
         self._failed_at[over] = standing.now
         at = np.flatnonzero((self._failed_at > standing.now - FAILURE_S) & ~over)
         cap_w, running = standing.cap_w[at], standing.running[at]
-        tried = (cap_w == self._cap_w[at]) & (running == self._running[at]) & (cap_w < low_w[at])
+        tried = (cap_w == self._cap_w[at]) & (running == self._running[at])
+        # A cap at about what the job wants looks the same whether it works or not.
+        tried &= cap_w * (1 + self._misread) < low_w[at]
         tried &= (running | sliced[at]) & (standing.heard[at] > self.at[at] + self._tried_s)
         # An agent that has restarted reports no failure, whatever its meter shows.
         tried &= draw_w[at] <= cap_w * (1 + self._misread)
@@ -88,6 +96,17 @@ class Changes:
         self._failed_at[at[tried]] = LONG_AGO
         over[at[~tried]] = True
         return over
+
+    def over_cap(self, standing: Standing, draw_w: Floats) -> Mask:
+        """Its cap is failing just now. Most that failed once were only ignored, and have taken."""
+        over = standing.flagged(leases.OVER_CAP | leases.STUCK)
+        return over | (draw_w > standing.cap_w * (1 + self._misread))
+
+    def note_readings(self, standing: Standing, draw_w: Floats, least_w: Floats) -> None:
+        moved = (draw_w != self._reading_w) | ~standing.running | (not self._ratings.meter_noise)
+        self._moved_at[moved], self._reading_w = standing.now, draw_w.copy()
+        still = standing.heard > self._moved_at + FROZEN_S + self._ratings.meter_lag_s
+        self.frozen = still & (draw_w < np.minimum(least_w, standing.cap_w) * (1 - self._misread))
 
     def likely_cap_w(self, standing: Standing, draws: Draws) -> Floats:
         """The cap in force, if none has failed. One that is silent caps itself in the end."""

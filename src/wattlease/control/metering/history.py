@@ -52,6 +52,8 @@ class MeterTrust(Struct, frozen=True, array_like=True):
     """The servers' power while the overhead was measured."""
     reading_w: float | None = None
     """The last that it gave."""
+    settings: str = ""
+    """How its readings were scaled when the overhead was measured."""
 
 
 class Contact(Struct, frozen=True, array_like=True):

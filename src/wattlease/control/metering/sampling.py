@@ -35,7 +35,8 @@ class Sampler:
         power_w = by_scope(snapshot.estimate_w)
         estimated_w = by_scope(snapshot.estimate_w * ~envelope.metered)
         narrowed = Narrowed(snapshot)
-        low_w, high_w = narrowed.totals({limit.scope for limit in self.commitments.begun(now)})
+        begun = self.commitments.begun(now)
+        low_w, high_w = narrowed.totals({limit.scope for limit in begun})
         unmeasured = narrowed.unmeasured()
         if not unmeasured[WHOLE_SITE]:
             self._note_contact(snapshot, power_w)
@@ -56,7 +57,8 @@ class Sampler:
             high_w.tolist(),
         )
         sample = Second(self.clock.seconds(now), *columns)
-        self.site_meter.correct(sample, now)
+        due = (limit.due for limit in begun if limit.scope == WHOLE_SITE and limit.due <= now)
+        self.site_meter.correct(sample, now, max(due, default=NEVER))
         return sample
 
     def _tell_site_meter(

@@ -32,6 +32,8 @@ PROOF_ERROR = 0.005
 """A revenue meter is within this, so a smaller excess proves no miss."""
 MOVED = 0.02
 """A meter that works shows a change in the load of this share."""
+PHASE = 0.25
+"""One phase of three carries at least this share. Cooling does not lose as much in seconds."""
 UNREAD = "the site meter has not been read, so the site's power is unknown"
 
 
@@ -55,14 +57,18 @@ class SiteMeterValidator:
         self._peak_w = inventory.total(inventory.peak_w, WHOLE_SITE)
         self._period_s = MeterTrust().period_s
         self._read_at: deque[LeaseTime] = deque(maxlen=TIMED_READINGS)
-        self._overheads: deque[tuple[LeaseTime, float]] = deque()
-        """As it was before each of the last readings that were believed."""
+        self._overheads: deque[tuple[LeaseTime, float, float]] = deque()
+        """With its load, as it was before each of the last readings that were believed."""
+        table = inventory.site.sections.get("devices", {}).get("site_meter", {})
+        self._settings = self._measured_with = f"{table.get('scale_w')} {table.get('other_load_w')}"
         self._servers: deque[Servers] = deque()
         self._watched_from = NEVER
         self.overhead_w = 0.0
         self._load_w = 0.0
         self._beyond_w: float | None = None
         """The same by this leader's last reading alone."""
+        self._believed = LONG_AGO, 0.0
+        """The time of that reading, and its value."""
         self._moved_w = 0.0
         """The most that the load has moved around that reading, and since."""
         self._calm_w: float | None = None
@@ -90,7 +96,7 @@ class SiteMeterValidator:
             self._believed_at, self._calm_w = now - trust.unread_s, trust.overhead_w
         if trust.contradiction:
             self._contradiction, self._contradicted_at = trust.contradiction, now
-        self._reading_w = trust.reading_w
+        self._reading_w, self._measured_with = trust.reading_w, trust.settings
         self._given_up_w = trust.reading_w if self.fault(now) else None
 
     def fault(self, now: LeaseTime) -> str | None:
@@ -131,6 +137,7 @@ class SiteMeterValidator:
             self._period_s,
             self._load_w,
             self._reading_w,
+            self._measured_with,
         )
 
     def read(self, power_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
@@ -150,9 +157,16 @@ class SiteMeterValidator:
         if contradiction := self._implausible(power_w):
             self._contradiction, self._contradicted_at = contradiction, now
             # A fault can pass for a moving load at first, and drag the overhead down meanwhile.
-            self.overhead_w = max([self.overhead_w, *(each_w for _, each_w in self._overheads)])
+            self.overhead_w, self._load_w = self._highest_overhead_w()
         elif self._is_cleared(power_w, then_w, now) and not (repeated and self._ignores(then_w)):
             self._believe(power_w - then_w, snapshot, now)
+            self._believed = now, power_w
+            if power_w > (1 - PHASE / 2) * (then_w + self._highest_overhead_w()[0]):
+                self._measured_with = self._settings
+
+    def _highest_overhead_w(self) -> tuple[float, float]:
+        """Of late, and the load at which it was measured."""
+        return max([(self.overhead_w, self._load_w), *(each[1:] for each in self._overheads)])
 
     def _is_cleared(self, power_w: float, servers_w: float, now: LeaseTime) -> bool:
         """A meter that lost a phase looks right again at a low load, but with less overhead."""
@@ -161,8 +175,11 @@ class SiteMeterValidator:
             return waited_s > LONG_PROBATION_S and not self._history.held.any()
         return waited_s > PROBATION_S
 
-    def correct(self, sample: Second, now: LeaseTime) -> None:
-        """Put the meter's word for the site in place of the servers' sum."""
+    def correct(self, sample: Second, now: LeaseTime, due: LeaseTime = NEVER) -> None:
+        """Put the meter's word for the site in place of the servers' sum.
+
+        `due` is when the last of the site's targets came into force.
+        """
         if not self._fitted:
             return
         # A predecessor's reading does not vouch for this leader's guesses.
@@ -175,7 +192,11 @@ class SiteMeterValidator:
         power_w = sample.power_w[WHOLE_SITE] = servers.power_w + self._beyond_w
         sample.estimated_w[WHOLE_SITE] = 0.0
         if not self._repeated:
-            least_w = (power_w - self._moved_w - servers.ripple_w) * (1 - PROOF_ERROR)
+            least_w = power_w - self._moved_w
+            # However it lags, it was taken under these targets. That we shed since undoes nothing.
+            if self._believed[0] - LAG_S >= due:
+                least_w = max(least_w, self._believed[1])
+            least_w = (least_w - servers.ripple_w) * (1 - PROOF_ERROR)
             sample.least_w[WHOLE_SITE] = min(max(least_w, sample.least_w[WHOLE_SITE]), power_w)
         if self._repeated or servers.ripple_w:
             # The servers' own bound stands, with the rest of the site as it was last measured.
@@ -209,10 +230,19 @@ class SiteMeterValidator:
             return f"{reads} whatever the load does, while {servers}"
         if not lowest_w <= power_w <= highest_w:
             return f"{reads}, but {servers}: check its register, scale_w and other_load_w"
+        if power_w < (1 - PHASE) * (least_w + self._least_overhead_w(least_w)):
+            return f"{reads}, far less than it did, while {servers}: check its phases"
         return None
 
+    def _least_overhead_w(self, servers_w: float) -> float:
+        """Losses may fall with the load at once. Under other settings it says nothing."""
+        overhead_w, load_w = self._highest_overhead_w()
+        if self._measured_with != self._settings or load_w <= 0:
+            return 0.0
+        return overhead_w * min(servers_w / load_w, 1.0)
+
     def _believe(self, beyond_w: float, snapshot: FleetSnapshot, now: LeaseTime) -> None:
-        self._overheads.append((now, self.overhead_w))
+        self._overheads.append((now, self.overhead_w, self._load_w))
         while self._overheads[0][0] < now - PROBATION_S:
             self._overheads.popleft()
         # The meter catches slices at some point of their ripple, which says nothing of the rest.
@@ -224,7 +254,8 @@ class SiteMeterValidator:
         # Neither a meter that may be frozen nor unregistered load's lagging readings lower it.
         lagging = (snapshot.allocations.unregistered & ~snapshot.verified) | self._repeated
         lagging &= beyond_w < self.overhead_w
-        if (snapshot.responsive & (~snapshot.envelope.metered | lagging)).mean() < CHANGING_SHARE:
+        changing = ~(snapshot.envelope.metered | snapshot.envelope.changes.frozen) | lagging
+        if (snapshot.responsive & changing).mean() < CHANGING_SHARE:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
             # A guess that is too high would hide overhead, which returns once the guess is mended.
             most_w = beyond_w + max(each.unread_w for each in self._servers)

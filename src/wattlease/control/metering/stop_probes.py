@@ -165,8 +165,9 @@ class StopProber:
             soon = fits & (starting | resuming) & (snapshot.gangs.size > 1)
             unfinished = set(kinds[wanted | self._wanted(soon, ~fresh, steps_w)].tolist())
             self._due = bool(unfinished or starting.any())
-            # Raises in flight have spent the ramp that the slices would need.
-            if now > self._governor.raised_at + snapshot.ratings.cap_settle_s:
+            # Raises in flight, and slices that have yet to end, have the ramp that these need.
+            slicing = (snapshot.draws.sliced & snapshot.controlled & ~snapshot.run).any()
+            if now > self._governor.raised_at + snapshot.ratings.cap_settle_s and not slicing:
                 if wanted.any():
                     self._try_new(snapshot, wanted, steps_w, room_w)
                 elif now >= self._routine_at and not unfinished:

@@ -84,7 +84,9 @@ class Throughput:
         # A save ends by itself, so a silent server's last word of one is soon out of date.
         saving = (phase == Phase.SAVING) & ~snapshot.silent & saves_stall
         stalled = ~(snapshot.running | draws.sliced) | saving | (phase == Phase.HELD)
-        slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~draws.capless))
+        over = envelope.changes.over_cap(envelope.standing, self.fleet.readings["draw_w"])
+        uncapped = draws.blind | (draws.capless & over)
+        slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~uncapped))
         idle_w, cap_w = self.inventory.idle_w[slowed], cap_w[slowed]
         slowdown = snapshot.profiles.slowdown[self.allocations.workload[slowed]]
         low, high = (

@@ -29,7 +29,7 @@ from wattlease.control.power.ramp import Ramp
 from wattlease.control.power.save_returns import SHARE, SaveReturns
 from wattlease.control.power.shedding import Shed
 from wattlease.control.power.stray_swings import MEMORY_S, StraySwings
-from wattlease.model.leases import Phase
+from wattlease.model.leases import STUCK, Phase
 from wattlease.model.timing import LeaseTime
 
 REPLANS = 3
@@ -351,6 +351,8 @@ class Governor:
         backstop_w = np.maximum(gangs.spread(plan.cap_w), snapshot.draws.high_w)
         bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
         loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
+        # A stuck server would sit at its backstop, which its agent would take for a cap that works.
+        loose &= idle | (snapshot.flags & STUCK == 0)
         # An order to pause must not outlast its job, or it would freeze an adopted one.
         vacated = (snapshot.allocations.number == 0) & ~fleet.run
         quiet = np.flatnonzero(loose | vacated)

@@ -1,0 +1,18 @@
+"""A server's meter that freezes while its job draws little, as when it reads its input."""
+
+import pytest
+
+from tests.control.live import LiveSite
+from wattlease.control.fleet.changes import FROZEN_S
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.narrowing import Narrowed
+from wattlease_lab.plant.server import PlantServer
+
+
+@pytest.mark.parametrize("frozen", [True, False])
+def test_a_low_reading_bounds_a_running_job_only_while_it_moves(frozen, monkeypatch):
+    live, read_w = LiveSite(4), PlantServer.read_w
+    monkeypatch.setattr(PlantServer, "read_w", lambda x: 1300.0 if frozen else read_w(x) / 4)
+    live.wait(FROZEN_S + 5)
+    high_w = Narrowed(live.snapshot()).totals([]).high_w[WHOLE_SITE]
+    assert (high_w >= live.power_mw() * 1e6) == frozen
