@@ -25,6 +25,7 @@ class Capper:
     __slots__ = (
         "_check_s",
         "_failed_at",
+        "_failed_w",
         "_failures",
         "_move_by",
         "_power",
@@ -49,6 +50,8 @@ class Capper:
         self._unconfirmed = 0
         """Checks at which the device had not taken it, or there was no reading to show it."""
         self._failed_at = -inf
+        self._failed_w = 0.0
+        """The reading then. A cap at about that draw looks the same whether it works or not."""
         self._reading_w = 0.0
         self._move_by = inf
         """A meter that still gives `_reading_w` at this time is frozen."""
@@ -108,7 +111,8 @@ class Capper:
             self.over = self.unproven = False
             self._unconfirmed = 0
             # A stuck server under its cap may only be idle. One pinned to it has been mended.
-            if pinned or (not self.stuck and now > self._failed_at + CALM_S):
+            mended = pinned and self.cap_w * (1 + self._tolerance) < self._failed_w
+            if mended or (not self.stuck and now > self._failed_at + CALM_S):
                 self._failures = 0
         if now >= self._reassert_at:
             self._reassert_at = now + REASSERT_S
@@ -129,7 +133,7 @@ class Capper:
         if self.uncappable or self.unmetered:
             self._unconfirmed += 1
         else:
-            self._failures, self._failed_at = self._failures + 1, now
+            self._failures, self._failed_at, self._failed_w = self._failures + 1, now, self.draw_w
         self.over |= self.uncappable or not self.unmetered
         self.unproven = True
         self.settled_at = self._reassert_at = now + self._check_s

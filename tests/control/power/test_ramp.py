@@ -146,3 +146,25 @@ def test_a_gang_is_raised_whole_unless_it_is_larger_than_the_budget():
     assert ramp.take(each_w, 0 * each_w, 10.0, jobs=np.arange(12) // 6) == 6
     assert ramp.take(each_w[:6], 0 * each_w[:6], 10.2, jobs=np.zeros(6, int)) == 0
     assert ramp.take(each_w, 0 * each_w, 20.0, jobs=np.zeros(12, int)) == 9
+
+
+def test_the_last_rank_of_a_gang_that_is_resumed_in_parts_has_the_ramp_to_itself():
+    """The others may have been waiting for it, and then all rise together."""
+    jobs = (
+        JobGroup("work", 1, nodes=5, weight=3),
+        JobGroup("work", 7),
+        JobGroup("work", 4, weight=9),
+    )
+    live = LiveSite(16, jobs=jobs, layout={"ramp_mw_per_s": 0.018})
+    live.wait(20)
+    live.take_offer("e", 10, hold_s=2)
+    live.wait(11)
+    running, gang = live.cluster.plant.physics.running, live.leader.allocations.servers_of[1]
+    assert not running[gang].any()
+    waking = []
+    for _ in range(300):
+        live.wait(0.05)
+        waking.append(running.sum() - running[gang].sum() * (not running[gang].all()))
+    assert running.all()
+    power_w = np.array(waking) * (GPU.min_cap_w - GPU.idle_w)
+    assert (power_w[20:] - power_w[:-20]).max() <= 18_000

@@ -14,6 +14,7 @@ from wattlease.control.fleet.traits import traits_of
 from wattlease.control.power.balance import flips, most_w, release_order
 from wattlease.control.power.planner import Planner
 from wattlease.ledger.records import JobRecord
+from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease_lab.scenario.genesis import site_of
@@ -174,3 +175,19 @@ def test_no_phase_makes_up_for_a_gang_that_is_too_large_to_be_sliced():
     jobs = [(JobSpec("work", servers=40), [0]), *[(JobSpec("work"), [n]) for n in range(40, 140)]]
     pulses = pulses_of(phases_for(SITE, jobs)[1:], [1] * 100)
     assert np.ptp(pulses.ripple_w()) < GANG_W
+
+
+@pytest.mark.parametrize("hold_s", [6, pytest.param(30, marks=pytest.mark.full)])
+def test_the_gaps_that_ended_jobs_leave_are_filled_within_two_periods(hold_s):
+    live = LiveSite(60, jobs=(default_jobs(60),), layout={"ramp_mw_per_s": 0.0125})
+    while not live.status().steady:
+        live.wait(1)
+    live.take_offer("e", 1, hold_s=hold_s)
+    live.wait(6)
+    for job in Random(3).sample(live.cluster.genesis.running, 30):
+        live.send(api.CancelJob(job.id))
+    live.wait(2 * PERIOD_S)
+    first = len(live.cluster.samples)
+    live.wait(10)
+    power_w = np.array([each.site_w for each in live.cluster.samples[first:]])
+    assert (power_w[20:] - power_w[:-20]).max() <= 12_500

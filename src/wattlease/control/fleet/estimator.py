@@ -210,6 +210,7 @@ class Estimator:
         draws, heads = envelope.draws, allocations.gangs.heads
         return FleetSnapshot(
             now=now,
+            calendar_s=self._clock.seconds(now),
             inventory=self._inventory,
             allocations=allocations,
             gangs=allocations.gangs,

@@ -23,6 +23,7 @@ USABLE = 0.95
 @dataclass
 class FleetSnapshot:
     now: LeaseTime
+    calendar_s: float
     inventory: Inventory
     allocations: Allocations
     gangs: Gangs

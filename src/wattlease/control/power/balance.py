@@ -7,7 +7,7 @@ group, so these bend the choice of jobs, as little as they can. Ripples are size
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, enough
-from wattlease.control.fleet.ripple import Pulses
+from wattlease.control.fleet.ripple import SLOTS, Pulses
 from wattlease.model.site import Site
 
 TOLERATED = 0.3
@@ -16,6 +16,8 @@ MOST = 0.5
 """No promise counts on slices that would make more. The rest is for swings and cut-off servers."""
 A_ROUND = 0.5
 """Slices of this share of the ramp limit are as many as one round is likely to release."""
+SAME_PEAK = 0.02
+"""A peak that grows by this share of the ripple that is allowed counts as unchanged."""
 PASSES = 16
 """Each pass aims at the ripple that the last one left."""
 MOST_A_PASS = 1000
@@ -56,6 +58,23 @@ def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_
         count = _first(np.ptp(after_w, axis=1) <= allowed_w) + 1
         flipped[rows[:count]], ripple_w = True, after_w[:count][-1]
     return flipped
+
+
+def fillers(pulses: Pulses, able: Mask, ripple_w: Floats, allowed_w: float, slot: int) -> Mask:
+    """Those of these jobs that would fill the troughs by running on from this slot.
+
+    The coming second may yet end a rise from a trough that was not filled, so it gets no new peak.
+    """
+    soon = (slot + np.arange(SLOTS // 2)) % SLOTS
+    chosen, top_w = np.zeros(len(able), bool), ripple_w[soon].max() + SAME_PEAK * allowed_w
+    rows = np.flatnonzero(able & (pulses.overlap(ripple_w) > 0))[:MOST_A_PASS]
+    for row, each_w in zip(rows, pulses[rows].each_w(), strict=True):
+        if np.ptp(ripple_w) <= allowed_w:
+            break
+        filled_w = ripple_w + each_w.max() - each_w
+        if filled_w[soon].max() <= top_w and filled_w.var() < ripple_w.var():
+            chosen[row], ripple_w = True, filled_w
+    return chosen
 
 
 def release_order(

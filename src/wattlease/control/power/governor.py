@@ -20,6 +20,7 @@ from wattlease.control.power.raising import (
     MISJUDGED,
     Raises,
     in_balance,
+    mending,
     ripple_growth_w,
     ripple_peak_change_w,
     rippling,
@@ -29,7 +30,7 @@ from wattlease.control.power.ramp import Ramp
 from wattlease.control.power.save_returns import SHARE, SaveReturns
 from wattlease.control.power.shedding import Shed
 from wattlease.control.power.stray_swings import MEMORY_S, StraySwings
-from wattlease.model.leases import STUCK, Phase
+from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
 REPLANS = 3
@@ -213,12 +214,17 @@ class Governor:
         self.waiting_w[raises.servers] = raises.level_w
         self.waiting = bool(len(raises.servers))
         ripple_w = self._leave_room(snapshot, shed)
-        raises = in_balance(raises[~_crowding(raises, snapshot, shed)], snapshot, ripple_w)
+        raises = raises[~_crowding(raises, snapshot, shed)]
+        mends = mending(raises, snapshot, ripple_w)
+        raises = mends if len(mends.servers) else in_balance(raises, snapshot, ripple_w)
         raises = self._within_limits(raises, snapshot, shed, wanted)
         resuming = (first & ~snapshot.run)[raises.servers]
         if parking.starved or resuming.any():
             raises = raises[resuming]
-        if may_raise and len(raises.servers):
+        if may_raise and len(raises.servers) and len(mends.servers):
+            self._ramp.charge(float(raises.quick_w.sum()), now)
+            self._order_raises(raises, now)
+        elif may_raise and len(raises.servers):
             # A promise to park, or a gang's launch, cannot wait for a slow program.
             held_w = 0.0 if resuming.any() else self._saves.held_w
             self._raise(raises, ripple_growth_w(raises, snapshot, ripple_w), held_w, snapshot)
@@ -351,8 +357,6 @@ class Governor:
         backstop_w = np.maximum(gangs.spread(plan.cap_w), snapshot.draws.high_w)
         bound_w = np.where(idle, self._inventory.min_cap_w, backstop_w)
         loose = bound_w * np.where(idle, 1.0, 1.02) < shed.cap_w
-        # A stuck server would sit at its backstop, which its agent would take for a cap that works.
-        loose &= idle | (snapshot.flags & STUCK == 0)
         # An order to pause must not outlast its job, or it would freeze an adopted one.
         vacated = (snapshot.allocations.number == 0) & ~fleet.run
         quiet = np.flatnonzero(loose | vacated)
@@ -401,8 +405,10 @@ class Governor:
         raises = raises[
             : self._ramp.take(raises.quick_w, raises.slow_w, now, rippled_w, held_w, jobs)
         ]
-        if not len(raises.servers):
-            return
+        if len(raises.servers):
+            self._order_raises(raises, now)
+
+    def _order_raises(self, raises: Raises, now: LeaseTime) -> None:
         self._fleet.order_raise(raises.servers, raises.cap_w, now)
         for scope in self._spare_w:
             inside = self._inventory.within(scope)[raises.servers]

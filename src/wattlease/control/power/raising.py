@@ -10,12 +10,12 @@ from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
-from wattlease.control.power.balance import release_order
+from wattlease.control.power.balance import fillers, most_w, release_order
 from wattlease.control.power.launches import half_launched, unlaunched
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan
 from wattlease.model import leases
 from wattlease.model.leases import Phase
-from wattlease.model.slices import PERIOD_S
+from wattlease.model.slices import PERIOD_S, SLOT_S
 
 MISJUDGED = 1.03
 """A job may want this much more than its measured peak, and a raise is charged for that."""
@@ -114,7 +114,19 @@ def wanted_raises(
     worthwhile &= resumes | (cap_w > from_w + 1)
     order = np.lexsort((row, -job_worth[row]))
     order = order[worthwhile[order]]
-    return Raises(at[order], cap_w[order], rise_w[order], quick_w[order], slow_w[order])
+    raises = Raises(at[order], cap_w[order], rise_w[order], quick_w[order], slow_w[order])
+    return _with_waiting_ranks(raises, snapshot, first)
+
+
+def _with_waiting_ranks(raises: Raises, snapshot: FleetSnapshot, first: Mask) -> Raises:
+    """Ranks that were resumed earlier wait for the last one, and may rise only with it."""
+    gangs, at = snapshot.gangs, raises.servers
+    resumes = np.flatnonzero(~snapshot.run[at] & ~first[at])
+    row = gangs.row[at[resumes]]
+    last = np.diff(row, append=-1) != 0
+    resumes, row = resumes[last], row[last]
+    raises.quick_w[resumes] *= 1 + gangs.tally(snapshot.run)[row]
+    return raises
 
 
 def in_balance(
@@ -133,6 +145,25 @@ def in_balance(
     turn[order] = np.arange(len(order))
     chosen = np.flatnonzero(turn[job] >= 0)
     return raises[chosen[np.argsort(turn[job[chosen]], kind="stable")]]
+
+
+def mending(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Raises:
+    """The releases that cut down a ripple which has outgrown its room, as when sliced jobs end.
+
+    A job that is released during its own slice does not rise. It only fails to fall, and so fills
+    a gap. These need no room in the ramp, of which such a ripple leaves none.
+    """
+    site = snapshot.inventory.site
+    allowed_w = max(most_w(site), snapshot.slices_room_w)
+    if np.ptp(ripple_w) <= allowed_w or (released := _released(raises, snapshot)) is None:
+        return raises[:0]
+    pulses, job = released
+    duty = snapshot.draws.duty[raises.servers[np.diff(job, prepend=-1) > 0]]
+    position_s = (snapshot.calendar_s - pulses.start_s.astype(float)) % PERIOD_S
+    in_slice = position_s < duty * PERIOD_S - site.timing.raise_s
+    slot = int(snapshot.calendar_s % PERIOD_S / SLOT_S)
+    chosen = fillers(pulses, in_slice, ripple_w, allowed_w, slot)
+    return raises[chosen[job] & ~snapshot.run[raises.servers]]
 
 
 def ripple_growth_w(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Floats:

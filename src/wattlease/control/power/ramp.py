@@ -146,6 +146,11 @@ class Ramp:
             jobs,
         )
 
+    def charge(self, quick_w: float, now: LeaseTime) -> None:
+        """For a rise that needs no room, but that others must not come on top of."""
+        self._advance(now)
+        self._booked_w += quick_w * self._quick
+
     def room_w(self, now: LeaseTime) -> float:
         """What the fullest of the coming seconds has left."""
         self._advance(now)
