@@ -17,5 +17,4 @@ scan would never have led to a pause. The agent caps before it opens or pauses a
 With one count, each fix undid another: counting silence made a restarted BMC stuck for good, and clearing on any low reading hid
 a stuck cap under a swing.
 
-**Not done.** A pause is a file in the job's folder, which the job library reads. So on a dead disk a running job cannot be paused,
-and a paused one cannot be resumed. Moving the markers to memory needs a link for every job's own copy of the library.
+A pause is a file in the job's folder, with [a spare in memory](bugs/no-pause-on-a-bad-disk.md) for when that takes no change.

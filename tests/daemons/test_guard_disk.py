@@ -10,7 +10,7 @@ import pytest
 from tests.agent.fakes import Machine
 from tests.daemons.rig import small_site
 from tests.devices.fakes import eventually
-from wattlease.daemons.guard import GuardDisk, Guards
+from wattlease.daemons.guard import FAILED_TURNS, GuardDisk, Guards
 from wattlease.daemons.release import HeldError
 from wattlease.devices.found_limits import RecordingControl
 from wattlease.system.loop import Loop
@@ -50,11 +50,20 @@ def disk(request):
 def test_a_guard_caps_at_once_and_takes_up_its_job_when_the_disk_is_back(disk):
     machine, site = Machine(), SITE
     machine.cap_w = KIND.peak_w
-    tended = GuardDisk(site, disk, lambda: disk.touch() or machine)
+    tended = GuardDisk(site, disk, lambda: disk.touch() or machine, list)
     Guards(Loop(), site).add_real("n0", machine, tended, machine)
     assert machine.cap_w == KIND.min_cap_w
     disk.mended.set()
     assert eventually(lambda: tended.tend(stuck=True) or machine.rank.paused)
+
+
+@pytest.mark.parametrize("stuck", [True, False])
+def test_a_guard_that_cannot_cap_pauses_its_job_without_the_disk(disk, stuck):
+    machine = Machine()
+    tended = GuardDisk(SITE, disk, lambda: disk.touch() or machine, machine.pause)
+    for _ in range(FAILED_TURNS + 1):
+        tended.tend(stuck)
+    assert eventually(lambda: machine.rank.paused == stuck)
 
 
 def test_the_first_cap_does_without_recording_the_limits(disk):
@@ -68,4 +77,4 @@ def test_a_guard_does_not_start_during_a_release():
         raise HeldError("`wattlease release` is running here")
 
     with pytest.raises(HeldError):
-        GuardDisk(SITE, Disk(errno.EIO), refuse)
+        GuardDisk(SITE, Disk(errno.EIO), refuse, list)

@@ -192,6 +192,10 @@ def test_a_gang_is_sliced_only_where_the_clock_is_trusted(yard):
 
 def test_a_search_that_hangs_delays_no_thaw(yard):
     Ticker(yard, cgroups=False)
+    # The job's own slicers thaw it as they start, which may be after our stop.
+    eventually(
+        lambda: procfs.send(slicers(yard.folder), signal.SIGKILL) or not slicers(yard.folder)
+    )
     folder, free = str(yard.folder / "a/ranks/1-1"), threading.Semaphore(1)
 
     def job():

@@ -5,6 +5,7 @@ import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from uuid import UUID
 
@@ -19,6 +20,7 @@ from wattlease.devices.found_limits import FoundLimits
 from wattlease.devices.power import ServerPower
 from wattlease.model.ports import DeviceError
 from wattlease.model.site import Site
+from wattlease.runner.diskless import RankNote
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import job_settings
 from wattlease.security.keys import Keyring, load_node_keys
@@ -48,7 +50,7 @@ def run_agent(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
         agents.rekey()
 
     with ExitStack() as held:
-        runner = _claim(held, site, keys, state, watchdog.with_name(f"{watchdog.name}.launched"))
+        runner = _claim(held, site, keys, state, _launched(watchdog))
         power = held.enter_context(_power(site, FoundLimits(state), log))
         shipper = held.enter_context(closing(StoreShipper(site, keys)))
         lend = Deputy(site_file).lend if "slurm" in site.sections else None
@@ -70,12 +72,19 @@ def run_guard(site_file: Path, keys_folder: Path, state: Path, watchdog: Path) -
     with ExitStack() as held:
         power = held.enter_context(_power(site, FoundLimits(state), log))
         disk = GuardDisk(
-            site, AssignmentFile(state, power.follow), lambda: _claim(held, site, keys, state)
+            site,
+            AssignmentFile(state, power.follow),
+            lambda: _claim(held, site, keys, state),
+            partial(RankNote.beside(_launched(watchdog)).pause, name),
         )
         Guards(loop, site).add_real(name, power, disk, FileWatchdog(watchdog))
         log("started", role="guard")
         loop.run()
     log("stopped")
+
+
+def _launched(watchdog: Path) -> Path:
+    return watchdog.with_name(f"{watchdog.name}.launched")
 
 
 def agent_main() -> None:

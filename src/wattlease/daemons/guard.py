@@ -17,18 +17,28 @@ OPEN_S = 1.0
 """How long a guard that starts waits for its state folder, before it caps without."""
 READ_S = 0.05
 """How long a guard waits for its assignment. A healthy disk gives it in far less."""
+FAILED_TURNS = 3
+"""After so many in which the job's folder failed or gave no answer, a pause does without it."""
 
 
 class GuardDisk:
     """All that a guard does with the state disk, which may be full, read-only, dead or hung."""
 
-    def __init__(self, site: Site, file: AssignmentFile, open_runner: Callable[[], Runner]) -> None:
-        """Raises `HeldError` if a release is running."""
+    def __init__(
+        self,
+        site: Site,
+        file: AssignmentFile,
+        open_runner: Callable[[], Runner],
+        pause_without: Callable[[], None],
+    ) -> None:
+        """`pause_without` needs no disk. Raises `HeldError` if a release is running."""
         (server,) = site.servers
         self._read = partial(best_known, site, server.name, file)
         self._known = best_known(site, server.name, None)
         self._runner = cache(open_runner)
         self._reading, self._tending = Sidetrack("the assignment"), Sidetrack("the job's folder")
+        self._pause_without, self._pausing = pause_without, Sidetrack("a pause with no disk")
+        self._untended = 0
         self._refusal: HeldError | None = None
         self._tending.start(self._open, OPEN_S)
         if self._refusal:
@@ -39,7 +49,14 @@ class GuardDisk:
         return self._known
 
     def tend(self, stuck: bool) -> None:
-        self._tending.start(lambda: tend_job(self._runner(), stuck))
+        if stuck and self._untended >= FAILED_TURNS:
+            self._pausing.start(self._pause_without)
+        self._untended += 1
+        self._tending.start(partial(self._tend, stuck))
+
+    def _tend(self, stuck: bool) -> None:
+        tend_job(self._runner(), stuck)
+        self._untended = 0
 
     def _open(self) -> None:
         try:

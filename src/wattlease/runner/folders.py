@@ -51,6 +51,8 @@ class InstanceRecord(Struct, frozen=True):
     """Its pid and start time."""
     owner: str = ""
     """The cluster and the server, as its processes are marked."""
+    spare: str = ""
+    """Where its `PauseMarker` goes while the disk takes no change."""
 
 
 class RankFolder(Mailbox):

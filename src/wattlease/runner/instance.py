@@ -7,6 +7,7 @@ from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.folders import KEEPER_LOST, InstanceRecord, RankFolder
 from wattlease.runner.groups import Cgroup, Family, Group
+from wattlease.runner.pause_marker import PauseMarker
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.slurm import SlurmJob
 
@@ -28,6 +29,7 @@ class Instance:
         self.record = record
         self.folder = folder
         self.group = group_of(record, folder, server)
+        self.marker = PauseMarker(folder, record)
         self._calendar = calendar
         self._slicing = Slicing(folder)
         self._slices = self._slicing.read()
@@ -46,12 +48,12 @@ class Instance:
         if self.record.pause != "freeze":
             return False
         while True:
-            wanted = self.folder.paused.exists()
+            wanted = self.marker.is_set()
             frozen = wanted and self.group.freeze()
             if not wanted:
                 self.group.thaw()
             # The other daemon may have changed its mind, and acted, in between.
-            if self.folder.paused.exists() == wanted:
+            if self.marker.is_set() == wanted:
                 return frozen
 
     def look(self, boot: str) -> Rank | None:
@@ -66,7 +68,7 @@ class Instance:
                 return None
             exit_code = KEEPER_LOST
         status, orders = folder.read_status(), folder.read_orders()
-        paused = folder.paused.exists()
+        paused = self.marker.is_set()
         live = exit_code is None and not stopping
         waiting = record.pause == "step" and status.waiting
         return Rank(
@@ -94,4 +96,6 @@ class Instance:
                 self.group.thaw()
                 self._slicing.mark(gripped=False)
             return False
+        if self.marker.in_memory() is not None:  # Nor can the slicers move their marker.
+            return paused and self._slicing.under_way()
         return self._slicing.gripped.exists()

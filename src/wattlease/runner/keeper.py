@@ -23,6 +23,7 @@ from wattlease.runner.environment import job_environment
 from wattlease.runner.exit_mode import ExitMode
 from wattlease.runner.folders import CANNOT_START, GRACE_SIGNAL, Launch, RankFolder, hand_over
 from wattlease.runner.groups import Cgroup, Family
+from wattlease.runner.pause_marker import PauseMarker
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.stall_watch import watch_stalls
 from wattlease.runner.survivors import ORIGIN_VARIABLE, Ended, Origin
@@ -53,7 +54,12 @@ def _stand_in_for_slicers(folder: RankFolder, launch: Launch) -> None:
     if own and (slices := slicing.read()):
         family = Family((own.pid, own.started), folder.folder)
         group = Cgroup(Path(launch.cgroup)) if launch.cgroup else family
-        threading.Thread(target=watch_stalls, args=(slicing, slices, group), daemon=True).start()
+        watched = slicing, slices, group, PauseMarker(folder, _origin().record)
+        threading.Thread(target=watch_stalls, args=watched, daemon=True).start()
+
+
+def _origin() -> Origin:
+    return msgspec.json.decode(os.environ[ORIGIN_VARIABLE], type=Origin)
 
 
 def _furnish(folder: RankFolder, launch: Launch) -> None:
@@ -171,8 +177,7 @@ def main() -> None:
     with suppress(OSError):
         folder.write_exit_code(code)
     if launch.ended:
-        origin = msgspec.json.decode(os.environ[ORIGIN_VARIABLE], type=Origin)
-        replace_file(Path(launch.ended), msgspec.json.encode(Ended(origin.record, code)))
+        replace_file(Path(launch.ended), msgspec.json.encode(Ended(_origin().record, code)))
 
 
 if __name__ == "__main__":

@@ -23,6 +23,7 @@ from wattlease.model.slices import CLOCK_ERROR_S, pattern_of
 from wattlease.model.tasks import Start
 from wattlease.runner import marks, procfs, survivors
 from wattlease.runner.calendar import TrustedCalendar
+from wattlease.runner.diskless import RankNote
 from wattlease.runner.environment import gang_port
 from wattlease.runner.folders import (
     CANNOT_START,
@@ -71,6 +72,7 @@ class ProcessRunner:
             state.path / "calendar", settings.trust_clock, clock_error_s
         )
         self._launched = launched or state.path / "launched"
+        self._note = RankNote.beside(self._launched)
         self._ended = launched.resolve().with_name(f"{launched.name}.ended") if launched else None
         self._known: Instance | None = None
         self._unstarted: Rank | None = None
@@ -114,7 +116,9 @@ class ProcessRunner:
         self.stop("crashed")  # Whatever a reboot ended.
         folder, spec = self._state.folder_of(start), start.spec
         record = InstanceRecord(FORMAT, self._boot, start.token, start.job, start.rank, spec.pause)
+        record = msgspec.structs.replace(record, spare=str(self._note.spare))
         again = self.has_launched(start)
+        self._note.forget()
         try:
             self._state.prepare(folder)
             replace_file(self._launched, self._launch_name(start))
@@ -126,7 +130,7 @@ class ProcessRunner:
                 theirs = SlurmJob(spec.external, self._server, folder.note)
                 if again:  # Its record was lost, and with it any word that we had frozen it.
                     survivors.keep_paused(folder, record, theirs.members())
-                self._state.write(msgspec.structs.replace(record, external=spec.external))
+                self._keep_record(msgspec.structs.replace(record, external=spec.external), folder)
         except (OSError, ValueError) as error:
             folder.note(f"cannot start the job: {error}")
             # Kept in memory, since the disk may be what failed.
@@ -142,14 +146,14 @@ class ProcessRunner:
 
     def pause(self) -> None:
         if (instance := self._instance()) and instance.pausable:
-            flip(instance.folder.unpaused, instance.folder.paused)
+            instance.marker.move(paused=True)
             instance.settle()
 
     def resume(self) -> None:
-        if (instance := self._instance()) and instance.folder.paused.exists():
+        if (instance := self._instance()) and instance.marker.is_set():
             # Thaw before the marker goes: if we die in between, the next scan freezes it again.
             instance.group.thaw()
-            flip(instance.folder.paused, instance.folder.unpaused)
+            instance.marker.move(paused=False)
             instance.settle()
 
     def calendar(self) -> float:
@@ -192,7 +196,8 @@ class ProcessRunner:
                 folder.write_orders(replace(orders, save=0, hold=False))
             except OSError:
                 # On a full disk, no orders at all are better than a hold that cannot be lifted.
-                folder.orders.unlink(missing_ok=True)
+                with suppress(OSError):
+                    folder.orders.unlink()
 
     def acknowledge(self, number: int) -> None:
         if instance := self._instance():
@@ -211,7 +216,7 @@ class ProcessRunner:
             return False
         record, folder = instance.record, instance.folder
         # To end by itself a paused job would have to run, on power that it has not been given.
-        if folder.paused.exists() or folder.stopping.exists() or not instance.group.alive():
+        if instance.marker.is_set() or folder.stopping.exists() or not instance.group.alive():
             return False
         if self._grace[0] != record.token:
             self._grace = record.token, clock.now() + grace_s
@@ -224,7 +229,11 @@ class ProcessRunner:
         if instance := self._instance():
             if instance.record.external is not None:
                 self.resume()  # It is not ours to kill, and must not be left frozen.
-            flip(instance.folder.wanted, instance.folder.stopping)
+            try:
+                flip(instance.folder.wanted, instance.folder.stopping)
+            except OSError:  # It ends now, and is forgotten once the disk takes a change.
+                instance.group.end()
+                return
             if why in ("moved", "parked"):  # It goes on elsewhere, so nothing here is a result.
                 self._state.discard(instance.folder.work)
             self._end(instance)
@@ -291,9 +300,13 @@ class ProcessRunner:
             if cgroup is not None:
                 (cgroup.keeper / "cgroup.procs").write_text(str(keeper.pid), "ascii")
             identity = (found.pid, found.started)
-            self._state.write(msgspec.structs.replace(record, keeper=identity))
+            self._keep_record(msgspec.structs.replace(record, keeper=identity), folder)
             marks.mark(keeper.pid, self._state.ranks, self._owner, start.token)
             go.write(b"1")
+
+    def _keep_record(self, record: InstanceRecord, folder: RankFolder) -> None:
+        self._state.write(record)
+        self._note.write(record, folder)
 
     def _take(self, folder: RankFolder, number: int) -> None:
         """Move the files out of the job's reach. Packing them checks what is inside."""
@@ -331,6 +344,8 @@ class ProcessRunner:
         self._discard_kept(folder)
         if self._ended:
             self._ended.unlink(missing_ok=True)
+        if instance.record.spare:
+            RankNote(Path(instance.record.spare)).forget()
         for path in (folder.restore, folder.outbox, folder.download):
             self._state.discard(path)
         self._state.record_file(instance.record.token).unlink(missing_ok=True)

@@ -17,6 +17,7 @@ from wattlease.runner.brakes import brake_for
 from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.folders import InstanceRecord, RankFolder
 from wattlease.runner.instance import group_of
+from wattlease.runner.pause_marker import PauseMarker
 from wattlease.runner.slicing import FOLDER_VARIABLE, SLICING, WAITING, Slices, Slicing
 from wattlease.runner.timetable import Timetable
 from wattlease.system import clock
@@ -37,6 +38,7 @@ class Slicer:
         record = msgspec.json.decode(self._record_file.read_bytes(), type=InstanceRecord)
         self._ours = record.external is None
         self._group = group_of(record, self._folder, slices.server)
+        self._marker = PauseMarker(self._folder, record)
         self._brake = brake_for(self._group, BELL)
         self._begun = False
         self._marker_is_wrong = threading.Event()
@@ -74,10 +76,12 @@ class Slicer:
 
     def _sliced(self) -> bool:
         """Only a lease may raise power, so neither doubt nor a lost disk ends a pattern."""
-        folder = self._folder
-        if exists(folder.unpaused) and self._slicing.owns(BELL):
+        folder, paused = self._folder, self._marker.in_memory()
+        if paused is None and exists(folder.unpaused) and self._slicing.owns(BELL):
             return False
-        if not exists(folder.paused):
+        if paused is False:
+            return False
+        if not (paused or exists(folder.paused)):
             return self._begun
         begun = self._begun or exists(self._slicing.gripped)
         return begun or not (self._slices.gang and self._calendar.in_doubt())
@@ -101,9 +105,9 @@ class Slicer:
             return True
         if exists(self._record_file) and self._slicing.owns(BELL):
             return False
-        # The disk is lost. The pattern goes on until a daemon has adopted the job again.
+        # The disk is lost. A pattern goes on, or can begin, until the job is adopted again.
         relieved = not self._slicing.owns(BELL) and self._slicing.attended()
-        return relieved or not (self._begun and self._ours and self._group.alive())
+        return relieved or not (self._ours and self._group.alive())
 
 
 def _name(name: str) -> None:

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 
 from wattlease.job.mailbox import FOLDER_VARIABLE
 from wattlease.runner import procfs
-from wattlease.runner.folders import InstanceRecord, RankFolder, flip
+from wattlease.runner.folders import InstanceRecord, RankFolder
 from wattlease.runner.groups import Cgroup
+from wattlease.runner.pause_marker import PauseMarker
 from wattlease.runner.procfs import Process
 from wattlease.runner.settings import Account
 from wattlease.runner.slicing import Slices, Slicing
@@ -62,4 +63,4 @@ def keep_paused(folder: RankFolder, record: InstanceRecord, processes: list[Proc
     in_freezer = record.cgroup is not None and Cgroup(Path(record.cgroup)).frozen()
     frozen = record.pause == "freeze" and (in_freezer or any(x.state == "T" for x in processes))
     if frozen or (record.pause == "slice" and Slicing(folder).under_way()):
-        flip(folder.unpaused, folder.paused)
+        PauseMarker(folder, record).move(paused=True)
