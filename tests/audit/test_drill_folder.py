@@ -73,10 +73,6 @@ def test_slow_resumes_under_low_caps_keep_to_the_ramp(tmp_path):
 
 @pytest.mark.full
 @pytest.mark.parametrize("name", unusual.CASES)
-def test_an_unusual_scenario_passes(name, tmp_path, request):
+def test_an_unusual_scenario_passes(name, tmp_path):
     _, findings = unusual.simulate(unusual.scenario_of(name), tmp_path)
-    if name == "site-and-hall":
-        assert {rule for rule, _ in drill_folder.broken(findings)} <= {"offer"}
-        why = "the hall's offer is refused when it is taken"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=why))
     assert drill_folder.broken(findings) == []

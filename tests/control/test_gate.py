@@ -258,22 +258,14 @@ def play(seed):
         raise
 
 
-FULL_SEEDS = *range(8), 110, 142, 18508, 20115, 21200, 22106, 27318
-OPEN = {
-    6: [pytest.mark.xfail(strict=True, raises=BrokenError, reason="a booking ends 0.8 kW short")]
-}
+FULL_SEEDS = *range(8), 110, 142, 1101, 18508, 20115, 21200, 22106, 27318
 
 
 @pytest.mark.parametrize(
-    "seed", [11, *(pytest.param(x, marks=[pytest.mark.full, *OPEN.get(x, ())]) for x in FULL_SEEDS)]
+    "seed", [11, *(pytest.param(x, marks=pytest.mark.full) for x in FULL_SEEDS)]
 )
 def test_no_sequence_of_changes_breaks_a_promise_or_stops_a_job_early(seed):
-    try:
-        play(seed)
-    except BrokenError as broken:
-        if seed in OPEN and broken.args[0] != "not in the schedule":
-            pytest.fail(f"it breaks more than is known: {broken}")
-        raise
+    play(seed)
 
 
 if __name__ == "__main__":

@@ -83,6 +83,9 @@ class Floor:
             draws.occupied_w(cap_w, could_run) + draws.swing_w(cap_w, pauses | load.lingering)
             for cap_w in (inventory.peak_w, inventory.safe_cap_w)
         )
+        # As in the envelope, which has to confirm this: it may have been told to save.
+        at = snapshot.envelope.copying[snapshot.silent[snapshot.envelope.copying]]
+        peak_w[at] = np.minimum(peak_w[at] + inventory.checkpoint_w[at], inventory.peak_w[at])
         self._cut_w = np.minimum(descent.cut_w(peak_w, safe_peak_w), held_w)
         lost_w = np.maximum(self._cut_w - self._reached_w, 0) * inside
 
@@ -104,13 +107,14 @@ class Floor:
         if scope == WHOLE_SITE and inventory.site_metered:
             # Parking can go on to take nearly all of the load.
             rest_w = snapshot.overhead_w + overhead_margin_w(inventory.total(full_w, scope))
+        self._failures_w = risks.margin_w(inside)
         self._parts = {
             "jobs that cannot be paused in time": running_w,
             "paused, idle and switched-off servers": inventory.total(self._reached_w, scope)
             - running_w
             + snapshot.envelope.idle_error_w(scope),
             "cover for cut-off servers": self._cover_w(lost_w),
-            "cover for failed caps and meter error": risks.margin_w(inside)
+            "cover for failed caps and meter error": self._failures_w
             + meter_margin_w(inventory.site.ratings, self._reached_w * inside),
             "cover for jobs' swings": swing_margin_w(load.gangs.sum(swing_w)),
             "the rest of the site": rest_w,
@@ -120,6 +124,14 @@ class Floor:
             self._ripple = self._ripple_cover(pulses, sliced, cap_w, lost_w)
             self._parts["cover for the slices' ripple"] = self._ripple.over_w(self._mean_w)
         self.power_w = sum(self._parts.values())
+
+    @cached_property
+    def counted_twice_w(self) -> float:
+        """The part of the cover for failed caps that is for those already seen to fail."""
+        draws, load = self._load.draws, self._load
+        failed = draws.capless & ~draws.blind & load.busy & ~load.full_speed & self._inside
+        drop_w = np.maximum(draws.high_w - self._snapshot.inventory.min_cap_w, 0)
+        return min(float(drop_w[failed].sum()), self._failures_w)
 
     def _cover_w(self, lost_w: Floats) -> float:
         silent, budget = self._snapshot.silent, self._snapshot.inventory.silent_budget

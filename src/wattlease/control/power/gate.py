@@ -23,7 +23,7 @@ def objection(present: Schedule, proposed: Schedule) -> Limit | None:
 
     So one that faults have put at risk blocks only what would harm it further.
     """
-    if not (unsure := [slot for slot in proposed.slots_by_due if not slot.holds]):
+    if not (unsure := [slot for slot in proposed.slots_by_due if not slot.covered]):
         return None
     promised = _Promised(present)
     for slot in unsure:

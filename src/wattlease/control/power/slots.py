@@ -57,12 +57,18 @@ class Slot(NamedTuple):
 
     @property
     def holds(self) -> bool:
+        """With what is left of the fault budget. A cap that has failed has spent its part."""
+        return self.need.short_w <= self.need.floor.counted_twice_w and self.late_s <= 0
+
+    @property
+    def covered(self) -> bool:
+        """With the whole cover for failed caps still in hand. No change may take that away."""
         return self.need.short_w <= 0 and self.late_s <= 0
 
     @property
     def begins_at(self) -> LeaseTime:
         """Parking costs throughput, so it waits for as long as it could still be done twice."""
-        if not self.holds:
+        if not self.covered:
             return max(min(self.since, self.until) - SPARE_S, self.need.limit.due - NEAR_S)
         return max(self.since - (self.until - self.since) - SPARE_S, self.free_from)
 

@@ -164,6 +164,6 @@ def _checkpoints_gb(allocations: Allocations) -> float:
 
 
 def _why_unsure(slot: Slot) -> str:
-    if slot.need.short_w > 0:
-        return f"with the fault budget spent, it would be {watts(slot.need.short_w)} short"
+    if (short_w := slot.need.short_w - slot.need.floor.counted_twice_w) > 0:
+        return f"with the fault budget spent, it would be {watts(short_w)} short"
     return f"with the fault budget spent, parking would end {slot.late_s:.0f} s late"
