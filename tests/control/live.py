@@ -79,6 +79,13 @@ class LiveSite:
         assert taken.result == "accepted", taken.reason
         return taken
 
+    def fixed(self, hall=None):
+        """The terms that fix a booked drop's target, so that none of its offer is kept back."""
+        return {"hall": hall, "baseline_mw": self.ask(api.GetOffer(hall)).baseline_mw}
+
+    def take_floor(self, name, deadline_s, hall=None, **terms):
+        return self.take_offer(name, deadline_s, **self.fixed(hall), **terms)
+
     def submit(self, name, work_s=None, **spec):
         env = {WORK_VARIABLE: str(work_s)} if work_s else {}
         return self.ask(api.SubmitJob(name, JobSpec("work", env=env, **spec)))

@@ -18,7 +18,7 @@ def test_moves_do_not_take_more_of_a_booked_halls_load_together_than_in_turn():
 
 def test_drains_leave_a_booking_the_servers_that_it_must_switch_off():
     live = LiveSite(jobs=(JobGroup("work", 4, pausable=False),))
-    offer_mw = live.event("?", 10, notice_s=600, limit_mw=1e-6).feasible_mw
+    offer_mw = live.event("?", 10, notice_s=600, drop_mw=99, **live.fixed()).feasible_mw
     limit_mw = live.status().baseline_mw - offer_mw + 0.003
     assert live.event("e", 10, notice_s=600, limit_mw=limit_mw).result == "accepted"
     idle = [node.name for node in live.ask(api.ListNodes()).items if node.job is None]

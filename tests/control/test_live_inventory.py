@@ -160,8 +160,9 @@ def test_a_bad_inventory_never_reaches_the_log(unchanged, packed):
 
 @pytest.mark.parametrize("notice_s", [0, 7200])
 def test_idle_power_that_an_event_has_no_room_for_is_refused(site, notice_s):
-    offered_mw = site.event(99, notice_s=notice_s, name="too much").feasible_mw
-    assert site.event(offered_mw, notice_s=notice_s).result == "accepted"
+    terms = {"notice_s": notice_s, "baseline_mw": site.ask(api.GetOffer()).baseline_mw}
+    offered_mw = site.event(99, name="too much", **terms).feasible_mw
+    assert site.event(offered_mw, **terms).result == "accepted"
     site.wait(11)
     site.retire()
     # They could otherwise be switched off for the event that is far off.

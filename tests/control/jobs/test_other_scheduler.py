@@ -23,7 +23,7 @@ def report(live, busy=0, left_s=None):
 
 
 def book_with_room(live, room_mw):
-    offer = live.event("?", 10, notice_s=DAY_S, drop_mw=99)
+    offer = live.event("?", 10, notice_s=DAY_S, drop_mw=99, **live.fixed())
     limit_mw = offer.baseline_mw - offer.feasible_mw + room_mw
     assert live.event("e", 10, notice_s=DAY_S, limit_mw=limit_mw).result == "accepted"
 
@@ -56,7 +56,7 @@ def test_an_adapter_that_cannot_hold_starts_counts_as_silent_and_status_says_why
 
 def test_a_far_booking_holds_only_the_jobs_that_could_be_running_then(live):
     report(live)
-    event = live.take_offer("far", 10, notice_s=20 * DAY_S)
+    event = live.take_floor("far", 10, notice_s=20 * DAY_S)
     [hold] = report(live).holds
     assert 0 < (event.start - hold.since).total_seconds() < 300
     assert hold.until > event.end
@@ -69,16 +69,14 @@ def test_a_far_booking_holds_only_the_jobs_that_could_be_running_then(live):
 def test_a_start_that_may_share_a_server_is_charged_for_the_gang_that_it_would_tie():
     live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 1, nodes=10),))
     report(live)
-    offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
-    assert live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw - 0.01).result == "accepted"
+    book_with_room(live, 0.0115)
     assert not live.ask(api.ReserveStart("work", 1, shares=True)).granted
     assert live.ask(api.ReserveStart("work", 1)).granted
 
 
 def test_a_granted_start_raises_no_alarm_once_it_is_seen_too(live):
     report(live)
-    offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
-    live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw - 0.01)
+    book_with_room(live, 0.0115)
     assert all(live.ask(api.ReserveStart("work", 1)).granted for _ in range(2))
     for _ in range(8):
         report(live, busy=2)
@@ -88,16 +86,14 @@ def test_a_granted_start_raises_no_alarm_once_it_is_seen_too(live):
 
 def test_grants_add_up_before_their_jobs_are_seen(live):
     report(live)
-    offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
-    lapsing_mw = live.snapshot().lapsing_w(-1) / 1e6
-    live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw + lapsing_mw - 0.01)
+    book_with_room(live, 0.01)
     assert [live.ask(api.ReserveStart("work", 1)).granted for _ in range(4)] == [1, 1, 0, 0]
 
 
 @pytest.mark.parametrize(("left_s", "at_risk"), [(120, False), (2 * DAY_S, True), (None, True)])
 def test_reported_load_endangers_a_booking_only_if_it_can_last_until_then(live, left_s, at_risk):
     report(live)
-    live.take_offer("e", 10, notice_s=DAY_S)
+    live.take_floor("e", 10, notice_s=DAY_S)
     report(live, busy=6, left_s=left_s)
     live.wait(1.5)
     status = live.status()
@@ -169,7 +165,7 @@ def test_a_far_booking_that_any_job_could_bear_is_held_too(live):
 
 def test_a_start_is_charged_with_all_that_an_earlier_event_may_lend_it(live):
     report(live)
-    live.take_offer("second", 10, notice_s=3600)
+    live.take_floor("second", 10, notice_s=3600)
     assert live.event("first", 10, hold_s=10, notice_s=1800, limit_mw=0.12).result == "accepted"
     assert not live.ask(api.ReserveStart("work", 4, time_limit_s=3600 - 600)).granted
     assert live.ask(api.ReserveStart("work", 4, time_limit_s=3600 - 900)).granted
@@ -177,8 +173,7 @@ def test_a_start_is_charged_with_all_that_an_earlier_event_may_lend_it(live):
 
 def test_a_grant_counts_for_as_long_as_its_job_may_take_to_start(live):
     report(live)
-    offer_mw = live.event("?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
-    live.event("e", 10, notice_s=DAY_S, drop_mw=offer_mw - 0.01)
+    book_with_room(live, 0.0115)
     assert live.ask(api.ReserveStart("work", 2)).granted
     live.wait(api.GRANT_LIFE_S)
     assert not live.ask(api.ReserveStart("work", 2)).granted
@@ -186,7 +181,7 @@ def test_a_grant_counts_for_as_long_as_its_job_may_take_to_start(live):
 
 def test_the_alarm_counts_a_granted_start_that_has_yet_to_be_seen(live):
     report(live)
-    book_with_room(live, 0.006)
+    book_with_room(live, 0.0075)
     report(live, busy=1, left_s=120)
     live.wait(1.5)
     assert live.ask(api.ReserveStart("work", 2)).granted
@@ -209,7 +204,7 @@ def test_a_new_leader_goes_on_pacing_the_jobs_that_queued_up_in_an_event():
 
 def test_a_start_at_full_speed_is_charged_its_whole_draw(live):
     report(live)
-    book_with_room(live, 0.006)
+    book_with_room(live, 0.0075)
     assert not live.ask(api.ReserveStart("work", 2, full_speed=True)).granted
     assert live.ask(api.ReserveStart("work", 2)).granted
 
@@ -217,7 +212,7 @@ def test_a_start_at_full_speed_is_charged_its_whole_draw(live):
 def test_grants_that_are_counted_twice_make_no_room_for_another():
     live = LiveSite(8, sections=SLURM, jobs=(JobGroup("work", 2),))
     report(live)
-    book_with_room(live, 0.0115)
+    book_with_room(live, 0.013)
     assert live.ask(api.ReserveStart("work", 3)).granted
     report(live, busy=3)
     live.wait(1)

@@ -69,7 +69,7 @@ def test_a_drained_server_is_neither_offered_nor_switched_off():
 
 def test_a_server_that_a_booking_needs_to_be_off_cannot_be_drained():
     live = half_empty()
-    live.take_offer("e", 10, notice_s=5000)
+    live.take_floor("e", 10, notice_s=5000)
     refusal = live.ask(api.DrainNode(empty_servers(live)[0]))
     assert (refusal.code, "'e'" in refusal.message) == ("conflict", True)
     live.ask(api.CancelEvent("e"))

@@ -104,7 +104,7 @@ def test_a_job_that_a_limit_caps_at_an_understated_peak_is_given_that_time():
 @pytest.mark.parametrize(("hold_s", "state"), [(380, "queued"), (30, "running")])
 def test_a_limit_above_the_load_lends_time_too(hold_s, state):
     live = LiveSite(jobs=(JobGroup("work", 8),))
-    live.take_offer("deep", 10, notice_s=400)
+    live.take_floor("deep", 10, notice_s=400)
     assert live.event("cap", 5, hold_s=hold_s, limit_mw=0.065).result == "accepted"
     live.submit("job", time_limit_s=50)
     live.wait(5)
@@ -115,7 +115,7 @@ def test_a_limit_above_the_load_lends_time_too(hold_s, state):
 @pytest.mark.parametrize("pause", ["never", "slice"])
 def test_gangs_that_one_cut_off_server_would_keep_past_their_limit_break_no_booking(pause):
     live = LiveSite(40, jobs=(JobGroup("work", 10),))
-    booked = live.take_offer("e", 10, notice_s=300)
+    booked = live.take_floor("e", 10, notice_s=300)
     target_mw = booked.target_mw + 0.02
     assert live.ask(api.AmendEvent("e", 1, limit_mw=target_mw)).accepted
     live.submit("gang", servers=12, pause=pause, time_limit_s=60)

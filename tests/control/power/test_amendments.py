@@ -74,7 +74,7 @@ def test_an_open_window_cannot_be_moved_and_a_booking_can(live):
 def test_a_window_may_not_grow_over_the_time_in_which_another_event_parks_jobs():
     live = LiveSite()
     live.take_offer("pause", 10, hold_s=30)
-    live.take_offer("park", 10, notice_s=600)
+    live.take_floor("park", 10, notice_s=600)
     answer = live.ask(AmendEvent("pause", 1, hold_s=900))
     assert (answer.accepted, "'park'" in answer.reason) == (False, True)
     assert live.ask(AmendEvent("pause", 1, hold_s=60)).accepted
@@ -149,7 +149,7 @@ def test_a_baseline_that_the_site_could_never_draw_is_a_mistake(live):
 def test_longer_and_deeper_at_once_is_refused_where_longer_alone_is():
     live = LiveSite()
     pause = live.take_offer("pause", 10, hold_s=30)
-    live.take_offer("park", 10, notice_s=600)
+    live.take_floor("park", 10, notice_s=600)
     live.wait(15)
     deeper = {"drop_mw": pause.request.drop_mw + 1e-6, "within_s": 800}
     for extra in ({}, deeper):

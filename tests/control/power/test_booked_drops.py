@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.control.live import LiveSite
+from tests.control.live import DAY_S, LiveSite
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -40,9 +40,29 @@ def test_an_amendment_is_admitted_with_the_fall_so_far():
     live.end_jobs(8)
     live.wait(30)
     refused = live.ask(api.AmendEvent("e", 1, drop_mw=0.09))
-    fresh_mw = live.event("fresh", 10, notice_s=9000, drop_mw=99).feasible_mw
+    fresh_mw = live.event("fresh", 10, notice_s=2970, drop_mw=99).feasible_mw
     assert not refused.accepted
     assert refused.feasible_mw == pytest.approx(fresh_mw, rel=0.02)
+
+
+def test_a_whole_offer_booked_a_day_ahead_can_be_kept_though_nearly_half_of_the_jobs_finish():
+    live = LiveSite()
+    live.take_offer("e", 10, notice_s=DAY_S)
+    live.end_jobs(9)
+    live.wait(15)
+    assert not live.status().at_risk
+    assert live.ask(api.AmendEvent("e", 1, start=live.world.calendar(100), hold_s=10)).accepted
+    live.wait(125)
+    assert live.ask(api.GetEvent("e")).verdict == "kept"
+
+
+def test_a_refusal_says_what_a_fixed_target_could_have_too():
+    live = LiveSite()
+    refusal = live.event("?", 10, notice_s=DAY_S, drop_mw=99)
+    assert "baseline_mw" in refusal.reason
+    terms = {"notice_s": DAY_S, "drop_mw": 1.95 * refusal.feasible_mw}
+    assert live.event("floating", 10, **terms).result == "refused"
+    assert live.event("fixed", 10, **terms, **live.fixed()).result == "accepted"
 
 
 def test_load_that_time_limits_will_end_first_is_not_offered():

@@ -40,8 +40,8 @@ def test_an_event_that_would_pause_jobs_that_must_be_parked_is_offered_what_caps
 
 def test_parking_moves_ahead_of_an_event_that_would_pause_its_jobs():
     live = LiveSite()
-    live.take_offer("park", 10, notice_s=2000)
-    live.take_offer("pause", 10, notice_s=1700, hold_s=600)
+    live.take_floor("park", 10, notice_s=2000)
+    live.take_floor("pause", 10, notice_s=1700, hold_s=600)
     schedule = live.schedule()
     pause = next(limit for limit in schedule.limits if limit.id == "pause")
     assert all(slot.holds and slot.until < pause.due for slot in schedule.slots)
@@ -62,7 +62,7 @@ def test_a_year_of_bookings_is_accepted():
 def booked():
     """Half the servers are free, and the whole offer is booked for twenty days from now."""
     live = LiveSite(jobs=(JobGroup("work", 10, checkpoint_gb=1),))
-    live.take_offer("far", 10, notice_s=20 * DAY_S, hold_s=1800)
+    live.take_floor("far", 10, notice_s=20 * DAY_S, hold_s=1800)
     return live
 
 
@@ -148,7 +148,7 @@ def test_a_gang_that_waits_for_endless_jobs_does_not_idle_the_rest_for_ever():
 
 def test_a_commitment_that_can_no_longer_be_kept_is_named_with_its_hall():
     live = LiveSite(40, layout={"halls": 2})
-    live.take_offer("west", 10, notice_s=2 * DAY_S, hall="1")
+    live.take_floor("west", 10, notice_s=2 * DAY_S, hall="1")
     for server in live.cluster.servers[-8:]:
         server.agent.freeze()
     live.wait(8)
@@ -171,7 +171,7 @@ def test_a_move_may_not_take_the_storage_that_parking_was_promised():
     jobs = JobGroup("work", 12, checkpoint_gb=40), JobGroup("work", 1, checkpoint_gb=3000)
     live = LiveSite(layout={"storage_gb_per_s": 10}, jobs=jobs)
     huge = next(job.id for job in live.cluster.genesis.running if job.spec.checkpoint_gb > 40)
-    live.take_offer("park", 10, notice_s=400)
+    live.take_floor("park", 10, notice_s=400)
     live.wait(3)
     assert live.ask(api.MoveJob(huge)).code == "conflict"
     live.ask(api.CancelEvent("park"))
@@ -200,7 +200,7 @@ def test_a_job_whose_limit_ends_it_just_before_an_event_may_run_on_where_it_is_c
 def test_parked_jobs_return_once_no_event_needs_their_servers_off(why):
     live = LiveSite()
     live.event("week", 10, hold_s=7 * DAY_S, limit_mw=1)
-    live.take_offer("e", 100, hold_s=20)
+    live.take_floor("e", 100, hold_s=20)
     live.wait(50)
     assert live.status().jobs.get("parked")
     if why == "postponed":
@@ -224,7 +224,7 @@ def test_queued_jobs_do_not_take_the_servers_of_parked_ones():
 def test_an_offer_beside_a_chain_of_parking_bookings_lays_out_only_those_near_it():
     live = LiveSite()
     for n in range(1, 31):
-        live.take_offer(f"e{n}", 10, notice_s=3000 * n)
+        live.take_floor(f"e{n}", 10, notice_s=3000 * n)
     schedule, placed = live.schedule(), []
     assert len(schedule.slots) == 30
     place = schedule._place
@@ -236,7 +236,7 @@ def test_an_offer_beside_a_chain_of_parking_bookings_lays_out_only_those_near_it
 
 def test_one_events_pauses_do_not_make_a_gentle_one_block_a_slot():
     live = LiveSite(40)
-    live.take_offer("park", 10, notice_s=400)
+    live.take_floor("park", 10, notice_s=400)
     live.event("gentle", 10, notice_s=20, hold_s=600, drop_mw=0.01)
     live.take_offer("brief", 10, hold_s=20)
     live.wait(25)

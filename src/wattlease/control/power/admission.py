@@ -11,7 +11,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power import gate
-from wattlease.control.power.floors import Floor
+from wattlease.control.power.floors import Floor, watts
 from wattlease.control.power.launches import half_launched
 from wattlease.control.power.limits import BASELINE_S, Limit
 from wattlease.control.power.schedule import Asked, Schedule
@@ -25,6 +25,10 @@ each 0.1 s more gives 0.5% of the site, and leaves that much less for a failover
 OFFER_SLACK = 0.003
 OFFER_FAILOVERS = 3
 """An offer's parking still fits after this many failovers' time."""
+MOST_LOST = 0.5
+"""A booked drop must bear the loss of this share of the load. No job is sure to go on running."""
+LOSING_S = 3600.0
+"""With less notice than this, the share is smaller in proportion."""
 
 
 class FirmOffer(NamedTuple):
@@ -66,8 +70,10 @@ class Admission:
         self._stop_s = max(snapshot.allocations.stops.stop_s(asked.due - asked.start), LEAST_FALL_S)
         quickest_s = min(self._left_s, timing.reach_s + self._stop_s)
         self._sure_s = max(self._left_s - timing.failover_s, quickest_s)
-        self._fall_w = self._wander_w = 0.0
+        self._fall_w = self._wander_w = self._lost_share = 0.0
         if asked.floating:
+            notice_s = asked.start - snapshot.now
+            self._lost_share = float(np.interp(notice_s, (0, LOSING_S), (0, MOST_LOST)))
             self._fall_w = fall_w + lost_w + self._ending_w() + self._lapsing_w()
             self._wander_w = self._baseline_swing_w()
 
@@ -80,7 +86,8 @@ class Admission:
         if urgent:
             level_w, _ = snapshot.held(asked.due, asked.scope)
             held_w = np.where(half_launched(snapshot), NEVER, level_w)
-        target_w = asked.target_w - (self._fall_w + self._wander_w) * drop
+        spare_w = (asked.baseline_w - asked.target_w) * self._lost_share / (1 - self._lost_share)
+        target_w = asked.target_w - (self._fall_w + self._wander_w + spare_w) * drop
         draft = replace(asked, target_w=target_w)
         # More time never hurts, but the cover for a few caps that may fail can grow with it.
         times_s: Iterable[tuple[float, float]]
@@ -123,9 +130,17 @@ class Admission:
             target_w = (*levels_w, target_w)[deepest]
         swing_w = snapshot.swing_margin_w(snapshot.job_swing_w, asked.scope)
         slack_w = OFFER_SLACK * asked.baseline_w + swing_w / 4 + 1.1 * self._wander_w + self._fall_w
-        causes = [why, self._unheard, floor.limited_by(target_w)]
         drop_w = max(asked.baseline_w - target_w - slack_w, 0.0)
-        return FirmOffer(drop_w, "; ".join(filter(None, causes)))
+        causes = [why, self._unheard, floor.limited_by(target_w), self._kept_back(drop_w)]
+        return FirmOffer(drop_w * (1 - self._lost_share), "; ".join(filter(None, causes)))
+
+    def _kept_back(self, drop_w: float) -> str:
+        if (kept_w := drop_w * self._lost_share) < 1:
+            return ""
+        return (
+            f"{watts(kept_w)} is kept back for jobs that may end before the start, which a limit "
+            "or a drop with baseline_mw can have too"
+        )
 
     @property
     def _unheard(self) -> str:
