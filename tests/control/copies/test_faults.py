@@ -52,12 +52,13 @@ def test_a_checkpoint_that_is_on_one_machine_gets_a_copy_on_another():
     assert world.copy_manager.counts() == (0, 0)
 
 
-def test_room_on_one_machine_is_no_room_for_two_copies():
-    world = World(halls="aaaa", hosts="1112")
-    for disk, size_gb in zip(world.disks.values(), (10, 10, 10, 1), strict=True):
+@pytest.mark.parametrize(("hosts", "room_gb"), [("11122", 1), ("1112", 0)])
+def test_room_on_one_machine_is_no_room_for_two_copies(hosts, room_gb):
+    world = World(halls="a" * len(hosts), hosts=hosts)
+    for disk, size_gb in zip(world.disks.values(), (10, 10, 10, 1, 1), strict=False):
         disk.capacity_bytes = size_gb * 10**9
     world.run(1)
-    assert world.copy_manager.room_gb(world.now) == 1
+    assert world.copy_manager.room_gb(world.now) == room_gb
 
 
 def test_a_stalled_store_is_the_last_choice_but_still_one():

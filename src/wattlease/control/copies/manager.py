@@ -4,7 +4,8 @@ A copy manager lives for one term and stores nothing. It rebuilds its view by au
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import combinations
 from math import inf
 from random import Random
 
@@ -212,9 +213,14 @@ class CopyManager:
         return {link.name: link.heard_within(LIVE_S, now) for link in self._stores}
 
     def room_gb(self, now: float) -> float:
-        """How much more can be checkpointed, in two copies, with a store lost if none is yet."""
+        """How much more can be checkpointed, in two copies, with any store lost if none is yet."""
+        live = [link for link in self._stores if link.heard_within(LIVE_S, now)]
+        left = combinations(live, min(len(live), max(len(self._stores) - 1, 0)))
+        return min(map(self._room_on_gb, left))
+
+    def _room_on_gb(self, links: Iterable[StoreLink]) -> float:
         by_machine: defaultdict[str, float] = defaultdict(float)
-        for link in sorted(self._able(now), key=_free_gb)[: len(self._stores) - 1]:
+        for link in (link for link in links if link.has_room):
             by_machine[self._spread.machine(link.name)] += _free_gb(link)
         free_gb = sorted(by_machine.values())
         return min(sum(free_gb) / COPIES, sum(free_gb[:-1]))

@@ -13,6 +13,8 @@ MOST_LEAVING = 1000
 """Jobs that are being checkpointed to leave, at one time."""
 TURN_S = 3.0
 """What one job's leaving takes beside its safe point and its bytes."""
+LEAST_GB = 1e-9
+"""A checkpoint that is declared empty still needs two stores that can take it."""
 PROMPT_S = 1.0
 """Jobs that begin a checkpoint within this take turns at the storage. Others are asked at once."""
 DELAY_CLASSES_S = (5.0, 15.0, 45.0, 135.0, 405.0)
@@ -85,7 +87,8 @@ class Parking:
         self.power_w = np.minimum.accumulate(levels_w)
         self._rising_w = -self.power_w
         # Jobs that cannot save, or are past the stores' sure room, are tried but back no promise.
-        with_room = fitting(load.checkpoint_gb[self.heads], rates.room_gb)
+        sizes_gb = np.maximum(load.checkpoint_gb, LEAST_GB * ~load.leaving)
+        with_room = fitting(sizes_gb[self.heads], rates.room_gb)
         sure = min(with_room, int((~load.saves_fail[self.heads]).sum()))
         self.power_w[sure:] = self.power_w[sure]
         rise_s = gangs.sum(inventory.checkpoint_w) / rates.ramp_w_per_s
