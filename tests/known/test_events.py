@@ -61,13 +61,13 @@ def test_a_booked_drop_is_kept_though_every_lease_lapsed_just_before_its_start()
     assert live.ask(api.GetEvent("e")).verdict == "kept"
 
 
-@known("a job that was not in the sample counts like those that were")
-def test_an_offer_is_kept_though_a_new_job_goes_on_drawing_when_frozen():
+@known("small jobs that were not in the sample count like those that were")
+def test_an_offer_is_kept_though_many_new_jobs_go_on_drawing_when_frozen():
     live = LiveSite(jobs=(JobGroup("work", 12),))
-    live.submit("odd", servers=8, pause="freeze")
+    live.cluster.plant.physics._paused_w[~live.snapshot().has_job] = 4000
+    for number in range(8):
+        live.submit(f"odd{number}", pause="freeze")
     live.wait(20)
-    odd = live.leader.allocations.servers_of[13]
-    live.cluster.plant.physics._paused_w[odd] = 4000
     event = whole_offer(live, 10, hold_s=10)
     live.wait(15)
     assert live.power_mw() <= 1.03 * event.target_mw

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.control.live import LiveSite
 from tests.control.metering.test_reports import ask
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, offer, play, site
 from wattlease.cli.stop_text import stop_summary
@@ -69,6 +70,27 @@ def test_the_largest_job_of_a_kind_is_in_its_first_sample(pause):
     run = started(25, jobs=(JobGroup("work", 37, pause=pause), JobGroup("work", 1, 3, pause=pause)))
     allocations = run.cluster.leader().core.leader.allocations
     assert allocations.stops.own[allocations.gangs.size.argmax()]
+
+
+@pytest.mark.parametrize("after_s", [4, 30])
+def test_an_offer_is_kept_though_a_large_new_job_goes_on_drawing_when_frozen(after_s):
+    live = LiveSite(jobs=(JobGroup("work", 12),))
+    live.cluster.plant.physics._paused_w[~live.snapshot().has_job] = 4000
+    live.submit("odd", servers=8, pause="freeze")
+    live.wait(after_s)
+    event = live.take_offer("e", 10, hold_s=10)
+    live.wait(15)
+    assert live.power_mw() <= event.target_mw
+
+
+@pytest.mark.parametrize("pause", ["slice", "freeze"])
+def test_a_large_new_job_is_held_back_only_until_it_has_been_measured(pause):
+    live = LiveSite(SERVERS, layout=LAYOUT, jobs=(JobGroup("work", 30, pause=pause),))
+    live.submit("large", servers=4, pause=pause)
+    live.wait(3)
+    assert live.status().stops[0].held_back_mw > 0
+    live.wait(25)
+    assert live.status().stops[0].held_back_mw == 0
 
 
 def test_a_gang_whose_stop_could_not_be_read_is_tried_again_before_its_kind_is_offered():

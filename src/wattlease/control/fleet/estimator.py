@@ -135,8 +135,7 @@ class Estimator:
 
     def _likely(self, stop: StopCurve) -> StopCurve:
         """A freeze that has not been measured backs no promise, yet it most likely works."""
-        stops = self._allocations.stops
-        if (known := stops.known[stops.kinds] | stops.own).all():
+        if (known := ~self._allocations.stops.unknown).all():
             return stop
         return stop._replace(left=stop.left * self._allocations.gangs.servers(known))
 

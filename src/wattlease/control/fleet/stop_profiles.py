@@ -5,7 +5,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask, sum_by
 from wattlease.ledger.records import State
 from wattlease.ledger.stops import StopSample, stop_kind
-from wattlease.model.site import Site
+from wattlease.model.site import SILENT_SHARE, Site
 from wattlease.model.stop_curves import NO_FALL, READ_EVERY_S, StopMeasure
 
 FIRST_FORMAT = 3
@@ -13,6 +13,8 @@ NO_FREEZE = StopMeasure(left=1.0)
 """A freeze takes nothing from it."""
 SPREADS = 3.0
 """Jobs that have not been measured count this many standard errors worse than the sample."""
+LARGER = 1.5
+"""A sample does not stand for a job that is this many times as large as any in it."""
 WIDTH_NOISE_S = 0.015
 """The deviation of one slice's measured width. Only many samples can show a smaller overrun."""
 
@@ -62,9 +64,11 @@ class StopProfiles:
         self.own: Mask = ~np.isnan(own[0])
         """By job: it has been measured itself."""
         self.samples = [state.stops.get(name, []) for name in self.names]
-        self.known: Mask = np.array([*map(bool, self.samples), True])
+        self._most_servers = np.array([*(self._reach(x, state) for x in self.samples), np.inf])
+        self.unknown: Mask = ~self.own & (size > self._most_servers[self.kinds])
+        """By job: nothing that has been measured stands for it."""
         # A few large gangs among many small jobs average out no better than a few jobs do.
-        size = size * ~self.own
+        size = size * ~self.own * ~self.unknown
         total, squares = (sum_by(self.kinds, each, count + 1) for each in (size, size * size))
         jobs = total * total / np.maximum(squares, 1)
         self._usual = [self._expected(kind, jobs[kind]) for kind in range(count)]
@@ -73,6 +77,8 @@ class StopProfiles:
         # One width is a noisy figure, so it stands only where it is clearly not the kind's.
         own_s, usual_s = self.by_job[2], usual[2, self.kinds]
         self.by_job[2] = np.where(abs(own_s - usual_s) > READ_EVERY_S, own_s.clip(0), usual_s)
+        unmeasured = np.array([self._unmeasured(kind).values for kind in range(count + 1)]).T
+        self.by_job[:, self.unknown] = unmeasured[:, self.kinds[self.unknown]]
 
     def stop_s(self, ahead_s: float) -> float:
         """The time to allow for stops: for the slowest that is of any use with this notice."""
@@ -85,12 +91,23 @@ class StopProfiles:
         """For a job that has not been measured itself."""
         return self._usual[kind]
 
-    def for_new(self, workload: int, sliced: bool) -> StopMeasure:
-        return self._usual[2 * workload + sliced]
+    def for_new(self, workload: int, sliced: bool, servers: int) -> StopMeasure:
+        kind = 2 * workload + sliced
+        return self._unmeasured(kind) if servers > self._most_servers[kind] else self._usual[kind]
+
+    def _reach(self, samples: list[StopSample], state: State) -> float:
+        """The most servers of a job that these stand for.
+
+        A mistake about one within the fault budget costs no more than its being cut off.
+        """
+        sizes = [state.jobs[x.job].spec.servers for x in samples if x.job in state.jobs]
+        most = max(LARGER * max(sizes, default=np.inf), SILENT_SHARE * len(self._site.servers))
+        return most if samples else 0.0
 
     def _expected(self, kind: int, jobs: float) -> StopMeasure:
-        if self.samples[kind]:
-            return expected(self.samples[kind], jobs)
+        return expected(self.samples[kind], jobs) if self.samples[kind] else self._unmeasured(kind)
+
+    def _unmeasured(self, kind: int) -> StopMeasure:
         if is_sliced(kind):
             return NO_FALL
         return NO_FREEZE if self._measurable else StopMeasure()

@@ -11,7 +11,7 @@ from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.grants import Grants
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.stop_profiles import FIRST_FORMAT, StopProfiles
+from wattlease.control.fleet.stop_profiles import FIRST_FORMAT, LARGER, StopProfiles
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.ramp import SUSTAINED
@@ -26,9 +26,7 @@ from wattlease.model.timing import LeaseTime
 FIRST_SAMPLE = 8
 """How many jobs of a new kind are tried at once, if the ramp has room for them."""
 ENOUGH = 4
-"""It is logged, and so offered, once it has this many samples or no more jobs to try."""
-LARGER = 1.5
-"""Nor while it has a job that draws this many times as much as any that was tried."""
+"""It is logged, and so offered, with this many samples and no `LARGER` job left to try."""
 GANG_TRIES = 3
 ROUTINE_S = 600.0
 ROUTINE_SHARE = 0.01
@@ -150,7 +148,7 @@ class StopProber:
             self._watch(snapshot, sliced & _steady(snapshot))
         hopeless = [kind for kind, count in self._failures.items() if count >= FIRST_SAMPLE]
         asked = [question.kind for question in self._open.values()]
-        new = fresh & ~self._stops.known[kinds] & ~np.isin(kinds, hopeless + asked)
+        new = fresh & self._stops.unknown & ~np.isin(kinds, hopeless + asked)
         self._due, unfinished = False, set()
         if (new.any() or now >= self._routine_at) and not self._event_is_close(now):
             steps_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)

@@ -122,7 +122,9 @@ class Load:
         for spec, its_servers, ends_at, phase_s in arrivals:
             workload = inventory.workload_index[spec.workload]
             span_w = snapshot.profiles.new_span_w(workload)
-            stop = snapshot.allocations.stops.for_new(workload, spec.pause == "slice")
+            stop = snapshot.allocations.stops.for_new(
+                workload, spec.pause == "slice", len(its_servers)
+            )
             stops += [stop.values] * len(its_servers)
             servers += its_servers
             rows += [

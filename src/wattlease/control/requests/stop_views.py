@@ -14,11 +14,11 @@ from wattlease.model.views import StopView
 def stop_views(snapshot: FleetSnapshot, scope: int) -> list[StopView]:
     """One for each kind of job that may be paused and runs in the scope."""
     gangs, inventory, stops = snapshot.gangs, snapshot.inventory, snapshot.allocations.stops
-    count = len(stops.known)
+    count = len(stops.names) + 1
     stoppable = snapshot.allocations.pausable[gangs.heads] & snapshot.jobs_within(scope)
     jobs, measured = (sum_by(stops.kinds, x, count) for x in (stoppable, stoppable & stops.own))
     held_w = np.zeros(count)
-    if (unknown := stoppable & ~stops.known[stops.kinds]).any():
+    if (unknown := stoppable & stops.unknown).any():
         rated = replace(snapshot.draws, stop=StopCurve(*np.zeros_like(snapshot.draws.stop)))
         now_w, rated_w = (each.stopped_w(inventory.min_cap_w) for each in (snapshot.draws, rated))
         held_w += sum_by(stops.kinds, gangs.sum(now_w - rated_w) * unknown, count)
