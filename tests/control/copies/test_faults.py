@@ -1,5 +1,6 @@
 """Stores that share a machine, stall, or stop."""
 
+import pytest
 from msgspec.structs import replace
 
 from tests.control.copies.world import World
