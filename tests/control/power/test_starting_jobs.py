@@ -42,8 +42,8 @@ def test_a_job_that_was_reading_its_input_is_not_held_below_its_declared_draw():
 @pytest.mark.parametrize(("pause", "limit_mw"), [("never", 0.075), ("freeze", 0.045)])
 def test_an_event_leaves_no_gang_half_launched(pause, limit_mw):
     """Each gang is too large for the ramp to launch in one second."""
-    live = LiveSite(24, jobs=(JobGroup("work", 4),), layout={"ramp_mw_per_s": 0.02})
-    live.end_jobs(4)
+    live = LiveSite(24, jobs=(JobGroup("work", 1, 4),), layout={"ramp_mw_per_s": 0.02})
+    live.end_jobs(1)
     live.wait(5)
     for number in range(4):
         live.submit(f"gang{number}", servers=6, pause=pause)
