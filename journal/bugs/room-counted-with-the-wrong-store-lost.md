@@ -8,8 +8,7 @@ parked, and power was four times the target.
 **Cause.** Copies had come to need two machines, but the room was still worked out with the roomiest store lost. A full store also counted
 as the lost one, though a full store is no fault.
 
-**Fix.** The room is the least over the loss of each live store. A checkpoint that is declared empty needs some room too, and no job is sent
-away while no two machines can take its copies.
+**Fix.** The room is the least over the loss of each live store. A checkpoint that is declared empty needs some room too.
 
 **Test.** `test_room_on_one_machine_is_no_room_for_two_copies` in `tests/control/copies/test_faults.py`, which had asserted the wrong room,
 and the full store in `test_manager.py`.

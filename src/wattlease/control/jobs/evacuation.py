@@ -91,7 +91,7 @@ class Evacuation:
         idle = self._idle(snapshot.now)
         if self.commitments.near or drained.any():
             schedule = self.schedules.current(snapshot)
-            no_stores = not self.copy_manager.takes_shards(snapshot.now)
+            no_stores = sum(self.copy_manager.up(snapshot.now).values()) < 2
             queue = DepartureQueue(self.decisions, snapshot, resting | no_stores, idle)
             self.promised.tick(schedule, queue)
             if not self.parking:
