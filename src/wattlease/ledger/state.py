@@ -238,7 +238,7 @@ class Ledger:
             earlier = all_terms(event)
             event.first_request = event.first_request or event.request
             event.revision, event.request = amended.revision, amended.request
-            if amended.start != event.start and amended.start > record.at:
+            if amended.start != event.start and (record.format >= 4 or amended.start > record.at):
                 event.fallen_w = None
             event.start, event.target_w = amended.start, amended.target_w
             event.steps, event.refused_attempts, event.refusals = amended.steps, [], {}

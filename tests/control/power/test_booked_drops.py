@@ -1,5 +1,6 @@
 """A booked drop is owed from the load at its start, whatever else goes on until then."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -17,11 +18,11 @@ def fallen_mw(live, name):
 
 def test_jobs_that_end_while_servers_are_already_asleep_for_it_still_count():
     live = LiveSite(24, jobs=(JobGroup("work", 20),))
-    live.event("e", 10, hold_s=300, notice_s=150, drop_mw=0.02)
-    live.wait(60)
+    live.event("e", 10, hold_s=300, notice_s=150, drop_mw=0.095)
+    live.wait(110)
     assert live.ask(api.GetEvent("e")).state == "shedding"
     live.end_jobs(8)
-    live.wait(95)
+    live.wait(45)
     assert fallen_mw(live, "e") == pytest.approx(8 * JOB_MW, rel=0.03)
 
 
@@ -331,3 +332,31 @@ def test_a_deep_drop_is_kept_while_sliced_jobs_end_and_are_replaced_from_the_que
     live.wait(90)
     assert "queued" not in live.status().jobs
     assert live.ask(api.GetEvent("e")).verdict == "kept"
+
+
+def lighten(live, count, by_w=4000):
+    """These jobs go on to a phase that draws less."""
+    physics = live.cluster.plant.physics
+    at = np.flatnonzero(physics.running)[:count]
+    physics._high_w[at] -= by_w
+    physics._low_w[at] -= by_w
+
+
+def test_an_empty_server_does_not_keep_a_booked_drop_from_following_the_meter():
+    live = LiveSite(21, jobs=(JobGroup("work", 20),))
+    live.event("e", 10, hold_s=300, notice_s=45, drop_mw=0.03)
+    live.wait(15)
+    lighten(live, 5)
+    live.wait(60)
+    assert fallen_mw(live, "e") == pytest.approx(0.02, rel=0.03)
+    assert live.status().servers.off == 1
+
+
+def test_a_start_that_is_moved_to_now_takes_the_load_as_it_is_now():
+    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
+    live.event("e", 500, drop_mw=0.01)
+    live.end_jobs(4)
+    live.wait(20)
+    assert live.ask(api.AmendEvent("e", 1, start=live.world.calendar(0), deadline_s=10)).accepted
+    live.wait(2)
+    assert fallen_mw(live, "e") == pytest.approx(4 * JOB_MW, rel=0.03)

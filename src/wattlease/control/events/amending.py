@@ -46,7 +46,7 @@ def amended(old: EventRecord, amendment: AmendEvent, actor: str, now: datetime) 
     new.start = amendment.start or old.start
     if now >= old.due:
         _amend_open(old, new, amendment, now)
-    elif new.start != old.start and new.start > now:
+    elif new.start != old.start:
         new.fallen_w = None
     new.terms = [*all_terms(old), newest_terms(new, actor, now, amendment.within_s)]
     return new

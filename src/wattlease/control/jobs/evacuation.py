@@ -122,13 +122,19 @@ class Evacuation:
             ):
                 queue.send(job, "moved", hall)
 
+    def _follows_load(self, limit: Limit) -> bool:
+        """A booked drop does so by the meter until its start, and to act for it would end that."""
+        event = self.allocations.ledger.open_events.get(limit.id)
+        floats = limit.floating and (event is None or bool(event.request.drop_mw))
+        return floats and limit.id not in self.commitments.acting
+
     def _save_throughput(
         self, limit: Limit, schedule: Schedule, capacity: Capacity, queue: DepartureQueue
     ) -> None:
         snapshot = schedule.floor_cache.snapshot
         wanted = levels(limit, snapshot)
         savings = worthwhile(wanted, snapshot, queue.able & snapshot.jobs_within(limit.scope))
-        if (savings.sleepy & ~snapshot.has_job).any():
+        if (savings.sleepy & ~snapshot.has_job).any() and not self._follows_load(limit):
             self.commitments.act_for(limit.id)
             self._slept_for[limit.id] = savings.sleepy | self._slept_for.get(limit.id, False)
         moving = bool(len(savings.moves) and self.allocations.departing)
@@ -138,7 +144,9 @@ class Evacuation:
             self.commitments.act_for(limit.id)
             queue.send(job, "moved", hall)
             moving = True
-        for _, job in () if moving else jobs_in(snapshot, _few(limit, schedule, savings.parks)):
+        if moving or self._follows_load(limit):
+            return
+        for _, job in jobs_in(snapshot, _few(limit, schedule, savings.parks)):
             if queue.has_room(job) and capacity.has_storage_for(job):
                 self.commitments.act_for(limit.id)
                 self._parked_for[job.number] = limit.id
