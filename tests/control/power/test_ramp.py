@@ -168,3 +168,17 @@ def test_the_last_rank_of_a_gang_that_is_resumed_in_parts_has_the_ramp_to_itself
     assert running.all()
     power_w = np.array(waking) * (GPU.min_cap_w - GPU.idle_w)
     assert (power_w[20:] - power_w[:-20]).max() <= 18_000
+
+
+def test_jobs_that_came_to_want_more_while_they_were_capped_rise_within_the_limit():
+    work = replace(WORK, busy_w=5000)
+    jobs, layout = (JobGroup("work", 16, pausable=False),), {"ramp_mw_per_s": 0.01}
+    live = LiveSite(16, workloads=(work,), jobs=jobs, layout=layout)
+    assert live.event("e", 5, hold_s=5, limit_mw=0.078).result == "accepted"
+    live.wait(7)
+    for column in range(16):
+        live.cluster.plant.physics.load(column, replace(work, busy_w=7000), 0.0)
+    live.wait(20)
+    power_w = np.array([sample.site_w for sample in live.cluster.samples if sample.t_s > 0])
+    assert power_w[-1] == pytest.approx(16 * 7000)
+    assert (power_w[20:] - power_w[:-20]).max() <= 10_000

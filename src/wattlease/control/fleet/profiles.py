@@ -41,14 +41,6 @@ class Profiles:
         self.slowdown = self._declared.copy()
         self._probed_since = np.full(len(self._declared), NEVER)
 
-    @property
-    def understated(self) -> float:
-        """The most that any workload draws beyond idle, over what it is declared to."""
-        site = self._inventory.site
-        idle_w = np.array([site.type_named[each.server_type].idle_w for each in site.workloads])
-        ratios = (self.busy_w[:-1] - idle_w) / np.maximum(self.declared_w[:-1] - idle_w, 1.0)
-        return float(ratios.max(initial=0.0))
-
     def new_span_w(self, workload: int) -> tuple[float, float]:
         """The least and most that a job draws a server, until it has been watched."""
         want_w, swing = max(self.declared_w[workload], self.busy_w[workload]), self.swing[workload]

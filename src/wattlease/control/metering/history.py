@@ -96,7 +96,6 @@ class History:
         self.contact: Contact | None = None
         self._free = [deque[Span](maxlen=KEPT_SPANS) for _ in range(halls + 1)]
         self._demand_w = np.zeros(halls + 1)
-        self._understated = 1.0
         self._moved_w = np.zeros(halls + 1)
         """By scope: the demand that events have moved out, which is no fall in its load."""
         self.left: set[tuple[int, int]] = set()
@@ -127,19 +126,23 @@ class History:
         if not spans_s.any():
             return None
         ended_w = np.average(demand_w, weights=spans_s) - self._demand_w[scope]
-        ended_w = max(float(ended_w), 0.0) * self._understated
+        ended_w = max(float(ended_w), 0.0)
         return ScopeLoad(float(np.average(power_w, weights=spans_s)) - ended_w, ended_w)
 
     def is_free(self, scope: int) -> bool:
         """Whether its readings count for baselines now."""
         return bool(self._is_free()[scope])
 
-    def note_demand(self, by_hall_w: Floats, moved_w: Floats, understated: float) -> None:
-        """What the jobs are declared to draw beyond idle, and by what factor that may be low.
+    def note_demand(self, by_hall_w: Floats, moved_w: Floats, more_ended_w: Floats) -> None:
+        """What the jobs are declared to draw beyond idle, and how much more has just ended.
 
-        Measured draws would do no better: their noise, times all jobs, would read as a fall.
+        A sum of measured draws would read its noise as a fall, and differ between leaders. So
+        only a job that comes or goes is put right, in the readings that it is held against.
         """
-        self._understated = understated
+        for spans, more_w in zip(self._free, with_site(more_ended_w).tolist(), strict=True):
+            for _ in range(len(spans) if more_w else 0):
+                end_s, span_s, power_w, demand_w = spans.popleft()
+                spans.append((end_s, span_s, power_w, demand_w + more_w))
         self._moved_w = np.append(moved_w, 0.0) + self._inherited_w
         self._demand_w = with_site(by_hall_w) + self._moved_w
 

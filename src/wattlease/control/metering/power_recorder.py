@@ -4,7 +4,7 @@ from dataclasses import InitVar, dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats
+from wattlease.control.arrays import LONG_AGO, Mask
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
@@ -17,6 +17,7 @@ from wattlease.control.metering.sampling import Sampler
 from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.metering.trace_recorder import MAX_RECOVERY_S, TraceRecorder
+from wattlease.control.metering.turnover import Turnover
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.limits import Limit
@@ -64,6 +65,7 @@ class PowerRecorder:
         self.throughput = Throughput(self.inventory, self.ledger, self.allocations, self.fleet)
         self._worked_at = self._demanded_at = LONG_AGO
         self._leavers = Leavers(self.allocations, self.history)
+        self._turnover = Turnover(self.inventory.count)
         self.recorder = TraceRecorder(
             self.inventory,
             self.ledger,
@@ -101,7 +103,7 @@ class PowerRecorder:
             rising = waiting_w > RECOVERED * inventory.by_hall(snapshot.estimate_w)
             away = inventory.by_hall(snapshot.returning) > 0
             self._limited_at[limited] = now
-            self._busy_at[limited | rising | away | (self.ledger.job_counts["parked"] > 0)] = now
+            self._busy_at[limited | rising | away | self._parked_from()] = now
             unsettled = now - self._busy_at <= self._settle_s
             was_held = history.held
             history.held = limited | (
@@ -117,27 +119,32 @@ class PowerRecorder:
         )
         return news or history.acting != was
 
-    def _demand_w(self, snapshot: FleetSnapshot) -> Floats:
-        """By hall. A job that is parked or has crashed still counts where it last was."""
-        allocations, inventory = self.allocations, self.inventory
-        done = (snapshot.phase == Phase.DONE) & snapshot.current
-        busy_w = (
-            np.minimum(snapshot.profiles.declared_w[allocations.workload], inventory.peak_w)
-            - inventory.idle_w
-        )
-        demand_w = inventory.by_hall(busy_w * ((allocations.number > 0) & ~done))
-        for job in allocations.interrupted.values():
-            if (home := inventory.site.index_of.get(job.servers[0])) is not None:
-                demand_w[inventory.hall[home]] += snapshot.demand_w(job.spec, home)
-        return demand_w
+    def _parked_from(self) -> Mask:
+        """The halls that are waiting for parked jobs to come back."""
+        inventory, halls = self.inventory, np.zeros(self.inventory.halls, bool)
+        for job in (
+            self.allocations.interrupted.values() if self.ledger.job_counts["parked"] else ()
+        ):
+            home = inventory.site.index_of.get(job.servers[0])
+            if job.state == "parked" and home is not None:
+                halls[inventory.hall[home]] = True
+        return halls
 
     def note_demand(self, snapshot: FleetSnapshot, afresh: bool = False) -> None:
         """An answer needs it `afresh`, so that its fall in load and its floor are of one moment."""
-        history, now = self.history, snapshot.now
-        if afresh or now - self._demanded_at >= IDLE_WORK_S:
-            self._demanded_at = now
-            demand_w, moved_w = self._demand_w(snapshot), self._leavers.moved_w(snapshot)
-            history.note_demand(demand_w, moved_w, snapshot.profiles.understated)
+        if not afresh and snapshot.now - self._demanded_at < IDLE_WORK_S:
+            return
+        allocations, inventory, history = self.allocations, self.inventory, self.history
+        self._demanded_at = snapshot.now
+        busy = (allocations.number > 0) & ~((snapshot.phase == Phase.DONE) & snapshot.current)
+        busy_w = np.minimum(snapshot.profiles.declared_w[allocations.workload], inventory.peak_w)
+        demand_w = inventory.by_hall((busy_w - inventory.idle_w) * busy)
+        # A job that is parked or has crashed still counts where it last was.
+        for job in allocations.interrupted.values():
+            if (home := inventory.site.index_of.get(job.servers[0])) is not None:
+                demand_w[inventory.hall[home]] += snapshot.demand_w(job.spec, home)
+        more_ended_w = self._turnover.note(snapshot, busy, busy_w, history.held)
+        history.note_demand(demand_w, self._leavers.moved_w(snapshot), more_ended_w)
 
     def sample(self, snapshot: FleetSnapshot) -> bool:
         """True if that completes a second."""

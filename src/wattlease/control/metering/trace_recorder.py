@@ -85,6 +85,7 @@ class TraceRecorder:
         site = self.inventory.site
         self._lead = timedelta(seconds=lead_s(site.timing, site.ratings))
         self._recordings: dict[str, Recording] = {}
+        self._took_over_on = self.clock.calendar(now)
         self._claims = Claims(self.inventory, self.history)
         self._exits = Exits(self.inventory, self.allocations, self.clock)
         self._departed: list[Departure] = []
@@ -197,7 +198,10 @@ class TraceRecorder:
         recording = Recording(self.inventory.scope(event.request.hall), from_s, now)
         if event.points and self.ledger.state.format >= 4:
             since = event.costed_until or event.due
-            recording.uncosted_s = max((min(calendar, event.end) - since).total_seconds(), 0.0)
+            if event.revision:  # While it was put off it cost nothing.
+                since = max(since, min(event.terms[-1].changed_at or since, self._begins(event)))
+            if since < self._took_over_on:
+                recording.uncosted_s = max((min(calendar, event.end) - since).total_seconds(), 0.0)
         return recording
 
     def _charge(self, traced: list[EventRecord], calendar: datetime, now: LeaseTime) -> None:

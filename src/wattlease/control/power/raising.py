@@ -77,7 +77,10 @@ def wanted_raises(
     low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], inventory.idle_w[at]
     # A cap also holds back what a checkpoint that is being written would add.
     peak_w = high_w * MISJUDGED + inventory.checkpoint_w[at] * (snapshot.phase[at] == Phase.SAVING)
-    most_w = np.minimum(np.where(snapshot.measured[at], peak_w, np.inf), inventory.peak_w[at])
+    # One that sits at a cap just above its old peak has come to want more while it was held down.
+    outgrown = (from_w >= peak_w - 1) & (fleet.readings["draw_w"][at] > (high_w + peak_w) / 2)
+    known = snapshot.measured[at] & ~(outgrown & ~resumes)
+    most_w = np.minimum(np.where(known, peak_w, np.inf), inventory.peak_w[at])
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
     above = settled[at] & (from_w >= most_w - 1)
     step_w = np.where(above, goal_w, np.clip(most_w, from_w, np.maximum(goal_w, from_w)))

@@ -1,0 +1,69 @@
+"""A fall in load is what the jobs that ended were drawing, whatever they declared."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.model import api
+from wattlease.model.jobs import JobSpec
+from wattlease_lab.scenario.schema import JobGroup
+
+JOB_W = WORK.busy_w - GPU.idle_w
+
+
+def held_site(**odd):
+    """Four odd jobs and four honest ones, under an event that leaves no second free."""
+    workloads = WORK, replace(WORK, name="odd", **odd)
+    live = LiveSite(8, workloads=workloads, jobs=(JobGroup("odd", 4), JobGroup("work", 4)))
+    live.wait(25)
+    assert live.event("first", 5, hold_s=100, drop_mw=0.001).result == "accepted"
+    live.wait(3)
+    return live
+
+
+def end(live, workload, count):
+    for job in [x for x in live.cluster.genesis.running if x.spec.workload == workload][:count]:
+        live.ask(api.CancelJob(job.id))
+    live.wait(5)
+
+
+def ended_w(live):
+    return live.leader.history.load(WHOLE_SITE).ended_w
+
+
+def test_light_jobs_take_only_their_own_draw_away():
+    live = held_site(true_busy_w=1800)
+    end(live, "odd", 4)
+    assert ended_w(live) == pytest.approx(4 * (1800 - GPU.idle_w), rel=0.1)
+
+
+def test_an_understated_workload_does_not_swell_the_others():
+    live = held_site(busy_w=3000, true_busy_w=WORK.busy_w)
+    end(live, "work", 2)
+    assert ended_w(live) == pytest.approx(2 * JOB_W, rel=0.05)
+
+
+@pytest.mark.parametrize("workload", ["work", "odd"])
+def test_a_new_job_makes_up_for_as_much_as_it_draws_and_a_new_leader_knows(workload):
+    live = held_site(busy_w=3000, true_busy_w=WORK.busy_w)
+    end(live, "odd", 2)
+    live.ask(api.SubmitJob("new", JobSpec(workload)))
+    live.wait(10)
+    assert live.state("new") == "running"
+    live.cluster.leader().kill()
+    live.wait(4)
+    end(live, "odd", 3)
+    assert ended_w(live) == pytest.approx(2 * JOB_W, rel=0.05)
+
+
+def test_a_job_that_is_parked_in_one_hall_does_not_hold_anothers_baseline():
+    live = LiveSite(8, layout={"halls": 2}, jobs=(JobGroup("work", 8, checkpoint_gb=1),))
+    live.wait(10)
+    live.take_offer("long", 50, hold_s=1800, hall="1")
+    live.wait(50)
+    assert live.leader.ledger.job_counts["parked"]
+    assert live.event("slight", 5, hold_s=2, hall="0", drop_mw=0.001).result == "accepted"
+    live.wait(20)
+    assert live.leader.history.held.tolist() == [False, True]
