@@ -27,7 +27,7 @@ def test_a_site_of_two_keeps_an_event_with_one_stuck_cap():
     assert live.power_mw() <= 1.03 * event.target_mw
 
 
-@known("nothing measures how fast caps are")
+@known("only an event shows how fast caps are, and this is the first")
 def test_a_short_deadline_is_met_though_caps_are_slower_than_rated():
     slow = PhysicsSettings(true_cap_settle_s=5, cap_fail_rate=0, cap_stuck_share=0)
     live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),), physics=slow)

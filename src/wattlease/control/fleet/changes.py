@@ -9,6 +9,7 @@ from wattlease.control.fleet.standing import Standing
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
+from wattlease.model.timing import Ratings
 
 ERROR_SAMPLES = 10
 """A server's error is the mean of about this many readings."""
@@ -27,7 +28,7 @@ FAR_ABOVE = 1.05
 class Changes:
     def __init__(self, inventory: Inventory) -> None:
         self._inventory = inventory
-        self._timing, self._ratings = inventory.site.timing, inventory.site.ratings
+        self._timing = inventory.site.timing
         count = inventory.count
         self._cap_w = np.zeros(count, np.float32)
         self._running = np.zeros(count, bool)
@@ -43,7 +44,8 @@ class Changes:
         """When the last change began."""
         self.was_w = np.zeros(count, np.float32)
         """Its level then."""
-        self._from_w = np.zeros(count, np.float32)
+        self.from_w = np.zeros(count, np.float32)
+        """Where its last cap started from."""
         self._capped_at = np.full(count, LONG_AGO)
         self._failed_at = np.full(count, LONG_AGO)
         self._reading_w: Floats = np.zeros(count, np.float32)
@@ -56,6 +58,10 @@ class Changes:
         """Its meter has long repeated a value that is under what its job should draw."""
         self.proved_cap_w = inventory.peak_w.copy()
         """The highest cap that it has had since its meter last showed one holding it down."""
+
+    @property
+    def _ratings(self) -> Ratings:
+        return self._inventory.ratings
 
     def note_raises(self, rise_cap_w: Floats) -> None:
         """One that was sent since the last look may be acknowledged, and over, by this one."""
@@ -220,7 +226,7 @@ class Changes:
         lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
         cap_w[at] = from_w = np.where(self._silent[at] & ran[at] & ~unreported, lapsed_w, from_w)
         moved = to_w != self._cap_w[at]
-        self._from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
+        self.from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
         self._capped_at[at[moved]] = heard[moved]
         # A job that starts under a cap that is still falling starts above its level.
         ran = ran.copy()
@@ -235,7 +241,7 @@ class Changes:
     def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
         """How far each one's last reported cap has got by then."""
         left, _ = cap_course(self._ratings, at - self._capped_at[servers])
-        return self._cap_w[servers] + (self._from_w[servers] - self._cap_w[servers]) * left
+        return self._cap_w[servers] + (self.from_w[servers] - self._cap_w[servers]) * left
 
     def _start_w(self, servers: Ints, from_w: Floats, to_w: Floats, draws: Draws) -> Floats:
         """A cap falls in a straight line, from no higher than the most that its job can want."""

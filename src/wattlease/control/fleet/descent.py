@@ -9,9 +9,9 @@ import numpy as np
 from wattlease.control.arrays import Floats, Mask
 from wattlease.control.fleet.allocations import Gangs
 from wattlease.control.fleet.allowances import Risks
+from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.ripple import Pulses, clipped_slice
 from wattlease.control.fleet.stops import StopCurve
-from wattlease.model.site import Site
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
 
@@ -163,14 +163,14 @@ class Draws:
 class Descent:
     """Where servers are `left_s` after they are given orders, which take `reach_s` to arrive."""
 
-    site: Site
+    inventory: Inventory
     draws: Draws
     left_s: float
     reach_s: float
 
     def capped_w(self, from_w: Floats, drop_w: Floats) -> Floats:
         """If a cap arrives that takes `drop_w` off in the end."""
-        left = _expected_left(self.site.ratings, self.left_s - self.reach_s)
+        left = _expected_left(self.inventory.ratings, self.left_s - self.reach_s)
         return from_w - drop_w * np.float32(1 - left)
 
     def paused_w(self, pause_s: Floats, from_cap_w: Floats, to_cap_w: Floats) -> Floats:
@@ -182,11 +182,13 @@ class Descent:
         from_w = draws.stopped_w(from_cap_w)
         stopped_w = self.capped_w(from_w, np.maximum(from_w - draws.stopped_w(to_cap_w), 0))
         elapsed_s = self.left_s - self.reach_s - pause_s - draws.stop.lag_s
-        return stopped_w + (draws.high_w - stopped_w) * pause_course(self.site.ratings, elapsed_s)
+        return stopped_w + (draws.high_w - stopped_w) * pause_course(
+            self.inventory.ratings, elapsed_s
+        )
 
     def cut_w(self, from_w: Floats, leaseless_w: Floats) -> Floats:
         """If nothing arrives, so that it only lapses."""
-        left = _expected_left(self.site.ratings, self._unleased_s)
+        left = _expected_left(self.inventory.ratings, self._unleased_s)
         return from_w - np.maximum(from_w - leaseless_w, 0) * np.float32(1 - left)
 
     def ordered_risks(self, drop_w: Floats) -> Risks:
@@ -198,9 +200,10 @@ class Descent:
         return self._risks(drop_w, self._unleased_s)
 
     def _risks(self, drop_w: Floats, elapsed_s: float) -> Risks:
-        left, failed = cap_course(self.site.ratings, elapsed_s)
+        left, failed = cap_course(self.inventory.ratings, elapsed_s)
         return Risks.of(drop_w * np.float32(1 - left), float(failed))
 
     @property
     def _unleased_s(self) -> float:
-        return self.left_s - self.site.timing.lease_s - self.site.timing.guard_s
+        timing = self.inventory.site.timing
+        return self.left_s - timing.lease_s - timing.guard_s

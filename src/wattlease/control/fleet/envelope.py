@@ -90,7 +90,7 @@ class Envelope:
         late_w, at = np.zeros(inventory.count, np.float32), self.standing.now
         if not len(unsure):
             return late_w + self._first_slices_w
-        ratings, cap_w = inventory.site.ratings, self.changes.proved_cap_w[unsure]
+        ratings, cap_w = inventory.ratings, self.changes.proved_cap_w[unsure]
         low_w, high_w = draws.low_w[unsure], draws.high_w[unsure]
         above_w = np.minimum(cap_w, high_w + inventory.checkpoint_w[unsure])
         above_w -= np.minimum(cap_w, (low_w + high_w) / 2)
@@ -106,7 +106,7 @@ class Envelope:
     @property
     def _first_slices_w(self) -> Floats:
         """Until its cap has settled, a slice need not have the shape or the partners planned."""
-        standing, draws, ratings = self.standing, self.draws, self.inventory.site.ratings
+        standing, draws, ratings = self.standing, self.draws, self.inventory.ratings
         young = draws.sliced & ~standing.running
         young &= self.changes.at > standing.now - ratings.cap_settle_s
         at = np.flatnonzero(young)
@@ -118,7 +118,7 @@ class Envelope:
     @cached_property
     def swing_w(self) -> Floats:
         """How far it may be from its level just now: a cap or a stop ends a swing as it bites."""
-        standing, draws, ratings = self.standing, self.draws, self.inventory.site.ratings
+        standing, draws, ratings = self.standing, self.draws, self.inventory.ratings
         cap_w, run = self.top_cap_w.copy(), self.top_run.copy()
         if len(at := self._unsure):
             cap_w[at] = np.maximum(cap_w[at], self.changes.falling_cap_w(at, standing.now))
@@ -188,7 +188,7 @@ class Envelope:
         level_w, unsure = self.top_w.copy(), self._unsure
         if not len(unsure):
             return Outlook(level_w, Risks.none())
-        ratings, changes = self.inventory.site.ratings, self.changes
+        ratings, changes = self.inventory.ratings, self.changes
         elapsed_s = at - changes.at[unsure]
         left, chance = cap_course(ratings, elapsed_s)
         stop_left = pause_course(ratings, elapsed_s - self.draws.stop.lag_s[unsure])
@@ -263,6 +263,6 @@ class Envelope:
         """Of servers that were running on to a safe point."""
         stopped_w, draws = self._just_stopped_w[servers], self.draws
         elapsed_s = at - self._paused_by[servers] - draws.stop.lag_s[servers]
-        left = pause_course(self.inventory.site.ratings, elapsed_s)
+        left = pause_course(self.inventory.ratings, elapsed_s)
         paused_w: Floats = stopped_w + (draws.high_w[servers] - stopped_w) * left
         return paused_w

@@ -17,6 +17,8 @@ class Inventory:
         self.halls = len(site.halls)
         self.silent_budget = int(self.count * SILENT_SHARE + 1e-9)
         self.names = [server.name for server in site.servers]
+        self.ratings = site.ratings
+        """The site's, but that caps count as slow as they have been seen to be."""
         self.hall_index = {name: index for index, name in enumerate(site.halls)}
         self.type_index = {kind.name: index for index, kind in enumerate(site.server_types)}
         self.workload_index = {each.name: index for index, each in enumerate(site.workloads)}

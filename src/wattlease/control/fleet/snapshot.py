@@ -68,7 +68,7 @@ class FleetSnapshot:
 
     @property
     def ratings(self) -> Ratings:
-        return self.inventory.site.ratings
+        return self.inventory.ratings
 
     @property
     def top_w(self) -> Floats:

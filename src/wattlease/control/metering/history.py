@@ -78,6 +78,7 @@ class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     left: list[tuple[int, int]] = []
     inherited_w: list[float] = []
     acting: list[tuple[str, int]] = []
+    cap_settle_s: dict[str, float] = {}
 
 
 class ScopeLoad(NamedTuple):
@@ -104,6 +105,8 @@ class History:
         """The booked drops, each with its revision, that are holding such a hall."""
         self._inherited_w = np.zeros(halls + 1)
         """What a leader of format 2 had moved, with no word of which jobs."""
+        self.cap_settle_s: dict[str, float] = {}
+        """By server type: how long its caps were last seen to take."""
         self._last: tuple[float, Floats] | None = None
         self._part: list[Second] = []
         self._term = 0
@@ -214,7 +217,16 @@ class History:
         held, moved_w = self.held.tolist(), self._moved_w.tolist()
         moves = sorted(self.left), self._inherited_w.tolist(), self.acting
         return BaselineSync(
-            term, seconds, free, held, self.meter, self.contact, moved_w, [], *moves
+            term,
+            seconds,
+            free,
+            held,
+            self.meter,
+            self.contact,
+            moved_w,
+            [],
+            *moves,
+            dict(self.cap_settle_s),
         )
 
     def follow(self, baseline_sync: BaselineSync) -> None:
@@ -228,7 +240,7 @@ class History:
             baseline_sync.contact,
         )
         self._moved_w[:], self.left = baseline_sync.moved_w or 0.0, set(baseline_sync.left)
-        self.acting = baseline_sync.acting
+        self.acting, self.cap_settle_s = baseline_sync.acting, dict(baseline_sync.cap_settle_s)
         self._inherited_w[:] = baseline_sync.inherited_w or self._moved_w
         self._demand_w[:] = [spans[-1][-1] if spans else 0.0 for spans in baseline_sync.free]
         for second in baseline_sync.seconds:

@@ -53,7 +53,7 @@ class Floor:
         inventory, draws, busy = snapshot.inventory, load.draws, load.busy
         self._snapshot, self._load, self._rates = snapshot, load, rates
         self._inside = inside = inventory.within(scope)
-        descent = Descent(inventory.site, draws, left_s, reach_s)
+        descent = Descent(inventory, draws, left_s, reach_s)
         least_cap_w = np.where(load.full_speed, inventory.peak_w, inventory.min_cap_w)
         full_w, least_w = (
             draws.occupied_w(cap_w, busy) for cap_w in (inventory.peak_w, least_cap_w)

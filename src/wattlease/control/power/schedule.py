@@ -91,7 +91,7 @@ class Schedule:
     def waits_until(self, limit: Limit) -> LeaseTime:
         """Shedding is left until its start, or near it, if there are then failovers to spare."""
         timing = self._site.timing
-        caps_s = quick_s(timing, self._site.ratings)
+        caps_s = quick_s(timing, self.floor_cache.snapshot.ratings)
         floor = self.floor_cache.floor(limit.scope, True, caps_s, gentle=bool(self.needs))
         if floor.power_w > limit.target_w - WAIT_SLACK * limit.baseline_w:
             return LONG_AGO

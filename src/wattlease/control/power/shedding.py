@@ -60,7 +60,7 @@ class Shed:
 
     def caps_can_land(self, levels: Levels) -> bool:
         site = self._snapshot.inventory.site
-        return levels.at - self._snapshot.now >= quick_s(site.timing, site.ratings)
+        return levels.at - self._snapshot.now >= quick_s(site.timing, self._snapshot.ratings)
 
     def excess_w(self, levels: Levels) -> float:
         return self._worst(levels)[0] - levels.ceiling_w
@@ -102,7 +102,7 @@ class Shed:
     def _can_wait(self, levels: Levels) -> bool:
         """For caps that were ignored to be tried again. Others could still land after that."""
         site = self._snapshot.inventory.site
-        needed_s = quick_s(site.timing, site.ratings) + site.timing.failover_s
+        needed_s = quick_s(site.timing, self._snapshot.ratings) + site.timing.failover_s
         return levels.at - self._snapshot.now > needed_s
 
     def _lower_cheapest(
@@ -147,7 +147,8 @@ class Shed:
         snapshot, site = self._snapshot, self._snapshot.inventory.site
         pause_s = min(site.ratings.pause_settle_s, LONGEST_GRACE_S)
         left_s = max(levels.at - snapshot.now, LEAST_REACH_S + pause_s)
-        return Descent(site, snapshot.draws, left_s, min(site.timing.reach_s, left_s - pause_s))
+        reach_s = min(site.timing.reach_s, left_s - pause_s)
+        return Descent(snapshot.inventory, snapshot.draws, left_s, reach_s)
 
     def _paused_w(self, descent: Descent) -> Floats:
         snapshot = self._snapshot
