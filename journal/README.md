@@ -15,6 +15,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [failing-safe](failing-safe.md): capping needs no disk, and no evidence is never good evidence.
 - [slurm-grants-and-loans](slurm-grants-and-loans.md): a grant is a bound, and time is lent at booking.
 - [openadr-mending](openadr-mending.md): each pass reads the log, and mends the difference.
+- [jobs-that-end](jobs-that-end.md): how much of a booked drop's offer to keep back for jobs that end first.
+- [caveats](caveats.md): each caveat of 0.3.0's manual, and whether it is gone, a known issue or a limit.
 - [release-not-taken](release-not-taken.md): the release with reserves, and which of its fixes were carried over.
 
 ## The whole
@@ -130,7 +132,6 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.
 - [renewal-cost](renewal-cost.md): what a renewal costs an agent and a relay, and what each saving gave.
 - [daemon-cost](daemon-cost.md): what relays, agents and guards cost. Its two waits are **superseded** by [campus-speed](campus-speed.md).
-- [renewal-cost](renewal-cost.md): what each part of a renewal costs an agent and a relay.
 - [answer-cost](answer-cost.md): what slices added to the time to answer an event.
 - [etcd-comparison](etcd-comparison.md): orders and failover, against etcd.
 - [simpler-policies](simpler-policies.md): work lost, against three simpler policies and a bound.
