@@ -3,6 +3,8 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.known.marks import known
+from tests.lab.backends.simulated.sites import WORK
+from wattlease.control.fleet.changes import FROZEN_S
 
 
 @known("a silent server is taken to go on with its job")
@@ -15,3 +17,12 @@ def test_a_baseline_is_right_though_a_job_has_ended_on_one_silent_server_of_twen
     live.wait(15)
     true_w = np.mean([x.site_w for x in live.cluster.samples if x.t_s > live.world.t_s - 10])
     assert live.event("e", 10, drop_mw=0.001).baseline_mw * 1e6 == pytest.approx(true_w, rel=0.01)
+
+
+@known("a reading is doubted only once it has stood for 30 s")
+def test_a_baseline_is_right_though_one_meter_has_frozen_at_a_low_reading():
+    live = LiveSite(4)
+    live.cluster.servers[0].agent.hardware.read_w = lambda: 1300.0
+    live.wait(FROZEN_S / 2)
+    stated_mw = live.event("e", 10, drop_mw=0.001).baseline_mw
+    assert stated_mw == pytest.approx(4 * WORK.busy_w / 1e6, rel=0.02)
