@@ -17,12 +17,12 @@ With every job `never` it is 8.0 MW, on the same site at an eighth of its size.
 idles at 7.7 MW, but a server whose job ends in the last two minutes cannot be off in time. So the strict form refuses every such booking, and with them every
 OpenADR `delta` that has notice and no baseline of the grid's.
 
-**The share grows with the notice,** to a half at one hour. The same share at any notice would be stricter, and would close nothing: all the jobs can
+**The share grows with the notice,** from nothing at one minute to a half at one hour. The same share at any notice would be stricter, and would close nothing: all the jobs can
 still be cancelled. It would offer 21 MW at once and 10 MW in five seconds' time, and refuse most of the short-notice drops that 0.3.0 accepted and kept.
 
 **What it refuses.** From an hour ahead, every drop over half of the offer, OpenADR's too. A site whose jobs are all `never` can book 4 MW of 38, and
 needs a limit or `baseline_mw` for the typical event. The refusal says so, and gives the amount. A drop that is put off is admitted afresh, so it can
-be refused for its longer notice. Standing offers have no notice and do not change.
+be refused for its longer notice. Standing offers have no notice and do not change, and a refused limit is told the deepest limit.
 
 **What is still missed.** A drop whose load falls by more than was kept back: `tests/known/test_booked_drop_outlives_its_load.py`. What is kept back is a
 test at admission, and the gate does not guard it: a move out of the hall may use it up, though never the drop itself. The stated target holds, `at_risk`

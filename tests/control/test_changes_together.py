@@ -11,14 +11,14 @@ def granted(answers):
 
 def test_moves_do_not_take_more_of_a_booked_halls_load_together_than_in_turn():
     live = LiveSite(40, layout={"halls": 2}, jobs=(JobGroup("work", 20, checkpoint_gb=1),))
-    assert live.event("e", 10, notice_s=2000, hall="0", drop_mw=0.032).result == "accepted"
+    assert live.event("e", 10, notice_s=2000, hall="0", drop_mw=0.031).result == "accepted"
     jobs = [job for job in live.ask(api.ListJobs()).items if job.hall == "0"]
     assert granted(live.ask_together([api.MoveJob(job.id, "1") for job in jobs])) == 1
 
 
 def test_drains_leave_a_booking_the_servers_that_it_must_switch_off():
     live = LiveSite(jobs=(JobGroup("work", 4, pausable=False),))
-    offer_mw = live.event("?", 10, notice_s=600, drop_mw=99, **live.fixed()).feasible_mw
+    offer_mw = live.event("?", 10, notice_s=600, limit_mw=1e-6).feasible_mw
     limit_mw = live.status().baseline_mw - offer_mw + 0.003
     assert live.event("e", 10, notice_s=600, limit_mw=limit_mw).result == "accepted"
     idle = [node.name for node in live.ask(api.ListNodes()).items if node.job is None]

@@ -17,16 +17,6 @@ def until(live, moment):
     live.wait(max((moment - live.world.calendar(0)).total_seconds(), 0) + 0.05)
 
 
-@known("four standard deviations of a rare fault are less than one server")
-def test_a_site_of_two_keeps_an_event_with_one_stuck_cap():
-    """At the rated share, one such site in a hundred has one."""
-    live = LiveSite(2, jobs=(JobGroup("work", 2, pausable=False),))
-    live.cluster.plant.physics.stuck[0] = True
-    event = take_offer(live, 30)
-    until(live, event.due)
-    assert live.power_mw() <= 1.03 * event.target_mw
-
-
 @known("only an event shows how fast caps are, and this is the first")
 def test_a_short_deadline_is_met_though_caps_are_slower_than_rated():
     slow = PhysicsSettings(true_cap_settle_s=5, cap_fail_rate=0, cap_stuck_share=0)

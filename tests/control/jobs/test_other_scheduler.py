@@ -181,7 +181,7 @@ def test_a_grant_counts_for_as_long_as_its_job_may_take_to_start(live):
 
 def test_the_alarm_counts_a_granted_start_that_has_yet_to_be_seen(live):
     report(live)
-    book_with_room(live, 0.0075)
+    book_with_room(live, 0.0082)
     report(live, busy=1, left_s=120)
     live.wait(1.5)
     assert live.ask(api.ReserveStart("work", 2)).granted
@@ -204,7 +204,7 @@ def test_a_new_leader_goes_on_pacing_the_jobs_that_queued_up_in_an_event():
 
 def test_a_start_at_full_speed_is_charged_its_whole_draw(live):
     report(live)
-    book_with_room(live, 0.0075)
+    book_with_room(live, 0.0082)
     assert not live.ask(api.ReserveStart("work", 2, full_speed=True)).granted
     assert live.ask(api.ReserveStart("work", 2)).granted
 

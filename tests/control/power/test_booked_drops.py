@@ -61,6 +61,8 @@ def test_a_refusal_says_what_a_fixed_target_could_have_too():
     live = LiveSite()
     refusal = live.event("?", 10, notice_s=DAY_S, drop_mw=99)
     assert "baseline_mw" in refusal.reason
+    as_limit = live.event("limit?", 10, notice_s=DAY_S, limit_mw=1e-6)
+    assert as_limit.feasible_mw == pytest.approx(2 * refusal.feasible_mw, rel=0.01)
     terms = {"notice_s": DAY_S, "drop_mw": 1.95 * refusal.feasible_mw}
     assert live.event("floating", 10, **terms).result == "refused"
     assert live.event("fixed", 10, **terms, **live.fixed()).result == "accepted"

@@ -118,3 +118,13 @@ def test_shedding_reaches_every_floor_and_nothing_much_under_it(seed, left_s):
         wanted, shed = levels(replace(limit, target_w=target_w), snapshot), Shed(snapshot)
         shed.bridge(Planner(snapshot, wanted.at), wanted)
         assert (shed.excess_w(wanted) <= 0) == reached
+
+
+@pytest.mark.parametrize(("jobs", "stuck"), [(2, 1), (4, 1), (20, 2)])
+def test_a_small_sites_whole_offer_is_kept_though_a_cap_or_two_are_stuck(jobs, stuck):
+    exact_meters = PhysicsSettings(meter_noise=0, meter_bias=0)
+    live = LiveSite(jobs, physics=exact_meters, jobs=(JobGroup("work", jobs, pausable=False),))
+    live.cluster.plant.physics.stuck[:stuck] = True
+    event = live.take_offer("e", 10)
+    live.wait(15)
+    assert live.power_mw() <= event.target_mw

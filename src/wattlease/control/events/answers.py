@@ -241,7 +241,8 @@ class Events:
         """As a drop, which would be owed from the load that is left even if this is a limit."""
         if not event.request.drop_mw:
             limit = replace(limit, baseline_w=limit.baseline_w - (event.fallen_w or 0.0))
-        return self.admission(event, limit, self.schedules.for_offer(snapshot)).offer()
+        admission = self.admission(event, limit, self.schedules.for_offer(snapshot))
+        return admission.offer(drop=event.request.drop_mw is not None)
 
     def admission(self, event: EventRecord, limit: Limit, schedule: Schedule) -> Admission:
         """Beside every other commitment, and the earlier parts of its own window."""

@@ -17,6 +17,10 @@ OVERHEAD_ERROR = 0.01
 """The overhead is a difference of two large readings, so it is off by this share of the load."""
 COMMON = 0.01
 """A failure this likely is no rarity, though four deviations of it alone come to less than it."""
+RARE = 1e-3
+"""A floor covers any number of failed caps that is likelier than this."""
+MANY = 10.0
+"""With this many failures expected, the deviations do that by themselves."""
 
 
 class Risks(NamedTuple):
@@ -55,6 +59,18 @@ class Risks(NamedTuple):
         """Cover for more of them failing than their rated share, which matters on a small site."""
         return float(_failures_w(*(each.sum() for each in self.among(inside)._moments())))
 
+    def promised_margin_w(self, inside: Mask) -> float:
+        """The same in whole servers, since past a floor nothing is left to make up for one more.
+
+        It never takes every cap to fail, or a single server could offer nothing.
+        """
+        beyond_w, variance = self.among(inside)._moments()
+        if not (total := float(variance.sum())):
+            return 0.0
+        one_w, plain_w = float((variance * beyond_w).sum()) / total, float(beyond_w.sum())
+        whole_w = min(_most_failures(total / one_w**2) * one_w, plain_w - one_w)
+        return max(self.margin_w(inside), whole_w)
+
     def one_common_w(self, inside: Mask, in_slice_w: Floats) -> float:
         """The most that one cap that commonly fails would add, at the top of a slice too."""
         common = inside[self.servers] & (self.chance >= COMMON)
@@ -74,6 +90,17 @@ class Risks(NamedTuple):
 
 def _failures_w(plain_w: Floats, variance: Floats) -> Floats:
     return np.minimum(plain_w, SIGMAS * np.sqrt(variance))
+
+
+def _most_failures(mean: float) -> int:
+    """The count that a Poisson variable only rarely passes."""
+    count, chance = 0, float(np.exp(-mean))
+    more = 1 - chance
+    while more > RARE and mean < MANY:
+        count += 1
+        chance *= mean / count
+        more -= chance
+    return count
 
 
 def swing_margin_w(swings_w: Floats) -> float:

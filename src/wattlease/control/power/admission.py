@@ -27,8 +27,8 @@ OFFER_FAILOVERS = 3
 """An offer's parking still fits after this many failovers' time."""
 MOST_LOST = 0.5
 """A booked drop must bear the loss of this share of the load. No job is sure to go on running."""
-LOSING_S = 3600.0
-"""With less notice than this, the share is smaller in proportion."""
+LOSING_S = 60.0, 3600.0
+"""The share grows from nothing between these notices."""
 
 
 class FirmOffer(NamedTuple):
@@ -41,6 +41,15 @@ def harm(limit: Limit, by: str) -> str:
     if limit.id == by:
         return "it is at risk as it stands, so it cannot be made longer"
     return f"event {limit.id!r} needs jobs to run meanwhile, to park or end"
+
+
+def _kept_back(kept_w: float) -> str:
+    if kept_w < 1:
+        return ""
+    return (
+        f"{watts(kept_w)} is kept back for jobs that may end before the start, which a limit or a "
+        "drop with baseline_mw can have too"
+    )
 
 
 class Admission:
@@ -73,7 +82,7 @@ class Admission:
         self._fall_w = self._wander_w = self._lost_share = 0.0
         if asked.floating:
             notice_s = asked.start - snapshot.now
-            self._lost_share = float(np.interp(notice_s, (0, LOSING_S), (0, MOST_LOST)))
+            self._lost_share = float(np.interp(notice_s, LOSING_S, (0, MOST_LOST)))
             self._fall_w = fall_w + lost_w + self._ending_w() + self._lapsing_w()
             self._wander_w = self._baseline_swing_w()
 
@@ -106,8 +115,11 @@ class Admission:
             return None
         return Need(self._asked, floor, floor.parking.needed(self._asked.target_w))
 
-    def offer(self) -> FirmOffer:
-        """The drop that will still be accepted a moment from now, even across a failover."""
+    def offer(self, drop: bool = True) -> FirmOffer:
+        """The drop that will still be accepted a moment from now, even across a failover.
+
+        For a limit, which is no `drop`, nothing is kept back for jobs that may end.
+        """
         snapshot, asked, timing = self._snapshot, self._asked, self._site.timing
         if fault := snapshot.unpromisable(asked.scope, asked.start):
             return FirmOffer(0.0, fault)
@@ -131,16 +143,9 @@ class Admission:
         swing_w = snapshot.swing_margin_w(snapshot.job_swing_w, asked.scope)
         slack_w = OFFER_SLACK * asked.baseline_w + swing_w / 4 + 1.1 * self._wander_w + self._fall_w
         drop_w = max(asked.baseline_w - target_w - slack_w, 0.0)
-        causes = [why, self._unheard, floor.limited_by(target_w), self._kept_back(drop_w)]
-        return FirmOffer(drop_w * (1 - self._lost_share), "; ".join(filter(None, causes)))
-
-    def _kept_back(self, drop_w: float) -> str:
-        if (kept_w := drop_w * self._lost_share) < 1:
-            return ""
-        return (
-            f"{watts(kept_w)} is kept back for jobs that may end before the start, which a limit "
-            "or a drop with baseline_mw can have too"
-        )
+        kept_w = drop_w * self._lost_share * drop
+        causes = [why, self._unheard, floor.limited_by(target_w), _kept_back(kept_w)]
+        return FirmOffer(drop_w - kept_w, "; ".join(filter(None, causes)))
 
     @property
     def _unheard(self) -> str:

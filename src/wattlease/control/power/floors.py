@@ -107,7 +107,7 @@ class Floor:
         if scope == WHOLE_SITE and inventory.site_metered:
             # Parking can go on to take nearly all of the load.
             rest_w = snapshot.overhead_w + overhead_margin_w(inventory.total(full_w, scope))
-        self._failures_w = risks.margin_w(inside)
+        self._failures_w = risks.promised_margin_w(inside)
         self._parts = {
             "jobs that cannot be paused in time": running_w,
             "paused, idle and switched-off servers": inventory.total(self._reached_w, scope)
