@@ -45,7 +45,7 @@ We also replayed 14 of its stored plans, chosen by their causes. Ten pass here, 
 | its change | why not |
 | --- | --- |
 | A back-off for a job that pauses and resumes over and over | About 60 simulated small sites did not show the bug here, and the change is woven into its new planner |
-| Fifteen corrections to the envelope's bounds, and a wider cover for failed caps on small sites | They were made to code that has since been [rebuilt on bounds](bounds-and-guesses.md), and there was no time to fit them to it. Of five plans, 2000366 and 3006339 pass, and **2002107 and 2004635 are open**. 2002477 passes since a change to offers altered its course, not by a fix. The wider cover took 17% off the offer of twenty servers |
+| Fifteen corrections to the envelope's bounds, and a wider cover for failed caps on small sites | They were made to code that has since been [rebuilt on bounds](bounds-and-guesses.md), and there was no time to fit them to it. Of five plans, 2000366 and 3006339 pass, and **2002477, 2002107 and 2004635 are open**. The wider cover took 17% off the offer of twenty servers |
 | Three rules against offers that are refused when taken | They need its governor. Plans 2003587, 2008752 and 1000385 pass here, and **2003417 is open** |
 | The order of resumes for promised parking; forecasts for caps slower than rated | Their plans, 3004330 and 2006560, pass here. That may be chance, since the causes were not looked for |
 | At most 100 routine shards in flight for each store | Speed. It took 12,000 jobs that each saved every 8 s |
