@@ -36,6 +36,7 @@ rank = int(os.environ["RANK"])
 RETURNS_AT_ONCE = "trap 'kill -USR1 $p' USR1; PROGRAM & p=$!; wait $p"
 HIDES_THE_CODE = "trap 'kill -USR1 $p; wait $p' USR1; PROGRAM & p=$!; wait $p"
 MAPS_THE_CODE = "trap 'kill -USR1 $p' USR1; PROGRAM & p=$!; wait $p; wait $p; exit 0"
+ALL = ("*",)
 OLD = "time.sleep(2.5)"
 """After this a program is no longer taken to have only just begun."""
 SEES_HIDDEN_CODES = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 15)
@@ -188,6 +189,15 @@ def test_a_signal_that_came_before_the_wrapper_had_a_program_is_sent_again(yard)
     assert kept(runner) == "saved"
 
 
+@pytest.mark.parametrize("log", ["time.sleep(0.1); save('log')", "log = open('log', 'w')"])
+def test_it_is_sent_again_though_the_program_has_begun_a_log_among_its_files(yard, log):
+    wrapper = (
+        "trap 'kill -USR1 $p; t=1' USR1; echo loading; until [ $t ]; do sleep 0.02; done"
+    )
+    spec = job(yard, f"{log}; listen(); wait(); save()", f"{wrapper}; PROGRAM & p=$!; wait $p", ALL)
+    assert kept(tell(yard, spec, word="loading")) == "saved"
+
+
 def test_a_stop_file_that_the_wrapper_removes_is_made_again(yard):
     wrapper = "echo loading; until [ -f stop ]; do sleep 0.02; done; rm stop; exec PROGRAM"
     spec = job(yard, "wait(); save()", wrapper, stop_file="stop")
@@ -243,6 +253,28 @@ def test_a_sidecar_that_crashes_once_the_program_has_gone_does_not_void_the_save
     body = "if not os.fork():\n while not os.path.exists('state'): time.sleep(0.02)"
     body += "\n time.sleep(0.5); 1 / 0\nlisten(); wait(); save()"
     assert kept(tell(yard, job(yard, body))) == "saved"
+
+
+def test_nor_does_one_that_the_wrapper_waits_for_under_a_stop_file(yard):
+    body = "if sys.argv[1:]:\n while not os.path.exists('up'): time.sleep(0.02)"
+    body += "\n print('watching', flush=True)"
+    body += "\n while os.path.exists(f'/proc/{sys.argv[1]}'): time.sleep(0.02)"
+    body += "\n time.sleep(3); 1 / 0\nsave('up'); wait(); save()"
+    spec = job(yard, body, "PROGRAM & PROGRAM $! & wait", stop_file="stop")
+    assert kept(tell(yard, spec, hold=True, word="watching")) == "saved"
+
+
+@sees_hidden_codes
+def test_a_traceback_in_mid_save_counts_though_a_sidecar_has_ended_well(yard):
+    body = "if sys.argv[1:]:\n while not os.path.exists('a'): time.sleep(0.02)\n sys.exit()"
+    body += "\nwait(); save('a'); time.sleep(0.5); save(); 1 / 0"
+    spec = job(yard, body, "PROGRAM side & PROGRAM; exit 0", ALL, stop_file="stop")
+    assert exit_code(tell(yard, spec), 20) == 1
+
+
+def test_a_program_may_stop_a_helper_that_it_forked_and_not_wait_for_it(yard):
+    body = "listen(); helper = os.fork() or time.sleep(99); wait(); save(); os.kill(helper, 15)"
+    assert kept(tell(yard, job(yard, f"{body}; os._exit(0)"))) == "saved"
 
 
 def test_a_failed_save_is_seen_beside_a_helper_that_catches_every_signal(yard):

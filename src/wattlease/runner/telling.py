@@ -94,14 +94,16 @@ class Telling:
         self._at_start = at_start
         self._killed: set[int] = set()
         self._told_s = self._ended_s = clock.now_s
-        self._sort()
+        self._before = files.stamps()
+        self._left_by_program: Stamps | None = None
+        """The files as they were when a process that seems to have saved them ended well."""
+        self._sort(self._before)
 
-    def _sort(self) -> None:
-        order, program = self._order, self._program
-        self._before, self.at_ns = self._files.stamps(), time.time_ns()
-        self.written_untold = changed(self._at_start, self._before)
+    def _sort(self, stamps: Stamps) -> None:
+        order, program, self.at_ns = self._order, self._program, time.time_ns()
+        self.written_untold = changed(self._at_start, stamps)
         """Logs, and what a program saves by itself."""
-        everyone, inodes = program.processes(), {inode for inode, _, _ in self._before.values()}
+        everyone, inodes = program.processes(), {inode for inode, _, _ in stamps.values()}
         others = [each for each in everyone if each.pid != program.pid]
         self.listeners = order.listeners(others)
         self.connected = any(habits.is_connected(each.pid) for each in everyone)
@@ -110,7 +112,7 @@ class Telling:
         self._mapped = bool(mappers)
         idle = _bystanders(others, self.listeners + [x for x in mappers if x in others])
         self._bystanders = set(map(_identity, idle))
-        self._owners = _owners(everyone, self._before)
+        self._owners = _owners(everyone, stamps)
         self._their_files = self._owned_by({each.pid for each in idle})
         self._shells = {each.pid for each in everyone if habits.is_shell(each.pid)}
         self._hidden = [each for each in others if each.parent in self._shells]
@@ -127,7 +129,7 @@ class Telling:
         """Tell the program, and wait until no process of it is left."""
         program = self._program
         tracebacks.forget()
-        code = self._await_first(newest_order)
+        code = self._await_first(newest_order, tracebacks)
         whole = code in self._order.saved_codes and self._outwait(code)
         ends = {pid: end for pid, end in program.ends.items() if pid not in self._killed}
         program.kill()
@@ -146,33 +148,56 @@ class Telling:
     def _prompt(self) -> bool:
         return self._ended_s - self._told_s <= PROMPT_S
 
-    def _await_first(self, newest_order: Callable[[], int]) -> int:
+    def _await_first(self, newest_order: Callable[[], int], tracebacks: Tracebacks) -> int:
         self._tell()
         number, looked_s = newest_order(), self._clock.now_s
+        watched = {x.pid for x in self._hidden if x.name != "sleep"} - self._shells
         while (code := self._program.poll()) is None:
             self._keep_stop_file()
+            if ended := watched & self._program.ends.keys():
+                watched -= ended
+                self._note_ends(ended, tracebacks)
             if self._order.signal and self._clock.now_s > looked_s + LOOK_S:
                 if self._was_missed(ordered_again=newest_order() > number):
                     number = newest_order()
                     with suppress(OSError):
-                        self._sort()
+                        self._sort(self._files.stamps())
                     self._tell()
                 looked_s = self._clock.now_s
             self._clock.sleep()
         self._ended_s = self._clock.now_s
         return code
 
+    def _note_ends(self, pids: set[int], tracebacks: Tracebacks) -> None:
+        if all(self._program.ends[pid].code == 0 for pid in pids):
+            stamps = self._files.stamps()
+            if self._written(stamps) and not (tracebacks.unread or tracebacks.seen):
+                self._left_by_program = stamps
+
     def _was_missed(self, ordered_again: bool) -> bool:
-        """A wrapper that has yet to start its program has nobody to pass the signal on to."""
+        """A wrapper that has yet to start its program has nobody to pass the signal on to.
+
+        A newcomer that follows a write may instead be a compressor, at work on the save.
+        """
         overdue = self._clock.now_s - self._told_s > TELL_AGAIN_S + self._order.pause_s
-        if overdue and ordered_again:
-            return not self._written(self._files.stamps())
+        overdue, newcomers = overdue and ordered_again, self._newcomers()
+        if not (overdue or newcomers):
+            return False
+        stamps = self._files.stamps()
+        written = [stamps[name] for name in self._written(stamps)]
+        if not newcomers:
+            return not written
+        began_ns = min(map(procfs.started_by_ns, newcomers))
+        theirs = {inode for x in newcomers for inode in habits.files_being_written(x.pid)}
+        return overdue or all(inode in theirs or at_ns > began_ns for inode, at_ns, _ in written)
+
+    def _newcomers(self) -> list[Process]:
+        """Those that catch the signal now, if none did under the wrapper when it was told."""
         if self._principals or not habits.is_shell(self._program.pid):
-            return False
+            return []
         new = [x for x in self._program.processes() if x.pid not in _pids(self.listeners)]
-        if not self._order.principals([x for x in new if not habits.is_shell(x.pid)]):
-            return False
-        return not self._written(self._files.stamps())
+        catching = self._order.principals([x for x in new if not habits.is_shell(x.pid)])
+        return [each for each in new if each.pid in catching]
 
     def _tell(self) -> None:
         self._program.watch(self._hidden)
@@ -291,18 +316,21 @@ class Telling:
         # A launcher such as torchrun ends with a traceback whenever it is signalled.
         if not any(each == 1 and pid not in self._launchers for pid, each in codes.items()):
             return 0
+        if code != 1 and self._left_by_program == self._files.stamps():
+            return 0  # Any traceback came after the save, and so is a sidecar's.
         while tracebacks.unread:
             self._clock.sleep()
         self._clock.sleep()
         return int(tracebacks.seen)
 
     def _orphans_failure(self, ends: dict[int, End]) -> int:
-        """A helper that its wrapper stopped has not failed. The program itself has."""
+        """A helper that its wrapper or program stopped has not failed. The program itself has."""
         # A shell with a trap on its exit catches every signal, whatever its part.
         judged = self._principals - self._shells or _pids(self.listeners)
         codes = [(end.code, end.orphan) for pid, end in ends.items() if pid in judged]
         excused = self._order.saved_codes
-        if not self._principals or any(code not in STOPPED for code, _ in codes):
+        wrapped = self._principals and self._program.pid in self._shells
+        if not wrapped or any(code not in STOPPED for code, _ in codes):
             excused |= STOPPED
         return next((code for code, orphan in codes if orphan and code not in excused), 0)
 

@@ -3,9 +3,10 @@
 import pytest
 
 from tests.control.jobs.test_failures import afflict
+from tests.control.jobs.test_roll_call import Site
 from tests.control.live import LiveSite
 from wattlease.model import api
-from wattlease.model.jobs import ExitCheckpoint
+from wattlease.model.jobs import ExitCheckpoint, JobSpec
 
 UNMODIFIED = {
     "command": ("solver",),
@@ -82,3 +83,16 @@ def test_a_previous_checkpoint_that_gave_way_is_refused_and_the_newest_still_ser
     assert site.ask(api.RestartJob("j", previous=True)).code == "conflict"
     assert save(site, api.RestartJob("j")) == newest
     assert site.state("j") == "running"
+
+
+@pytest.mark.parametrize("saves_in_backup", [0, 1])
+def test_a_restore_keeps_both_checkpoints(saves_in_backup):
+    site = Site(ownership=False)  # That check knows of one checkpoint for each job.
+    site.do(api.SubmitJob("j", JobSpec("work", **UNMODIFIED)))
+    assert all(site.saves("j") for _ in range(saves_in_backup))
+    site.back_up()
+    numbers = [site.saves("j") and site.place("j")[3] for _ in range(3)]
+    site.restore()
+    job = site.leader.core.ledger.job_named["j"]
+    assert [job.previous and job.previous.number, job.checkpoint.number] == numbers[1:]
+    assert [number for number in held(site) if number in numbers] == sorted(2 * numbers[1:])

@@ -100,6 +100,8 @@ class Salvage:
         ]
         if (number := max(safe or attempts, default=known.number)) == known.number:
             return None
+        if job.spec.checkpoint == "exit":  # The one before goes first, and so becomes `previous`.
+            number = min(x for x in sorted(attempts)[-2:] if x > known.number)
         shards = tuple(self._shard(*part) for part in attempts[number].items())
         progress_s = heard.progress_s if known.number < heard.number <= number else known.progress_s
         return Manifest(number, job.token, progress_s, shards)

@@ -1,0 +1,18 @@
+# Under a stop file, a sidecar that died with its program voided every save
+
+**Found by.** An independent model tester of jobs and restores.
+
+**How it showed.** With `prog & metrics.py $! & wait`, the sidecar ended in a traceback once the program had gone. The job went from step 68
+to 0.
+
+**Cause.** With a stop file nothing shows which child of the wrapper is the program, so a traceback from any was a crash.
+
+**Fix.** A traceback does not count if one of those children had exited 0 before it was printed, with the files written and as they finally
+are.
+
+**Test.** `test_nor_does_one_that_the_wrapper_waits_for_under_a_stop_file` in `tests/runner/test_habits.py`.
+
+**Cost.** Of two programs under one wrapper, one that fails without a write after the other has saved and gone is taken for a sidecar. A
+sidecar that fails within 50 ms of the program's end still voids the save.
+
+**Tried.** Not built: excusing any process that ends after the last write. A program that crashes between two files does that too.
