@@ -12,4 +12,4 @@
 
 **Cost.** None measured.
 
-**Tried.** To refuse all local file systems would refuse the shared folder of a site on one machine. So a link into /tmp is still kept.
+**Tried.** To refuse all local file systems would refuse the shared folder of a site on one machine. [A later rule](link-to-the-servers-own-disk.md) covers /tmp.

@@ -191,9 +191,7 @@ def test_a_signal_that_came_before_the_wrapper_had_a_program_is_sent_again(yard)
 
 @pytest.mark.parametrize("log", ["time.sleep(0.1); save('log')", "log = open('log', 'w')"])
 def test_it_is_sent_again_though_the_program_has_begun_a_log_among_its_files(yard, log):
-    wrapper = (
-        "trap 'kill -USR1 $p; t=1' USR1; echo loading; until [ $t ]; do sleep 0.02; done"
-    )
+    wrapper = "trap 'kill -USR1 $p; t=1' USR1; echo loading; until [ $t ]; do sleep 0.02; done"
     spec = job(yard, f"{log}; listen(); wait(); save()", f"{wrapper}; PROGRAM & p=$!; wait $p", ALL)
     assert kept(tell(yard, spec, word="loading")) == "saved"
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import ClassVar, NamedTuple
 
 from wattlease.job import meeting
-from wattlease.job.links import make_portable
+from wattlease.job.links import Links
 from wattlease.job.mailbox import (
     FOLDER_VARIABLE,
     FORMAT,
@@ -61,6 +61,8 @@ class GangMember:
                 f"wattlease.job speaks {FORMAT}: install the agent's release"
             )
         self.mailbox = Mailbox(Path(environment[FOLDER_VARIABLE]))
+        first_host = environment["WATTLEASE_HOSTS"].split(",")[0]
+        self.links = Links(self.mailbox, first_host)
         self.status = self.mailbox.read_earlier_status()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
         local_rank, local_size = place = local_place(environment)
@@ -78,7 +80,7 @@ class GangMember:
         self._meeting: meeting.Meeting | None = None
         self._join = partial(
             meeting.join,
-            environment["WATTLEASE_HOSTS"].split(",")[0],
+            first_host,
             int(environment["WATTLEASE_MEETING_PORT"]),
             int(environment["WATTLEASE_TOKEN"]),
             int(environment["WATTLEASE_RANK"]) * local_size + local_rank,
@@ -209,7 +211,7 @@ class GangMember:
         cause = _failure(partial(_write, folder, save))
         failed = self.on_any_rank(bool(cause))
         if self._speaks and not failed:
-            cause = _failure(partial(make_portable, folder, self.mailbox.folder))
+            cause = _failure(partial(self.links.make_portable, folder))
         if failed or cause:
             self.fail(number, cause)
         else:

@@ -1,49 +1,88 @@
-"""Symbolic links in a checkpoint, which comes back under another path."""
+"""Symbolic links in a checkpoint, which comes back under another path, and on another server."""
 
+import ipaddress
 import os
+import re
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
+from wattlease.job.mailbox import Mailbox
+
 SHARED_MEMORY = Path("/dev/shm")
+MOUNTS = Path("/proc/self/mounts")
+OWN_DISKS = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "ramfs", "overlay"}
+"""Kinds of file system that no other machine sees. Any other is taken to be shared."""
 
 
-def inner_target(link: Path, home: Path, rank_folder: Path) -> Path | None:
-    """Where a link in `home` leads, or None if that is a place that every server has.
+class Links:
+    def __init__(self, mailbox: Mailbox, host: str) -> None:
+        """A site whose servers are reached at a loopback `host` is all on one machine."""
+        self._mailbox = mailbox
+        self._one_machine = host == "localhost"
+        with suppress(ValueError):
+            self._one_machine = ipaddress.ip_address(host).is_loopback
 
-    Raises `ValueError` if it leads to something that would be left behind.
-    """
-    written = link.readlink()
-    target = Path(os.path.normpath(link.parent / written))
-    if target.is_relative_to(home):
-        return target
-    if written.is_absolute() and not _ends_with_rank(target, rank_folder):
-        return None
-    name = str(link.relative_to(home))
-    raise ValueError(f"{name!r} is a link to {str(written)!r}, which would be left behind")
+    def inner_target(self, link: Path, home: Path) -> Path | None:
+        """Where a link in `home` leads, or None if that is a place that every server has.
 
+        Raises `ValueError` if it leads to something that would be left behind.
+        """
+        written = link.readlink()
+        target = Path(os.path.normpath(link.parent / written))
+        if target.is_relative_to(home):
+            return target
+        if written.is_absolute() and not self._is_left_behind(target):
+            return None
+        name = str(link.relative_to(home))
+        raise ValueError(f"{name!r} is a link to {str(written)!r}, which would be left behind")
 
-def _ends_with_rank(target: Path, rank_folder: Path) -> bool:
-    """What other users have put in shared memory, such as a data set, is not the rank's."""
-    real = Path(os.path.realpath(target))
-    if target.is_relative_to(rank_folder) or real.is_relative_to(rank_folder):
-        return True
-    if not real.is_relative_to(SHARED_MEMORY):
-        return False
-    return real == SHARED_MEMORY or not real.exists() or real.stat().st_uid == os.geteuid()
+    def portable_target(self, link: Path, home: Path) -> Path:
+        """What the link must say, so as to lead to the same thing wherever `home` is put."""
+        written, target = link.readlink(), self.inner_target(link, home)
+        if target is None or not written.is_absolute():
+            return written
+        return Path(os.path.relpath(target, link.parent))
 
-
-def portable_target(link: Path, home: Path, rank_folder: Path) -> Path:
-    """What the link must say, so as to lead to the same thing wherever `home` is put."""
-    written, target = link.readlink(), inner_target(link, home, rank_folder)
-    if target is None or not written.is_absolute():
-        return written
-    return Path(os.path.relpath(target, link.parent))
-
-
-def make_portable(home: Path, rank_folder: Path) -> None:
-    for parent, folders, files in os.walk(home):
-        for link in filter(Path.is_symlink, (Path(parent, name) for name in folders + files)):
-            if (target := portable_target(link, home, rank_folder)) != link.readlink():
+    def make_portable(self, home: Path) -> None:
+        for link in filter(Path.is_symlink, _tree(home)):
+            if (target := self.portable_target(link, home)) != link.readlink():
                 was = link.lstat()
                 link.unlink()
                 link.symlink_to(target)
                 os.utime(link, ns=(was.st_atime_ns, was.st_mtime_ns), follow_symlinks=False)
+
+    def _is_left_behind(self, target: Path) -> bool:
+        """What others have put on the server, such as a data set, is not the rank's."""
+        real, rank_folder = Path(os.path.realpath(target)), self._mailbox.folder
+        if target.is_relative_to(rank_folder) or real.is_relative_to(rank_folder):
+            return True
+        if real.is_relative_to(SHARED_MEMORY):
+            return real == SHARED_MEMORY or not real.exists() or real.stat().st_uid == os.geteuid()
+        if self._one_machine or _kind_of_disk(real) not in OWN_DISKS:
+            return False
+        return os.access(real, os.W_OK) and self._has_written_in(real)
+
+    def _has_written_in(self, top: Path) -> bool:
+        began_ns = self._mailbox.began_ns()
+        for path in _tree(top) if top.is_dir() else [top]:
+            with suppress(OSError):
+                seen = path.lstat()
+                if seen.st_uid == os.geteuid() and seen.st_ctime_ns >= began_ns and path.is_file():
+                    return True
+        return False
+
+
+def _tree(top: Path) -> Iterator[Path]:
+    for parent, folders, files in os.walk(top):
+        yield from (Path(parent, name) for name in folders + files)
+
+
+def _kind_of_disk(real: Path) -> str:
+    """Of two mounts in one place, the later is in view. The table writes a space as `\\040`."""
+    kinds = {}
+    for row in MOUNTS.read_bytes().splitlines():
+        _, place, kind, *_ = row.split(b" ")
+        place = re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), place)
+        kinds[Path(os.fsdecode(place))] = kind.decode(errors="replace")
+    return next((kinds[folder] for folder in (real, *real.parents) if folder in kinds), "")

@@ -43,7 +43,7 @@ class ExitMode:
         number = signal_named(rule.signal) if rule.signal else None
         self._order = HowToTell(rule, number, start.spec.pause_s)
         self._member = GangMember(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"}, 0.0)
-        self._files = KeptFiles(rule, self._member.mailbox.work)
+        self._files = KeptFiles(rule, self._member.mailbox.work, self._member.links)
         self._clock = AwakeClock()
         self._format = start.format or NO_FORMAT - 1
         """The oldest in which a rank of the gang was started. Its keepers' protocol is followed."""

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from wattlease.job.links import inner_target, portable_target
+from wattlease.job.links import Links
 from wattlease.model.jobs import ExitCheckpoint
 from wattlease.system.sparse import BLOCK_BYTES, data_spans
 
@@ -26,8 +26,8 @@ def changed(before: Stamps, after: Stamps) -> set[str]:
 
 
 class KeptFiles:
-    def __init__(self, rule: ExitCheckpoint, work: Path) -> None:
-        self._rule = rule
+    def __init__(self, rule: ExitCheckpoint, work: Path, links: Links) -> None:
+        self._rule, self._links = rule, links
         self._work = work
         self._stop_file = work / (rule.stop_file or "")
 
@@ -57,7 +57,7 @@ class KeptFiles:
         for path, seen in found.items():
             if stat.S_ISLNK(seen.st_mode):
                 with suppress(FileNotFoundError):
-                    inner_target(Path(path), self._work, self._work.parent)
+                    self._links.inner_target(Path(path), self._work)
             else:
                 self._require_readable(path, seen)
         present = BLOCK_BYTES * sum(seen.st_blocks for seen in found.values())
@@ -91,7 +91,7 @@ class KeptFiles:
             self._require_readable(path, seen)
             os.mkdir(copy)
         elif stat.S_ISLNK(seen.st_mode):
-            os.symlink(portable_target(Path(path), self._work, self._work.parent), copy)
+            os.symlink(self._links.portable_target(Path(path), self._work), copy)
         elif stat.S_ISREG(seen.st_mode):
             _copy_content(path, copy, seen.st_size)
         else:
@@ -134,7 +134,7 @@ class KeptFiles:
                 for name in os.listdir(path):
                     yield from self._add(f"{path}/{name}", found)
             elif stat.S_ISLNK(mode):
-                yield from filter(None, [inner_target(Path(path), self._work, self._work.parent)])
+                yield from filter(None, [self._links.inner_target(Path(path), self._work)])
 
     def _folders_above(self, path: Path) -> list[Path]:
         """Inside the working folder, the outermost first."""
