@@ -2,7 +2,6 @@
 
 import subprocess
 import sys
-from contextlib import suppress
 
 import pytest
 
@@ -10,7 +9,6 @@ from tests.known.marks import known, setting_up
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import eventually, scan
 from tests.runner.test_habits import HIDES_THE_CODE, job, tell
-from wattlease.job.links import inner_target
 
 KEEPER = "wattlease.runner.keeper"
 KEEPER_BEFORE_6_15 = """
@@ -36,15 +34,3 @@ def test_a_crash_that_a_wrapper_hides_is_seen_before_linux_6_15(yard, monkeypatc
         runner = tell(yard, spec, hold=True)
         eventually(lambda: scan(runner).exit_code or scan(runner).held)
     assert runner.snapshot(1) is None
-
-
-@known("any path outside the rank's folder is taken for shared storage")
-def test_a_link_to_state_in_the_servers_own_temporary_folder_is_refused(tmp_path):
-    (home := tmp_path / "rank" / "work").mkdir(parents=True)
-    (state := tmp_path / "state").write_text("lost in a move")
-    (link := home / "state").symlink_to(state)
-    refused = True
-    with suppress(ValueError):
-        inner_target(link, home, home.parent)
-        refused = False
-    assert refused

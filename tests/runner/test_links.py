@@ -1,6 +1,5 @@
 """Links from a checkpoint to files that no other server has."""
 
-import os
 import time
 
 import pytest
@@ -9,9 +8,6 @@ from msgspec.structs import replace
 from tests.runner.harness import eventually, refusal, scan
 from tests.runner.test_habits import job
 from wattlease.job import links
-from wattlease.job.mailbox import Mailbox
-
-LATER_NS = 3600 * 10**9
 
 
 @pytest.fixture
@@ -19,18 +15,16 @@ def keeps(tmp_path, monkeypatch):
     """Whether a link to this place is kept. `my disk` has a file, in a folder."""
     (tmp_path / "my disk/run").mkdir(parents=True)
     (tmp_path / "my disk/run/state").touch()
-    mailbox = Mailbox(tmp_path / "rank")
-    mailbox.work.mkdir(parents=True)
+    (work := tmp_path / "rank/work").mkdir(parents=True)
     monkeypatch.setattr(links, "MOUNTS", tmp_path / "mounts")
 
-    def keeps(place="run/state", kind="ext4", host="node1", began_ns=0):
+    def keeps(place="run/state", kind="ext4", host="node1", began_s=0):
         mounts = f"a / ext4 rw\nb {tmp_path}/my\\040disk autofs rw\n"
         links.MOUNTS.write_text(f"{mounts}c {tmp_path}/my\\040disk {kind} rw\n")
-        mailbox.unpaused.touch()
-        os.utime(mailbox.unpaused, ns=(began_ns, began_ns))
-        (mailbox.work / "link").symlink_to(tmp_path / "my disk" / place)
+        said = {"FOLDER": work.parent, "HOSTS": host, "BEGAN_S": began_s}
+        (work / "link").symlink_to(tmp_path / "my disk" / place)
         try:
-            links.Links(mailbox, host).make_portable(mailbox.work)
+            links.Links({f"WATTLEASE_{x}": str(it) for x, it in said.items()}).make_portable(work)
         except ValueError:
             return False
         return True
@@ -53,7 +47,7 @@ def test_a_link_that_leaves_nothing_behind_is_kept(keeps, case):
 
 
 def test_a_link_to_what_was_there_before_the_rank_is_kept(keeps):
-    assert keeps("run", began_ns=time.time_ns() + LATER_NS)
+    assert keeps("run", began_s=time.time() + 3600)
 
 
 def test_a_program_that_keeps_its_state_on_a_local_disk_is_not_told(yard):

@@ -143,6 +143,8 @@ class RankLifecycle:
             self.replies.append(_refusal(save, "the instance is not on this server"))
             return
         if save.number > self._newest_save:
+            if save.acknowledged:
+                self._acknowledge(save.acknowledged)
             self._drop_upload()
             self._newest_save, self._save = save.number, save
         if self._save and self._save.number == save.number:

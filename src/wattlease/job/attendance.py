@@ -61,8 +61,7 @@ class GangMember:
                 f"wattlease.job speaks {FORMAT}: install the agent's release"
             )
         self.mailbox = Mailbox(Path(environment[FOLDER_VARIABLE]))
-        first_host = environment["WATTLEASE_HOSTS"].split(",")[0]
-        self.links = Links(self.mailbox, first_host)
+        self.links = Links(environment)
         self.status = self.mailbox.read_earlier_status()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
         local_rank, local_size = place = local_place(environment)
@@ -80,7 +79,7 @@ class GangMember:
         self._meeting: meeting.Meeting | None = None
         self._join = partial(
             meeting.join,
-            first_host,
+            environment["WATTLEASE_HOSTS"].split(",")[0],
             int(environment["WATTLEASE_MEETING_PORT"]),
             int(environment["WATTLEASE_TOKEN"]),
             int(environment["WATTLEASE_RANK"]) * local_size + local_rank,

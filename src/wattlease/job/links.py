@@ -3,12 +3,14 @@
 import ipaddress
 import os
 import re
-from collections.abc import Iterator
+import stat
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from wattlease.job.mailbox import Mailbox
+from wattlease.job.mailbox import FOLDER_VARIABLE
 
+BEGAN_VARIABLE = "WATTLEASE_BEGAN_S"
 SHARED_MEMORY = Path("/dev/shm")
 MOUNTS = Path("/proc/self/mounts")
 OWN_DISKS = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "ramfs", "overlay"}
@@ -16,9 +18,11 @@ OWN_DISKS = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "ra
 
 
 class Links:
-    def __init__(self, mailbox: Mailbox, host: str) -> None:
-        """A site whose servers are reached at a loopback `host` is all on one machine."""
-        self._mailbox = mailbox
+    def __init__(self, environment: Mapping[str, str]) -> None:
+        """A site whose servers are reached at a loopback address is all on one machine."""
+        self._rank_folder = Path(environment[FOLDER_VARIABLE])
+        self._began_s = float(environment.get(BEGAN_VARIABLE, "inf"))  # 0.3.0 does not say.
+        host = environment["WATTLEASE_HOSTS"].split(",")[0]
         self._one_machine = host == "localhost"
         with suppress(ValueError):
             self._one_machine = ipaddress.ip_address(host).is_loopback
@@ -54,7 +58,7 @@ class Links:
 
     def _is_left_behind(self, target: Path) -> bool:
         """What others have put on the server, such as a data set, is not the rank's."""
-        real, rank_folder = Path(os.path.realpath(target)), self._mailbox.folder
+        real, rank_folder = Path(os.path.realpath(target)), self._rank_folder
         if target.is_relative_to(rank_folder) or real.is_relative_to(rank_folder):
             return True
         if real.is_relative_to(SHARED_MEMORY):
@@ -64,11 +68,11 @@ class Links:
         return os.access(real, os.W_OK) and self._has_written_in(real)
 
     def _has_written_in(self, top: Path) -> bool:
-        began_ns = self._mailbox.began_ns()
         for path in _tree(top) if top.is_dir() else [top]:
             with suppress(OSError):
                 seen = path.lstat()
-                if seen.st_uid == os.geteuid() and seen.st_ctime_ns >= began_ns and path.is_file():
+                own = stat.S_ISREG(seen.st_mode) and seen.st_uid == os.geteuid()
+                if own and seen.st_ctime >= self._began_s:
                     return True
         return False
 

@@ -3,7 +3,6 @@
 import json
 import os
 import sys
-import time
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
@@ -72,18 +71,10 @@ class Mailbox:
         self.orders = folder / "orders.json"
         self.acknowledged = folder / "acknowledged.json"
         self.paused = folder / "paused"
-        self.unpaused = folder / "unpaused"
         self.work = folder / "work"
         self.restore = folder / "restore"
         self.outbox = folder / "outbox"
         self.status = self.outbox / "status.json"
-
-    def began_ns(self) -> int:
-        """By the calendar. The pause's marker is made with the folder, and then only renamed."""
-        for marker in (self.unpaused, self.paused, self.unpaused):
-            with suppress(OSError):
-                return marker.stat().st_mtime_ns
-        return time.time_ns()
 
     def read_orders(self, unread: Orders | None = None) -> Orders:
         try:

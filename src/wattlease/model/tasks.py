@@ -47,6 +47,8 @@ class Save(_Tagged, frozen=True):
     stores: tuple[str, ...]
     exact: bool = False
     """Pack times, links and holes too. An agent of format 2 could not unpack them."""
+    acknowledged: int = 0
+    """The newest checkpoint in the log. The `Release` that told of it may have been lost."""
 
 
 class Release(_Tagged, frozen=True):

@@ -1,7 +1,9 @@
 """The variables that a rank starts with. Nothing comes from the agent's own."""
 
+import time
 import zlib
 
+from wattlease.job.links import BEGAN_VARIABLE
 from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT
 from wattlease.model.tasks import Start
 from wattlease.runner.folders import Launch, RankFolder
@@ -30,6 +32,7 @@ def job_environment(launch: Launch, folder: RankFolder) -> dict[str, str]:
     restored = start.shard is not None and start.spec.checkpoint == "api"
     ours = {
         FOLDER_VARIABLE: str(folder.folder),
+        BEGAN_VARIABLE: str(int(time.time()) - 1),  # Files' times are coarse.
         "WATTLEASE_FORMAT": str(FORMAT),
         "WATTLEASE_JOB": start.job_id,
         "WATTLEASE_TOKEN": str(start.token),

@@ -66,6 +66,7 @@ class RankFolder(Mailbox):
         self.spare_exit = self.private / "spare-exit"
         self.stopping = self.private / "stopping"
         # A marker is set by renaming its opposite, which works on a disk that the job has filled.
+        self.unpaused = folder / "unpaused"
         self.wanted = self.private / "wanted"
         self.download = self.private / "download"
         self.log = self.private / "log"

@@ -146,3 +146,16 @@ def test_a_job_that_only_a_silent_agent_could_release_is_not_shown_as_working():
     agent.thaw()
     live.wait(10)
     assert live.ask(api.GetJob("job-1")).action != "saving" and not agent.hardware.scan().held
+
+
+def test_a_rank_that_missed_an_acknowledgement_hears_of_it_before_its_next_save():
+    live, server, _ = drained_site()
+    hardware, heard = server.agent.hardware, []
+    hardware.acknowledge = hardware.catch_up = heard.append
+    live.ask(api.CheckpointJob("job-1"))
+    live.wait(5)
+    heard.clear()
+    hardware.save = lambda *_: heard.append("save")
+    last = live.ask(api.CheckpointJob("job-1")).checkpoint.number
+    live.wait(2)
+    assert heard[:2] == [last, "save"]

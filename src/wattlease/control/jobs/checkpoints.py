@@ -250,7 +250,10 @@ class Checkpoints:
         self.starved = any(attempt.hold for attempt, _ in unasked[count:])
         for attempt, server in unasked[:count]:
             stores = self.copy_manager.choose(now)
-            save = Save(attempt.token, attempt.number, attempt.hold, stores, exact=True)
+            last = attempt.job.checkpoint.number if attempt.job.checkpoint else 0
+            save = Save(
+                attempt.token, attempt.number, attempt.hold, stores, exact=True, acknowledged=last
+            )
             attempt.asked[server], attempt.asked_at = save, now
             self.grants.give(server, save)
 
