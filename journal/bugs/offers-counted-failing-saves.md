@@ -11,7 +11,7 @@ tried if one needs it. It is due a checkpoint until one works.
 
 **Test.** `test_jobs_whose_saves_fail_back_no_offer_until_they_save_again` in `tests/control/jobs/test_troubled_saves.py`.
 
-**Cost.** Such a job adds nothing to offers for minutes, and is asked to save up to once a minute. A job that has not yet tried still
-counts.
+**Cost.** Such a job adds nothing to offers for minutes, and is asked to save up to once a minute. [A full disk](offers-counted-a-full-disk.md) is
+known sooner.
 
 **Tried.** Not built: making the job unparkable. One passing failure would then sink an event that another try would have kept.

@@ -72,6 +72,9 @@ class Machine:
     def calendar(self):
         return 0.0
 
+    def lacks_room(self):
+        return False
+
     def clock_in_doubt(self):
         return False
 

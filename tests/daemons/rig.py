@@ -78,6 +78,9 @@ class IdleServer:
     def scan(self) -> None:
         return None
 
+    def lacks_room(self) -> bool:
+        return False
+
     def clock_in_doubt(self) -> bool:
         return False
 

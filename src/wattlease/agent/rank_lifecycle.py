@@ -7,6 +7,7 @@ from wattlease.model.tasks import (
     MAX_CAUSE,
     Described,
     Failed,
+    LacksRoom,
     Release,
     Reply,
     Save,
@@ -90,6 +91,8 @@ class RankLifecycle:
         self.replies.clear()
         if rank is not None and (rank.exit_code or rank.ended_when_told):
             return *replies, Failed(rank.token, rank.exit_code, rank.cause[:MAX_CAUSE], rank.ran)
+        if rank is not None and rank.exit_code is None and self._runner.lacks_room():
+            return *replies, LacksRoom(rank.token)
         return replies
 
     def poll(self) -> None:

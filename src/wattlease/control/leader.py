@@ -46,6 +46,7 @@ from wattlease.model.site import SILENT_SHARE
 from wattlease.model.tasks import (
     Described,
     Failed,
+    LacksRoom,
     LogText,
     Saved,
     ShutDownFailed,
@@ -370,6 +371,8 @@ class Leader:
             match reply:
                 case Saved():
                     self._checkpoints.saved(server, reply, now)
+                case LacksRoom():
+                    self._checkpoints.lacks_room(server, reply.token)
                 case Failed():
                     self._instances.failures.hear(server, reply, now)
                 case Stopped():

@@ -12,6 +12,7 @@ from wattlease import raft
 from wattlease.control import wire
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.clock import CLOCK_SAMPLE_S, CalendarClock
+from wattlease.control.copies.reach import StoreReach
 from wattlease.control.decisions import Reply
 from wattlease.control.failures import LEADER_FAILED, LeaderFailures, Remedy
 from wattlease.control.fleet.allocations import Allocations
@@ -85,6 +86,7 @@ class Replica:
         self._history = History(self._inventory.halls)
         self._clock = CalendarClock(host.calendar(), now)
         self._clock_sample_at = now
+        self._reach = StoreReach(site, host.send)
         self.checks: dict[str, SelfCheck] = {}
         """By controller. The host keeps them up to date."""
         self.leader: Leader | None = None
@@ -177,12 +179,18 @@ class Replica:
             case Synced() | Fetched():
                 if self.leader:
                     self._contain(self.leader.copy_manager.receive, sender, message, now)
+                else:
+                    self._reach.answered(sender, now)
             case wire.ForwardedRequest() | wire.ForwardedAnswer() | wire.AnswerChunk():
                 self._requests.receive(sender, message, now)
             case wire.ClockSample():
                 self._clock.hear(sender, message.calendar_s, now)
                 if not self._clock.compared:
                     self._adjust_clock(now)
+                if message.lacks_stores:
+                    self._reach.probe(self.ledger.state.history)
+                if message.reaches_stores:
+                    self._reach.offered(now)
             case BaselineSync():
                 if not self.leader:
                     self._history.follow(message)
@@ -240,7 +248,10 @@ class Replica:
     def _clock_sample(self, now: LeaseTime) -> None:
         self._clock_sample_at = now + CLOCK_SAMPLE_S
         self._adjust_clock(now)
-        self._tell_peers(wire.ClockSample(self._host.calendar().timestamp(), self.release.build))
+        self._reach.watch(self.leader.copy_manager.up(now) if self.leader else None, now)
+        reach = self._reach.asks(now), self._reach.reaches(now)
+        calendar_s = self._host.calendar().timestamp()
+        self._tell_peers(wire.ClockSample(calendar_s, self.release.build, *reach))
         self._failures.tick(now)
         if self.leader is None:
             self._check_site()
@@ -249,8 +260,9 @@ class Replica:
             self._advance(now)
 
     def _review(self, leader: Leader, now: LeaseTime) -> None:
-        if leader.cut_off(now):
-            self._host.log("resigning: most relays are out of reach")
+        if (relays := leader.cut_off(now)) or self._reach.makes_way(now):
+            whom = "most relays" if relays else "the stores"
+            self._host.log(f"resigning: {whom} are out of reach")
             self.node.resign(now)
             return
         self._proposals.raise_format(leader.upgrades.tick(self.release.build, now), now)

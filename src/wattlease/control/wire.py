@@ -47,6 +47,10 @@ class ClockSample(Struct, frozen=True, array_like=True, tag="c.chime"):
 
     calendar_s: float
     build: int = 0
+    lacks_stores: bool = False
+    """It leads, and has long been unable to take a checkpoint for want of stores."""
+    reaches_stores: bool = False
+    """In answer to that."""
 
 
 Forwarding = ForwardedRequest | ForwardedAnswer | AnswerChunk

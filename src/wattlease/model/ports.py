@@ -111,6 +111,9 @@ class Runner(Calendar, Protocol):
         May be repeated. Raises `SaveError` if the order cannot be given.
         """
 
+    def lacks_room(self) -> bool:
+        """Whether a checkpoint of the rank would not fit on this server's disk."""
+
     def snapshot(self, number: int) -> LocalCheckpoint | None:
         """The files, once they are written. They stay until the next `save` or `release`.
 

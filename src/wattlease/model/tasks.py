@@ -127,6 +127,12 @@ class Failed(_Tagged, frozen=True):
     """False if the server could not make ready for the program, which then is not at fault."""
 
 
+class LacksRoom(_Tagged, frozen=True):
+    """This instance's disk could not take its checkpoint. Each report says so while that lasts."""
+
+    token: int
+
+
 class Stopped(_Tagged, frozen=True):
     token: int
     challenge: int
@@ -160,4 +166,4 @@ class ShutDownFailed(_Tagged, frozen=True):
 
 
 Task = Start | Save | Release | Stop | ShutDown | ReadLog | MeasureStop | Describe | LendTime
-Reply = Saved | Stopped | LogText | Failed | StopMeasured | Described | ShutDownFailed
+Reply = Saved | Stopped | LogText | Failed | StopMeasured | Described | ShutDownFailed | LacksRoom

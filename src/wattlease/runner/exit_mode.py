@@ -14,12 +14,13 @@ from pathlib import Path, PurePath
 
 from wattlease.job.attendance import GangMember, Proposal
 from wattlease.job.mailbox import say
-from wattlease.model.jobs import DEFAULT_CHECKPOINT_GB, ExitCheckpoint, JobSpec, signal_named
+from wattlease.model.jobs import ExitCheckpoint, JobSpec, signal_named
 from wattlease.model.tasks import Start
 from wattlease.runner import habits, outcomes
 from wattlease.runner.folders import KEEPER_LOST
 from wattlease.runner.kept_files import KeptFiles, Stamps
 from wattlease.runner.outcomes import EarlierAnswers, Next, Sequel
+from wattlease.runner.room import declared_bytes
 from wattlease.runner.telling import WRITER_PATIENCE_S, HowToTell, Telling
 from wattlease.runner.tracebacks import Tracebacks
 from wattlease.runner.unmodified import AwakeClock, ProcessTree
@@ -111,7 +112,8 @@ class ExitMode:
         if not os.access(folder, os.W_OK | os.X_OK):
             raise ValueError(f"the stop file cannot be made in {str(folder)!r}")
         self._member.discard_checkpoints(before=number)
-        self._files.check(self._declared_bytes())
+        # Until it has written its files, only its description says how large they are.
+        self._files.check(0 if self._history.has_files else declared_bytes(self._start.spec))
         return Telling(self._order, program, self._files, self._at_start, self._clock)
 
     def _is_ready(self) -> bool:
@@ -132,13 +134,6 @@ class ExitMode:
             if forking or (patient and not history.listeners <= counts.keys()):
                 return False
         return not (patient and history.told_in_vain and self._files.stamps() == self._at_start)
-
-    def _declared_bytes(self) -> int:
-        """All that is known of its files' size until it has written them. The default says none."""
-        spec = self._start.spec
-        if self._history.has_files or spec.checkpoint_gb == DEFAULT_CHECKPOINT_GB:
-            return 0
-        return int(spec.checkpoint_gb * 1e9 / spec.servers)
 
     def _checkpoint(self, telling: Telling, number: int) -> int | None:
         """Gives the rank's exit code, if it ends here."""

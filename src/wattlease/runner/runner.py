@@ -38,6 +38,7 @@ from wattlease.runner.folders import (
 )
 from wattlease.runner.groups import Cgroup, Family
 from wattlease.runner.instance import Instance
+from wattlease.runner.room import RoomWatch
 from wattlease.runner.settings import JobSettings, job_account
 from wattlease.runner.slicing import Slices, Slicing
 from wattlease.runner.slurm import SlurmJob
@@ -75,6 +76,7 @@ class ProcessRunner:
         self._note = RankNote.beside(self._launched)
         self._ended = launched.resolve().with_name(f"{launched.name}.ended") if launched else None
         self._known: Instance | None = None
+        self._room: RoomWatch | None = None
         self._unstarted: Rank | None = None
         self._children: list[subprocess.Popen[bytes]] = []
         self._grace = 0, 0.0
@@ -170,6 +172,14 @@ class ProcessRunner:
                 folder.write_orders(replace(folder.read_orders(), save=number, hold=hold))
             except OSError as error:
                 raise SaveError(f"the order cannot be written: {error.strerror}") from error
+
+    def lacks_room(self) -> bool:
+        if (instance := self._known) is None or instance.record.external:
+            return False
+        if self._room is None or self._room.folder is not instance.folder:
+            start = self.launched_by()
+            self._room = RoomWatch(instance.folder, start.spec if start else None)
+        return self._room.is_short()
 
     def snapshot(self, number: int) -> LocalCheckpoint | None:
         instance = self._instance()

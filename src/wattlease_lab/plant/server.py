@@ -187,6 +187,9 @@ class PlantServer:
     def disk_is_full(self) -> bool:
         return self._files.ails(("full_disk",))
 
+    def lacks_room(self) -> bool:
+        return self.disk_is_full
+
     def has_launched(self, start: Start) -> bool:
         return (self._get(at.TOKEN), self._get(at.JOB)) == (start.token, start.job)
 

@@ -159,3 +159,46 @@ def test_a_rank_that_missed_an_acknowledgement_hears_of_it_before_its_next_save(
     last = live.ask(api.CheckpointJob("job-1")).checkpoint.number
     live.wait(2)
     assert heard[:2] == [last, "save"]
+
+
+def test_a_job_on_a_full_disk_backs_no_offer_before_it_has_tried_to_save():
+    live = LiveSite(6, jobs=(JobGroup("work", 6, checkpoint_every_s=1e6),))
+    whole_mw = firm_mw(live)
+    afflict(live, "full_disk", range(3))
+    live.wait(10)
+    assert firm_mw(live) < whole_mw - 0.002
+
+
+def test_checkpoints_go_on_when_the_leader_alone_is_cut_off_from_the_stores():
+    live = LiveSite(2, jobs=(JobGroup("work", 1, checkpoint_every_s=5),))
+    for store in live.cluster.stores:
+        live.cluster.network.blocked[live.cluster.leader().name, store.name] = 1
+    live.wait(5)
+    before = live.ask(api.GetJob("job-1")).checkpoint.number
+    live.wait(40)
+    assert live.ask(api.GetJob("job-1")).checkpoint.number > before
+
+
+def test_a_leader_stays_when_no_other_reaches_the_stores_either():
+    live = LiveSite(2, jobs=(JobGroup("work", 1),))
+    term = live.leader.term
+    for store in live.cluster.stores[1:]:
+        store.kill()
+    live.wait(40)
+    assert live.leader.term == term
+
+
+def test_a_drain_is_called_off_when_the_only_spare_server_is_lost_during_the_save():
+    live = LiveSite(2, jobs=(JobGroup("work", 1, pause_s=30, checkpoint_gb=2000),))
+    [home] = live.ask(api.GetJob("job-1")).servers
+    [spare] = {server.name for server in live.cluster.servers} - {home}
+    live.ask(api.DrainNode(home))
+    live.wait(1)
+    assert live.state("job-1") == "leaving"
+    live.cluster.network.cut[spare] += 1
+    live.wait(120)
+    job = live.ask(api.GetJob("job-1"))
+    assert (job.state, job.servers) == ("running", [home])
+    live.cluster.network.cut.clear()
+    live.wait(120)
+    assert live.ask(api.GetJob("job-1")).servers == [spare]

@@ -91,14 +91,26 @@ class Capacity:
         key = hall, self.type_of(workload)
         return len(self._free.get(key, ())) - self._promised[key]
 
-    def keep_for_moves(self) -> None:
-        """Set aside the servers that jobs already on the move are heading for."""
-        allocations, halls = self._allocations, self._inventory.hall_index
-        for job in (*allocations.departing.values(), *allocations.interrupted.values()):
+    def keep_for_moves(self) -> list[JobRecord]:
+        """Set aside the servers that moving jobs are heading for. Gives those with too few."""
+        allocations, halls, lacking = self._allocations, self._inventory.hall_index, []
+        jobs = *allocations.departing.values(), *allocations.interrupted.values()
+        for job in sorted(jobs, key=lambda job: job.state == "leaving"):
             known = job.hall in halls and job.spec.workload in self._inventory.workload_index
             # Servers that are too few for it are kept by turns, as for any waiting gang.
             if job.hall and known and self._has_servers(job, halls[job.hall]):
                 self.keep(job, halls[job.hall])
+            elif known:
+                lacking.append(job)
+        return lacking
+
+    def would_strand(self, job: JobRecord) -> bool:
+        """Whether a move that has lost its servers could neither come back nor go elsewhere."""
+        inventory, own = self._inventory, self._allocations.servers_of[job.number]
+        free = [hall for hall in range(inventory.halls) if hall not in self._limited]
+        if not self._allocations.withdrawn[own].any() and inventory.hall[own[0]] in free:
+            return False
+        return not any(self._has_servers(job, hall) for hall in free)
 
     def keep(self, job: JobRecord, hall: int) -> None:
         self._promised[hall, self.type_of(job.spec.workload)] += self._lacks(job, hall)

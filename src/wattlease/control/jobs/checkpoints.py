@@ -167,6 +167,13 @@ class Checkpoints:
         if len(attempt.saved) == len(attempt.servers):
             self._log(attempt, now)
 
+    def lacks_room(self, server: int, token: int) -> None:
+        """A save under way takes room itself, and will soon show whether there is enough."""
+        job = self.allocations.job_on(server)
+        counted_on = self.allocations.parkable[server] and not self._attempting[server]
+        if job and counted_on and (job.token, job.state) == (token, "running"):
+            self._distrust(job)
+
     def _explain(self, server: int, saved: Saved) -> None:
         """The rank that knows the cause may not be the first to answer."""
         setback = self._setbacks.get(int(self.allocations.number[server]))

@@ -21,6 +21,7 @@ from wattlease.control.power.governor import Governor, ParkingNeeds
 from wattlease.control.power.limits import Limit, levels
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
+from wattlease.ledger.entries import JobStaying
 from wattlease.model.timing import LeaseTime
 
 EARLIEST_S = 120.0
@@ -107,7 +108,9 @@ class Evacuation:
 
     def _use_spare_storage(self, schedule: Schedule, queue: DepartureQueue, drained: Mask) -> None:
         snapshot, capacity = schedule.floor_cache.snapshot, Capacity(schedule)
-        capacity.keep_for_moves()
+        for job in capacity.keep_for_moves():
+            if job.state == "leaving" and capacity.would_strand(job):
+                self.decisions.decide(job.number, JobStaying(job.number, job.token))
         promised = {slot.need.limit.id for slot in schedule.slots}
         for limit in _tightest(capacity.near, snapshot.now):
             if limit.id not in promised:
