@@ -13,3 +13,7 @@ rule, so ranks with an older library stay in step.
 
 **Cost.** None. If every agent of the gang is silent, it stays held, and `job show` says so. Going on unasked
 would lose work if the move had been logged after all.
+
+**Tried.** No timeout is safe once the agent has answered: the rank cannot tell an answer that was lost from an order to stop that was. Before
+that, a live agent lifts the hold itself when its upload fails, and a restarted one is released by the leader. That leaves an agent that
+hangs in mid-upload, for which the guard would have to arbitrate with it over a file. It was not built.

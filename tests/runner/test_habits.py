@@ -100,6 +100,13 @@ def test_a_monitor_that_logs_into_the_kept_files_is_killed(yard, monitor):
     assert kept(tell(yard, job(yard, "listen(); wait(); save()", wrapper, ("*",)))) == "saved"
 
 
+@pytest.mark.full
+def test_a_monitor_is_killed_on_a_rank_that_writes_nothing(yard):
+    body = "listen(); wait(); rank or save(); os._exit(0)"
+    gang = tell(yard, job(yard, body, "sleep 999 & exec PROGRAM", servers=2), hold=True)
+    assert kept(gang[0]) == "saved" and snapshot(gang[1], 1)
+
+
 def test_a_save_through_a_memory_map_counts(yard):
     body = "save(); state = mmap.mmap(os.open('state', os.O_RDWR), 5); state[:] = b'dirty'"
     body += f"; listen(); {OLD}; wait(); time.sleep(1.5); state[:] = b'clean'"
@@ -179,6 +186,17 @@ def test_a_program_that_is_killed_before_it_has_a_handler_is_started_again(yard)
     body = "print('loading', flush=True); time.sleep(2); listen(); wait(); save()"
     runner = tell(yard, job(yard, body, RETURNS_AT_ONCE), word="loading")
     assert "no handler for it yet" in refusal(runner, 1)
+    runner.save(2, hold=True)
+    assert kept(runner, number=2) == "saved"
+
+
+def test_so_is_one_that_had_only_its_handler_for_another_signal(yard):
+    body = "signal.signal(15, lambda *_: 0); print('loading', flush=True)"
+    body += "\nwhile not os.path.exists('loaded'): time.sleep(0.02)\nlisten(); wait(); save()"
+    runner = tell(yard, job(yard, body, RETURNS_AT_ONCE), word="loading")
+    assert "no handler for it yet" in refusal(runner, 1)
+    (yard.work() / "loaded").touch()
+    starts(runner, 1)
     runner.save(2, hold=True)
     assert kept(runner, number=2) == "saved"
 

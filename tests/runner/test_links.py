@@ -23,8 +23,9 @@ def keeps(tmp_path, monkeypatch):
         links.MOUNTS.write_text(f"{mounts}c {tmp_path}/my\\040disk {kind} rw\n")
         said = {"FOLDER": work.parent, "HOSTS": host, "BEGAN_S": began_s}
         (work / "link").symlink_to(tmp_path / "my disk" / place)
+        rules = links.LinkRules({f"WATTLEASE_{x}": str(it) for x, it in said.items()})
         try:
-            links.Links({f"WATTLEASE_{x}": str(it) for x, it in said.items()}).make_portable(work)
+            rules.make_portable(work)
         except ValueError:
             return False
         return True

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import ClassVar, NamedTuple
 
 from wattlease.job import meeting
-from wattlease.job.links import Links
+from wattlease.job.links import LinkRules
 from wattlease.job.mailbox import (
     FOLDER_VARIABLE,
     FORMAT,
@@ -61,7 +61,7 @@ class GangMember:
                 f"wattlease.job speaks {FORMAT}: install the agent's release"
             )
         self.mailbox = Mailbox(Path(environment[FOLDER_VARIABLE]))
-        self.links = Links(environment)
+        self.links = LinkRules(environment)
         self.status = self.mailbox.read_earlier_status()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
         local_rank, local_size = place = local_place(environment)

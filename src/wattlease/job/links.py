@@ -17,7 +17,7 @@ OWN_DISKS = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "ra
 """Kinds of file system that no other machine sees. Any other is taken to be shared."""
 
 
-class Links:
+class LinkRules:
     def __init__(self, environment: Mapping[str, str]) -> None:
         """A site whose servers are reached at a loopback address is all on one machine."""
         self._rank_folder = Path(environment[FOLDER_VARIABLE])

@@ -6,7 +6,6 @@ and a link in the working folder leads nowhere that the job could not go itself.
 
 import encodings.idna  # noqa: F401  (sockets load it late, when the job's user may not read it)
 import os
-from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -121,9 +120,12 @@ class ExitMode:
         program, history, number = self._program, self._history, self._order.signal
         patient = program.age_s < HANDLER_PATIENCE_S
         if number is not None:
-            listeners = self._order.listeners(program.processes())
-            counts = Counter(each.name for each in listeners)
+            processes = program.processes()
+            counts = self._order.handlers(processes)
             deaf = history.too_few is not None and counts <= history.too_few
+            # A shell with a trap on its exit seems to catch the signal, before it does and after.
+            if not patient and history.killed_among is not None:
+                deaf &= history.killed_among >= {each.name for each in processes}
             if deaf or not habits.expects(program.pid, number):
                 if not patient:
                     raise ValueError(f"the program has no handler for {self._rule.signal}")
@@ -131,7 +133,7 @@ class ExitMode:
                 return False
             # A wrapper has its trap long before the program that it passes the signal on to.
             forking = program.age_s < FORKING_S and habits.is_shell(program.pid)
-            if forking or (patient and not history.listeners <= counts.keys()):
+            if forking or (patient and not history.listeners <= {name for name, _ in counts}):
                 return False
         return not (patient and history.told_in_vain and self._files.stamps() == self._at_start)
 

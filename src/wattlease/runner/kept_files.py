@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from wattlease.job.links import Links
+from wattlease.job.links import LinkRules
 from wattlease.model.jobs import ExitCheckpoint
 from wattlease.system.sparse import BLOCK_BYTES, data_spans
 
@@ -26,7 +26,7 @@ def changed(before: Stamps, after: Stamps) -> set[str]:
 
 
 class KeptFiles:
-    def __init__(self, rule: ExitCheckpoint, work: Path, links: Links) -> None:
+    def __init__(self, rule: ExitCheckpoint, work: Path, links: LinkRules) -> None:
         self._rule, self._links = rule, links
         self._work = work
         self._stop_file = work / (rule.stop_file or "")

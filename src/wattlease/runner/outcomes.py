@@ -40,8 +40,10 @@ class EarlierAnswers:
     told_in_vain: bool = False
     listeners: set[str] = field(default_factory=set)
     """By name: the processes under its wrapper that had handlers when it last saved."""
-    too_few: Counter[str] | None = None
+    too_few: Counter[tuple[str, bool]] | None = None
     """All that had handlers, if the signal has just killed it."""
+    killed_among: set[str] | None = None
+    """The names of all its processes then, unless that has happened twice running."""
 
 
 @dataclass(eq=False)
@@ -59,7 +61,8 @@ class Sequel:
         history.has_files |= answer.wrote or history.saves_by_itself
         history.saves_when_told |= answer.wrote
         history.saves_when_told &= not history.saves_by_itself
-        history.too_few = self.telling.every_listener if answer.unready else None
+        history.killed_among = self.telling.names if history.too_few is None else None
+        history.too_few = self.telling.handlers if answer.unready else None
         history.listeners = names if answer.wrote else history.listeners
         prompt = answer.took_s <= PROMPT_S and not history.saves_when_told
         self._stopped = answer.unready or ((self.young or prompt) and not answer.tidied)

@@ -65,6 +65,13 @@ class HowToTell:
         """The pids of those that catch the signal itself."""
         return {x.pid for x in processes if self.signal and habits.expects(x.pid, self.signal)}
 
+    def handlers(self, processes: list[Process]) -> Counter[tuple[str, bool]]:
+        """By name: the listeners, and once more those that catch the signal itself."""
+        listeners = self.listeners(processes)
+        principals = self.principals(listeners)
+        found = Counter((each.name, False) for each in listeners)
+        return found + Counter((each.name, True) for each in listeners if each.pid in principals)
+
 
 @dataclass(frozen=True)
 class Answer:
@@ -123,7 +130,7 @@ class Telling:
         )
         self._dry_pipes = read - fed
         """Such as a here-document's."""
-        self.every_listener = Counter(each.name for each in order.listeners(everyone))
+        self.handlers, self.names = order.handlers(everyone), {each.name for each in everyone}
 
     def carry_out(self, newest_order: Callable[[], int], tracebacks: Tracebacks) -> Answer:
         """Tell the program, and wait until no process of it is left."""
@@ -227,6 +234,7 @@ class Telling:
         began_s = still_since_s = self._clock.now_s
         seen, working, logs = self._before, True, set(self.written_untold)
         interrupted = self._prompt and self._order.signal is not None
+        interrupted &= self._program.pid in self._shells
         while self._lingers(working) and not self._has_failed():
             stamps, left = self._files.stamps(), self._program.processes()
             news = changed(seen, stamps)
