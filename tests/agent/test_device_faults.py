@@ -110,6 +110,18 @@ def test_a_reading_that_should_have_moved_and_did_not_is_no_reading(rise):
     assert not bench.report.flags & leases.BLIND
 
 
+@pytest.mark.parametrize("frozen", [True, False])
+def test_a_restarted_agent_doubts_a_running_jobs_low_reading_until_it_moves(frozen):
+    machine = Failing()
+    machine.last_w, machine.cap_w = KIND.idle_w, KIND.min_cap_w
+    machine.fail("stale" if frozen else None)
+    hold(bench := Bench(machine), 15, cap_w=KIND.min_cap_w)
+    assert bool(bench.report.flags & leases.BLIND) == frozen
+    machine.fail(None)
+    hold(bench, 5, cap_w=KIND.min_cap_w)
+    assert not bench.report.flags & leases.BLIND
+
+
 def test_a_cap_is_set_before_a_pause_that_the_disk_fails():
     def pause():
         raise OSError("Read-only file system")

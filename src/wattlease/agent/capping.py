@@ -27,6 +27,7 @@ class Capper:
         "_failed_at",
         "_failed_w",
         "_failures",
+        "_least_first_w",
         "_move_by",
         "_power",
         "_reading_w",
@@ -55,6 +56,7 @@ class Capper:
         self._reading_w = 0.0
         self._move_by = inf
         """A meter that still gives `_reading_w` at this time is frozen."""
+        self._least_first_w = 0.0
         self._reassert_at = 0.0
         self.cap_w = 0.0
         self.draw_w = 0.0
@@ -93,6 +95,10 @@ class Capper:
         """The draw is about to rise. A reading that stays as it is would then hide that."""
         self._move_by = min(self._move_by, now + self._check_s + MOVE_S)
 
+    def expect_at_least(self, draw_w: float) -> None:
+        """A first reading under this may have frozen before we began, so it has to move."""
+        self._least_first_w = draw_w
+
     def check(self, now: LeaseTime, at_top: bool = True, sliced: bool = False) -> None:
         """Read the meter and, if the cap has had its time and did not take, try again.
 
@@ -126,6 +132,9 @@ class Capper:
             return
         if reading_w != self._reading_w:
             self._reading_w, self._move_by = reading_w, inf
+            if reading_w < self._least_first_w:
+                self.expect_a_move(now)
+            self._least_first_w = 0.0
         self.unmetered = now >= self._move_by
         self.draw_w = 0.0 if self.unmetered else reading_w
 

@@ -6,7 +6,7 @@ from random import Random
 
 from msgspec import Struct, structs
 
-from wattlease.agent.capping import Capper
+from wattlease.agent.capping import SURE_RAISE, Capper
 from wattlease.agent.job_profiler import JobProfiler
 from wattlease.agent.rank_lifecycle import RankLifecycle
 from wattlease.agent.stop_meter import StopMeter
@@ -135,6 +135,8 @@ class Agent:
         self._profiler = JobProfiler()
         self._lifecycle = RankLifecycle(ports.runner, ports.shipper)
         self._seen = self._lifecycle.token, self._lifecycle.running
+        if self._lifecycle.running:
+            self._capper.expect_at_least(kind.min_cap_w / SURE_RAISE)
         self._watch = StopWatch(ports.runner)
         self._stopped_s = NO_EDGE
         self._stop_meter: StopMeter | None = None

@@ -94,6 +94,42 @@ def test_a_comment_takes_no_job_out_of_a_booking_that_counts_on_it(world, limit_
     assert world.registered() == [("slurm:1", "g1", "never")]
 
 
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("visitor", ["", "wattlease:pause=never"])
+def test_nor_does_it_once_another_job_has_come_and_gone(world, visitor, restart):
+    world.slurm.add(1, "g1")
+    world.cluster.book(DAY_S, 60)
+    world.run()
+    world.slurm.change("1", comment="wattlease:pause=never")
+    if restart:
+        world.restart()
+    world.run(2)
+    world.slurm.add(2, "g1", limit_min=1, comment=visitor)
+    world.run(65)
+    assert world.registered() == [("slurm:1", "g1", "freeze")]
+
+
+@pytest.mark.parametrize("started", [True, False])
+def test_a_job_is_registered_as_it_was_granted_unless_it_changed_while_it_waited(world, started):
+    world.cluster.book(DAY_S, 60)
+    world.cluster.grants = 2
+    world.slurm.add(1)
+    world.slurm.unstartable = set() if started else {"1"}
+    world.run()
+    world.slurm.change("1", comment="wattlease:pause=never")
+    world.run(15)
+    world.slurm.unstartable = set()
+    world.run(5)
+    assert world.registered() == [("slurm:1", "g1", "freeze" if started else "never")]
+
+
+def test_a_component_is_not_granted_as_frozen_since_another_may_have_it_sliced(world):
+    world.cluster.book(DAY_S, 60)
+    world.slurm.add(1, het_id="1")
+    world.run()
+    assert world.cluster.asked == [(1, "never", None, False)]
+
+
 def test_a_job_that_is_joined_before_a_booking_is_registered_as_it_now_is(world):
     world.slurm.add(1, "g1")
     world.cluster.book(DAY_S, 60)

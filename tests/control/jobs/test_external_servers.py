@@ -77,3 +77,13 @@ def test_a_server_that_was_declared_dead_and_is_back_ends_no_job(live):
     live.wait(2)
     job = live.ask(api.GetJob("slurm-2"))
     assert (job.state, job.servers) == ("running", [back, other])
+
+
+def test_a_server_that_cannot_take_a_job_up_leaves_the_others_registered():
+    live = LiveSite(6, jobs=(JobGroup("work", 0),))
+    names = [server.name for server in live.cluster.site.servers]
+    live.cluster.servers[0].files.afflict("full_disk", True)
+    register(live, 1, *names[:4])
+    live.wait(5)
+    job = live.ask(api.GetJob("slurm-1"))
+    assert (job.state, job.servers) == ("running", names[1:4])

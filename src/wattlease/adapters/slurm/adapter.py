@@ -95,9 +95,9 @@ class SlurmAdapter:
         self._rules.may_slice = in_use >= SLICES_FROM_FORMAT
         self._registry.may_shrink = self._grants.may_spare = in_use >= BOUNDS_FROM_FORMAT
         with self._trying("register_jobs", now):
-            spared = self._limits.spared(view)
+            spared, starts = self._limits.spared(view), self._starts
             self._registry.update(
-                view.jobs, spared, self._starts.in_event, self._starts.next_at, now
+                view.jobs, spared, starts.starting, starts.in_event, starts.next_at, now
             )
         if holds is not None:
             with self._trying("admit_jobs", now):

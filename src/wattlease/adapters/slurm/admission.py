@@ -126,7 +126,7 @@ class QueueAdmission:
         taken = _nodes_of(victims) | chosen
         question = self.grants.question(job, taken, len(taken), True, self.view)
         if question is None or not self.grants.granted(
-            question._replace(pause="never", for_s=question.for_s + left_s), now
+            job, question._replace(pause="never", for_s=question.for_s + left_s), now
         ):
             return False
         self.gate.let_in(job, self.holds[-1].name, availability.within_reach(job) - chosen)
@@ -152,7 +152,7 @@ class QueueAdmission:
 
         def granted(servers: int) -> bool:
             question = grants.question(job, nodes, servers, shares, self.view)
-            return question is not None and grants.granted(question, now)
+            return question is not None and grants.granted(job, question, now)
 
         least = grants.question(job, nodes, job.node_count, shares, self.view)
         if least is not None and grants.is_worth_asking(least, now):

@@ -72,8 +72,10 @@ class StartGrants:
         refusals = sum(at == now for at in self._refused_at.values())
         return refusals < REFUSALS_PER_PASS and not any(map(question.exceeds, self._refused_at))
 
-    def granted(self, question: Question, now: float) -> bool:
-        return self.is_worth_asking(question, now) and self._ask(question, now)
+    def granted(self, job: QueueEntry, question: Question, now: float) -> bool:
+        if granted := self.is_worth_asking(question, now) and self._ask(question, now):
+            self._rules.granted(job, question.pause)
+        return granted
 
     def _ask(self, question: Question, now: float) -> bool:
         workload, servers, pause, for_s, shares, full_speed = question

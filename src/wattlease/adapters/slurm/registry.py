@@ -1,7 +1,6 @@
 """Keeps the cluster's list of external jobs equal to what Slurm runs."""
 
 import secrets
-from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import partial
 from operator import attrgetter
@@ -14,7 +13,6 @@ from wattlease.api.errors import ApiError
 from wattlease.client.paging import collect
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
-from wattlease.model.slices import pattern_of
 from wattlease.model.views import JobView
 from wattlease.runner.slurm import PREFIX, job_ids
 
@@ -39,12 +37,6 @@ def slurm_jobs(
 ) -> list[JobView]:
     views = collect(partial(cluster.jobs, state=state, affected=affected), attrgetter("id")).items
     return [view for view in views if (view.spec.external or "").startswith(PREFIX)]
-
-
-def _least_run(spec: JobSpec) -> float:
-    """The share of the time for which a job runs when it is paused."""
-    pattern = pattern_of(spec)
-    return pattern.duty if pattern else float(spec.pause == "never")
 
 
 def _in_use(
@@ -88,21 +80,23 @@ class Registry:
         self,
         jobs: list[QueueEntry],
         spared: Collection[str],
+        starting: Collection[str],
         holding: bool,
         hold_at: float,
         now: float,
     ) -> None:
         """`spared` has the ids of the jobs that must not be slowed.
 
-        An event counts on those that are still running at `hold_at`, as they are registered.
+        An event counts on those that are still running at `hold_at`, and on the grants of those
+        whose handles are in `starting`.
         """
         try:
-            parts = parts_of(jobs, spared, self._site, self._rules)
-            wanted = {part.servers: part for part in parts}
             if not 0 < self._reread_at - now <= REREAD_S:
-                self._reread(wanted, now)
-            by_id = {job.id: job for job in jobs}
-            unchanging = jobs if holding else self._backing_out(wanted, by_id, hold_at)
+                self._reread(self._wanted(jobs, spared), now)
+            reaching = [job for job in jobs if job.ends_at > hold_at]
+            self._rules.count_on(reaching, self._specs(), starting)
+            wanted, by_id = self._wanted(jobs, spared), {job.id: job for job in jobs}
+            unchanging = jobs if holding else []
             self._let_go(wanted, {job.id: job.nodes for job in unchanging}, spared)
             if self._stopping != set():
                 stopping = slurm_jobs(self._cluster, "stopping")
@@ -111,6 +105,11 @@ class Registry:
         except ApiError:
             self._reread_at = 0.0  # A change may have been made although it got no answer.
             raise
+
+    def _wanted(
+        self, jobs: list[QueueEntry], spared: Collection[str]
+    ) -> dict[tuple[str, ...], JobPart]:
+        return {part.servers: part for part in parts_of(jobs, spared, self._site, self._rules)}
 
     def _reread(self, wanted: dict[tuple[str, ...], JobPart], now: float) -> None:
         queued, running = (slurm_jobs(self._cluster, state) for state in ("queued", "running"))
@@ -127,28 +126,10 @@ class Registry:
         self._stopping = None
         self._reread_at = now + REREAD_S
 
-    def _backing_out(
-        self, wanted: dict[tuple[str, ...], JobPart], jobs: dict[str, QueueEntry], hold_at: float
-    ) -> list[QueueEntry]:
-        """The jobs that an event counts on, and whose own rules would now give it less."""
-        wanted_on = {server: part.spec for part in wanted.values() for server in part.servers}
-        tenants = defaultdict(list)
-        for job in jobs.values():
-            for node in job.nodes:
-                tenants[node].append(job.id)
-        backing_out = []
-        for part in self._registered.values():
-            if wanted.get(part.servers) == part:
-                continue
-            ids = job_ids(part.spec.external or "")
-            own = [jobs[id] for id in ids if id in jobs]
-            specs = [wanted_on[server] for server in part.servers if server in wanted_on]
-            newcomers = {id for server in part.servers for id in tenants[server]} - set(ids)
-            counted = any(job.ends_at > hold_at for job in own)
-            less = any(_least_run(spec) > _least_run(part.spec) for spec in specs)
-            if counted and less and not (newcomers or any(job.suspended for job in own)):
-                backing_out += own
-        return backing_out
+    def _specs(self) -> dict[str, JobSpec]:
+        """By Slurm's id, as registered."""
+        parts = self._registered.values()
+        return {id: part.spec for part in parts for id in job_ids(part.spec.external or "")}
 
     def _let_go(
         self,

@@ -1,8 +1,9 @@
 """The site file's `[slurm]` table: a job's weight and workload, and how it may be paused."""
 
 import re
+from collections.abc import Collection, Iterable, Mapping
 from math import inf
-from typing import Annotated
+from typing import Annotated, NamedTuple, cast
 
 import msgspec
 from msgspec import Meta, Struct, field
@@ -12,7 +13,7 @@ from wattlease.config.sitefile import section
 from wattlease.model.api import ExternalPause
 from wattlease.model.jobs import LEAST_WEIGHT, MOST_WEIGHT, JobSpec, Name
 from wattlease.model.site import Site
-from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
+from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S, pattern_of
 from wattlease.runner.slurm import PREFIX
 
 Weight = Annotated[float, Meta(gt=0, le=MOST_WEIGHT)]
@@ -31,6 +32,22 @@ class Rule(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     def under(self, other: "Rule") -> "Rule":
         """With whatever the other rule sets."""
         return msgspec.structs.replace(self, **msgspec.to_builtins(other))
+
+
+class Pausing(NamedTuple):
+    pause: ExternalPause
+    least_run: float | None = None
+    longest_stall_s: float | None = None
+
+    @classmethod
+    def of(cls, spec: JobSpec) -> "Pausing":
+        return cls(cast(ExternalPause, spec.pause), spec.least_run, spec.longest_stall_s)
+
+    @property
+    def running_share(self) -> float:
+        """Of the time for which a job is paused."""
+        pattern = pattern_of(JobSpec("", **self._asdict()))
+        return pattern.duty if pattern else float(self.pause == "never")
 
 
 class SlurmSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -72,6 +89,8 @@ class JobRules:
         self._settings = settings
         self.may_slice = True
         """False during an upgrade from a release that has no slices."""
+        self._counted: dict[str, Pausing] = {}
+        """By handle: the most that a job has allowed since an event came to count on it."""
         by_draw = sorted(site.workloads, key=lambda workload: workload.busy_w)
         self._hungriest = {workload.server_type: workload.name for workload in by_draw}
 
@@ -100,11 +119,35 @@ class JobRules:
 
     def surest_pause(self, job: QueueEntry) -> ExternalPause:
         """What it will allow at least, in whichever of its partitions it starts."""
+        if job.het_id:  # Another component may forbid slices, or have this one sliced with it.
+            return "never"
         options = [msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions]
         if all(self.pause(option) == "freeze" for option in options):
             return "freeze"
-        # Another component of a heterogeneous job may forbid slices.
-        return "slice" if not job.het_id and all(map(self._takes_slices, options)) else "never"
+        return "slice" if all(map(self._takes_slices, options)) else "never"
+
+    def granted(self, job: QueueEntry, pause: ExternalPause) -> None:
+        self._counted[job.handle] = Pausing(pause)
+
+    def count_on(
+        self,
+        jobs: Iterable[QueueEntry],
+        registered: Mapping[str, JobSpec],
+        starting: Collection[str],
+    ) -> None:
+        """These jobs reach an event, so none may now become harder to pause. All others may.
+
+        `registered` is by id, and `starting` has the handles of those whose grants still stand.
+        """
+        before = self._counted
+        self._counted = {handle: before[handle] for handle in starting if handle in before}
+        for job in jobs:
+            own = self._own_rule(job)
+            terms = [Pausing(own.pause or DEFAULT_PAUSE, own.least_run, own.longest_stall_s)]
+            terms += [before[job.handle]] if job.handle in before else []
+            terms += [Pausing.of(registered[job.id])] if job.id in registered else []
+            if (most := min(terms, key=lambda each: each.running_share)).pause != "never":
+                self._counted[job.handle] = most
 
     def _takes_slices(self, job: QueueEntry) -> bool:
         """Those of a job that says nothing, or deeper ones."""
@@ -123,6 +166,12 @@ class JobRules:
         return None
 
     def _rule(self, job: QueueEntry) -> Rule:
+        rule, counted = self._own_rule(job), self._counted.get(job.handle)
+        if counted is None or counted.pause == "never" or job.state == "PENDING":
+            return rule
+        return msgspec.structs.replace(rule, **counted._asdict())
+
+    def _own_rule(self, job: QueueEntry) -> Rule:
         settings = self._settings
         rule = settings.default
         for partition in job.partitions[:1]:

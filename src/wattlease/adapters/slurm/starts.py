@@ -1,6 +1,7 @@
 """Holds the starts that could run into an event, and lets granted jobs through one by one."""
 
 import math
+from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 from wattlease.adapters.slurm.admission import QueueAdmission
@@ -81,6 +82,11 @@ class Starts:
         self._suspensions: Suspensions
         self._idle_at = -math.inf
         """When last no hold was on, and no waiting job was left altered."""
+
+    @property
+    def starting(self) -> Collection[str]:
+        """The handles of the jobs that have been given nodes."""
+        return self._turns.open.keys()
 
     def hold(self, spans: list[HoldSpan], view: SlurmView) -> list[SlurmReservation]:
         now, made = view.now, list(filter(is_hold, view.reservations))

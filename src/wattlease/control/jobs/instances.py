@@ -178,10 +178,10 @@ class InstanceReconciler:
     def _end_failed(self, failed: Mask, now: LeaseTime) -> None:
         for job in {job.number: job for _, job in self._jobs_on(failed)}.values():
             servers = [each for each in self.allocations.servers_of[job.number] if failed[each]]
-            if job.spec.external:
-                self._break(job, f"its rank on {self.inventory.names[servers[0]]} has ended")
-            else:
+            if not job.spec.external:
                 self.failures.exited(job, servers, now)
+            elif not self._free(job, set(servers)):
+                self._break(job, f"its rank on {self.inventory.names[servers[0]]} has ended")
 
     def _due(self, servers: Mask, now: LeaseTime) -> Ints:
         return np.flatnonzero(servers & (self._asked_at < now - ASK_AGAIN_S))
