@@ -362,3 +362,33 @@ def test_a_start_that_is_moved_to_now_takes_the_load_as_it_is_now():
     assert live.ask(api.AmendEvent("e", 1, start=live.world.calendar(0), deadline_s=10)).accepted
     live.wait(2)
     assert fallen_mw(live, "e") == pytest.approx(4 * JOB_MW, rel=0.03)
+
+
+@pytest.mark.parametrize("grids_mw", [None, 0.15])
+def test_after_every_controller_restarted_in_an_event_a_drop_is_from_the_jobs_there_are(grids_mw):
+    live = LiveSite()
+    full_mw = live.power_mw()
+    live.event("first", 5, hold_s=60, drop_mw=0.04, baseline_mw=grids_mw)
+    live.wait(10)
+    live.end_jobs(6)
+    for controller in live.cluster.controllers:
+        controller.kill()
+    for controller in live.cluster.controllers:
+        controller.revive()
+    live.wait(10)
+    event = live.event("next", 10, drop_mw=0.02)
+    assert event.targets[0].target_mw == pytest.approx(full_mw - 6 * JOB_MW - 0.02, rel=0.01)
+
+
+def test_a_new_leader_has_the_baseline_of_a_start_that_is_past():
+    live = LiveSite()
+    live.end_jobs(6)
+    live.wait(15)
+    load_mw, start_s = live.power_mw(), live.world.t_s
+    for number in range(6):
+        live.submit(f"new{number}", pause="freeze")
+    live.wait(30)
+    live.cluster.leader().kill()
+    live.wait(5)
+    event = live.event("e", 60, notice_s=start_s - live.world.t_s, drop_mw=0.02)
+    assert event.baseline_mw == pytest.approx(load_mw, rel=0.01)

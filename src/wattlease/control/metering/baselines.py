@@ -25,7 +25,8 @@ def baseline_now_w(
         return baseline_w
     for limit in limits:
         if limit.scope == scope and limit.start <= snapshot.now:
-            return limit.baseline_w
+            # Jobs may have ended since, and it may be the grid's figure and not the meter's.
+            return min(limit.baseline_w, _unheld_w(snapshot, scope))
     inventory, now_w = snapshot.inventory, snapshot.estimate_w
     if history.held.any():
         now_w = snapshot.likely.occupied_w(inventory.peak_w, snapshot.has_job)

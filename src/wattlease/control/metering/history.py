@@ -233,7 +233,11 @@ class History:
         if baseline_sync.term < self._term or len(baseline_sync.held) != len(self.held):
             return
         self._term, self._part = baseline_sync.term, []
-        self._free = [deque(each, KEPT_SPANS) for each in baseline_sync.free]
+        for kept, newest in zip(self._free, baseline_sync.free, strict=True):
+            # Older ones stay, for a request whose start is long past.
+            while kept and (not newest or kept[-1][0] >= newest[0][0]):
+                kept.pop()
+            kept.extend(newest)
         self.held, self.meter, self.contact = (
             np.array(baseline_sync.held),
             baseline_sync.meter,
