@@ -11,7 +11,7 @@ feature, and its row says why. The sorting was by reading, and by the tests that
 | 1 | 21 of 10,000 random runs broke a promise, and 46 more left the envelope | **Gone** for the causes that were traced ([bounds-and-guesses](bounds-and-guesses.md)). **Known:** the open plans, and two that are slow to settle. The sweep has not been repeated, so today's rate is unknown |
 | 2 | those runs passed the ramp limit by up to 32% | **Gone** for their plans: [slices](bugs/slices-overfill-the-ramp.md), [caps](bugs/quick-caps-break-the-ramp.md), [probes](bugs/measurements-overlap-in-the-ramp.md). See 27 |
 | 3 | past the fault budget an event can be missed | **Limit.** With every server cut off, only the safe caps are sure. A site that offered only those would give 3.8 MW in 1 s, not 18 |
-| 4 | hardware that is worse than rated is made up for late; cover is statistical | **Known:** slow caps, and a site of a few servers. **Limit:** a job's first draw past what it declared cannot be known beforehand |
+| 4 | hardware that is worse than rated is made up for late; cover is statistical | [**Gone**](bugs/small-sites-cover-less-than-one-cap.md) for small sites. **Known:** slow caps in a first event. **Limit:** a lone server's stuck cap leaves nothing to cover it with, and a job's first draw past what it declared cannot be known beforehand |
 | 5 | a booked drop is missed if its load ends; one that is put off can be at risk | The second is [**gone**](bugs/put-off-booking-leaves-the-schedule.md). The first is [halved](jobs-that-end.md), and **known** |
 | 6 | a booked drop can be short and read `kept` | [**Gone**](bugs/drop-credited-with-unmetered-watts.md) for servers that cap themselves. **Known** for a job that ends on a silent server, and once jobs are moved for it |
 | 7 | short excesses go unseen; kept windows read `unknown` or `missed` | [**Gone**](bugs/gap-at-the-end-makes-verdict-unknown.md) for a gap at a window's end; the rates were not measured again. **Limit:** nothing shorter than a meter's period can be seen, and a silent server's job [may have ended](verdicts.md) |
@@ -78,4 +78,3 @@ Some answers are more cautious than they were, which is a cost and no weaker pro
 | the keys of an agent that is not root | It cannot change a job's user. A mount namespace could hide the folder, but the job could still rewrite the agent's own files |
 | an old certificate | [Each way](bugs/old-certificate-outlives-rotation.md) needs something new on every client |
 | a rollback that meets the raise | [No protocol](formats.md) can tell it from one a moment later |
-| a job that is moved to a full hall never runs | It is no longer listed. Its plan [passes](bugs/move-claims-servers-for-ever.md), and in three simulated tries, with the hall's room taken before and during the save, the job ran again |
