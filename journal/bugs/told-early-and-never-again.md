@@ -10,8 +10,8 @@ that sets its SIGTERM handler first, or under a shell with a trap on its exit.
 **Fix.** Handlers for the signal itself are counted apart. A shell shows no change at all, so a program gets one more try after 30 s, if it
 has a process by then that it did not have when it was killed.
 
-**Test.** `test_so_is_one_that_had_only_its_handler_for_another_signal` in `tests/runner/test_habits.py`. The second half takes over 30 s,
-and was shown only by the tester's script.
+**Test.** `test_so_is_one_that_had_only_its_handler_for_another_signal` in `tests/runner/test_habits.py`, and the last test of
+`tests/runner/test_long_waits.py`.
 
 **Cost.** A program that never sets a handler, under a wrapper that has one, can be started again twice where it was once.
 

@@ -26,6 +26,8 @@ from wattlease.runner.unmodified import AwakeClock, ProcessTree
 
 HANDLER_PATIENCE_S = 30.0
 """How long an order waits for a starting program to be ready, before it is answered "no"."""
+LONGER = 30
+"""Each further order that gives no file makes it wait this many times longer before the next."""
 FORKING_S = 0.3
 """A script that is this young may be about to start its program."""
 REORDER_S = 8.0
@@ -105,6 +107,7 @@ class ExitMode:
         program = self._program
         if program.poll() is not None:
             raise ValueError("a rank has ended, so there is no whole gang to resume")
+        self._require_hope()
         if not self._is_ready():
             return None
         folder = Path(self._rule.stop_file or ".").parent
@@ -114,6 +117,14 @@ class ExitMode:
         # Until it has written its files, only its description says how large they are.
         self._files.check(0 if self._history.has_files else declared_bytes(self._start.spec))
         return Telling(self._order, program, self._files, self._at_start, self._clock)
+
+    def _require_hope(self) -> None:
+        """One that only saves by itself must be left to get there. Rank 0 speaks for its gang."""
+        again = self._history.fileless - 1
+        early = again > 0 and self._program.age_s < HANDLER_PATIENCE_S * LONGER**again
+        if early and self._start.rank == 0 and self._files.stamps() == self._at_start:
+            names = ", ".join(self._rule.files)
+            raise ValueError(f"it is left to run until it has written a file that matches {names}")
 
     def _is_ready(self) -> bool:
         """Until the program has set its handler, the signal would kill it."""

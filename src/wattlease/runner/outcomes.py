@@ -38,6 +38,8 @@ class EarlierAnswers:
     saves_by_itself: bool = False
     never_writes: bool = False
     told_in_vain: bool = False
+    fileless: int = 0
+    """How many times running the gang has stopped with no file at all, and so lost its work."""
     listeners: set[str] = field(default_factory=set)
     """By name: the processes under its wrapper that had handlers when it last saved."""
     too_few: Counter[tuple[str, bool]] | None = None
@@ -80,6 +82,8 @@ class Sequel:
         """What this rank does, and why its files make no checkpoint if they do not."""
         history, answer = self.history, self.answer
         history.told_in_vain = greatest < FINISHED and not answer.unready
+        if not answer.unready:
+            history.fileless = history.fileless + 1 if greatest == NO_FILES else 0
         if answer.wrote:
             return Next.RESUME, ""
         if answer.unready:

@@ -235,6 +235,7 @@ class Telling:
         seen, working, logs = self._before, True, set(self.written_untold)
         interrupted = self._prompt and self._order.signal is not None
         interrupted &= self._program.pid in self._shells
+        by_first = {} if self._program.pid in self._shells else self._files.stamps()
         while self._lingers(working) and not self._has_failed():
             stamps, left = self._files.stamps(), self._program.processes()
             news = changed(seen, stamps)
@@ -248,7 +249,10 @@ class Telling:
             idle = self._idle(left, self._writers(left, stamps, ignored))
             working = awaited or len(idle) < len(left)
             if self._clock.now_s - began_s > WRITER_PATIENCE_S:
-                saving = self._writers(left, stamps, logs) or self._principals & _pids(left)
+                # A pool's workers inherit the handler, and idle on when their program has saved.
+                saved = self._written(by_first) and not changed(by_first, stamps) - logs
+                principals = set() if saved else self._principals & _pids(left)
+                saving = self._writers(left, stamps, logs) or principals
                 self._kill(left)
                 return not saving and bool(self._written(stamps) or not self.listeners)
             still_s = self._clock.now_s - still_since_s

@@ -1,0 +1,68 @@
+"""Rules for unmodified programs that take minutes, with a keeper that is given less patience."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.runner.harness import eventually, refusal
+from tests.runner.test_habits import job, kept, starts, tell
+
+pytestmark = pytest.mark.full
+
+HASTY_KEEPER = """
+from wattlease.runner import exit_mode, keeper, outcomes, telling
+{}
+keeper.main()
+"""
+
+
+@pytest.fixture
+def hasten(monkeypatch):
+    start = subprocess.Popen
+
+    def hasten(settings):
+        def start_hasty(words, **options):
+            if "wattlease.runner.keeper" in words:
+                words = [sys.executable, "-I", "-c", HASTY_KEEPER.format(settings), words[-1]]
+            return start(words, **options)
+
+        monkeypatch.setattr(subprocess, "Popen", start_hasty)
+
+    return hasten
+
+
+def test_a_program_that_only_saves_by_itself_is_left_to_get_there(yard, hasten):
+    hasten("exit_mode.HANDLER_PATIENCE_S, exit_mode.LONGER = 0.01, 10**6; outcomes.YOUNG_S = 999")
+    body = "listen(); print('ready', flush=True)\nwhile not told:"
+    body += "\n if os.path.exists('dump'): save(); os.unlink('dump'); print('dumped', flush=True)"
+    runner = tell(yard, job(yard, f"{body}\n time.sleep(0.01)"))
+    assert "no file that matches" in refusal(runner, 1) and starts(runner, 2)
+    runner.save(2, hold=False)
+    assert "no file that matches" in refusal(runner, 2) and starts(runner, 3)
+    runner.save(3, hold=False)
+    assert "left to run" in refusal(runner, 3)
+    (yard.work() / "dump").touch()
+    eventually(lambda: "dumped" in runner.log(1))
+    runner.save(4, hold=True)
+    assert kept(runner, number=4) == "saved" and runner.log(1).count("ready") == 3
+
+
+def test_idle_workers_that_inherited_the_handler_do_not_void_the_save(yard, hasten):
+    hasten("telling.WRITER_PATIENCE_S = 1")
+    body = "listen(); os.fork() or time.sleep(999); wait(); save(); os._exit(138)"
+    assert kept(tell(yard, job(yard, body), hold=True)) == "saved"
+
+
+def test_a_wrapper_that_seemed_to_catch_the_signal_is_told_again_once_it_has_a_program(
+    yard, hasten
+):
+    hasten("exit_mode.HANDLER_PATIENCE_S = 0.01")
+    setup = "trap true EXIT; echo loading; until [ -f loaded ]; do :; done"
+    wrapper = f"{setup}; trap 'touch stop' USR1; PROGRAM & p=$!; wait $p; wait $p"
+    runner = tell(yard, job(yard, "wait(); save()", wrapper), word="loading")
+    assert "no handler for it yet" in refusal(runner, 1)
+    (yard.work() / "loaded").touch()
+    starts(runner, 1)
+    runner.save(2, hold=True)
+    assert kept(runner, number=2) == "saved"
