@@ -66,6 +66,17 @@ def test_a_guard_that_cannot_cap_pauses_its_job_without_the_disk(disk, stuck):
     assert eventually(lambda: machine.rank.paused == stuck)
 
 
+def test_a_guard_caps_though_no_thread_can_be_started(monkeypatch):
+    def refuse(_):
+        raise RuntimeError("can't start new thread")
+
+    machine = Machine()
+    monkeypatch.setattr(threading.Thread, "start", refuse)
+    disk = GuardDisk(SITE, Disk(errno.EIO), lambda: machine, list)
+    Guards(Loop(), SITE).add_real("n0", machine, disk, machine)
+    assert machine.cap_w == KIND.min_cap_w
+
+
 def test_the_first_cap_does_without_recording_the_limits(disk):
     caps = []
     RecordingControl(SimpleNamespace(limits=dict, set_cap=caps.append), disk).set_cap(400)

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import threading
 import time
 from contextlib import closing
 from types import SimpleNamespace
@@ -10,7 +11,7 @@ import pytest
 
 from tests.devices.fakes import FakeServer, eventually
 from tests.devices.sites import CHIPS, CPU, GPU, redfish_table
-from wattlease.agent.capping import Capper
+from wattlease.agent.capping import STUCK_AFTER, Capper
 from wattlease.devices import power as power_module
 from wattlease.devices.factory import open_power
 from wattlease.devices.power import ServerPower
@@ -100,6 +101,23 @@ def test_a_hung_bmc_holds_no_call_up_and_its_reading_goes_stale(bmc, tmp_path):
         bmc.answering.set()
         assert eventually(lambda: not failure(lambda: power.set_cap(500)))
         assert eventually(lambda: bmc.limit["LimitInWatts"] == 500)
+
+
+def test_a_low_reading_from_before_a_cap_that_hangs_proves_nothing():
+    back = threading.Event()
+    control = SimpleNamespace(
+        hung_calls=0, sample_s=600, draw_w=lambda: 2000, set_cap=lambda _: back.wait()
+    )
+    with closing(ServerPower(control, GPU, ())) as power:
+        assert reads_under(power, 2001)
+        capper = Capper(Ratings(), power)
+        capper.set(2500, 0.0)
+        time.sleep(power_module.UNANSWERED_S)
+        for _ in range(STUCK_AFTER):
+            capper.check(capper.settled_at)
+        stuck = capper.stuck
+        back.set()
+        assert stuck and eventually(lambda: capper.check(capper.settled_at) or not capper.stuck)
 
 
 def test_a_raise_that_waited_too_long_is_dropped(bmc, tmp_path):

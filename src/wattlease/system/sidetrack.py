@@ -3,6 +3,7 @@
 import logging
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 
 _log = logging.getLogger(__name__)
 
@@ -16,11 +17,12 @@ class Sidetrack:
         self._failure = ""
 
     def start(self, work: Callable[[], object], wait_s: float = 0.0) -> None:
-        """Waits up to `wait_s` for it. It is dropped if the last piece has yet to end."""
+        """Waits up to `wait_s` for it. It is dropped if the last goes on, or no thread starts."""
         if self._thread is None or not self._thread.is_alive():
             self._thread = threading.Thread(target=self._do, args=(work,), daemon=True)
-            self._thread.start()
-            self._thread.join(wait_s)
+            with suppress(RuntimeError):  # A job can use up the server's threads.
+                self._thread.start()
+                self._thread.join(wait_s)
 
     def _do(self, work: Callable[[], object]) -> None:
         try:
