@@ -341,3 +341,24 @@ def test_the_word_of_an_amendment_goes_when_another_cancels_the_event(page, clus
     script(cluster, GetStatus=status_with(replace(amended, state="cancelled")))
     wait_for(page, "#events", "cancelled")
     assert text_of(page, "#events-outcome") == ""
+
+
+def test_the_first_deadline_can_be_asked_for_again_after_a_longer_one(page, cluster):
+    terms = views.TermsView(1, PEAK.request, NOON, 32, 32, "grid", NOON, None, None, within_s=240)
+    script(cluster, GetStatus=status_with(replace(PEAK, revision=1, terms=[terms])))
+    open_form(page, cluster)
+    amend(page, within=f"{PEAK.request.deadline_s:g}", hold="45")
+    wait_for(page, "#events-outcome", "Amended")
+    sooner = api.AmendEvent("peak", 2, hold_s=2700, within_s=PEAK.request.deadline_s)
+    assert asked(cluster, api.AmendEvent) == [sooner]
+
+
+def test_a_refused_limit_counts_from_the_load_that_is_left(page, cluster):
+    fallen = replace(PEAK, fallen_mw=2.0)
+    refused = views.Amendment(False, 25.0, "caps", fallen)
+    script(cluster, GetStatus=status_with(fallen), AmendEvent=refused)
+    open_form(page, cluster)
+    amend(page)
+    page.select_option("[name=new-kind]", "limit_mw")
+    amend(page, mw="5")
+    wait_for(page, "#amend-outcome", "a limit of 11.00 MW")

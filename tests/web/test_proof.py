@@ -143,6 +143,16 @@ def test_an_amendments_own_deadline_is_the_one_that_is_stated():
     assert "20.000 kW, within 60 s of the amendment" in text_of(report)
 
 
+def test_that_deadline_is_still_stated_after_an_extension():
+    live = LiveSite()
+    live.ask(api.SubmitEvent(api.EventRequest("e", 10, 300, drop_mw=0.01)))
+    live.wait(15)
+    assert live.ask(api.AmendEvent("e", 1, drop_mw=0.02, within_s=60)).accepted
+    assert live.ask(api.AmendEvent("e", 2, hold_s=400)).accepted
+    assert live.ask(api.AmendEvent("e", 3, drop_mw=0.015)).accepted
+    assert [terms.within_s for terms in live.ask(api.GetEvent("e")).terms] == [None, 60, 60, None]
+
+
 def test_saved_figures_of_each_set_of_terms_outlast_the_samples(tmp_path):
     report = amended("alice", drop_mw=1)
     saved = {path: path.read_bytes() for path in report.write(tmp_path).written}

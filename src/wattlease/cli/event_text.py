@@ -78,7 +78,8 @@ def render_amendment(asked: "AmendEvent", answer: "Amendment") -> "RenderableTyp
     if answer.accepted:
         return stack(styled("Amended", "bold green"), _promise(event))
     as_limit = bool(asked.limit_mw or (event.request.limit_mw and not asked.drop_mw))
-    refusal = _feasible(as_limit, event.baseline_mw, answer.feasible_mw)
+    fallen_mw = 0.0 if asked.start else event.fallen_mw
+    refusal = _feasible(as_limit, event.baseline_mw - fallen_mw, answer.feasible_mw)
     return stack(
         styled(f"Amendment refused: {refusal}", "bold red"),
         facts(("limited by", answer.reason)),

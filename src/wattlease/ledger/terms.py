@@ -1,6 +1,9 @@
 """Every set of terms that an event has had, and the part of its window that each ruled."""
 
 from datetime import datetime, timedelta
+from itertools import accumulate
+
+from msgspec.structs import replace
 
 from wattlease.ledger.records import EventRecord, Terms
 from wattlease.model import views
@@ -31,7 +34,7 @@ def terms_views(event: EventRecord) -> list[views.TermsView]:
     if event.target_w is None:
         return []
     shown, until = [], event.end
-    for terms in reversed(all_terms(event)):
+    for terms in reversed(_with_deadlines(event)):
         shown.append(_view(terms, event, until))
         until = min(until, terms.since)
         if terms.changed_at is not None and terms.changed_at < event.due:
@@ -39,9 +42,23 @@ def terms_views(event: EventRecord) -> list[views.TermsView]:
     return shown[::-1]
 
 
+def _with_deadlines(event: EventRecord) -> list[Terms]:
+    """An amendment that leaves the target as it was also leaves the time by which it applies."""
+
+    def inherit(earlier: Terms, terms: Terms) -> Terms:
+        same = terms.within_s is None and terms.target_w == earlier.target_w
+        inherits = same and _amended_open(earlier, event)
+        return replace(terms, within_s=earlier.within_s) if inherits else terms
+
+    return list(accumulate(all_terms(event), inherit))
+
+
+def _amended_open(terms: Terms, event: EventRecord) -> bool:
+    return terms.changed_at is not None and terms.changed_at >= event.due
+
+
 def _view(terms: Terms, event: EventRecord, until: datetime) -> views.TermsView:
     ruled = max(terms.since, event.due) < until
-    amended_open = terms.changed_at is not None and terms.changed_at >= event.due
     follows_load = terms.request.drop_mw and terms.start == event.start
     fallen_w = (event.fallen_w or 0.0) if follows_load else 0.0
     return views.TermsView(
@@ -54,6 +71,6 @@ def _view(terms: Terms, event: EventRecord, until: datetime) -> views.TermsView:
         changed_at=terms.changed_at,
         since=max(terms.since, event.due) if ruled else None,
         until=until if ruled else None,
-        within_s=terms.within_s if amended_open else None,
+        within_s=terms.within_s if _amended_open(terms, event) else None,
         attempt=terms.attempt,
     )

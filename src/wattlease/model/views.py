@@ -51,7 +51,7 @@ class TermsView(Struct):
     until: datetime | None
     """Both None if it was replaced, or the event was cancelled, before it applied."""
     within_s: float | None = None
-    """For an amendment in an open window: how soon its deeper target was to apply, if it said."""
+    """For an amendment in an open window: how soon its target was to apply, if that was said."""
     attempt: str = ""
     """As the amendment gave it. Empty if it was logged before format 4."""
 
@@ -94,7 +94,7 @@ class EventView(Struct):
 class Amendment(Struct):
     accepted: bool
     feasible_mw: float | None
-    """If refused: the drop from the event's baseline that is on offer for the new terms."""
+    """If refused: the drop that is on offer for the new terms, from the baseline less its fall."""
     reason: str | None
     event: EventView
 

@@ -28,7 +28,7 @@ class JudgedTerms(Struct, frozen=True):
     delivery: float | None
     delivered_mwh: float | None
     within_s: float | None
-    """For an amendment in an open window: how soon its deeper target was to apply, if it said."""
+    """For an amendment in an open window: how soon its target was to apply, if that was said."""
 
     @property
     def due(self) -> datetime:

@@ -11,7 +11,8 @@ const say = (...outcome) => setOutcome("amend-outcome", ...outcome);
 function refused(amendment, changes) {
   const { event } = amendment;
   const ofLimit = isLimit("drop_mw" in changes || "limit_mw" in changes ? changes : event.request);
-  return ["bad", "Refused. The event stays as it was.", refusal(amendment, event.baseline_mw, ofLimit)];
+  const fromMw = event.baseline_mw - (changes.start ? 0 : event.fallen_mw);
+  return ["bad", "Refused. The event stays as it was.", refusal(amendment, fromMw, ofLimit)];
 }
 
 export class AmendDialog {
@@ -42,7 +43,7 @@ export class AmendDialog {
     kind.value = isLimit(event.request) ? "limit_mw" : "drop_mw";
     mw.defaultValue = limit_mw ?? drop_mw;
     hold.defaultValue = Number((hold_s / 60).toPrecision(6));
-    within.defaultValue = deadline_s;
+    within.defaultValue = event.terms.at(-1)?.within_s ?? deadline_s;
     for (const input of [mw, hold, within, start]) input.value = input.defaultValue;
     this.#event = event;
     this.#describe(event);
