@@ -11,4 +11,4 @@ new field. Such a server counts at its peak. Calling it occupied was rejected, s
 
 **Test.** `tests/control/jobs/test_switch_faults.py`, `test_an_empty_server_with_no_reading_may_draw_anything`.
 
-**Cost.** Status overstates such a server's draw, and marks it as estimated.
+**Cost.** Status marks such a server's draw as estimated. Its peak also [went into baselines](meter-outage-inflates-the-baseline.md).

@@ -1,7 +1,11 @@
 """What the leader makes of wrong switches and missing readings."""
 
+import pytest
+
 from tests.control.live import LiveSite
 from wattlease.model import leases
+from wattlease.model.ports import DeviceError
+from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -27,3 +31,18 @@ def test_an_empty_server_with_no_reading_may_draw_anything():
     assert not snapshot.envelope.metered[empty]
     assert snapshot.envelope.high(snapshot.now).level_w[empty] >= readings["cap_w"][empty]
     assert snapshot.estimate_w[empty] >= live.leader.inventory.idle_w[empty]
+
+
+def test_but_it_is_not_taken_to_draw_that_in_a_baseline(monkeypatch):
+    live, read_w = LiveSite(4, jobs=(JobGroup("work", 3),)), PlantServer.read_w
+    idle_w = live.leader.inventory.idle_w[0]
+
+    def failing_if_idle(server):
+        if (reading_w := read_w(server)) < 1.5 * idle_w:
+            raise DeviceError("503")
+        return reading_w
+
+    monkeypatch.setattr(PlantServer, "read_w", failing_if_idle)
+    live.wait(18)
+    assert live.snapshot().draws.blind.sum() == 1
+    assert live.event("?", 10, drop_mw=99).baseline_mw == pytest.approx(live.power_mw(), rel=0.02)
