@@ -79,6 +79,21 @@ def test_a_replaced_event_resumes_at_once_and_before_the_other_is_cancelled(
     assert ven.book.changes[-1] == ("cancelled", "u/0/1of1")
 
 
+@pytest.mark.parametrize("stated", [True, False])
+def test_nor_is_the_other_cancelled_in_a_round_in_which_the_resumption_got_no_answer(stated):
+    day = version(0, 6, each_s=3600, begin_s=50, ramp="PT10M", priority=2)
+    urgent = {"id": "u", "begin_s": 60, "each_s": 1800, "priority": 1}
+    ven = holding(day, version(0, 8, **urgent))
+    admit, amend = ven.book._admit, ven.book._amend
+    ven.book._admit = lambda _: NO_LEADER
+    ven.book._amend = lambda it: NO_LEADER if it.id.startswith("openadr/e/") else amend(it)
+    ven.hears(day, *[version(1, 8, status="cancelled", **urgent)] * stated, at_s=200)
+    assert "u/0/1of1" in ven.owes
+    ven.book._admit, ven.book._amend = admit, amend
+    assert ven.works()["e"]
+    assert list(ven.owes.values()) == [(202, 3650, 32)]
+
+
 def test_a_resumption_that_is_on_its_way_is_brought_forward():
     day = version(0, 6, each_s=3600, begin_s=50, ramp="PT10M", priority=2)
     ven = holding(day, version(0, 8, id="u", begin_s=60, priority=1))

@@ -56,11 +56,13 @@ class Promise:
         return self._editor.live
 
     @property
+    def in_force(self) -> bool:
+        return any(part.due <= self._editor.calendar() for part in self.live)
+
+    @property
     def lets_go(self) -> bool:
         """Whether `finish` may give up something that is in force."""
-        if self._release is None:
-            return False
-        return any(part.due <= self._editor.calendar() for part in self.live)
+        return self._release is not None and self.in_force
 
     async def tighten(
         self,

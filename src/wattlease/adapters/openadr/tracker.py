@@ -129,7 +129,10 @@ class EventTracker:
             self._log.rarely(what, code=error.code, why=error.message, **fields)
 
     async def _tighten(self, calendar: Callable[[], datetime]) -> list[_Case]:
-        """One event's error holds up no other. If the log cannot be read, the round is over."""
+        """If the log cannot be read, the round is over.
+
+        One event's error holds up no other, but for those from which it may have to take over.
+        """
         ready: list[_Case] = []
         earlier: list[Promise] = []
         with self._or_next_round("cluster_not_answering"):
@@ -138,6 +141,8 @@ class EventTracker:
                 with self._or_next_round("trying_again", id=case.dispatch.id):
                     await case.promise.tighten(case.dispatch, logged, earlier, calendar)
                     ready.append(case)
+                if not (ready and ready[-1] is case) and _may_be_resuming(case, calendar()):
+                    ready = [it for it in ready if not _gives_way(it, case)]
                 earlier.append(case.promise)
             return ready
         return []
@@ -203,6 +208,22 @@ def _turn(case: _Case) -> tuple[float, bool, datetime]:
     if case.dispatch.over or not isinstance(terms, DispatchTerms):
         return -math.inf, False, NEVER
     return terms.rank, terms.rank == math.inf and case.decision is not None, terms.span.begin
+
+
+def _may_be_resuming(case: _Case, now: datetime) -> bool:
+    """Whether its time has come, and none of its parts is in force."""
+    terms = case.dispatch.terms
+    if case.dispatch.over or not isinstance(terms, DispatchTerms):
+        return False
+    return terms.span.begin <= now < terms.span.end and not case.promise.in_force
+
+
+def _gives_way(senior: _Case, junior: _Case) -> bool:
+    """Whether `finish` may give up something in force that had replaced the other."""
+    its, theirs = senior.dispatch.terms, junior.dispatch.terms
+    if not (isinstance(its, DispatchTerms) and isinstance(theirs, DispatchTerms)):
+        return senior.promise.lets_go
+    return senior.promise.lets_go and its.supersede(theirs)
 
 
 def _dated(dispatch: Dispatch, since: datetime) -> Dispatch:
