@@ -64,7 +64,7 @@ def measure(record: DrillRecord, terms: CheckTerms) -> DrillFigures:
             _of_event(record.meter, event, true_mw.get(event.sent.id))
             for event in booked.under(record, terms)
         ],
-        ramp_mw_per_s=steepest_rise(record)[0],
+        ramp_mw_per_s=steepest_rise(record, terms)[0],
         standby_loss=record.meter.standby_loss,
         lowest_mw=float(record.meter.power_w().min()) / 1e6,
         status_reads=len(reads_s),

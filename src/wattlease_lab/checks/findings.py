@@ -77,6 +77,8 @@ class CheckTerms(Struct, frozen=True):
     reads_per_s: float = 5.0
     unregistered_load: bool = False
     """Some busy servers run no job, so capping them shows as no loss of work."""
+    boot_w: float = 0.0
+    """The most that a server draws as it gets its power back."""
 
 
 def offer_id(event_id: str) -> str:

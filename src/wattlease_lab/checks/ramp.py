@@ -12,13 +12,14 @@ _SPAN_S = 1 + 1e-9
 """One second, however its ends were rounded."""
 
 
-def steepest_rise(record: DrillRecord) -> tuple[float, float]:
-    """The rise in MW, and the time at which it topped out."""
+def steepest_rise(record: DrillRecord, terms: CheckTerms) -> tuple[float, float]:
+    """The rise in MW, less the boots of servers that get power back, and when it topped out."""
     t_s = record.meter.t_s
     rise_w = _rises_w(t_s, record.meter.power_w())
     for fault in record.lines(FaultLine):
         if fault.kind == "crash" and fault.phase == "end":
-            rise_w[(t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)] = 0
+            booting = (t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)
+            rise_w[booting] -= terms.boot_w * len(fault.names)
     top = int(rise_w.argmax())
     return float(rise_w[top]) / 1e6, float(t_s[top])
 
@@ -34,7 +35,7 @@ def _rises_w(t_s: Floats, power_w: Floats) -> Floats:
 
 
 def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
-    rise_mw, at_s = steepest_rise(record)
+    rise_mw, at_s = steepest_rise(record, terms)
     if rise_mw > terms.ramp_mw_per_s:
         yield Finding(
             "ramp",

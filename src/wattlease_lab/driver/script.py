@@ -31,6 +31,7 @@ def terms_of(scenario: Scenario) -> CheckTerms:
         tuple(Expected(it.id, it.expect, it.take_offer, waiting[it.id]) for it in scenario.events),
         sum(fault.at_s is not None for fault in scenario.faults),
         unregistered_load=not all(job.registered for job in scenario.jobs),
+        boot_w=max(kind.idle_w for kind in scenario.server_types),
     )
 
 

@@ -116,7 +116,7 @@ def test_a_limit_above_the_load_lends_time_too(hold_s, state):
 def test_gangs_that_one_cut_off_server_would_keep_past_their_limit_break_no_booking(pause):
     live = LiveSite(40, jobs=(JobGroup("work", 10),))
     booked = live.take_floor("e", 10, notice_s=300)
-    target_mw = booked.target_mw + 0.02
+    target_mw = booked.target_mw + 0.012
     assert live.ask(api.AmendEvent("e", 1, limit_mw=target_mw)).accepted
     live.submit("gang", servers=12, pause=pause, time_limit_s=60)
     live.submit("behind", time_limit_s=20)

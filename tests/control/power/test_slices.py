@@ -44,7 +44,7 @@ def test_phases_even_out_the_site_and_each_hall_and_each_price(seed):
     halls = np.array([SITE.servers[servers[0]].hall for _, servers in jobs])
     cheap = np.array([spec.weight == 1 for spec, _ in jobs])
     for share in (1.0, cheap, *(halls == hall for hall in SITE.halls)):
-        assert np.ptp(pulses.ripple_w(share)) < 2 * GANG_W
+        assert np.ptp(pulses.ripple_w(share)) < 1.25 * GANG_W
 
 
 @pytest.mark.parametrize("ended", range(14))

@@ -337,11 +337,15 @@ def test_a_small_site_has_a_wider_baseline_tolerance():
     assert run.rules() == set()
 
 
-def test_the_ramp_leaves_out_two_seconds_after_power_returns():
+def test_the_ramp_leaves_out_only_the_boots_of_servers_that_get_power_back():
     run = Run()
+    run.terms = replace(run.terms, boot_w=0.6e6)
     run.lines.append(FaultLine(80, "crash", "agent", ["gpu-1"], "end"))
     run.add_mw(1.5, 80, 100)
     assert run.rules() == set()
+    run.add_mw(0.2, 80, 100)
+    assert run.rules() == {"ramp"}
+    run.add_mw(-0.2, 80, 100)
     run.add_mw(1.5, 82.1, 100)
     assert run.rules() == {"ramp"}
 

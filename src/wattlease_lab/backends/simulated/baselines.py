@@ -5,19 +5,21 @@ it gives only misses here. This one is wrong only if the baseline is.
 """
 
 from collections.abc import Iterator, Mapping
-from math import inf
+from math import inf, sqrt
 
 import numpy as np
 
 from wattlease.ledger.records import EventRecord
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.plan import SimPlan
-from wattlease_lab.checks.baseline import BASELINE_S
+from wattlease_lab.checks.baseline import BASELINE_S, tolerance
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.record import DrillRecord, EventSent, FaultLine
 
-METER_ERROR = 0.02
-"""A hall of one or two servers has the whole of a meter's bias, and some of its noise."""
+FEW_METERS_ERROR = 0.025
+"""Over the root of their number. A hall of two has most of a meter's bias, and some of its noise."""
+LAG_S = 1.5
+"""A reading is this much older than the second that it counts for, at most."""
 UNSEEN_S = 3.0
 """Readings lag, and a failover leaves a gap, so this much of a baseline may be from other times."""
 EDGE_S = 0.5
@@ -96,7 +98,9 @@ def _off(
     if not len(inside):
         return None
     true_w = float(inside.mean())
-    allowed_w = METER_ERROR * true_w + float(np.ptp(around)) * UNSEEN_S / BASELINE_S
+    servers = plan.scenario.servers // (1 if sent.hall is None else plan.scenario.site.halls)
+    error = max(tolerance(servers), min(FEW_METERS_ERROR / sqrt(max(servers, 1)), 0.02))
+    allowed_w = error * true_w + float(np.ptp(around)) * LAG_S / BASELINE_S
     if abs(stated_w - true_w) > allowed_w + _unheard_w(plan, record, spans):
         return f"is {stated_w / 1e6:.6g} MW, and the true one {true_w / 1e6:.6g} MW"
     return None

@@ -80,11 +80,18 @@ class SimCluster:
 
     def sure_floor_w(self, hall: int | None) -> float:
         """A generous level that caps and pauses alone could hold now, within the fault budget."""
-        inside = np.array([hall is None or x.hall == str(hall) for x in self.site.servers])
-        least_w, most_w = (each[inside] for each in self.plant.span_w())
-        unmoved = int(len(inside) * SILENT_SHARE) + FAILED_CAPS
+        least_w, most_w = (each[self._inside(hall)] for each in self.plant.span_w())
+        unmoved = int(len(self.site.servers) * SILENT_SHARE) + FAILED_CAPS
         servers_w = float(least_w.sum() + np.sort(most_w - least_w)[-unmoved:].sum())
         return (servers_w + (self.overhead_w if hall is None else 0.0)) * ALLOWED_FACTOR
+
+    def wanted_w(self, hall: int | None) -> float:
+        """With nothing held back, every server on, and every job at the top of its swing."""
+        servers_w = float(self.plant.span_w()[1][self._inside(hall)].sum())
+        return servers_w + (self.overhead_w if hall is None else 0.0)
+
+    def _inside(self, hall: int | None) -> list[bool]:
+        return [hall is None or server.hall == str(hall) for server in self.site.servers]
 
     def record(self, line: Line) -> None:
         self.history.append(line)

@@ -27,6 +27,10 @@ class Commitment:
     cancelled_s: float = inf
     floor_mw: float = inf
     """At its start: a level that any controller could hold, with the fault budget spent."""
+    wanted_mw: float = inf
+    """At its start: the most that the jobs then in its scope would draw."""
+    least_fall_mw: float = 0.0
+    """The fall that this proves, where the meter cannot tell a fall from early shedding."""
     fallen_mw: float = 0.0
     """How far the true load fell between its booking and its start."""
     last_view: EventView | None = field(default=None, repr=False)

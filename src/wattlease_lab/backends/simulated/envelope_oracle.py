@@ -114,8 +114,9 @@ class EnvelopeOracle:
     def _unreported_w(self, snapshot: FleetSnapshot) -> Floats:
         """What only the next readings can show, and the leader then covers from other jobs."""
         # A new leader cannot tell that the last one's order is still taking hold.
-        young = snapshot.now - snapshot.envelope.fleet.since < snapshot.ratings.cap_settle_s
-        unseen = snapshot.responsive & young
+        unseen = np.zeros(snapshot.inventory.count, bool)
+        if snapshot.now - snapshot.envelope.fleet.since < snapshot.ratings.cap_settle_s:
+            unseen = snapshot.responsive & (np.ptp(self._draws_w, axis=0) > 0)
         # A job may be given a server whose stray load is too light to keep it off.
         strays = list(self._plant.unregistered())
         unseen[strays] |= snapshot.allocations.number[strays] > 0

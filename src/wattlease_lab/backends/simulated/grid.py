@@ -137,6 +137,7 @@ class VariedNegotiation(Negotiation):
 
     def _note_floor(self, commitment: Commitment) -> None:
         commitment.floor_mw = self._grid.cluster.sure_floor_w(commitment.sent.hall) / 1e6
+        commitment.wanted_mw = self._grid.cluster.wanted_w(commitment.sent.hall) / 1e6
 
     async def _cancel(self, event_id: str) -> None:
         commitment = self._commitments[event_id]

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import replace
-from math import isclose
+from math import inf, isclose
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,8 +13,10 @@ from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.checks import booked
 from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.promised import ALLOWED_FACTOR
-from wattlease_lab.record import DrillRecord, Floats, MeterTrace
+from wattlease_lab.record import DrillRecord, Floats, InstanceStop, MeterTrace
 
+LOAD_ERROR = 0.02
+"""A fall is the difference of two baselines, each good to 1%."""
 LEAST_TARGET_W = 1.0
 VISIBLE_S = 2.5
 """Servers report once a second, from meters that lag: a shorter excess can go unseen."""
@@ -25,15 +27,24 @@ def note_falls(record: DrillRecord, commitments: list[Commitment], terms: CheckT
     fallen_mw = {each.sent.id: each.fallen_mw for each in booked.under(record, terms)}
     for each in commitments:
         each.fallen_mw = 0.0 if each.fixed else fallen_mw.get(each.sent.id, 0.0)
+        each.least_fall_mw = _least_fall_mw(record, each)
+
+
+def _least_fall_mw(record: DrillRecord, commitment: Commitment) -> float:
+    """A job that was moved, parked or lost is missing from the plant, and is still load."""
+    sent = commitment.sent
+    away = any(x.why != "done" and x.t_s <= sent.start_s for x in record.lines(InstanceStop))
+    if away or commitment.fixed or sent.limit_mw is not None or sent.start_s <= sent.t_s:
+        return 0.0
+    return max(commitment.answer.baseline_mw * (1 - LOAD_ERROR) - commitment.wanted_mw, 0.0)
 
 
 def check(meter: MeterTrace, commitments: list[Commitment], ratings: Ratings) -> Iterator[Finding]:
-    error = ratings.meter_bias + 2 * ratings.meter_noise
     for each in commitments:
         yield from _check_baseline(each)
         if each.revision:
             yield from _check_amended(meter, each)
-        yield from _check_last_view(meter, each, error)
+        yield from _check_last_view(meter, each, ratings.meter_bias)
 
 
 def verdicts_of_kept(meter: MeterTrace, commitments: list[Commitment]) -> Iterator[Verdict]:
@@ -82,10 +93,13 @@ def _check_last_view(meter: MeterTrace, commitment: Commitment, error: float) ->
         told = f"its client was told of {commitment.revision}"
         yield Finding("reads", f"{view.id} has had {view.revision} amendments, and {told}")
     elif view.verdict == "kept":
-        t_s, share = _loads(meter, commitment, commitment.fallen_mw)
+        t_s, share = _loads(meter, commitment, max(commitment.fallen_mw, commitment.least_fall_mw))
         if (over_s := _longest_s(t_s, share > ALLOWED_FACTOR * (1 + error))) >= VISIBLE_S:
             truth = f"up to {share.max() - 1:.1%} over for {over_s:.1f} s"
             yield Finding("reads", f'{view.id}: the verdict is "kept", and power was {truth}')
+        elif len(t_s) and t_s[-1] - t_s[0] >= VISIBLE_S and share.mean() > 1 + error:
+            truth = f"{share.mean() - 1:.1%} over"
+            yield Finding("reads", f'{view.id}: the verdict is "kept", and the mean was {truth}')
     elif view.verdict == "missed" and _clearly_kept(meter, commitment, view, error):
         yield Finding("reads", f'{view.id}: the verdict is "missed", and the window was kept')
 
@@ -94,8 +108,12 @@ def _clearly_kept(meter: MeterTrace, commitment: Commitment, view: EventView, er
     """A cancel that reaches no leader ends no window, so the window is the one that was logged."""
     logged_s = commitment.due_s + (view.end - view.due).total_seconds()
     logged = replace(commitment, cancelled_s=max(commitment.cancelled_s, logged_s))
-    _, share = _loads(meter, logged, max(view.fallen_mw, commitment.fallen_mw))
-    return bool(share.max(initial=0) * (1 + error) <= ALLOWED_FACTOR)
+    # The leader's figure for the fall stands only as far as the meter ever went.
+    sent = commitment.sent
+    notice_w = meter.between(sent.t_s - VISIBLE_S, sent.start_s + VISIBLE_S).power_w(sent.hall)
+    most_fall_mw = view.baseline_mw * (1 + LOAD_ERROR) - notice_w.min(initial=inf) / 1e6
+    _, share = _loads(meter, logged, max(min(view.fallen_mw, most_fall_mw), commitment.fallen_mw))
+    return bool(share.max(initial=0) * (1 + error) <= ALLOWED_FACTOR and share.sum() <= len(share))
 
 
 def _longest_s(t_s: Floats, true: NDArray[np.bool_]) -> float:

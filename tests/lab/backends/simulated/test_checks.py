@@ -16,7 +16,8 @@ from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.offers import Quote, RefusedOffer
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.record import EventAnswer, EventSent, MeterTrace
+from wattlease_lab.checks.findings import CheckTerms
+from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, MeterTrace
 from wattlease_lab.scenario.genesis import site_of
 
 BASELINE_MW, DROP_MW = 10.0, 4.0
@@ -88,6 +89,10 @@ def rules(commitment, power):
         ("kept", [(10.5, 5.9), (20, 7), (23, 5.9)], 0, True),
         ("missed", [(10.5, 5.9), (20, 7), (23, 5.9)], 0, False),
         ("unknown", [(10.5, 5.9), (20, 7), (23, 5.9)], 0, False),
+        ("kept", [(10.5, 5.9), (20, 6.3), (23, 5.9)], 0, True),
+        ("kept", [(10.5, 6.1)], 0, True),
+        ("missed", [(10.5, 6.1)], 0, False),
+        ("missed", [(10.5, 5.8), (20, 6.1), (23, 5.8)], 0, True),
         ("kept", [(10.5, 5.9)], 2, True),
         ("kept", [(10.5, 5.9)], 7, True),
     ],
@@ -96,6 +101,20 @@ def test_a_verdict_is_held_to_the_true_power(verdict, steps, fallen_mw, wrong):
     commitment = Commitment.of(SENT, ACCEPTED)
     commitment.last_view, commitment.fallen_mw = replace(ACCEPTED, verdict=verdict), fallen_mw
     assert rules(commitment, meter(*steps)) == ["reads"] * wrong
+
+
+def test_a_miss_is_not_excused_by_a_fall_that_the_meter_never_showed():
+    commitment = Commitment.of(SENT, ACCEPTED)
+    commitment.last_view = replace(ACCEPTED, verdict="missed", fallen_mw=3)
+    commitment.sent = replace(SENT, t_s=2.0, start_s=5.0)
+    assert rules(commitment, meter((10.5, 5.5))) == ["reads"]
+
+
+def test_a_fall_that_the_plants_jobs_prove_counts_against_kept():
+    commitment = Commitment.of(replace(SENT, t_s=2.0), ACCEPTED)
+    commitment.last_view, commitment.wanted_mw, power = ACCEPTED, 9.0, meter((10.5, 5.9))
+    windows.note_falls(DrillRecord(power, []), [commitment], CheckTerms(40, 100, 1.0))
+    assert rules(commitment, power) == ["reads"]
 
 
 @pytest.mark.parametrize(
