@@ -12,8 +12,8 @@ from wattlease_lab.backends.simulated.run import Run
 OPEN = {
     2003417: "an offer is refused 70 ms later, by 5%",
     2002477: "a hall draws 1.8% over its bound",
-    2002107: "a server that counts as empty draws a job's power",
-    2004635: "a server draws 3 W over its bound",
+    2002107: "after a restore, a paused job that the log does not know counts as idle for one round",
+    2004635: "a cap that has just lapsed is taken to fall from the reading, and bites later",
 }
 
 
