@@ -13,6 +13,12 @@ A reader listed where the checks let through what the manual forbids. I kept the
 
 The third row was the widest hole. In two runs a hall's load fell by three quarters before the start, and the check counted no fall, because it could not tell that from early shedding on the meter alone.
 
+## What they found
+
+Of the 93 stored plans and the first 300 seeds, one fails that did not before. In plan 67885, load that belongs to no known job ends while its halls are held, before a booked drop's start.
+Only jobs in the log are followed then, so the drop is short, and reads `kept` at up to 14% over what was owed. It is open. Such load comes and goes with its readings, so counting each end
+as a fall needs its returns counted too, or false falls would pile up.
+
 ## What stays, and why
 
 - **Most runs with sliced jobs get a wider ramp limit.** That is a site's setting and no excuse: the limit that is drawn is held to. Under a tight one, slices are not used at all, which the other runs cover.
