@@ -17,7 +17,7 @@ from wattlease_lab.checks.findings import Finding
 from wattlease_lab.record import DrillRecord, EventSent, FaultLine
 
 FEW_METERS_ERROR = 0.025
-"""Over the root of their number. A hall of two has most of a meter's bias, and some of its noise."""
+"""Over the root of their number. Two meters keep most of their bias, and some of their noise."""
 LAG_S = 1.5
 """A reading is this much older than the second that it counts for, at most."""
 UNSEEN_S = 3.0
