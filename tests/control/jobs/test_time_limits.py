@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
-from tests.lab.backends.simulated.sites import WORK
+from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.jobs import time_limits
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
@@ -99,6 +99,20 @@ def test_a_job_that_a_limit_caps_at_an_understated_peak_is_given_that_time():
     live.submit("job", work_s=60, time_limit_s=60)
     live.wait(75)
     assert live.state("job") == "done"
+
+
+def test_a_job_that_outgrows_its_known_peak_under_a_limit_is_given_that_time():
+    live = LiveSite(1, jobs=NO_JOBS)
+    live.submit("job", time_limit_s=60)
+    live.wait(25)
+    assert live.event("cap", 10, hold_s=60, limit_mw=1).result == "accepted"
+    live.wait(12)
+    physics = live.cluster.plant.physics
+    physics.load(0, replace(WORK, busy_w=GPU.peak_w), 0.0)
+    live.wait(50)
+    assert physics.cap_w[0] < 0.95 * GPU.peak_w and live.state("job") == "running"
+    live.wait(70)
+    assert live.state("job") == "failed", "the limit runs again once the cap is gone"
 
 
 @pytest.mark.parametrize(("hold_s", "state"), [(380, "queued"), (30, "running")])

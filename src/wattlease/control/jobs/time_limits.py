@@ -145,9 +145,9 @@ def _held(snapshot: FleetSnapshot) -> Mask:
     """By job: whether any server of its is, or may be, capped, paused, sliced or not yet going."""
     phase, draws = snapshot.phase, snapshot.draws
     going = snapshot.run & ((phase == Phase.RUNNING) | (phase == Phase.SAVING))
-    # A declared peak may be too low, so a cap there is harmless only if the meter stays under it.
-    known = snapshot.measured | (snapshot.estimate_w < CLEAR_OF_CAP * snapshot.cap_w)
-    wanted_w = np.where(known, draws.high_w, snapshot.inventory.peak_w)
+    # A job may want more than it ever has, so a cap at its peak is harmless only while it is under.
+    clear = snapshot.estimate_w < CLEAR_OF_CAP * snapshot.cap_w
+    wanted_w = np.where(clear, draws.high_w, snapshot.inventory.peak_w)
     going &= (snapshot.cap_w >= FREE_CAP * wanted_w) | draws.capless
     free = (going | (phase == Phase.DONE)) & snapshot.responsive & snapshot.current
     return snapshot.gangs.tally(~free) > 0
