@@ -124,6 +124,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [wider-draw](wider-draw.md): a draw that finds events accepted and then missed.
 - [long-run-faults](long-run-faults.md): what short runs do not show. Two of its open cases are **superseded** by [one-schedule](one-schedule.md) and [slow-disk-elections](slow-disk-elections.md).
 - [independent-check](independent-check.md): checkers that share nothing with the project's own.
+- [tighter-checks](tighter-checks.md): what the simulator's checks excused, and what they found once they did not.
 - [hidden-hardware](hidden-hardware.md): what the simulator found once it drew queues, and hardware that is worse than rated.
 
 ## Speed

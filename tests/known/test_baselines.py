@@ -3,10 +3,8 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.known.marks import known
-from tests.lab.backends.simulated.sites import GPU, WORK
+from tests.lab.backends.simulated.sites import WORK
 from wattlease.control.fleet.changes import FROZEN_S
-from wattlease.model.ports import DeviceError
-from wattlease_lab.scenario.schema import JobGroup
 
 
 @known("a silent server is taken to go on with its job")
@@ -41,16 +39,3 @@ def test_a_start_that_is_minutes_past_gets_the_baseline_of_its_time():
     live.wait(240)
     event = live.event("e", 300, notice_s=-240, drop_mw=0.002)
     assert event.result == "refused" or event.baseline_mw == pytest.approx(load_mw, rel=0.01)
-
-
-@known("a server with no reading counts at its peak, in the estimate too")
-def test_a_baseline_is_right_though_an_idle_servers_meter_is_out():
-    def unreadable():
-        raise DeviceError("503")
-
-    live = LiveSite(6, jobs=(JobGroup("work", 5),))
-    [idle] = [each for each in live.cluster.servers if not each.agent.hardware.scan()]
-    idle.agent.hardware.read_w = unreadable
-    live.wait(20)
-    stated_mw = live.event("e", 10, drop_mw=0.001).baseline_mw
-    assert stated_mw == pytest.approx((5 * WORK.busy_w + GPU.idle_w) / 1e6, rel=0.02)

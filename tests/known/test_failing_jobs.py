@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.control.jobs.test_failures import afflict, job, small_site
 from tests.known.marks import known, require, setting_up
+from tests.runner import test_habits
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import advances, eventually, job_python, scan, steps
 
@@ -52,3 +53,12 @@ def test_a_gang_goes_on_or_fails_when_one_ranks_save_raises_before_its_collectiv
     before = steps(gang[0])
     time.sleep(2)
     assert steps(gang[0]) > before or any(scan(runner).exit_code for runner in gang)
+
+
+@known("a launcher's workers look the same, and may really be slow to save")
+def test_idle_workers_that_outlive_their_program_hold_its_save_no_longer_than_a_monitor(yard):  # noqa: F811
+    body = "listen(); os.fork() or time.sleep(999); wait(); save(); os._exit(138)"
+    with setting_up():
+        runner = test_habits.tell(yard, test_habits.job(yard, body), hold=True)
+        eventually((yard.work() / "state").exists)
+    eventually(lambda: runner.snapshot(1), 8)

@@ -1,6 +1,8 @@
+from msgspec.structs import replace
+
 from tests.control.live import LiveSite
-from tests.known.marks import known, setting_up
-from tests.lab.backends.simulated.sites import WORK
+from tests.known.marks import known, require, setting_up
+from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -16,3 +18,15 @@ def test_a_job_at_full_speed_is_never_capped_by_an_event():
     live.cluster.plant.physics.stuck[~urgent] = True
     live.wait(40)
     assert live.snapshot().cap_w[urgent].min() >= WORK.busy_w
+
+
+@known("a limit caps every job at its known peak, which a capped job cannot show to be higher")
+def test_a_job_at_full_speed_may_grow_under_a_limit_that_is_far_over_the_load():
+    live = LiveSite(1, jobs=(JobGroup("work", 0),))
+    live.submit("urgent", full_speed=True)
+    live.wait(25)
+    require(live.event("e", 10, hold_s=60, limit_mw=1).result == "accepted", "it was refused")
+    live.wait(12)
+    live.cluster.plant.physics.load(0, replace(WORK, busy_w=GPU.peak_w), 0.0)
+    live.wait(30)
+    assert live.power_mw() * 1e6 > 0.95 * GPU.peak_w
