@@ -19,7 +19,8 @@ def test_it_outlasts_a_restart_and_a_damaged_file_is_dropped(tmp_path):
         tell(store, 3, {}, ended=(2, 3))
         disk.testimony_file.write()
     with opened(tmp_path) as disk:
-        assert Witness(disk).page(0) == {1: LastHeard(3, False, 7, 2.0), 2: LastHeard(3, True)}
+        kept = LastHeard(3, False, number=7, progress_s=2.0)
+        assert Witness(disk).page(0) == {1: kept, 2: LastHeard(3, True)}
     (tmp_path / "testimony").write_bytes((tmp_path / "testimony").read_bytes()[:-1])
     with opened(tmp_path) as disk:
         assert Witness(disk).page(0) == {}

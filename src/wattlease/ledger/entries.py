@@ -262,6 +262,8 @@ class JobWrittenOff(_Entry, frozen=True):
     token: int
     sure: bool
     """Every store has answered. Otherwise it keeps its manifest, as any failed job does."""
+    finished: bool = False
+    """Instead, the stores have its checkpoint, and say that it had stopped for good."""
 
 
 class RollCalled(_Entry, frozen=True):

@@ -366,7 +366,9 @@ class Ledger:
             case entries.JobWrittenOff(token=job.token) as written_off, "queued" | "parked":
                 job.kept_until = None if written_off.sure else record.at + KEPT_FOR
                 job.note = (
-                    "its checkpoint is gone, so it probably ended before the log was restored"
+                    "it had failed, or was taken to have finished, before the log was restored"
+                    if written_off.finished
+                    else "its checkpoint is gone, so it probably ended before the log was restored"
                 )
                 self._enter(job, "failed")
             case entries.JobRestarted(token=job.token) as again, "failed" | "done" if not job.over:

@@ -35,6 +35,9 @@ class Fence(Struct, frozen=True, array_like=True, gc=False):
     """The job may go back to `previous`: its copies stay, and are listed in `Synced.held`."""
     progress_s: float = 0.0
     """That of checkpoint `number`."""
+    restarts: int = 0
+    finished: bool = False
+    """It keeps its checkpoint only in case an operator starts it again."""
 
 
 class Sync(Struct, frozen=True, array_like=True, tag="s.sync"):

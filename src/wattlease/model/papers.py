@@ -16,8 +16,10 @@ class LastHeard(Struct, frozen=True, order=True, array_like=True, gc=False):
 
     term: int
     ended: bool
+    restarts: int = 0
     number: int = 0
     """Its acknowledged checkpoint, unless it has ended."""
+    finished: bool = False
     progress_s: float = 0.0
 
 

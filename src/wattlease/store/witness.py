@@ -34,9 +34,9 @@ class Witness:
         # Until its roll call is over, a restored log is sure only of what it has done itself.
         least = first_number(sync.term) if sync.survey else 1
         news = {
-            fence.job: LastHeard(sync.term, False, fence.number, fence.progress_s)
-            for fence in sync.fences
-            if fence.number >= least
+            x.job: LastHeard(sync.term, False, x.restarts, x.number, x.finished, x.progress_s)
+            for x in sync.fences
+            if x.number >= least
         }
         news |= {job: LastHeard(sync.term, True) for job in ended if job in self.live}
         if news := {job: heard for job, heard in news.items() if self._is_new(job, heard)}:
@@ -54,4 +54,6 @@ class Witness:
 
     def _is_new(self, job: int, news: LastHeard) -> bool:
         old = self._heard.get(job)
-        return old is None or (news > old and news.number != old.number)
+        if old is None:
+            return True
+        return news > old and (news.number, news.finished) != (old.number, old.finished)

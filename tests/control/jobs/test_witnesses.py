@@ -3,6 +3,7 @@
 import pytest
 
 from tests.control.jobs.test_roll_call import SPEC, Site, kept_on, site  # noqa: F401
+from wattlease.ledger.entries import JobStopping
 from wattlease.model import api
 
 
@@ -14,6 +15,12 @@ def job_in(site, backup):  # noqa: F811
     if backup == "has the job":
         site.back_up()
     return "job", site.ranks()[site.job("job")["servers"][0]][0]
+
+
+def fail(site, number, token):  # noqa: F811
+    change = JobStopping(number, token, "crashed", "failed")
+    site.leader.core.leader.decisions.decide(number, change)
+    site.world.run_for(3)
 
 
 BACKUPS = pytest.mark.parametrize("backup", ["has a checkpoint", "has the job", "lacks the job"])
@@ -71,3 +78,33 @@ def test_a_found_checkpoint_states_its_own_progress(site):  # noqa: F811
     saved = site.job(site.old)["checkpoint"]
     site.restore()
     assert site.job(site.old)["checkpoint"]["progress_s"] == saved["progress_s"]
+
+
+@BACKUPS
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_job_that_had_failed_for_good_waits_for_an_operator(site, backup, restarted):  # noqa: F811
+    name, number = job_in(site, backup)
+    assert site.saves(name)
+    _, token, (server,), saved = site.place(name)
+    fail(site, number, token)
+    if restarted:
+        site.do(api.RestartJob(name))
+        [server] = site.place(name)[2]
+    site.restore(0.1)
+    site.crash(server)
+    site.world.run_for(25)
+    if not restarted:
+        assert site.place(name)[0] == "failed" and "had failed" in site.job(name)["why"]
+        site.do(api.RestartJob(name))
+    assert (site.place(name)[0], site.place(name)[3]) == ("running", saved)
+
+
+def test_a_failed_job_that_is_restarted_during_the_roll_call_runs_after_it(site):  # noqa: F811
+    fail(site, 1, site.place(site.old)[1])
+    site.back_up()
+    site.cluster.network.cut[site.job(site.bystander)["servers"][0]] += 1
+    site.restore()
+    site.do(api.RestartJob(site.old))
+    site.cluster.network.cut.clear()
+    site.world.run_for(15)
+    assert site.place(site.old)[0] == "running"

@@ -52,6 +52,15 @@ class Salvage:
         gone = job.checkpoint is not None and not self._held[job.number]
         return gone or self._papers.has_ended(job.number)
 
+    def had_finished(self, job: JobRecord) -> bool:
+        """Whether it had stopped for good, with a checkpoint that it kept for `job restart`."""
+        heard = self._papers.last_heard.get(job.number)
+        if heard is None or job.checkpoint is None or not self._is_replaced(job.checkpoint.number):
+            return False
+        # An instance that is found gone counts as a restart too, but only that leaves a note.
+        by_operator = job.restarts > heard.restarts and not job.note
+        return heard.finished and not by_operator
+
     def lacks_a_checkpoint(self) -> bool:
         """Whether a store knows of an acknowledged one that none of them has shown."""
         for number in list(self._unproved):

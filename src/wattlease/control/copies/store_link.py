@@ -80,10 +80,8 @@ class Facts:
         first = max(number + 1, other + 1, first_number(roll_call.first_term) if roll_call else 0)
         void = first, self._open_from.get(job.number, first_number(self.term))
         previous, claimed = other if other < number else 0, job.number in self.claims
-        progress_s = job.checkpoint.progress_s if job.checkpoint else 0.0
-        return Fence(
-            job.number, job.token, number, tuple(expected), void, previous, claimed, progress_s
-        )
+        life = job.checkpoint.progress_s if job.checkpoint else 0.0, job.restarts, job.finished
+        return Fence(job.number, job.token, number, tuple(expected), void, previous, claimed, *life)
 
 
 class _Question(Struct, frozen=True):

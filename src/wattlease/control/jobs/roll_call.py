@@ -202,7 +202,7 @@ class RollCaller:
         return not found
 
     def _write_off(self, snapshot: FleetSnapshot) -> bool:
-        """Fail the jobs that neither run nor left a shard. They would hold servers for ever.
+        """Fail the jobs that had ended. They would run again, or hold servers for ever.
 
         True if none is left. One that the ledger still places is first stopped as broken.
         """
@@ -211,14 +211,16 @@ class RollCaller:
             job
             for job in self._state.jobs.values()
             if not job.finished
-            and salvage.left_nothing(job)
+            and (salvage.left_nothing(job) or salvage.had_finished(job))
             and not (job.placed and snapshot.current[servers_of[job.number]].all())
         )
         jobs = list(islice(left, MOST_A_ROUND))
         sure = all(self.copy_manager.up(snapshot.now).values())
         for job in jobs:
             if not job.placed:
-                change = entries.JobWrittenOff(job.number, job.token, sure or not job.checkpoint)
+                kept = not salvage.left_nothing(job)
+                gone = not (kept or (job.checkpoint and not sure))
+                change = entries.JobWrittenOff(job.number, job.token, gone, kept)
                 self.decisions.decide(job.number, change)
         return not jobs
 
