@@ -186,6 +186,7 @@ def test_a_program_that_is_killed_before_it_has_a_handler_is_started_again(yard)
     body = "print('loading', flush=True); time.sleep(2); listen(); wait(); save()"
     runner = tell(yard, job(yard, body, RETURNS_AT_ONCE), word="loading")
     assert "no handler for it yet" in refusal(runner, 1)
+    eventually(lambda: runner.log(1).count("loading") == 2)
     runner.save(2, hold=True)
     assert kept(runner, number=2) == "saved"
 
@@ -328,6 +329,7 @@ def test_a_wrapper_that_was_told_in_its_set_up_is_told_again_after_its_exec(yard
     wrapper = "trap true EXIT; echo loading; sleep 2; exec PROGRAM"
     runner = tell(yard, job(yard, "listen(); wait(); save()", wrapper), word="loading")
     assert refusal(runner, 1)
+    eventually(lambda: runner.log(1).count("loading") == 2)
     runner.save(2, hold=True)
     assert kept(runner, number=2) == "saved"
 
