@@ -10,6 +10,9 @@
 
 **Rejected.** Having the agent call such a meter failed. A BMC that reads in coarse steps can repeat itself under a steady job, and a whole fleet would then be blind, and offer nothing.
 
+**A fault in the first fix.** It took such a server for unmetered, so the best guess fell back on the declared draw too. An independent model tester gave it meters that read in steps of 10 W:
+the baseline went from 33 to 52 kW, and a short drop read `kept`. The doubt now widens only the bounds.
+
 **Not found still.** A new leader needs 30 s of its own, and baselines go on using the low reading.
 
 **Test.** `tests/control/fleet/test_frozen_readings.py`.

@@ -19,7 +19,7 @@ def test_a_baseline_is_right_though_a_job_has_ended_on_one_silent_server_of_twen
     assert live.event("e", 10, drop_mw=0.001).baseline_mw * 1e6 == pytest.approx(true_w, rel=0.01)
 
 
-@known("a reading is doubted only once it has stood for 30 s")
+@known("it cannot be told from a coarse meter under a job that waits")
 def test_a_baseline_is_right_though_one_meter_has_frozen_at_a_low_reading():
     live = LiveSite(4)
     live.cluster.servers[0].agent.hardware.read_w = lambda: 1300.0

@@ -16,3 +16,11 @@ def test_a_low_reading_bounds_a_running_job_only_while_it_moves(frozen, monkeypa
     live.wait(FROZEN_S + 5)
     high_w = Narrowed(live.snapshot()).totals([]).high_w[WHOLE_SITE]
     assert (high_w >= live.power_mw() * 1e6) == frozen
+
+
+def test_a_meter_that_repeats_itself_still_gives_the_baseline(monkeypatch):
+    """One that reads in coarse steps does so under a job that waits."""
+    live = LiveSite(4)
+    monkeypatch.setattr(PlantServer, "read_w", lambda _: 1800.0)
+    live.wait(FROZEN_S + 15)
+    assert live.event("e", 10, drop_mw=0.001).baseline_mw == pytest.approx(4 * 0.0018, rel=0.01)

@@ -149,7 +149,6 @@ class Estimator:
         verified = changes.verified(standing, draws)
         metered, mean_w = self._readings(standing, likely, verified)
         changes.note_readings(standing, mean_w, draws.low_w * ~draws.empty)
-        metered &= ~changes.frozen
         steady, usual_w = metered & verified, likely.level_w(standing.cap_w, standing.running)
         if standing.now < self._fleet.since + self._site.ratings.cap_check_s + timing.renew_s:
             # A low reading may be of a server that the last leader had just raised.

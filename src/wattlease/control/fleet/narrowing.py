@@ -31,7 +31,7 @@ class Narrowed:
         standing, timing = envelope.standing, snapshot.inventory.site.timing
         age_s = FRESH_RENEWALS * timing.renew_s + timing.relay_s
         self._fresh = standing.responsive & (standing.heard > standing.now - age_s)
-        self._read = envelope.metered & self._fresh & ~standing.rising
+        self._read = envelope.metered & self._fresh & ~standing.rising & ~envelope.changes.frozen
         self._unread = np.flatnonzero(~self._read)
         self.servers = self._bounds()
 

@@ -254,7 +254,7 @@ class SiteMeterValidator:
         # Neither a meter that may be frozen nor unregistered load's lagging readings lower it.
         lagging = (snapshot.allocations.unregistered & ~snapshot.verified) | self._repeated
         lagging &= beyond_w < self.overhead_w
-        changing = ~(snapshot.envelope.metered | snapshot.envelope.changes.frozen) | lagging
+        changing = ~snapshot.envelope.metered | lagging
         if (snapshot.responsive & changing).mean() < CHANGING_SHARE:
             self._averaged = min(self._averaged + 1, AVERAGED_READINGS)
             # A guess that is too high would hide overhead, which returns once the guess is mended.
