@@ -17,5 +17,10 @@ so that counts as having none to spare, and no second start adds to a suspension
 **Cost.** Only where `PreemptMode` has `GANG`, and while something is booked: on a busy site some job has little to spare, so nearly
 every start needs a grant, and waits a poll or two for it.
 
-**Tried.** On paper: beginning the booking's own hold that much sooner, which with a dead adapter stops every start for weeks. A hold on the
+**Tried.** Asking for every victim kept an urgent job waiting under a booking that frozen victims would have met, as an independent model tester
+showed. The leader counts any start on a busy server as only capped, whatever pause it names. So a victim that can be frozen is now not asked
+for, if the start is over before any event: frozen, it draws what it would had it ended, unless its server is cut off. Sliced victims still
+count as only capped, so a deep booking can keep an urgent job waiting that it could have borne.
+
+On paper: beginning the booking's own hold that much sooner, which with a dead adapter stops every start for weeks. A hold on the
 victims' nodes alone changes with every job. Keeping victims suspended through the window fights Slurm's gang scheduler, which resumes them.

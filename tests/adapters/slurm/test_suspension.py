@@ -49,6 +49,15 @@ def test_it_is_asked_for_with_its_victims_servers_and_the_time_that_they_have_le
     assert (job.reservation, job.excluded) == (world.slurm.holds[-1].name, set(ALL[1:]))
 
 
+@pytest.mark.parametrize(("limit_min", "servers"), [(8, 1), (20, 5)])
+def test_a_victim_that_the_booking_can_freeze_by_then_is_not_asked_for(limit_min, servers):
+    world = suspending()
+    world.slurm.add(1, *ALL, limit_min=10, comment="wattlease:pause=freeze")
+    world.cluster.book(15 * 60, 60)
+    urgent(world, limit_min)
+    assert [asked[0] for asked in world.cluster.asked] == [servers]
+
+
 def test_it_is_kept_to_the_nodes_whose_jobs_have_the_time():
     world = suspending()
     world.slurm.add(1, *ALL[:4], limit_min=10)

@@ -86,6 +86,8 @@ class QueueAdmission:
         held = self._is_held(job, now)
         barred = self.availability.barred(job, now) | (self._forbidden(job) if held else set())
         pushed = self.suspensions.pushed_by(job) if held else []
+        if pushed and self.suspensions.is_over_in_time(job):
+            pushed = [it for it in pushed if not self.registered.frozen.issuperset(it.nodes)]
         if pushed and self._start_by_pushing(job, pushed, barred):
             return True
         barred |= _nodes_of(pushed)

@@ -30,6 +30,8 @@ class Registered(NamedTuple):
     """Servers that an old registration still holds, so that a new job could not be registered."""
     sound: bool
     """The last pass was not turned away."""
+    frozen: set[str]
+    """Those of `freezable` that a pause leaves idle."""
 
 
 def slurm_jobs(
@@ -65,10 +67,11 @@ class Registry:
         """False during an upgrade from a release that finishes a job only whole."""
 
     def registered(self) -> Registered:
-        parts = (part for part in self._registered.values() if part.spec.pause != "never")
+        parts = [part for part in self._registered.values() if part.spec.pause != "never"]
+        frozen = {x for part in parts if part.spec.pause == "freeze" for x in part.servers}
         freezable = {server for part in parts for server in part.servers}
         sound = bool(self._reread_at) and "invalid" not in self._refused.values()
-        return Registered(freezable, self._emptied.union(self._stopping or ()), sound)
+        return Registered(freezable, self._emptied.union(self._stopping or ()), sound, frozen)
 
     def unregistered(self, busy: Iterable[str]) -> set[str]:
         """Empty until the cluster's list has been read."""

@@ -17,6 +17,7 @@ class Suspensions:
     def __init__(self, view: SlurmView, spans: list[HoldSpan]) -> None:
         self._view = view
         begins = sorted(span.since for span in spans if span.since > view.now)
+        self._first_at = min(spans).since if spans else math.inf
         self._spare_s = [
             (job, spare_s)
             for job in filter(view.policy.may_be_suspended, view.jobs if begins else ())
@@ -43,6 +44,11 @@ class Suspensions:
             for victim, spare_s in self._spare_s
             if job.limit_s >= spare_s and policy.may_preempt(job, victim)
         ]
+
+    def is_over_in_time(self, job: QueueEntry) -> bool:
+        """Whether, if it starts now, its victims have their nodes back before any event."""
+        view = self._view
+        return view.now + job.limit_s + view.policy.overrun_s < self._first_at
 
     def _spare(self, job: QueueEntry, begins: list[float]) -> float:
         """The longest limit of a job that may suspend it. Slurm shows no end for one that is so."""
