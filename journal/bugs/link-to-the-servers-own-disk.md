@@ -16,3 +16,6 @@ on a file server that sees the shared folder as local. A writable local folder t
 
 **Tried.** Not built: checking links where the job is restored. By then the old server has deleted the working folder, and the checkpoint
 before is gone.
+
+**Mended.** A second tester broke the first fix. One `__pycache__` behind a link to code refused every checkpoint. Those, and empty files,
+no longer count.

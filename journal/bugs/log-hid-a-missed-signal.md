@@ -7,11 +7,12 @@ again.
 
 **Cause.** Any write after the order was taken for a save, so as not to mistake a compressor for the program.
 
-**Fix.** Writes that a newcomer makes itself, by their times or because it has the file open, are no save. After 10 minutes a newcomer is
-told whatever was written. The files are always compared with how they were at the first telling, so telling again can no longer forget a
-save.
+**Fix.** In part. After 10 minutes a newcomer that catches the signal is told, whatever was written. The files are always compared with how
+they were at the first telling, so telling again cannot forget a save.
 
-**Test.** `test_it_is_sent_again_though_the_program_has_begun_a_log_among_its_files` in `tests/runner/test_habits.py`.
+**Test.** The last test of `tests/runner/test_long_waits.py`. `tests/known/test_missed_signal.py` shows the wait.
 
-**Cost.** A set-up that itself writes a kept file after the order still waits the 10 minutes. It looks just like a save followed by a
-compressor.
+**Cost.** The job works on for those 10 minutes, but cannot be moved.
+
+**Tried.** A second tester broke the first fix. It told at once if the newcomer had made the writes itself. So has `tar | xz` in a trap,
+which then ran again and failed the save.

@@ -13,3 +13,7 @@ whose `wait` the signal interrupts, but it was assumed of every first process.
 
 **Cost.** A launcher that is no shell, and exits at the signal without waiting for a program that catches none, leaves that program 5 s plus
 `--pause-within` to begin writing.
+
+**Mended.** A second tester broke the first fix. A Python launcher's program was killed on its way to a save, and so was that of a shell
+whose file had been upgraded. A first process now counts as the program only if it wrote the files, or has nothing but shells and `sleep`
+beside it. That ends the cost above, but another monitor still holds a rank that writes nothing for 10 minutes.

@@ -16,3 +16,7 @@ are.
 sidecar that fails within 50 ms of the program's end still voids the save.
 
 **Tried.** Not built: excusing any process that ends after the last write. A program that crashes between two files does that too.
+
+**Mended.** A second tester broke the first fix. A monitor that left at the stop file excused its program's crash in mid-save. Now every
+process that is left must have written less since the order than the smallest file, and under 4 KiB, by `/proc/PID/io`. So a sidecar that
+prints more still voids the save.

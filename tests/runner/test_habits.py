@@ -208,11 +208,12 @@ def test_a_signal_that_came_before_the_wrapper_had_a_program_is_sent_again(yard)
     assert kept(runner) == "saved"
 
 
-@pytest.mark.parametrize("log", ["time.sleep(0.1); save('log')", "log = open('log', 'w')"])
-def test_it_is_sent_again_though_the_program_has_begun_a_log_among_its_files(yard, log):
-    wrapper = "trap 'kill -USR1 $p; t=1' USR1; echo loading; until [ $t ]; do sleep 0.02; done"
-    spec = job(yard, f"{log}; listen(); wait(); save()", f"{wrapper}; PROGRAM & p=$!; wait $p", ALL)
-    assert kept(tell(yard, spec, word="loading")) == "saved"
+def test_it_is_not_sent_again_for_a_compressor_that_writes_the_save(yard):
+    body = "if sys.argv[1:]: f = open('state', 'w'); listen(); time.sleep(1.5); f.write('saved')"
+    body += "\nelse: wait()"
+    trap = "echo told; touch stop; wait; PROGRAM compress; exit"
+    runner = tell(yard, job(yard, body, f"trap '{trap}' USR1; PROGRAM & wait"), hold=True)
+    assert kept(runner) == "saved" and runner.log(1).count("told") == 1
 
 
 def test_a_stop_file_that_the_wrapper_removes_is_made_again(yard):
@@ -284,7 +285,7 @@ def test_nor_does_one_that_the_wrapper_waits_for_under_a_stop_file(yard):
 @sees_hidden_codes
 def test_a_traceback_in_mid_save_counts_though_a_sidecar_has_ended_well(yard):
     body = "if sys.argv[1:]:\n while not os.path.exists('a'): time.sleep(0.02)\n sys.exit()"
-    body += "\nwait(); save('a'); time.sleep(0.5); save(); 1 / 0"
+    body += "\nwait(); save('a'); time.sleep(0.5); 1 / 0"
     spec = job(yard, body, "PROGRAM side & PROGRAM; exit 0", ALL, stop_file="stop")
     assert exit_code(tell(yard, spec), 20) == 1
 
@@ -341,6 +342,12 @@ class TestBystanders:
         body += "\nfor n in range(16): save(f'part{n}'); time.sleep(0.5)"
         spec = job(yard, body, "trap 'touch stop' USR1; PROGRAM & wait", ("part*",))
         assert kept(tell(yard, spec, hold=True), "part15") == "saved"
+
+    def test_a_program_under_a_launcher_that_leaves_at_once_is_not_killed(self, yard):
+        body = "if not os.fork(): wait(); time.sleep(7); save(); os._exit(0)"
+        body += "\nlisten(); print('launched', flush=True)\nwhile not told: time.sleep(0.01)"
+        spec = job(yard, f"{body}\nsave('stop'); os._exit(0)")
+        assert kept(tell(yard, spec, hold=True, word="launched")) == "saved"
 
     def test_a_file_that_the_program_kept_open_counts_as_written(self, yard):
         body = f"f = open('state', 'w'); {OLD}; wait(); time.sleep(2); f.write('saved'); f.close()"

@@ -14,7 +14,10 @@ from wattlease.job import links
 def keeps(tmp_path, monkeypatch):
     """Whether a link to this place is kept. `my disk` has a file, in a folder."""
     (tmp_path / "my disk/run").mkdir(parents=True)
-    (tmp_path / "my disk/run/state").touch()
+    (tmp_path / "my disk/run/state").write_text("work")
+    (tmp_path / "my disk/lib/__pycache__").mkdir(parents=True)
+    (tmp_path / "my disk/lib/__pycache__/a.pyc").write_text("cache")
+    (tmp_path / "my disk/lib/lock").touch()
     (work := tmp_path / "rank/work").mkdir(parents=True)
     monkeypatch.setattr(links, "MOUNTS", tmp_path / "mounts")
 
@@ -45,6 +48,10 @@ def test_a_link_to_what_the_rank_wrote_on_a_local_disk_is_refused(keeps, place):
 )
 def test_a_link_that_leaves_nothing_behind_is_kept(keeps, case):
     assert keeps(**case)
+
+
+def test_caches_and_locks_do_not_count(keeps):
+    assert keeps("lib")
 
 
 def test_a_link_to_what_was_there_before_the_rank_is_kept(keeps):

@@ -66,3 +66,13 @@ def test_a_wrapper_that_seemed_to_catch_the_signal_is_told_again_once_it_has_a_p
     starts(runner, 1)
     runner.save(2, hold=True)
     assert kept(runner, number=2) == "saved"
+
+
+def test_a_missed_signal_is_sent_again_though_the_program_has_begun_a_log(yard, hasten):
+    hasten("telling.TELL_AGAIN_S = 0")
+    setup = "trap 'kill -USR1 $p; t=1' USR1; echo loading; until [ $t ]; do sleep 0.02; done"
+    wrapper, body = f"{setup}; PROGRAM & p=$!; wait $p", "save('log'); listen(); wait(); save()"
+    runner = tell(yard, job(yard, body, wrapper, ("*",)), word="loading")
+    starts(runner, 1)
+    runner.save(2, hold=True)
+    assert kept(runner, number=2) == "saved"

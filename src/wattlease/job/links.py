@@ -72,6 +72,8 @@ class LinkRules:
             with suppress(OSError):
                 seen = path.lstat()
                 own = stat.S_ISREG(seen.st_mode) and seen.st_uid == os.geteuid()
+                # Python's caches and lock files are no part of anyone's work.
+                own &= seen.st_size > 0 and path.parent.name != "__pycache__"
                 if own and seen.st_ctime >= self._began_s:
                     return True
         return False

@@ -23,8 +23,14 @@ def expects(pid: int, number: signal.Signals) -> bool:
 
 def is_shell(pid: int) -> bool:
     with suppress(OSError):
-        return Path(f"/proc/{pid}/exe").readlink().name in SHELLS
+        return Path(f"/proc/{pid}/exe").readlink().name.removesuffix(" (deleted)") in SHELLS
     return False
+
+
+def bytes_written(pid: int) -> float:
+    """To files, pipes and terminals, since it began. Infinite if that cannot be seen."""
+    counts = dict(line.split(": ") for line in _lines(f"/proc/{pid}/io"))
+    return float(counts.get("wchar", "inf"))
 
 
 def files_being_written(pid: int) -> set[int]:

@@ -5,7 +5,6 @@ import fcntl
 import os
 import signal
 import struct
-import time
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
@@ -42,12 +41,6 @@ def look(pid: int) -> Process | None:
         return None
     name = head.partition(b"(")[2].decode(errors="replace")
     return Process(pid, int(fields[19]), int(fields[1]), int(fields[3]), fields[0].decode(), name)
-
-
-def started_by_ns(process: Process) -> int:
-    """By the calendar, and never too early: the kernel gives the start in whole ticks."""
-    since_boot_ns = (process.started + 1) * 10**9 // os.sysconf("SC_CLK_TCK")
-    return time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME) + since_boot_ns
 
 
 def look_again(pid: int, started: int) -> Process | None:

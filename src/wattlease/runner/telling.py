@@ -31,6 +31,8 @@ PROMPT_S = 1.0
 """An exit this soon after the order was caused by it."""
 LOOK_S = 0.5
 """Each look at what is left reads the whole process table."""
+CHATTER_BYTES = 4096
+"""A sidecar may print this much while its program saves."""
 PASSED_ON = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM)
 """A wrapper may turn our signal into any of these."""
 STOPPED = {128 + number for number in PASSED_ON}
@@ -123,6 +125,8 @@ class Telling:
         self._their_files = self._owned_by({each.pid for each in idle})
         self._shells = {each.pid for each in everyone if habits.is_shell(each.pid)}
         self._hidden = [each for each in others if each.parent in self._shells]
+        self._output = {each.pid: habits.bytes_written(each.pid) for each in self._hidden}
+        self._only_scripts = all(x.pid in self._shells or x.name == "sleep" for x in others)
         self._launchers = _ancestors(self.listeners, everyone)
         read, fed = (
             {inode for x in everyone for inode in habits.pipes(x.pid, writing)}
@@ -156,14 +160,14 @@ class Telling:
         return self._ended_s - self._told_s <= PROMPT_S
 
     def _await_first(self, newest_order: Callable[[], int], tracebacks: Tracebacks) -> int:
-        self._tell()
         number, looked_s = newest_order(), self._clock.now_s
+        self._tell()
         watched = {x.pid for x in self._hidden if x.name != "sleep"} - self._shells
         while (code := self._program.poll()) is None:
             self._keep_stop_file()
             if ended := watched & self._program.ends.keys():
                 watched -= ended
-                self._note_ends(ended, tracebacks)
+                self._note_ends(ended, watched, tracebacks)
             if self._order.signal and self._clock.now_s > looked_s + LOOK_S:
                 if self._was_missed(ordered_again=newest_order() > number):
                     number = newest_order()
@@ -175,28 +179,26 @@ class Telling:
         self._ended_s = self._clock.now_s
         return code
 
-    def _note_ends(self, pids: set[int], tracebacks: Tracebacks) -> None:
-        if all(self._program.ends[pid].code == 0 for pid in pids):
-            stamps = self._files.stamps()
-            if self._written(stamps) and not (tracebacks.unread or tracebacks.seen):
-                self._left_by_program = stamps
+    def _note_ends(self, pids: set[int], left: set[int], tracebacks: Tracebacks) -> None:
+        """These wrote the save only if none of the others has written enough to have done so."""
+        if any(self._program.ends[pid].code for pid in pids):
+            return
+        stamps = self._files.stamps()
+        least = min(CHATTER_BYTES, *[stamps[name][2] for name in self._written(stamps)] or [0])
+        quiet = all(habits.bytes_written(pid) - self._output.get(pid, 0) < least for pid in left)
+        if quiet and not (tracebacks.unread or tracebacks.seen):
+            self._left_by_program = stamps
 
     def _was_missed(self, ordered_again: bool) -> bool:
         """A wrapper that has yet to start its program has nobody to pass the signal on to.
 
-        A newcomer that follows a write may instead be a compressor, at work on the save.
+        A newcomer that comes with a write may instead be a compressor, at work on the save.
         """
         overdue = self._clock.now_s - self._told_s > TELL_AGAIN_S + self._order.pause_s
-        overdue, newcomers = overdue and ordered_again, self._newcomers()
-        if not (overdue or newcomers):
-            return False
-        stamps = self._files.stamps()
-        written = [stamps[name] for name in self._written(stamps)]
-        if not newcomers:
-            return not written
-        began_ns = min(map(procfs.started_by_ns, newcomers))
-        theirs = {inode for x in newcomers for inode in habits.files_being_written(x.pid)}
-        return overdue or all(inode in theirs or at_ns > began_ns for inode, at_ns, _ in written)
+        overdue, newcomers = overdue and ordered_again, bool(self._newcomers())
+        if overdue and newcomers:
+            return True
+        return (overdue or newcomers) and not self._written(self._files.stamps())
 
     def _newcomers(self) -> list[Process]:
         """Those that catch the signal now, if none did under the wrapper when it was told."""
@@ -234,8 +236,10 @@ class Telling:
         began_s = still_since_s = self._clock.now_s
         seen, working, logs = self._before, True, set(self.written_untold)
         interrupted = self._prompt and self._order.signal is not None
-        interrupted &= self._program.pid in self._shells
-        by_first = {} if self._program.pid in self._shells else self._files.stamps()
+        bare = self._program.pid not in self._shells
+        by_first = self._files.stamps() if bare else {}
+        if bare and (self._only_scripts or self._written(by_first) - self.written_untold):
+            interrupted = False  # It was the program itself, and no launcher.
         while self._lingers(working) and not self._has_failed():
             stamps, left = self._files.stamps(), self._program.processes()
             news = changed(seen, stamps)
