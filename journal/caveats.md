@@ -17,7 +17,7 @@ feature, and its row says why. The sorting was by reading, and by the tests that
 | 7 | short excesses go unseen; kept windows read `unknown` or `missed` | [**Gone**](bugs/gap-at-the-end-makes-verdict-unknown.md) for a gap at a window's end; the rates were not measured again. **Limit:** nothing shorter than a meter's period can be seen, and a silent server's job [may have ended](verdicts.md) |
 | 8 | near the floor the mean holds only over 2.2 s; some draw is unbounded; parking can be cut off again and again | **Limit:** a slice draws more than its mean, and load that nobody declared is seen only in a reading. **Known:** the moving partition |
 | 9 | a sample of stops can miss a program; an unmeasured frozen kind counts as rated | [**Gone**](bugs/freezes-overstated.md) for frozen kinds and [large jobs](bugs/large-new-job-counted-like-its-sample.md). **Known** for many small ones |
-| 10 | an offer can be refused when it is taken | **Known** after 1 s, and in one plan. **Limit:** a leader that freezes just before a 1 s request leaves no time. The refusal is true, and only a standing reserve, a feature, would avoid it |
+| 10 | an offer can be refused when it is taken | **Known** after 1 s, in one plan, and on busy cores. **Limit:** a leader that freezes just before a 1 s request leaves no time. The refusal is true, and only a standing reserve, a feature, would avoid it |
 | 11 | a baseline can be off | **Known** with a silent server. **Limit:** meters are rated at 1%, and seconds with no relay up have no readings |
 | 12 | without `start`, a failover does not count against the deadline; wrong calendars | [**Gone**](bugs/calendar-leap-and-failover-end-a-window.md) for a step inside a window. **Limit:** a controller cannot know when a request was first sent, or the time if most calendars are wrong |
 | 13 | an OpenADR event that is seen late gets a new deadline; an optOut has no amount | **Limit:** a deadline that has passed cannot be met, and the protocol's answer has no field for an amount. A week is the longest hold |
