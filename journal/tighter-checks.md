@@ -15,9 +15,8 @@ The third row was the widest hole. In two runs a hall's load fell by three quart
 
 ## What they found
 
-Of the 93 stored plans and the first 300 seeds, one fails that did not before. In plan 67885, load that belongs to no known job ends while its halls are held, before a booked drop's start.
-Only jobs in the log are followed then, so the drop is short, and reads `kept` at up to 14% over what was owed. It is open. Such load comes and goes with its readings, so counting each end
-as a fall needs its returns counted too, or false falls would pile up.
+Of the 93 stored plans and the first 300 seeds, one failed that had not before, and so did one run of the upgrade tests. Both were
+[load of no known job that ended unseen](bugs/stray-load-ends-while-held.md).
 
 ## What stays, and why
 

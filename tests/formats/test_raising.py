@@ -202,10 +202,8 @@ def lengthened(plan, to_s):
     )
 
 
-def check(run, known=()):
-    """`known`: what an open bug breaks, which has nothing to do with the upgrade."""
-    run.violations = run.play().violations
-    assert [each for each in run.violations if each.rule not in known] == []
+def check(run):
+    assert run.play().violations == []
     run.world.run_for(SETTLE_S)
     state = run.cluster.leader().core.ledger.state
     assert state.format == LATER.newest
@@ -213,7 +211,7 @@ def check(run, known=()):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_an_upgrade_in_any_order_keeps_every_event(seed, request):
+def test_an_upgrade_in_any_order_keeps_every_event(seed):
     rng = Random(seed)
     plan = finish(draw_calm(seed, rng, servers=20))
 
@@ -223,13 +221,8 @@ def test_an_upgrade_in_any_order_keeps_every_event(seed, request):
             yield at_s, name, LATER
             at_s += 2.5
 
-    run = RunWithUpgrade(lengthened(plan, plan.scenario.events[0].at_s + 90), steps)
-    rollout = check(run, known=("reads",) if seed == 9 else ())
+    rollout = check(RunWithUpgrade(lengthened(plan, plan.scenario.events[0].at_s + 90), steps))
     assert not rollout.unready and not rollout.refusals
-    if seed == 9:
-        why = "load of no known job ends while its hall is held, and a short drop reads kept"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=why))
-    assert run.violations == []
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -67,3 +67,15 @@ def test_a_job_that_is_parked_in_one_hall_does_not_hold_anothers_baseline():
     assert live.event("slight", 5, hold_s=2, hall="0", drop_mw=0.001).result == "accepted"
     live.wait(20)
     assert live.leader.history.held.tolist() == [False, True]
+
+
+def test_load_of_no_known_job_is_a_fall_for_as_long_as_it_is_gone():
+    live = LiveSite(8, jobs=(JobGroup("work", 6), JobGroup("work", 2, registered=False)))
+    live.wait(15)
+    assert live.event("first", 5, hold_s=100, drop_mw=0.001).result == "accepted"
+    live.wait(3)
+    physics, stray = live.cluster.plant.physics, min(live.cluster.plant.unregistered())
+    for busy_w, gone_w in [(GPU.idle_w, JOB_W), (WORK.busy_w, 0)] * 2:
+        physics.load(stray, replace(WORK, busy_w=busy_w), 0.0)
+        live.wait(5)
+        assert ended_w(live) == pytest.approx(gone_w, abs=0.05 * JOB_W)

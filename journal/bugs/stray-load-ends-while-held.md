@@ -1,0 +1,14 @@
+# Load of no known job that ended under an event was no fall
+
+**Found by.** The simulator, once it [knew the fall from the plant's own jobs](../tighter-checks.md) (plan 67885).
+
+**How it showed.** Such load ended while an event held its hall. A booked drop that followed was 14% over what it owed, and read `kept`.
+
+**Cause.** A held hall has no free readings, so its load is followed by the jobs in the log. This load is in none.
+
+**Fix.** The leader remembers what it drew in the free readings. In a held hall it has gone once it draws under a quarter of that, and is counted again if it comes back, so that lulls add up to nothing.
+A leader that takes over in an event knows only what it draws under its cap, and none of what went in the failover.
+
+**Test.** `test_load_of_no_known_job_is_a_fall_for_as_long_as_it_is_gone`, in `tests/control/metering/test_turnover.py`, and the stored plan.
+
+**Cost.** None measured.
