@@ -34,3 +34,15 @@ def test_a_crash_that_a_wrapper_hides_is_seen_before_linux_6_15(yard, monkeypatc
         runner = tell(yard, spec, hold=True)
         eventually(lambda: scan(runner).exit_code or scan(runner).held)
     assert runner.snapshot(1) is None
+
+
+@pytest.mark.full
+@known("the launcher exits 0, and a death by SIGTERM is what its helpers have too")
+def test_a_save_that_its_launcher_cuts_short_gives_no_checkpoint(yard):  # noqa: F811
+    body = "listen(); child = os.fork()\nif not child: wait(); save('a'); time.sleep(999)\n"
+    body += "while not told: time.sleep(0.01)\nos.kill(child, signal.SIGUSR1)\n"
+    body += "while not os.path.exists('a'): time.sleep(0.01)\nos.kill(child, 15); os.wait()"
+    with setting_up():
+        runner = tell(yard, job(yard, body, files=("a", "b")), hold=True)
+        eventually(lambda: scan(runner).exit_code or scan(runner).held)
+    assert runner.snapshot(1) is None
