@@ -108,3 +108,37 @@ def test_a_failed_job_that_is_restarted_during_the_roll_call_runs_after_it(site)
     site.cluster.network.cut.clear()
     site.world.run_for(15)
     assert site.place(site.old)[0] == "running"
+
+
+@pytest.mark.parametrize("fresh", [False, True])
+def test_with_a_store_lost_a_second_restore_does_not_wait_for_an_ended_job(site, fresh):  # noqa: F811
+    lost = kept_on(site, 1)[0]
+    site.do(api.CancelJob(site.old), 15)
+    lost.kill()
+    site.restore(20)
+    assert (site.status()["roll_call"], site.place(site.old)[0]) == (None, "failed")
+    if fresh:
+        site.back_up()
+    site.restore(20)
+    assert (site.status()["roll_call"], site.place(site.old)[0]) == (None, "failed")
+
+
+@pytest.mark.parametrize("fresh", [False, True])
+def test_a_failed_jobs_only_copy_outlasts_a_roll_call_that_did_without_its_store(fresh):
+    bare = Site(ownership=False)
+    _, token, _, saved = bare.place(bare.old)
+    fail(bare, 1, token)
+    if fresh:
+        bare.back_up()
+    emptied, late = kept_on(bare, 1)
+    late.kill()
+    emptied.kill()
+    emptied.disk.blobs = {x: blob for x, blob in emptied.disk.blobs.items() if x[0].job != 1}
+    emptied.revive()
+    bare.restore(20)
+    assert bare.status()["roll_call"] is None
+    late.revive()
+    bare.world.run_for(20)
+    bare.do(api.RestartJob(bare.old))
+    assert (bare.place(bare.old)[0], bare.place(bare.old)[3]) == ("running", saved)
+    assert late in kept_on(bare, 1)

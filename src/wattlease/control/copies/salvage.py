@@ -76,6 +76,8 @@ class Salvage:
         logged = job.checkpoint.number if job.checkpoint else 0
         if logged > heard.number or (job.previous and job.previous.number == heard.number):
             return False
+        if heard.finished and logged == heard.number:
+            return False  # It is not to run, and keeps its manifest while any store is silent.
         return all(found < heard.number for found, _ in self._attempts(job))
 
     def has_later(self, number: int) -> bool:
