@@ -16,3 +16,5 @@ and now counts that error at once.
 **Cost.** A device that answers later than its rated time makes its server offer nothing for one check.
 
 **Tried.** Failing every command that has waited a second would keep a slow BMC that works stuck for good, since each check queues another.
+
+**Undone.** It made [healthy servers with a slow BMC read `stuck`](slow-bmc-reads-stuck.md), so this bug is open and its test is an expected failure.

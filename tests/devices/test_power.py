@@ -11,7 +11,7 @@ import pytest
 
 from tests.devices.fakes import FakeServer, eventually
 from tests.devices.sites import CHIPS, CPU, GPU, redfish_table
-from wattlease.agent.capping import STUCK_AFTER, Capper
+from wattlease.agent.capping import Capper
 from wattlease.devices import power as power_module
 from wattlease.devices.factory import open_power
 from wattlease.devices.power import ServerPower
@@ -103,7 +103,7 @@ def test_a_hung_bmc_holds_no_call_up_and_its_reading_goes_stale(bmc, tmp_path):
         assert eventually(lambda: bmc.limit["LimitInWatts"] == 500)
 
 
-def test_a_low_reading_from_before_a_cap_that_hangs_proves_nothing():
+def test_a_cap_that_is_answered_late_does_not_make_a_server_stuck():
     back = threading.Event()
     control = SimpleNamespace(
         hung_calls=0, sample_s=600, draw_w=lambda: 2000, set_cap=lambda _: back.wait()
@@ -111,13 +111,14 @@ def test_a_low_reading_from_before_a_cap_that_hangs_proves_nothing():
     with closing(ServerPower(control, GPU, ())) as power:
         assert reads_under(power, 2001)
         capper = Capper(Ratings(), power)
-        capper.set(2500, 0.0)
-        time.sleep(power_module.UNANSWERED_S)
-        for _ in range(STUCK_AFTER):
-            capper.check(capper.settled_at)
-        stuck = capper.stuck
+        capper.set(1800, 0.0)
+        capper.check(capper.settled_at)  # The meter lags, which is one failure.
+        capper.set(2500, capper.settled_at)
+        time.sleep(1.1)
+        capper.check(capper.settled_at)
         back.set()
-        assert stuck and eventually(lambda: capper.check(capper.settled_at) or not capper.stuck)
+        capper.check(capper.settled_at)
+        assert not capper.stuck
 
 
 def test_a_raise_that_waited_too_long_is_dropped(bmc, tmp_path):

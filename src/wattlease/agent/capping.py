@@ -123,8 +123,6 @@ class Capper:
         if now >= self._reassert_at:
             self._reassert_at = now + REASSERT_S
             self._command()
-            if self.uncappable:  # Then the reading may be from before the device fell silent.
-                self._fail(now)
 
     def _read(self, now: LeaseTime) -> None:
         try:

@@ -5,7 +5,6 @@ it was not just asked for: repeating an old one could undo the other process's.
 """
 
 import logging
-import math
 import subprocess
 import threading
 import time
@@ -26,8 +25,6 @@ REST_SAMPLES = 40
 """Sampling stops after this many with no call, as in a guard whose agent is well."""
 RAISE_EXPIRES_S = 2.0
 """A raise that has waited this long is dropped, since its lease may have lapsed."""
-UNANSWERED_S = 1.0
-"""A new cap that is asked for again after this long, and is still under way, has failed."""
 PLAUSIBLE_FACTOR = 2.0
 """A running server reads between its idle and peak power, give or take this factor."""
 
@@ -53,8 +50,6 @@ class ServerPower:
         self._asked: tuple[float, float] | None = None
         """The cap that is not yet set, and when it was asked for."""
         self._cap_w = kind.leaseless_cap_w
-        self._new_cap = 0.0, math.inf
-        """The last that was asked for, and since when the hardware has given no answer to it."""
         self._cap_failure: str | None = None
         self._reading: float | str | None = None
         """The draw, or why there is none."""
@@ -80,15 +75,11 @@ class ServerPower:
         with self._changed:
             self._keep_a_thread()
             self._asked = cap_w, time.monotonic()
-            if cap_w != self._new_cap[0]:
-                self._new_cap = self._asked
             self._unasked_samples = 0
             self._changed.notify_all()
             self._changed.wait_for(lambda: self._asked is None, CAP_WAIT_S)
             if self._cap_failure is not None:
                 raise DeviceError(self._cap_failure)
-            if time.monotonic() > self._new_cap[1] + UNANSWERED_S:
-                raise DeviceError("the hardware has not answered the cap")
 
     def read_w(self) -> float:
         with self._changed:
@@ -174,8 +165,6 @@ class ServerPower:
             if self._replaced:
                 return
             self._cap_failure = failure
-            if cap_w == self._new_cap[0]:
-                self._new_cap = cap_w, math.inf
             if self._asked is asked:
                 self._asked = None
             self._changed.notify_all()
