@@ -47,7 +47,7 @@ feature, and its row says why. The sorting was by reading, and by the tests that
 | 27 | the ramp limit covers only ordered rises | **Known:** slices that end or are cut off, large gangs, and jobs that come back from a save or a dropped move. **Limit:** a program's own rise under its lowest cap, and a server's boot when its power returns, take no order |
 | 28 | with the Slurm adapter down, jobs time out and the backlog starts at once; some starts are not held | **Gone** [while there is a leader](bugs/slurm-adapter-dies-at-acceptance.md), and for suspensions. **Known:** no leader, and the backlog. **Limit:** Slurm lets some starts pass any reservation |
 | 29 | a lease outlives its leader by 4.5 s | **Limit.** That is what a lease is; [a shorter one](lease-length.md) lapses in a failover |
-| 30 | a server may not reach its safe cap | **Known:** no cap and no pause, and a Slurm job's lost folder. **Limit:** with the agent and the guard both dead, nothing is left to act |
+| 30 | a server may not reach its safe cap | **Known:** no cap and no pause, a BMC that hangs as the lease ends, and a Slurm job's lost folder. **Limit:** with the agent and the guard both dead, nothing is left to act |
 | 31 | `wattlease release` lifts the cap with no lease | **Limit.** It is root's [way out](release.md) when no cluster is left, and root can lift a cap without it |
 | 32 | watts are simulated, and no device code has met hardware | **Limit** of what could be tested. It stands first among the README's limits |
 | 33 | leases lapse with every API limit used; speed targets are missed | **Gone** for [late rounds](bugs/late-rounds-shut-clients-out.md). The lapses are **known**, and only `bench/limits.py` shows them. The rest is speed |
