@@ -79,3 +79,37 @@ def test_load_of_no_known_job_is_a_fall_for_as_long_as_it_is_gone():
         physics.load(stray, replace(WORK, busy_w=busy_w), 0.0)
         live.wait(5)
         assert ended_w(live) == pytest.approx(gone_w, abs=0.05 * JOB_W)
+
+
+def replace_odd_jobs(live, times):
+    """Each time, those that run are cancelled, and as many like them start."""
+    for turn in range(times):
+        jobs = live.leader.ledger.state.jobs.values()
+        old = [x.id for x in jobs if x.spec.workload == "odd" and live.state(x.id) == "running"]
+        for name in old:
+            live.ask(api.CancelJob(name))
+        new = [f"like{turn}-{n}" for n in range(len(old))]
+        for name in new:
+            live.ask(api.SubmitJob(name, JobSpec("odd")))
+        live.wait(25)
+        assert new and all(live.state(name) == "running" for name in new)
+
+
+def test_light_jobs_that_are_replaced_by_their_like_hide_no_fall():
+    live = held_site(true_busy_w=4500)
+    replace_odd_jobs(live, 1)
+    end(live, "work", 2)
+    assert ended_w(live) == pytest.approx(2 * JOB_W, rel=0.05)
+
+
+@pytest.mark.parametrize("declared_w", [5000, 7300])
+def test_turnover_beside_another_halls_event_adds_up_to_nothing(declared_w):
+    workloads = WORK, replace(WORK, name="odd", busy_w=declared_w, true_busy_w=WORK.busy_w)
+    jobs = JobGroup("odd", 4), JobGroup("work", 4)
+    live = LiveSite(8, layout={"halls": 2}, workloads=workloads, jobs=jobs)
+    live.wait(25)
+    assert live.event("first", 5, hold_s=200, hall="0", drop_mw=0.001).result == "accepted"
+    live.wait(3)
+    replace_odd_jobs(live, 3)
+    end(live, "work", 2)
+    assert ended_w(live) == pytest.approx(2 * JOB_W, rel=0.05)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Mask
+from wattlease.control.arrays import LONG_AGO, Floats, Mask, sum_by
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.limits import BASELINE_S
 
@@ -16,9 +16,11 @@ class Turnover:
     def __init__(self, servers: int) -> None:
         self._number = np.zeros(servers, int)
         self._beyond_w = np.zeros(servers)
-        """What its job has in its hall's free readings, less what it declares."""
+        """What its job has in the site's free readings, less what it declares."""
+        self._usual_w: dict[int, float] = {}
+        """The same for each workload: the mean of its jobs, when it last had any."""
         self._away: dict[int, tuple[int, float]] = {}
-        """The same, with the hall, for each job that has left a held hall and has not ended."""
+        """The same, with the hall, for each job that has left its servers in a hold, and goes on."""
         self._stray_w = np.zeros(servers)
         """What load of no known job has in its hall's free readings."""
         self._gone = np.zeros(servers, bool)
@@ -27,20 +29,37 @@ class Turnover:
     def note(self, snapshot: FleetSnapshot, busy: Mask, declared_w: Floats, held: Mask) -> Floats:
         """By hall: how much more has ended since the last call, less started, than is declared."""
         inventory, first = snapshot.inventory, self._noted_at == LONG_AGO
-        number, free = snapshot.allocations.number * busy, ~held[inventory.hall]
+        number, free = snapshot.allocations.number * busy, not held.any()
         changed = number != self._number
-        more_w = self._ended_w(snapshot, changed & (self._number > 0), held)
-        # No reading will show a job that starts in a held hall, so it counts like its workload.
-        new = changed & busy & (first | (~free & ~np.isin(number, list(self._away))))
-        wanted_w = snapshot.likely.running_w(inventory.peak_w)
-        self._beyond_w[changed] = ((wanted_w - declared_w) * new)[changed]
+        more_w = self._ended_w(snapshot, changed & (self._number > 0), free)
+        # While any hall is held the site has no free readings, so no job's figure may move: each
+        # must take away what it brought. One that starts then counts like the others of its kind.
+        new = changed & busy & (first | (~np.isin(number, list(self._away)) & (not free)))
+        self._beyond_w[changed] = 0.0
+        if new.any():
+            self._beyond_w[new] = self._expected_w(snapshot, declared_w)[new]
         if not first:
             more_w -= inventory.by_hall(self._beyond_w * new)
-            share = min((snapshot.now - self._noted_at) / MEAN_AGE_S, 1.0) * (free & busy)
+        if free and not first:
+            share = min((snapshot.now - self._noted_at) / MEAN_AGE_S, 1.0) * busy
             self._beyond_w += (snapshot.estimate_w - declared_w - self._beyond_w) * share
-        more_w += self._strays_ended_w(snapshot, free, first)
+            self._learn(snapshot, busy)
+        more_w += self._strays_ended_w(snapshot, ~held[inventory.hall], first)
         self._number, self._noted_at = number, snapshot.now
         return more_w
+
+    def _learn(self, snapshot: FleetSnapshot, busy: Mask) -> None:
+        workload, kinds = snapshot.allocations.workload, len(snapshot.profiles.declared_w)
+        sums_w, counts = (sum_by(workload, x, kinds) for x in (self._beyond_w * busy, busy))
+        self._usual_w |= {
+            kind: sums_w[kind] / counts[kind] for kind in counts.nonzero()[0].tolist()
+        }
+
+    def _expected_w(self, snapshot: FleetSnapshot, declared_w: Floats) -> Floats:
+        expected_w = snapshot.likely.running_w(snapshot.inventory.peak_w) - declared_w
+        for kind, usual_w in self._usual_w.items():
+            expected_w[snapshot.allocations.workload == kind] = usual_w
+        return expected_w
 
     def _strays_ended_w(self, snapshot: FleetSnapshot, free: Mask, first: bool) -> Floats:
         """No log tells of them, and a held hall has no free readings. One may also come back."""
@@ -54,7 +73,7 @@ class Turnover:
         was_gone, self._gone = self._gone, gone
         return inventory.by_hall(self._stray_w * (gone.astype(int) - was_gone))
 
-    def _ended_w(self, snapshot: FleetSnapshot, left: Mask, held: Mask) -> Floats:
+    def _ended_w(self, snapshot: FleetSnapshot, left: Mask, free: bool) -> Floats:
         inventory, allocations = snapshot.inventory, snapshot.allocations
         done = left & (allocations.number == self._number)
         ended_w = inventory.by_hall(self._beyond_w * done)
@@ -65,6 +84,6 @@ class Turnover:
         for job, (hall, beyond_w) in list(self._away.items()):
             if ended := job not in allocations.servers_of and job not in allocations.interrupted:
                 ended_w[hall] += beyond_w
-            if ended or not held[hall]:
+            if ended or free:
                 del self._away[job]
         return ended_w
