@@ -20,7 +20,7 @@ class Turnover:
         self._usual_w: dict[int, float] = {}
         """The same for each workload: the mean of its jobs, when it last had any."""
         self._away: dict[int, tuple[int, float]] = {}
-        """The same, with the hall, for each job that has left its servers in a hold, and goes on."""
+        """The same, with the hall, for each job that left its servers in a hold and goes on."""
         self._stray_w = np.zeros(servers)
         """What load of no known job has in its hall's free readings."""
         self._gone = np.zeros(servers, bool)
@@ -44,7 +44,7 @@ class Turnover:
             share = min((snapshot.now - self._noted_at) / MEAN_AGE_S, 1.0) * busy
             self._beyond_w += (snapshot.estimate_w - declared_w - self._beyond_w) * share
             self._learn(snapshot, busy)
-        more_w += self._strays_ended_w(snapshot, ~held[inventory.hall], first)
+        more_w += self._strays_ended_w(snapshot, ~held[inventory.hall])
         self._number, self._noted_at = number, snapshot.now
         return more_w
 
@@ -61,13 +61,13 @@ class Turnover:
             expected_w[snapshot.allocations.workload == kind] = usual_w
         return expected_w
 
-    def _strays_ended_w(self, snapshot: FleetSnapshot, free: Mask, first: bool) -> Floats:
+    def _strays_ended_w(self, snapshot: FleetSnapshot, free: Mask) -> Floats:
         """No log tells of them, and a held hall has no free readings. One may also come back."""
         inventory, stray = snapshot.inventory, snapshot.allocations.unregistered
         above_w = snapshot.estimate_w - inventory.idle_w
         share = min((snapshot.now - self._noted_at) / MEAN_AGE_S, 1.0)
         mean_w = (self._stray_w + (above_w - self._stray_w) * share) * (stray & snapshot.responsive)
-        self._stray_w = np.where(free | first, mean_w * ~self._gone, self._stray_w)
+        self._stray_w = np.where(free, mean_w * ~self._gone, self._stray_w)
         large = self._stray_w > QUIET * (inventory.min_cap_w - inventory.idle_w)
         gone = large & ~free & (~stray | (above_w < QUIET * self._stray_w))
         was_gone, self._gone = self._gone, gone
