@@ -71,5 +71,8 @@ def shed(box: Sandbox, servers: int, hold_s: float) -> None:
     eventually(lambda: box.client.status().steady)
     time.sleep(BASELINE_S)
     drop_mw = (servers - 0.3) * PAUSE_SAVES_MW
-    event = box.client.submit_event(EventRequest("event", 10, hold_s, drop_mw=drop_mw))
+    request = EventRequest("event", 10, hold_s, drop_mw=drop_mw)
+    # A site is steady before its new jobs' stops are measured, and until then they back no offer.
+    eventually(lambda: box.client.preview_event(request).accepted)
+    event = box.client.submit_event(request)
     assert event.result == "accepted", event
