@@ -1,0 +1,38 @@
+"""Saves that are whole, and are not used."""
+
+import pytest
+
+from tests.known.marks import known, setting_up
+from tests.runner.conftest import yard  # noqa: F401
+from tests.runner.harness import eventually, scan
+from tests.runner.test_habits import job, sees_hidden_codes, tell
+
+BODY = """
+if sys.argv[1:]:
+    while not os.path.exists("up"):
+        time.sleep(0.02)
+    print("watching", flush=True)
+    while not os.path.exists("begun"):
+        time.sleep(0.02)
+    print("it has begun to save", flush=True)
+    Path("noted").touch()
+    while os.path.exists(f"/proc/{sys.argv[1]}"):
+        time.sleep(0.02)
+    time.sleep(1)
+    1 / 0
+save("up"); wait(); save("begun")
+while not os.path.exists("noted"):
+    time.sleep(0.02)
+save()
+"""
+
+
+@pytest.mark.full
+@sees_hidden_codes
+@known("a process that has written in the save may be the program, and the other its monitor")
+def test_a_save_counts_though_a_sidecar_prints_during_it_and_then_crashes(yard):  # noqa: F811
+    spec = job(yard, BODY, "PROGRAM & PROGRAM $! & wait", stop_file="stop")
+    with setting_up():
+        runner = tell(yard, spec, hold=True, word="watching")
+        eventually(lambda: scan(runner).exit_code or scan(runner).held)
+    assert runner.snapshot(1)
