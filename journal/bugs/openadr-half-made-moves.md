@@ -1,6 +1,6 @@
 # OpenADR: a refused modification left some intervals moved
 
-**Found by.** The fixer of [the mending](../openadr-mending.md), who left it open.
+**Found by.** The work on [the mending](../openadr-mending.md), which left it open.
 
 **How it showed.** Two booked intervals were to move by 100 s. The second moved, the first was refused, and so was the second's way back.
 The grid had optOut, and its old promise was not in the log. The same followed a death between the two moves.

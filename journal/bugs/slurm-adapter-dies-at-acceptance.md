@@ -1,6 +1,6 @@
 # A Slurm job was killed at its limit when the adapter died as an event was accepted
 
-**Found by.** The fixer of [the dead adapter's loans](slurm-dead-adapter-lends-nothing.md), who left it open.
+**Found by.** The work on [the dead adapter's loans](slurm-dead-adapter-lends-nothing.md), which left it open.
 
 **How it showed.** A job of one minute was frozen for an event, with the adapter killed just before the acceptance. Slurm ended it with
 `TIMEOUT`. So it did a job or step that began while the adapter was dead, and a job whose reservation ended.
