@@ -8,7 +8,7 @@ import pytest
 from tests.known.marks import known, setting_up
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import eventually, scan
-from tests.runner.test_habits import HIDES_THE_CODE, job, tell
+from tests.runner.test_habits import HIDES_THE_CODE, MAPS_THE_CODE, job, tell
 
 KEEPER = "wattlease.runner.keeper"
 KEEPER_BEFORE_6_15 = """
@@ -44,5 +44,15 @@ def test_a_save_that_its_launcher_cuts_short_gives_no_checkpoint(yard):  # noqa:
     body += "while not os.path.exists('a'): time.sleep(0.01)\nos.kill(child, 15); os.wait()"
     with setting_up():
         runner = tell(yard, job(yard, body, files=("a", "b")), hold=True)
+        eventually(lambda: scan(runner).exit_code or scan(runner).held)
+    assert runner.snapshot(1) is None
+
+
+@pytest.mark.full
+@known("behind a wrapper, a code of the program's own may be the one that means saved")
+def test_a_save_that_fails_with_a_code_that_its_wrapper_hides_gives_no_checkpoint(yard):  # noqa: F811
+    spec = job(yard, "listen(); wait(); save('a'); sys.exit(2)", MAPS_THE_CODE, ("a", "b"))
+    with setting_up():
+        runner = tell(yard, spec, hold=True)
         eventually(lambda: scan(runner).exit_code or scan(runner).held)
     assert runner.snapshot(1) is None

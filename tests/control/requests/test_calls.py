@@ -15,6 +15,8 @@ from wattlease.model import api, packing
 from wattlease.model.api import Caller, Problem
 from wattlease.model.calls import REMEMBERED_S, Call
 from wattlease.model.jobs import JobSpec
+from wattlease.model.relay_pairs import pairs_of, with_relays
+from wattlease.model.site import Relay
 from wattlease.model.site_changes import fixed_settings
 from wattlease_lab.scenario.growth import _addressed
 from wattlease_lab.scenario.schema import JobGroup
@@ -29,7 +31,9 @@ BOOKING = api.EventRequest("e", 3600, 3600, limit_mw=1)
 class Site(Simulated):
     def __init__(self):
         jobs = JobGroup("work", 2, pause="freeze", checkpoint_gb=1), JobGroup("rare", 1)
-        super().__init__(jobs=jobs, site=replace(SCENARIO.site, controllers=5, byte_scale=1e-8))
+        layout = replace(SCENARIO.site, controllers=5, byte_scale=1e-8)
+        # The first leader logs the inventory, so the addresses must be there before it.
+        super().__init__(warm_up_s=0, jobs=jobs, site=layout)
         self.cluster.site = _addressed(self.cluster.site)
         for controller in self.cluster.controllers:
             controller.kill()
@@ -63,8 +67,10 @@ class Site(Simulated):
 
     def do(self, *requests):
         for request in requests:
-            if isinstance(outcome := self.copy(request, self.new_call()), Problem):
+            outcome = self.copy(request, self.new_call())
+            if isinstance(outcome, Problem) or ("refusals" in outcome and not outcome["applied"]):
                 raise RuntimeError(outcome)
+            self.until(lambda: self.leader)  # A site change begins a new term.
 
     def until(self, condition):
         for _ in range(600):
@@ -93,7 +99,8 @@ class Site(Simulated):
 
     def changed_site(self, revision, **changes):
         site = self.cluster.site
-        return api.ApplySite(revision, packing.pack(replace(site, **changes)), fixed_settings(site))
+        changed = with_relays(replace(site, **changes), pairs_of(site))
+        return api.ApplySite(revision, packing.pack(changed), fixed_settings(site))
 
 
 def turned_away_event(site):
@@ -195,9 +202,7 @@ def revoke_token(site):
 
 def turned_away_enrolment(site):
     yield api.CreateEnrolment(SECRET, ("added",))
-    servers = site.cluster.site.servers
-    added = replace(servers[0], name="added", host="added")
-    site.do(site.changed_site(0, servers=(*servers, added)))
+    site.do(site.changed_site(0, relays=(*site.cluster.site.relays, Relay("added", "added:1"))))
 
 
 def early_enrolment_revocation(site):
