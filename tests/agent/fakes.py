@@ -109,10 +109,10 @@ class Machine:
 class Bench:
     """An agent on a machine, with the test as its relays."""
 
-    def __init__(self, machine=None, seed=1, kind=KIND, boot=0):
+    def __init__(self, machine=None, seed=1, kind=KIND, boot=0, lender=None):
         self.machine = machine = machine or Machine()
         self.now, self.reports, self.sequence = 100.0, [], 0
-        ports = Ports(machine, machine, machine, machine, boot)
+        ports = Ports(machine, machine, machine, machine, boot, lender)
         self.agent = Agent(
             kind, Ratings(), Timing(), ("a", "b"), ports, self._hear, Random(seed), self.now
         )

@@ -16,14 +16,3 @@ def test_a_backlog_does_not_start_all_at_once_after_an_event_that_the_adapter_di
             world.run(adapter=False)
     require(world.running(), "the hold never ended")
     assert len(world.running()) < 5
-
-
-@known("only a leader can ask an agent to lend in the adapter's place")
-def test_a_frozen_job_outlasts_an_event_whose_adapter_and_controllers_all_died_as_it_began():
-    world = World(default={"pause": "freeze"})
-    world.slurm.add(1, "g1", limit_min=2)
-    world.run()
-    require(world.registered(), "the job was not registered")
-    world.cluster.begin_event(300)
-    world.run(300, adapter=False, deputies=False)
-    assert world.running() == ["1"]

@@ -130,6 +130,9 @@ class FakeSlurm:
         jobs = [job for job in self.jobs.values() if job.state != "PENDING"]
         return self._answer([replace(job, ends_at=job.started_at + job.limit_s) for job in jobs])
 
+    def whole_job(self, id):
+        return [job for job in self.placed() if job.whole == self.jobs[id].whole]
+
     def pending(self, asked=True):
         jobs = [job for job in self.jobs.values() if job.state == "PENDING"]
         return self._answer(jobs) if asked else jobs
@@ -139,6 +142,9 @@ class FakeSlurm:
 
     def steps(self):
         return self._answer([step for step in self.step_list if step.job in self.jobs])
+
+    def steps_of(self, job):
+        return [step for step in self.steps() if step.job == job.id]
 
     def nodes(self):
         return self._answer(self._nodes())

@@ -187,6 +187,9 @@ class Slurm(Protocol):
 
     def placed(self) -> list[QueueEntry]: ...
 
+    def whole_job(self, id: str) -> list[QueueEntry]:
+        """Its part of `placed`, with its other components, for far less of slurmctld's time."""
+
     def pending(self) -> list[QueueEntry]:
         """Of an array, only the tasks that are next."""
 
@@ -194,6 +197,8 @@ class Slurm(Protocol):
         """That a waiting job could start on. Without `--nodes`, `node_count` is only the least."""
 
     def steps(self) -> list[JobStep]: ...
+
+    def steps_of(self, job: QueueEntry) -> list[JobStep]: ...
 
     def nodes(self) -> list[SlurmNode]: ...
 
