@@ -443,6 +443,8 @@ class Agent:
             wake_at = self._lease_end
         if now < self._capper.settled_at < wake_at:
             wake_at = self._capper.settled_at
+        if now < self._capper.accept_by < wake_at:
+            wake_at = self._capper.accept_by
         if self._capper.unproven and self._watch.pattern is not None:
             after = max(now + POLL_S, self._capper.settled_at)
             wake_at = min(wake_at, self._watch.next_top(self._ratings, after))
