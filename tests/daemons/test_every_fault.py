@@ -55,7 +55,7 @@ class Fault:
 
 
 class Server(Machine):
-    """Its job is in a low phase until the device falls silent, which is when a reading misleads most."""
+    """Its job is in a low phase until the device falls silent, so the last reading misleads."""
 
     def __init__(self, memory, pausable=True):
         super().__init__(pausable=pausable)
