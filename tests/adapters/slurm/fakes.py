@@ -50,6 +50,9 @@ class FakeSlurm:
     def __init__(self) -> None:
         self.now = EPOCH
         self.jobs: dict[str, QueueEntry] = {}
+        self.completing: list[QueueEntry] = []
+        self.more_nodes: list[SlurmNode] = []
+        self.features: frozenset[str] = frozenset()
         self.step_list: list[JobStep] = []
         self.reserved: dict[str, SlurmReservation] = {}
         self.settings = Policy()
@@ -119,7 +122,8 @@ class FakeSlurm:
         used = Counter()
         for job in self.jobs.values():
             used.update(dict.fromkeys(job.nodes, 2 if job.exclusive else 1))
-        return [SlurmNode(f"g{n}", "batch", True, 2, 2 - used[f"g{n}"]) for n in range(1, 6)]
+        nodes = [SlurmNode(f"g{n}", "batch", True, 2, 2, self.features) for n in range(1, 6)]
+        return [replace(it, idle_cpus=2 - used[it.name]) for it in nodes + self.more_nodes]
 
     def _answer(self, value):
         if self.down:
@@ -129,6 +133,9 @@ class FakeSlurm:
     def placed(self):
         jobs = [job for job in self.jobs.values() if job.state != "PENDING"]
         return self._answer([replace(job, ends_at=job.started_at + job.limit_s) for job in jobs])
+
+    def ending(self):
+        return self._answer(self.completing)
 
     def whole_job(self, id):
         return [job for job in self.placed() if job.whole == self.jobs[id].whole]
