@@ -19,3 +19,7 @@ calls for one.
 
 **Tried.** Keeping the new parts is simpler, but the manual promises that an interval keeps its id. Making the last move directly saves a
 part, but then the parts' labels cannot say whether the modification was whole.
+
+For what is left, one design was worked through and not built: give nothing up until the server has taken the optIn. A server that takes no
+answers would then keep the site shed after the grid had shortened or eased its event, which is likelier than this bug. Nor would it be
+complete: our answer can cross the next modification on the way, and a change that deepens and shortens a window cannot always be split.

@@ -129,7 +129,7 @@ class Policy(Struct, frozen=True):
     """The settings that decide when Slurm ends a job, and which it starts first."""
 
     overrun_s: float = 0.0
-    """How long a job's processes can outlast its limit."""
+    """How long a job's processes can outlast its limit, counted from when it gets its nodes."""
     reservation_overrun_s: float = 0.0
     budgeted_qos: frozenset[str] = frozenset()
     budgeted_partitions: frozenset[str] = frozenset()
