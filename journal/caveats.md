@@ -45,7 +45,7 @@ feature, and its row says why. The sorting was by reading, and by the tests that
 | | the caveat | now |
 | --- | --- | --- |
 | 27 | the ramp limit covers only ordered rises | **Known:** slices that end or are cut off, large gangs, and jobs that come back from a save or a dropped move. **Limit:** a program's own rise under its lowest cap, and a server's boot when its power returns, take no order |
-| 28 | with the Slurm adapter down, jobs time out and the backlog starts at once; some starts are not held | **Gone** [with a leader](bugs/slurm-adapter-dies-at-acceptance.md) and [without](bugs/slurm-nobody-lends-without-a-leader.md), and for suspensions. **Known:** a job with little time left, and the backlog. **Limit:** Slurm lets some starts pass any reservation |
+| 28 | with the Slurm adapter down, jobs time out and the backlog starts at once; some starts are not held | **Gone** [with a leader](bugs/slurm-adapter-dies-at-acceptance.md) and [without](bugs/slurm-nobody-lends-without-a-leader.md), and for suspensions. **Known:** a job with little time left, and the backlog. **Limit:** Slurm lets some starts pass any reservation, and a prolog with no timeout can take any time |
 | 29 | a lease outlives its leader by 4.5 s | **Limit.** That is what a lease is; [a shorter one](lease-length.md) lapses in a failover |
 | 30 | a server may not reach its safe cap | [**Gone**](bugs/old-reading-proves-a-cap.md) for a BMC that hangs as the lease ends. **Known:** no cap and no pause, an agent that keeps restarting, and a Slurm job's lost folder. **Limit:** with the agent and the guard both dead, nothing is left to act |
 | 31 | `wattlease release` lifts the cap with no lease | **Limit.** It is root's [way out](release.md) when no cluster is left, and root can lift a cap without it |
