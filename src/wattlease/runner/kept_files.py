@@ -25,6 +25,15 @@ def changed(before: Stamps, after: Stamps) -> set[str]:
     return {name for name, stamp in after.items() if before.get(name) != stamp}
 
 
+def gained_lines(path: str, was: Stamp | None, now: Stamp, most_bytes: int) -> bool:
+    """Whether the file had whole lines, and has only a few more."""
+    if was is None or was[0] != now[0] or not 0 < was[2] < now[2] < was[2] + most_bytes:
+        return False
+    with suppress(OSError), open(path, "rb") as file:
+        return all(os.pread(file.fileno(), 1, size - 1) == b"\n" for size in (was[2], now[2]))
+    return False
+
+
 class KeptFiles:
     def __init__(self, rule: ExitCheckpoint, work: Path, links: LinkRules) -> None:
         self._rule, self._links = rule, links
