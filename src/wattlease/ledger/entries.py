@@ -224,6 +224,8 @@ class InventoryChanged(_Entry, frozen=True):
     packed: bytes
     start_caps_w: dict[str, float] = {}
     summary: str = ""
+    attempt: str = ""
+    """Names the request, so that a repeat of it is known."""
 
 
 class SiteChangeRefused(_Entry, frozen=True):

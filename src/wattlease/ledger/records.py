@@ -315,3 +315,5 @@ class State(Struct):
     unknown_until: datetime | None = None
     last_unsliced: int = 0
     """Jobs up to this number were submitted in format 2, which stored `slice` as `never`."""
+    applied_site_attempts: list[str] = []
+    """Those that made the inventory's newest revisions."""

@@ -559,6 +559,9 @@ class Ledger:
         state.inventory = SiteRevision(change.revision, change.packed, record.actor, record.at)
         state.start_caps_w, self._listed = change.start_caps_w, listed
         state.refused_site_attempts = []
+        if change.attempt:
+            attempts = [*state.applied_site_attempts, change.attempt]
+            state.applied_site_attempts = attempts[-KEPT_ATTEMPTS:]
         if state.roll_call:
             state.roll_call.unlisted = 0
         for marks in (state.asleep, state.service, state.blames):

@@ -7,8 +7,10 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
+from tests.control.live import LiveSite
 from tests.control.simulated import SCENARIO, WARM_UP_S, Simulated
 from wattlease.api.routes import ROUTES
+from wattlease.cli.site import proposal
 from wattlease.control.requests.calls import EXPIRED
 from wattlease.ledger.calls import SWEEP_S
 from wattlease.model import api, packing
@@ -313,3 +315,29 @@ def test_a_call_is_forgotten_once_no_copy_can_come(site):
     assert call.key in decided.by_key
     decided.add(site.new_call(), None, call.expires_s + REMEMBERED_S + SWEEP_S)
     assert call.key not in decided.by_key
+
+
+def test_a_repeat_of_a_tokens_creation_gets_its_first_answer_though_it_has_been_revoked(site):
+    create, call = api.CreateToken("partner", "read", SECRET), site.new_call()
+    first = site.copy(create, call)
+    site.do(api.RevokeToken("partner"), api.CreateToken("partner", "read", OTHER_SECRET))
+    assert site.copy(create, call) == first
+    assert SECRET not in site.leader.core.ledger.state.access.tokens
+    assert site.copy(create, site.new_call()).code == "conflict"
+
+
+def test_a_repeat_of_a_site_change_is_told_that_it_was_applied_though_another_has_followed():
+    live = LiveSite(8, changeable=True)
+    in_force, site = live.ask(api.GetSite()), live.site_in_force()
+    change, other = (
+        replace(proposal(replace(site, storage_gb_per_s=rate), in_force)[1], attempt="first")
+        for rate in (77.0, 55.0)
+    )
+    assert live.ask(change).applied
+    live.wait(10)
+    assert live.apply(storage_gb_per_s=66.0).applied
+    live.wait(10)
+    again = live.ask(change)
+    assert (again.applied, again.revision, live.ask(api.GetSite()).number) == (True, 1, 2)
+    for request in (other, replace(change, attempt="second"), replace(change, dry_run=True)):
+        assert live.ask(request).code == "conflict"
