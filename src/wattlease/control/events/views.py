@@ -1,7 +1,7 @@
 """Events as clients see them."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from datetime import datetime
 
 from wattlease.control.power.commitments import Commitments
@@ -27,6 +27,17 @@ def live_counts(
         for event in events
     )
     return {state: counts[state] for state in views.LIVE_STATES}
+
+
+def near_states(
+    events: Mapping[str, EventRecord], commitments: Commitments, now: LeaseTime
+) -> dict[str, views.EventState]:
+    """By id, of those whose state can change with no entry in the log."""
+    at = commitments.clock.calendar(now)
+    return {
+        name: _event_state(events[name], at, commitments.is_acting(name, now))
+        for name in events.keys() & {limit.id for limit in commitments.near}
+    }
 
 
 def event_view_at(event: EventRecord, at: datetime, acting: bool) -> views.EventView:
