@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 
@@ -9,6 +10,7 @@ from tests.known.marks import known, setting_up
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import eventually, scan
 from tests.runner.test_habits import HIDES_THE_CODE, MAPS_THE_CODE, job, tell
+from tests.runner.test_long_waits import hasten  # noqa: F401
 
 KEEPER = "wattlease.runner.keeper"
 KEEPER_BEFORE_6_15 = """
@@ -55,4 +57,17 @@ def test_a_save_that_fails_with_a_code_that_its_wrapper_hides_gives_no_checkpoin
     with setting_up():
         runner = tell(yard, spec, hold=True)
         eventually(lambda: scan(runner).exit_code or scan(runner).held)
+    assert runner.snapshot(1) is None
+
+
+@pytest.mark.full
+@known("a new file of one line may be a whole state")
+def test_a_log_that_a_wrapper_begins_when_told_does_not_get_its_program_killed(yard, hasten):  # noqa: F811
+    hasten("telling.HELPER_PATIENCE_S, telling.PROMPT_S = 0, 999")
+    wrapper = "trap 'echo told > log; touch stop' USR1; PROGRAM & wait"
+    with setting_up():
+        runner = tell(yard, job(yard, "wait(); time.sleep(999)", wrapper, ("log", "state")), True)
+        eventually((yard.work() / "log").exists)
+    with suppress(AssertionError):
+        eventually(lambda: scan(runner).held)
     assert runner.snapshot(1) is None
