@@ -73,7 +73,9 @@ class Changes:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
         # One that was sent a raise and is now stopped may have run in between.
         ran = self._running | (self._rising & ~running & ~standing.rising & ~standing.off)
-        at = np.flatnonzero(((cap_w != self._cap_w) | (running != ran)) & (heard > LONG_AGO))
+        # So may one that is back at its old cap have had the higher one, and be falling from that.
+        moved = (cap_w != self._cap_w) | ((self._rise_cap_w > cap_w + 1) & ~standing.rising)
+        at = np.flatnonzero((moved | (running != ran)) & (heard > LONG_AGO))
         if len(at):
             self._note_levels(standing, draws, at, ran, level_w[at], draw_w[at])
             # What a cap did before a stop says nothing of it now: the server may have booted.
@@ -222,10 +224,13 @@ class Changes:
         # It may have taken a raise that it never reported, and be falling from that.
         unreported = self._rise_cap_w[at] > to_w + 1
         from_w = np.where(unreported, np.maximum(from_w, self._rise_cap_w[at]), from_w)
-        # One that was silent capped itself some time ago, and its meter shows how far it has got.
+        # One that was silent has capped itself. Once that bites, its meter shows how far it is.
+        unbitten_w = self._reading_w[at] * (1 - self._misread)
+        bitten = draw_w < np.maximum(unbitten_w, to_w * (1 + self._misread))
+        lapsed = self._silent[at] & ran[at] & ~unreported & bitten
         lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
-        cap_w[at] = from_w = np.where(self._silent[at] & ran[at] & ~unreported, lapsed_w, from_w)
-        moved = to_w != self._cap_w[at]
+        cap_w[at] = from_w = np.where(lapsed, lapsed_w, from_w)
+        moved = (to_w != self._cap_w[at]) | unreported
         self.from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
         self._capped_at[at[moved]] = heard[moved]
         # A job that starts under a cap that is still falling starts above its level.

@@ -6,10 +6,11 @@ So its whole draw is kept clear in the budget, until a reading shows it at work 
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, fitting
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.model.leases import Phase
 from wattlease.model.stop_curves import AT_WORK
+from wattlease.model.timing import LeaseTime
 
 SHARE = 0.5
 """Of the budget: the most that routine saves may hold, unless one job alone needs more."""
@@ -18,6 +19,8 @@ PROMPT_S = 10.0
 Those that wait minutes for a safe point would otherwise keep all others from their checkpoints."""
 PATIENCE_S = 60.0
 """A job that stays low for this long after its save is taken to want no more."""
+LINGER_S = 1.0
+"""Its rise may have come just before the reading that shows it, and is part of a whole second."""
 
 
 class SaveReturns:
@@ -25,15 +28,21 @@ class SaveReturns:
         self._token = np.zeros(servers, np.uint32)
         """Of the instance that has yet to come back; 0 if none."""
         self._asked_at, self._saving_at = np.full((2, servers), LONG_AGO)
+        self._held_until = np.full(servers, LONG_AGO)
         self.held_w = 0.0
 
     def watch(self, snapshot: FleetSnapshot) -> None:
         allocations, now = snapshot.allocations, snapshot.now
         saving = (snapshot.phase == Phase.SAVING) & snapshot.responsive & snapshot.current
         self._open(saving & (self._token != allocations.token), snapshot)
-        self._saving_at[saving], self.held_w = now, 0.0
-        if not len(at := np.flatnonzero(self._token)):
-            return
+        self._saving_at[saving] = now
+        if len(at := np.flatnonzero(self._token)):
+            self._follow(at, snapshot)
+        held = self._held_until > now
+        self.held_w = float(_rise_w(snapshot)[held].sum()) if held.any() else 0.0
+
+    def _follow(self, at: Ints, snapshot: FleetSnapshot) -> None:
+        allocations, now = snapshot.allocations, snapshot.now
         readings, idle_w = snapshot.envelope.fleet.readings[at], snapshot.inventory.idle_w[at]
         usual_w = np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at])
         at_work = readings["draw_w"] - idle_w >= AT_WORK * (usual_w - idle_w)
@@ -43,7 +52,13 @@ class SaveReturns:
         out = stays[at] & ~(at_work & shown) & (now < self._saving_at[at] + PATIENCE_S)
         self._token[at[~out]] = 0
         held = out & ~(at_work & (now > self._asked_at[at] + PROMPT_S))
-        self.held_w = float(_rise_w(snapshot)[at[held]].sum())
+        until = self._held_until[at]
+        until = np.where(held, NEVER, np.minimum(until, now + LINGER_S))
+        self._held_until[at] = np.where(stays[at], until, LONG_AGO)
+
+    def are_brief(self, now: LeaseTime) -> bool:
+        """Whether the saves that hold room may be expected to give it back soon."""
+        return bool((self._asked_at[self._held_until > now] > now - PATIENCE_S).all())
 
     def admit(self, heads: Ints, snapshot: FleetSnapshot, budget_w: float, alone: Mask) -> Ints:
         """Those of these jobs that may begin a save. One that is too large goes only if `alone`."""

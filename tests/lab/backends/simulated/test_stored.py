@@ -9,7 +9,6 @@ QUICK = {60597, 66862, 65903, 905699, 908280}
 """One for each of: a boot, a dead server, a restore, a silent job's end and a late cancel."""
 SLOW = "probes wait in turn for safe points, so the site is not steady within 300 s"
 OPEN = {
-    2000358: "the last slices and a wide swing rise together, 0.4% over a tight ramp limit",
     2001277: SLOW,
     2001630: SLOW,
 }
