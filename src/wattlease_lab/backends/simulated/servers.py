@@ -9,7 +9,7 @@ import msgspec
 from wattlease.agent.core import Ports
 from wattlease.agent.guard import tend_job
 from wattlease.model.jobs import StopReason
-from wattlease.model.leases import Lease, Report
+from wattlease.model.leases import Lease, Phase, Report
 from wattlease.model.tasks import Start
 from wattlease_lab.backends.simulated.oracles import LeaseOracle
 from wattlease_lab.backends.simulated.order_oracle import OrderOracle
@@ -130,6 +130,8 @@ class AgentProcess(SimProcess):
         super().__init__(server.cluster.world, server.name, server.clock, server.rng)
         self._server = server
         self.hardware = WatchedServer(server, self)
+        self.unlaunched = False
+        """By its last report, it has been given a rank that has yet to run."""
 
     def start(self) -> None:
         server, cluster, hardware = self._server, self._server.cluster, self.hardware
@@ -180,6 +182,7 @@ class AgentProcess(SimProcess):
         self._server.cluster.network.send(self, relay, report)
         self._server.oracle.reported(report)
         self.orders.reported(report)
+        self.unlaunched = report.phase in (Phase.FETCHING, Phase.READY)
 
 
 class GuardProcess(SimProcess):
