@@ -9,7 +9,7 @@ feature, and its row says why. The sorting was by reading, and by the tests that
 | | the caveat | now |
 | --- | --- | --- |
 | 1 | 21 of 10,000 random runs broke a promise, and 46 more left the envelope | **Gone** for the causes that were traced ([bounds-and-guesses](bounds-and-guesses.md)). **Known:** the open plans, and two that are slow to settle. The sweep has not been repeated, so today's rate is unknown |
-| 2 | those runs passed the ramp limit by up to 32% | Mostly **gone**: [slices](bugs/slices-overfill-the-ramp.md), [caps](bugs/quick-caps-break-the-ramp.md), [probes](bugs/measurements-overlap-in-the-ramp.md). **Known:** two plans, by up to 4%, and 27 |
+| 2 | those runs passed the ramp limit by up to 32% | Mostly **gone**: [slices](bugs/slices-overfill-the-ramp.md), [caps](bugs/quick-caps-break-the-ramp.md), [probes](bugs/measurements-overlap-in-the-ramp.md), [lone rises](bugs/a-lone-rise-lands-on-the-ripple.md). **Known:** see 27 |
 | 3 | past the fault budget an event can be missed | **Limit.** With every server cut off, only the safe caps are sure. A site that offered only those would give 3.8 MW in 1 s, not 18 |
 | 4 | hardware that is worse than rated is made up for late; cover is statistical | [**Gone**](bugs/small-sites-cover-less-than-one-cap.md) for small sites. **Known:** slow caps in a first event. **Limit:** a lone server's stuck cap leaves nothing to cover it with, and a job's first draw past what it declared cannot be known beforehand |
 | 5 | a booked drop is missed if its load ends; one that is put off can be at risk | The second is [**gone**](bugs/put-off-booking-leaves-the-schedule.md). The first is [halved](jobs-that-end.md), and **known** |
@@ -44,7 +44,7 @@ feature, and its row says why. The sorting was by reading, and by the tests that
 
 | | the caveat | now |
 | --- | --- | --- |
-| 27 | the ramp limit covers only ordered rises | **Known:** slices that end or are cut off, large gangs, and jobs that come back from a save or a dropped move. **Limit:** a program's own rise under its lowest cap, and a server's boot when its power returns, take no order |
+| 27 | the ramp limit covers only ordered rises | [**Gone**](bugs/a-saves-return-shares-a-second.md) for a return from a save. **Known:** slices that end or are cut off, large gangs, and jobs that come back from a dropped move. **Limit:** a program's own rise under its lowest cap, and a server's boot when its power returns, take no order |
 | 28 | with the Slurm adapter down, jobs time out and the backlog starts at once; some starts are not held | **Gone** [with a leader](bugs/slurm-adapter-dies-at-acceptance.md) and [without](bugs/slurm-nobody-lends-without-a-leader.md), and for suspensions. **Known:** a job with little time left, and the backlog. **Limit:** Slurm lets some starts pass any reservation, and a prolog with no timeout can take any time |
 | 29 | a lease outlives its leader by 4.5 s | **Limit.** That is what a lease is; [a shorter one](lease-length.md) lapses in a failover |
 | 30 | a server may not reach its safe cap | [**Gone**](bugs/old-reading-proves-a-cap.md) for a BMC that hangs as the lease ends. **Known:** no cap and no pause, an agent that keeps restarting, and a Slurm job's lost folder. **Limit:** with the agent and the guard both dead, nothing is left to act |
@@ -73,7 +73,6 @@ Some answers are more cautious than they were, which is a cost and no weaker pro
 | bug | why |
 | --- | --- |
 | the 26 ms | A margin in the pattern would lengthen the thinnest slice by a fifth. The leader and agents of two releases would then disagree on what it draws |
-| a job is paused and resumed over and over | It had not shown in some 60 simulated sites. It needs meters with 5% of noise, and a target within about 100 W of the edge. A back-off changes the governor |
 | the keys of an agent that is not root | It cannot change a job's user. A mount namespace could hide the folder, but the job could still rewrite the agent's own files |
 | an old certificate | [Each way](bugs/old-certificate-outlives-rotation.md) needs something new on every client |
 | a rollback that meets the raise | [No protocol](formats.md) can tell it from one a moment later |
