@@ -47,6 +47,8 @@ class Changes:
         self.from_w = np.zeros(count, np.float32)
         """Where its last cap started from."""
         self._capped_at = np.full(count, LONG_AGO)
+        self._started_at = np.full(count, LONG_AGO)
+        """When its job was launched or resumed, until a reading has shown it at work."""
         self._failed_at = np.full(count, LONG_AGO)
         self._reading_w: Floats = np.zeros(count, np.float32)
         self._moved_at = np.full(count, LONG_AGO)
@@ -192,6 +194,29 @@ class Changes:
         likely_w[at] += (was_w - likely_w[at]) * left
         return likely_w
 
+    def light(self, standing: Standing, draws: Draws, metered: Mask, likely_w: Floats) -> Ints:
+        """The changing servers whose jobs want less than usual, so that their readings stand.
+
+        A job that is reading its input draws the same whatever its cap does.
+        """
+        ratings, inventory = self._ratings, self._inventory
+        shown_at = standing.heard - ratings.meter_lag_s
+        shown = standing.running & (shown_at > self._started_at + ratings.pause_settle_s)
+        at = np.flatnonzero(shown & ~metered & standing.responsive & ~draws.blind & ~draws.empty)
+        draw_w = self._reading_w[at]
+        cap_w = self.falling_cap_w(at, shown_at[at])
+        cap_w = np.where(shown_at[at] > self._capped_at[at], cap_w, inventory.min_cap_w[at])
+        under_w = np.minimum(np.minimum(cap_w, draws.low_w[at]), likely_w[at])
+        at = at[draw_w < under_w * (1 - 2 * self._misread)]
+        # Until this first reading, it was taken to draw at least its lowest cap.
+        new = at[self._started_at[at] > LONG_AGO]
+        over_w = np.minimum(likely_w[new], inventory.min_cap_w[new]) - self._reading_w[new]
+        for_s = standing.now - self._started_at[new] - ratings.pause_settle_s / 2
+        for_s = np.minimum(for_s, self._tried_s)
+        np.add.at(self._overcount_j, inventory.hall[new], over_w.clip(0) * for_s)
+        self._started_at[shown] = LONG_AGO
+        return at
+
     def take_overcount_j(self) -> Floats:
         """By hall: energy in earlier snapshots that later news shows was not drawn."""
         overcount_j, self._overcount_j = self._overcount_j, np.zeros(self._inventory.halls)
@@ -211,6 +236,8 @@ class Changes:
         self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
         self._capped_at[at[first]] = self.at[at[first]]
         self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
+        started = running & ~ran[at] & ~first
+        self._started_at[at[started]] = heard[started]
         self._note_ended(standing, at, level_w)
         self._error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
         self._error_samples[at] //= 2
