@@ -90,7 +90,7 @@ class SimCluster:
 
         A job that has been placed is load, though an event may keep it from being launched.
         """
-        placed_w = [server.kind.peak_w * server.agent.unlaunched for server in self.servers]
+        placed_w = [server.agent.unlaunched_w for server in self.servers]
         servers_w = float(np.maximum(self.plant.span_w()[1], placed_w)[self._inside(hall)].sum())
         return servers_w + (self.overhead_w if hall is None else 0.0)
 
