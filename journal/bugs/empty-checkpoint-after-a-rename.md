@@ -1,0 +1,20 @@
+# An empty checkpoint was acknowledged over a good one
+
+**Found by.** An independent model tester of unmodified programs, with real daemons.
+
+**How it showed.** A resume script renamed or unpacked the kept file. A move before the program had written the next was acknowledged with
+no file, and the job began again at step 0.
+
+**Cause.** A rank that had once had files was taken to have them still.
+
+**Fix.** At each exit the keeper looks for the files from which the program was started. If one that was not empty is gone, and nothing else
+has been written but lines at the ends of files, the save fails. That holds until the program writes one, and it is left to run towards that
+as one with no file is.
+
+**Test.** `tests/runner/test_consumed_files.py`.
+
+**Cost.** Such a program loses its work since the resume at the first two orders, as one with no file does. One that saves only by adding
+lines, and deletes another kept file for good, takes no more checkpoints in that instance.
+
+**Tried.** Not built: refusing to tell a program whose file is gone. One that unpacks its file, and packs it again when told, would never
+save. A kept log that the program begins afresh at each start still passes for a save.
