@@ -3,14 +3,16 @@
 import subprocess
 import sys
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from tests.known.marks import known, setting_up
 from tests.runner.conftest import yard  # noqa: F401
-from tests.runner.harness import eventually, scan
-from tests.runner.test_habits import HIDES_THE_CODE, MAPS_THE_CODE, job, tell
+from tests.runner.harness import eventually, scan, snapshot
+from tests.runner.test_habits import HIDES_THE_CODE, MAPS_THE_CODE, job, kept, starts, tell
 from tests.runner.test_long_waits import hasten  # noqa: F401
+from wattlease.model.ports import SaveError
 
 KEEPER = "wattlease.runner.keeper"
 KEEPER_BEFORE_6_15 = """
@@ -71,3 +73,21 @@ def test_a_log_that_a_wrapper_begins_when_told_does_not_get_its_program_killed(y
     with suppress(AssertionError):
         eventually(lambda: scan(runner).held)
     assert runner.snapshot(1) is None
+
+
+@pytest.mark.full
+@known("a log that is begun afresh looks like a state that is written again")
+def test_a_fresh_log_is_no_checkpoint_once_a_resume_has_renamed_the_saved_file(yard, hasten):  # noqa: F811
+    hasten("exit_mode.HANDLER_PATIENCE_S = 0.01; outcomes.YOUNG_S = 999")
+    body = "Path('log').write_text(f'process {os.getpid()}'); listen()"
+    body += "; os.rename('state', 'input') if os.path.exists('state') else save()"
+    body += "; wait(); os._exit(0)"
+    with setting_up():
+        runner = tell(yard, job(yard, body, files=("log", "state")))
+        assert kept(runner) == "saved"
+        starts(runner, 2)
+        runner.save(2, hold=True)
+    with suppress(SaveError):
+        with setting_up():
+            folder = snapshot(runner, 2).folder
+        assert Path(folder, "state").exists()
