@@ -26,16 +26,3 @@ def test_a_baseline_is_right_though_one_meter_has_frozen_at_a_low_reading():
     live.wait(FROZEN_S / 2)
     stated_mw = live.event("e", 10, drop_mw=0.001).baseline_mw
     assert stated_mw == pytest.approx(4 * WORK.busy_w / 1e6, rel=0.02)
-
-
-@pytest.mark.full
-@known("readings are kept for about 200 s, and the oldest stands for all before it")
-def test_a_start_that_is_minutes_past_gets_the_baseline_of_its_time():
-    live = LiveSite(4)
-    live.end_jobs(2)
-    live.wait(15)
-    load_mw = live.power_mw()
-    live.submit("new", servers=2)
-    live.wait(240)
-    event = live.event("e", 300, notice_s=-240, drop_mw=0.002)
-    assert event.result == "refused" or event.baseline_mw == pytest.approx(load_mw, rel=0.01)

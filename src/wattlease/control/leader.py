@@ -408,6 +408,8 @@ class Leader:
                 self._event_changed(change.event.request.id, now)
             case entries.EventAmended() | entries.EventRebased() | entries.EventCancelled():
                 self._event_changed(change.id, now)
+            case entries.UnseenHeard() if change.ended:
+                self._event_changed(change.id, now)
 
     def _event_changed(self, name: str, now: LeaseTime) -> None:
         self.news += 1

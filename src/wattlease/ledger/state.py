@@ -138,7 +138,10 @@ class Ledger:
                 self._refuse_amendment(change, record)
             case entries.EventRebased():
                 if (event := self.open_events.get(change.id)) and event.fallen_w is None:
-                    event.fallen_w = change.fallen_w
+                    event.fallen_w, event.guess = change.fallen_w, change.guess
+            case entries.UnseenHeard():
+                if (event := self.open_events.get(change.id)) and event.guess:
+                    event.guess = event.guess.after(change.went_on, change.ended)
             case entries.EventCancelled():
                 self._cancel_event(change.id, record)
             case entries.EventWatched():
@@ -239,7 +242,7 @@ class Ledger:
             event.first_request = event.first_request or event.request
             event.revision, event.request = amended.revision, amended.request
             if amended.start != event.start and (record.format >= 4 or amended.start > record.at):
-                event.fallen_w = None
+                event.fallen_w = event.guess = None
             event.start, event.target_w = amended.start, amended.target_w
             event.steps, event.refused_attempts, event.refusals = amended.steps, [], {}
             if amended.asked_at is not None:
@@ -260,6 +263,7 @@ class Ledger:
         add_points(event, watched)
         if watched.closed:
             del self.open_events[watched.id]
+            event.guess = None
             self._keep_trace(event)
         return [job for loss in watched.lost_s.items() if (job := self._lend(*loss))]
 

@@ -47,7 +47,7 @@ def amended(old: EventRecord, amendment: AmendEvent, actor: str, now: datetime) 
     if now >= old.due:
         _amend_open(old, new, amendment, now)
     elif new.start != old.start:
-        new.fallen_w = None
+        new.fallen_w = new.guess = None
     new.terms = [*all_terms(old), newest_terms(new, actor, now, amendment.within_s)]
     return new
 

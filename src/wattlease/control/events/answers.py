@@ -19,6 +19,7 @@ from wattlease.control.host import Host
 from wattlease.control.metering.baselines import baseline_now_w, ended_since_w, load_at
 from wattlease.control.metering.history import History, ScopeLoad
 from wattlease.control.metering.leavers import Leavers
+from wattlease.control.metering.unseen import guess_at, heard_again
 from wattlease.control.power import gate
 from wattlease.control.power.admission import Admission, FirmOffer, harm
 from wattlease.control.power.commitments import LINGER_S, Commitments
@@ -45,6 +46,8 @@ REFILL_S = BASELINE_S + 5.0
 """A job that starts this long before a booking does is at full power throughout its baseline."""
 MOST_BASELINE = 2.0
 """Times the most that a scope's servers can draw. Cooling and losses do not double a site."""
+LONGEST_GUESS_S = 60.0
+"""The load of now may stand in for that of a start this long ago, if none is on record."""
 REFUSED_BEFORE = "this attempt was refused before"
 encode = msgspec.json.Encoder().encode
 
@@ -101,7 +104,14 @@ class Events:
         )
         for event, limit in islice(started, MOST_REBASED):
             fall_w = _fall_w(event, load(limit.scope, event.start.timestamp()))
-            self.decisions.decide(("rebase", limit.id), entries.EventRebased(limit.id, fall_w))
+            rebased = entries.EventRebased(
+                limit.id, fall_w, guess_at(event, self.history, snapshot)
+            )
+            self.decisions.decide(("rebase", limit.id), rebased)
+        names = dict.fromkeys(x.id for x in self.commitments.near if x.start <= now)
+        begun = filter(None, map(self.ledger.open_events.get, names))
+        for heard in islice(heard_again(begun, snapshot), MOST_REBASED):
+            self.decisions.decide(("unseen", heard.id), heard)
 
     def _follow(
         self, bookings: Iterable[tuple[EventRecord, Limit]], snapshot: FleetSnapshot
@@ -163,8 +173,11 @@ class Events:
             event.fallen_w = 0.0
         elif start <= calendar + timedelta(seconds=RECHECK_S):
             event.fallen_w = ended_since_w(self.history, snapshot, scope, start.timestamp())
+            event.guess = guess_at(event, self.history, snapshot)
         limit = self.commitments.parts(event)[-1]
         self._admit(event, limit, snapshot)
+        if event.target_w is not None and event.guess and event.guess.whole and request.drop_mw:
+            self._admit_guess(event, now - limit.start)
         return event, limit
 
     def amend(
@@ -283,6 +296,11 @@ class Events:
                 raise ProblemError("unavailable", "the scheduler's adapter has not reported yet")
             self._refuse_with_offer(event, limit, snapshot)
 
+    def _admit_guess(self, event: EventRecord, past_s: float) -> None:
+        if past_s > LONGEST_GUESS_S:
+            unknown = f"the load at its start, {past_s:.0f} s ago, is not on record"
+            self._refuse(event, 0.0, f"{unknown}: give baseline_mw, a limit or a later start")
+
     def _admit_reached(self, old: EventRecord, event: EventRecord, snapshot: FleetSnapshot) -> None:
         """Terms with no target that has yet to be promised."""
         schedule, parts = self.schedules.current(snapshot), self.commitments.parts(event)
@@ -318,6 +336,7 @@ class Events:
 
     def _refuse(self, event: EventRecord, feasible_w: float, reason: str) -> None:
         event.target_w, event.feasible_w, event.reason = None, feasible_w, reason
+        event.guess = None
 
     def _log(self, pending: Pending, now: LeaseTime) -> None:
         event, name = pending.event, pending.event.request.id

@@ -8,7 +8,7 @@ from operator import attrgetter
 
 from wattlease.control.clock import CalendarClock
 from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.power.limits import Limit, lead_s
+from wattlease.control.power.limits import Limit, doubt_w, lead_s
 from wattlease.control.power.slots import NEAR_S, PARK_HORIZON_S
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.state import Ledger
@@ -143,6 +143,7 @@ class Commitments:
                 lease_time(since) - EARLY_S,
                 lease_time(until) + LINGER_S,
                 floating=event.floats,
+                doubt_w=doubt_w(event),
             )
             for since, until, owed_w in event.spans()
         ]
