@@ -7,7 +7,7 @@ shows the last of its measuring pauses ending 0.6 s earlier.
 
 **Cause.** By that log, status read `steady` just before the measuring began, and the set-up then waited a fixed 12 s. Frozen jobs back no
 offer until four are measured, so the refusal was right. `steady` was wrong: the leader looks for jobs to measure once a second, and until
-then it knows of none. `tests/known/test_steady.py` shows that.
+then it knows of none. `tests/control/metering/test_steady.py` shows that.
 
 **Fix.** The set-up also waits until a preview says that the event is feasible. The event and the assertions are unchanged.
 

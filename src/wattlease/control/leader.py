@@ -400,7 +400,7 @@ class Leader:
             if self._put_off:
                 self._round_at = min(self._round_at, now)
         match change:
-            case entries.EventWatched():
+            case entries.EventWatched() | entries.AmendmentRefused():
                 self.news += 1
             case entries.JobPlaced():
                 self.arrivals.applied(change.job)

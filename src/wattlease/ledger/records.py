@@ -110,6 +110,10 @@ class Terms(Struct, frozen=True, gc=False):
     attempt: str = ""
 
 
+def attempt_key(revision: int, attempt: str) -> str:
+    return f"{revision} {attempt}"
+
+
 class EventRecord(Struct, gc=False):
     """An answered request. It is a commitment if `target_w` is set."""
 
@@ -161,7 +165,7 @@ class EventRecord(Struct, gc=False):
     confirmed: bool = False
     """Servers acknowledged orders that met its first target, before it was accepted."""
     refusals: dict[str, tuple[float, str]] = {}
-    """For each of `refused_attempts` since format 4: the feasible watts, and the reason."""
+    """By `attempt_key`, for the newest at any revision: the feasible watts, and the reason."""
     forgotten_jobs: dict[int, tuple[str, int, float]] = {}
     """The id, servers and weight of each job in `lost_s` that the ledger no longer has."""
     costed_until: datetime | None = None

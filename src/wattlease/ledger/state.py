@@ -12,7 +12,7 @@ import msgspec
 from wattlease.ledger import entries, restoring
 from wattlease.ledger.access import AccessEntry
 from wattlease.ledger.audit import AuditRecord
-from wattlease.ledger.records import EventRecord, JobRecord, State
+from wattlease.ledger.records import EventRecord, JobRecord, State, attempt_key
 from wattlease.ledger.stops import add_samples
 from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.ledger.traces import add_points, drop_trace
@@ -229,8 +229,9 @@ class Ledger:
         if refused.attempt and (event := self.open_events.get(refused.id)):
             event.refused_attempts = [*event.refused_attempts, refused.attempt][-KEPT_ATTEMPTS:]
             if refused.reason:
-                known = event.refusals | {refused.attempt: (refused.feasible_w, refused.reason)}
-                event.refusals = {it: known[it] for it in event.refused_attempts if it in known}
+                key = attempt_key(event.revision + 1, refused.attempt)
+                known = event.refusals | {key: (refused.feasible_w, refused.reason)}
+                event.refusals = dict(list(known.items())[-KEPT_ATTEMPTS:])
         self._audit(record, "amendment refused", refused.id)
 
     def _amend(self, amended: entries.EventAmended, record: entries.Record) -> None:
@@ -244,7 +245,7 @@ class Ledger:
             if amended.start != event.start and (record.format >= 4 or amended.start > record.at):
                 event.fallen_w = event.guess = None
             event.start, event.target_w = amended.start, amended.target_w
-            event.steps, event.refused_attempts, event.refusals = amended.steps, [], {}
+            event.steps, event.refused_attempts = amended.steps, []
             if amended.asked_at is not None:
                 newest = newest_terms(event, record.actor, amended.asked_at, amended.within_s)
                 event.terms = [*earlier, msgspec.structs.replace(newest, attempt=amended.attempt)]

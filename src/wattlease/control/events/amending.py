@@ -4,11 +4,12 @@ from datetime import datetime, timedelta
 
 from msgspec.structs import replace
 
-from wattlease.ledger.records import EventRecord, Step
+from wattlease.ledger.records import EventRecord, Step, attempt_key
 from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.model.api import AmendEvent, EventRequest, ProblemError
 
 LEAST_HOLD_S = 1e-3
+REFUSED_BEFORE = "this attempt was refused before"
 
 
 def is_repeat(amendment: AmendEvent, event: EventRecord) -> bool:
@@ -29,6 +30,12 @@ def was_overtaken(amendment: AmendEvent, event: EventRecord) -> bool:
     """Whether this very attempt was accepted, and others have been since."""
     earlier = ((terms.revision, terms.attempt) for terms in event.terms[:-1] if terms.attempt)
     return (amendment.revision, amendment.attempt) in earlier
+
+
+def refusal_of(amendment: AmendEvent, event: EventRecord) -> tuple[float, str] | None:
+    """The feasible watts and the reason, if this very attempt was refused."""
+    unexplained = (0.0, REFUSED_BEFORE) if amendment.attempt in event.refused_attempts else None
+    return event.refusals.get(attempt_key(amendment.revision, amendment.attempt), unexplained)
 
 
 def amended(old: EventRecord, amendment: AmendEvent, actor: str, now: datetime) -> EventRecord:

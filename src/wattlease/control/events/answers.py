@@ -10,7 +10,13 @@ import msgspec
 
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions, Reply
-from wattlease.control.events.amending import amended, asks_more, is_repeat, was_overtaken
+from wattlease.control.events.amending import (
+    amended,
+    asks_more,
+    is_repeat,
+    refusal_of,
+    was_overtaken,
+)
 from wattlease.control.events.views import event_view
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
@@ -48,7 +54,7 @@ MOST_BASELINE = 2.0
 """Times the most that a scope's servers can draw. Cooling and losses do not double a site."""
 LONGEST_GUESS_S = 60.0
 """The load of now may stand in for that of a start this long ago, if none is on record."""
-REFUSED_BEFORE = "this attempt was refused before"
+OVER_MEANWHILE = "it was cancelled or ended meanwhile"
 encode = msgspec.json.Encoder().encode
 
 
@@ -186,6 +192,10 @@ class Events:
         now = snapshot.now
         calendar = self.clock.calendar(now)
         old, pending = self.ledger.state.events.get(request.id), self._pending.get(request.id)
+        if old and (refusal := refusal_of(request, old)):
+            view = event_view(old, self.commitments, now)
+            reply(encode(views.Amendment(False, refusal[0] / 1e6, refusal[1], view)))
+            return
         if pending and pending.event.revision and is_repeat(request, pending.event):
             self._wait(pending, reply)
             return
@@ -193,11 +203,6 @@ class Events:
             raise ProblemError("unavailable", f"event {request.id!r} is being decided")
         if old is None:
             raise ProblemError("not_found", f"there is no event {request.id!r}")
-        if request.attempt in old.refused_attempts:
-            view = event_view(old, self.commitments, now)
-            feasible_w, reason = old.refusals.get(request.attempt, (0.0, REFUSED_BEFORE))
-            reply(encode(views.Amendment(False, feasible_w / 1e6, reason, view)))
-            return
         if is_repeat(request, old) or was_overtaken(request, old):
             reply(encode(views.Amendment(True, None, None, event_view(old, self.commitments, now))))
             return
@@ -216,7 +221,9 @@ class Events:
             if pending.logged:
                 continue
             event, limit = pending.event, self._asked(pending)
-            if event.target_w is None or not pending.confirm:
+            if event.target_w is not None and self._is_over(event.request.id, now):
+                self._refuse(event, 0.0, OVER_MEANWHILE)
+            elif event.target_w is None or not pending.confirm:
                 pass
             elif limit is None or now > limit.due:
                 self._refuse(event, 0.0, "too few servers confirmed their orders in time")
@@ -231,6 +238,11 @@ class Events:
             else:
                 event.confirmed = True
             self._log(pending, now)
+
+    def _is_over(self, name: str, now: LeaseTime) -> bool:
+        """From then on a cancel does nothing, so nothing may make it go on."""
+        logged = self.ledger.state.events.get(name)
+        return logged is not None and self.clock.calendar(now) >= logged.end
 
     def _wait(self, pending: Pending, reply: Reply) -> None:
         pending.replies = [*pending.replies[-MAX_WAITING_CLIENTS:], reply]
@@ -360,7 +372,7 @@ class Events:
             self.host.log("event answered", id=name, result=view.result, reason=view.reason)
             return encode(view)
         accepted = logged.revision == event.revision
-        reason = None if accepted else event.reason or "it was cancelled or ended meanwhile"
+        reason = None if accepted else event.reason or OVER_MEANWHILE
         self.host.log("amendment answered", id=name, accepted=accepted, reason=reason)
         feasible_mw = None if accepted else (event.feasible_w or 0.0) / 1e6
         return encode(views.Amendment(accepted, feasible_mw, reason, view))

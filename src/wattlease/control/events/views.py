@@ -12,8 +12,13 @@ from wattlease.model.timing import LeaseTime
 
 
 def event_view(event: EventRecord, commitments: Commitments, now: LeaseTime) -> views.EventView:
-    acting = commitments.is_acting(event.request.id, now)
-    return event_view_at(event, commitments.clock.calendar(now), acting)
+    at = _as_of(event, commitments, commitments.clock.calendar(now))
+    return event_view_at(event, at, commitments.is_acting(event.request.id, now))
+
+
+def _as_of(event: EventRecord, commitments: Commitments, at: datetime) -> datetime:
+    """A window has not ended while a longer one may yet be logged."""
+    return event.due if at >= event.end and commitments.is_being_extended(event) else at
 
 
 def live_counts(
@@ -23,7 +28,9 @@ def live_counts(
     counts = Counter(
         "booked"  # Most are far off, and this spares working out their times.
         if at < event.start and not event.cancelled_at and event.request.id not in near
-        else _event_state(event, at, commitments.is_acting(event.request.id, now))
+        else _event_state(
+            event, _as_of(event, commitments, at), commitments.is_acting(event.request.id, now)
+        )
         for event in events
     )
     return {state: counts[state] for state in views.LIVE_STATES}

@@ -80,12 +80,22 @@ class StopProber:
         """By the first server of a job."""
         self._failures: Counter[int] = Counter()
         self._due = False
+        self._seen_token = 0
+        """Later instances have started since it last looked for jobs to try."""
         self._looked_at, self._routine_at = LONG_AGO, now + ROUTINE_S
 
     @property
     def busy(self) -> bool:
-        """Whether jobs are paused for this, or are about to be."""
-        return self._due or any(len(question.paused) for question in self._open.values())
+        """Whether jobs are paused for this, or may be about to be, or offers await the result."""
+        if self._due or any(len(question.paused) for question in self._open.values()):
+            return True
+        allocations = self._allocations
+        if allocations.ledger.state.format < FIRST_FORMAT:
+            return False
+        heads = allocations.gangs.heads
+        unknown = self._stops.unknown & allocations.pausable[heads]
+        unlogged = bool(self._found) or self in self._decisions
+        return bool((unknown & (unlogged | (allocations.token[heads] > self._seen_token))).any())
 
     @property
     def _stops(self) -> StopProfiles:
@@ -104,7 +114,7 @@ class StopProber:
         now = snapshot.now
         if now < self._looked_at + LOOK_S or self._allocations.ledger.state.format < FIRST_FORMAT:
             return
-        self._looked_at = now
+        self._looked_at, self._seen_token = now, self._allocations.ledger.state.last_token
         for server, question in list(self._open.items()):
             if now > question.until or self._allocations.token[server] != question.task.token:
                 self._drop(server)

@@ -103,6 +103,10 @@ class Commitments:
     def is_proposed(self, name: str) -> bool:
         return name in self._proposed
 
+    def is_being_extended(self, event: EventRecord) -> bool:
+        proposed = self._proposed.get(event.request.id)
+        return bool(proposed and proposed.revision > event.revision and proposed.end > event.end)
+
     def withdraw(self, name: str, now: LeaseTime) -> None:
         self._proposed.pop(name, None)
         self._rebuild([name], now)
