@@ -10,4 +10,4 @@
 
 **Test.** `test_one_high_reading_after_an_outage_does_not_condemn_it`, in `tests/control/metering/test_lost_phase.py`.
 
-**Cost.** A meter with other load of over a third of the servers' is first believed 4 s later.
+**Cost.** A meter whose other load grew that much in an outage is believed 4 s later. The very first reading of all has nothing to be held against, and is believed as it is.

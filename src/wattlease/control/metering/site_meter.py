@@ -168,8 +168,9 @@ class SiteMeterValidator:
                 self._measured_with = self._settings
 
     def _may_be_a_spike(self, power_w: float, servers_w: float, now: LeaseTime) -> bool:
-        """The first to be believed sets the overhead. After a spike, all would lack a phase."""
-        high = bool(self.fault(now)) and (1 - PHASE) * power_w > servers_w + self.overhead_w
+        """The first after an outage sets the overhead. After a spike, all would lack a phase."""
+        back = self._believed_at is not None and bool(self.fault(now))
+        high = back and (1 - PHASE) * power_w > servers_w + self.overhead_w
         self._high_since = min(self._high_since, now) if high else NEVER
         return high and now <= self._high_since + LAG_S
 
