@@ -6,7 +6,7 @@
 
 **Cause.** Status is reused for 0.1 s unless the log changes an event, and a window ends by the clock alone. Reading for the same mistake found another: an event read `ended` while a longer hold was being committed.
 
-**Fix.** Status is not reused past the opening or the end of a listed window. A window whose extension is being logged reads `holding`.
+**Fix.** [Status is made again](status-behind-an-event.md) when a window opens or ends. A window whose extension is being logged reads `holding`.
 
 **Test.** The first two in `tests/control/power/test_window_ends.py`.
 

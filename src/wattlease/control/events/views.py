@@ -16,6 +16,13 @@ def event_view(event: EventRecord, commitments: Commitments, now: LeaseTime) -> 
     return event_view_at(event, at, commitments.is_acting(event.request.id, now))
 
 
+def _state(
+    event: EventRecord, commitments: Commitments, at: datetime, now: LeaseTime
+) -> views.EventState:
+    acting = commitments.is_acting(event.request.id, now)
+    return _event_state(event, _as_of(event, commitments, at), acting)
+
+
 def _as_of(event: EventRecord, commitments: Commitments, at: datetime) -> datetime:
     """A window has not ended while a longer one may yet be logged."""
     return event.due if at >= event.end and commitments.is_being_extended(event) else at
@@ -28,9 +35,7 @@ def live_counts(
     counts = Counter(
         "booked"  # Most are far off, and this spares working out their times.
         if at < event.start and not event.cancelled_at and event.request.id not in near
-        else _event_state(
-            event, _as_of(event, commitments, at), commitments.is_acting(event.request.id, now)
-        )
+        else _state(event, commitments, at, now)
         for event in events
     )
     return {state: counts[state] for state in views.LIVE_STATES}
@@ -42,7 +47,7 @@ def near_states(
     """By id, of those whose state can change with no entry in the log."""
     at = commitments.clock.calendar(now)
     return {
-        name: _event_state(events[name], at, commitments.is_acting(name, now))
+        name: _state(events[name], commitments, at, now)
         for name in events.keys() & {limit.id for limit in commitments.near}
     }
 
