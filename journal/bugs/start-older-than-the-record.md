@@ -8,6 +8,6 @@
 
 **Fix.** Such a drop is refused if its start is over a minute past, with a pointer to `baseline_mw`. Otherwise it is carried out from the best figure, and cannot read `kept`.
 
-**Test.** The last two in `tests/control/metering/test_load_at_start.py`.
+**Test.** `test_a_drop_whose_start_is_older_than_the_record_is_refused` and the one before it, in `tests/control/metering/test_load_at_start.py`.
 
 **Cost.** Those refusals and `unknown` verdicts.

@@ -197,3 +197,46 @@ def test_a_drop_whose_start_is_older_than_the_record_is_refused():
     assert live.event("fixed", 300, notice_s=-240, drop_mw=0.002, **live.fixed()).target_mw
     assert live.event("limit", 300, notice_s=-240, limit_mw=0.022).target_mw
     assert live.event("recent", 300, notice_s=-120, drop_mw=0.002).target_mw
+
+
+@pytest.mark.parametrize(("held", "failover"), [(False, False), (False, True), (True, False)])
+def test_to_cancel_a_job_that_waits_is_no_fall_in_load(held, failover):
+    live = LiveSite(8, jobs=(JobGroup("work", 1, 4), JobGroup("work", 4)))
+    gang = next(x for x in live.leader.ledger.state.jobs.values() if x.spec.servers == 4)
+    live.ask(api.DrainNode(gang.servers[0]))
+    live.cluster.servers[live.cluster.site.index_of[gang.servers[0]]].agent.hardware.stop("done")
+    live.wait(25)
+    assert live.state(gang.id) == "queued"
+    assert live.event("e", 5, notice_s=15, drop_mw=0.004).result == "accepted"
+    if held:
+        assert live.event("first", 2, hold_s=30, drop_mw=0.001).result == "accepted"
+    if failover:
+        live.cluster.leader().kill()
+    live.wait(8)
+    live.ask(api.CancelJob(gang.id))
+    live.wait(9)
+    assert fallen_mw(live, "e") < 0.0005
+
+
+def test_a_drop_just_after_an_event_lacks_the_jobs_that_ended_though_others_are_past_their_peak():
+    live = LiveSite(8)
+    draw_less(live, np.arange(4, 8))
+    live.wait(15)
+    assert live.event("first", 2, hold_s=20, drop_mw=0.001).result == "accepted"
+    live.end_jobs(3)
+    live.wait(6)
+    assert live.event("e", 5, drop_mw=0.002).fallen_mw == pytest.approx(3 * JOB_MW, rel=0.05)
+
+
+def test_a_new_leader_in_an_event_takes_a_job_that_ends_at_what_it_last_drew():
+    live = LiveSite(8)
+    draw_less(live, np.arange(3))
+    live.wait(15)
+    assert live.event("e", 5, notice_s=20, drop_mw=0.002).result == "accepted"
+    assert live.event("first", 2, hold_s=30, drop_mw=0.02).result == "accepted"
+    live.wait(3)
+    live.cluster.leader().kill()
+    live.wait(4)
+    live.end_jobs(3)
+    live.wait(15)
+    assert fallen_mw(live, "e") == pytest.approx(3 * (JOB_MW - 0.004), abs=0.0005)

@@ -88,6 +88,8 @@ class ScopeLoad(NamedTuple):
     power_w: float
     """A scope's baseline, less the load that has ended or grown lighter since."""
     ended_w: float
+    lighter_w: float = 0.0
+    """The part of that which meters have shown, of load that goes on."""
 
 
 class History:
@@ -139,7 +141,8 @@ class History:
         # Jobs that start only make up for a fall, but a rise that meters have shown counts whole.
         lighter_w = float(self._lighter_w[scope])
         fall_w = max(float(ended_w) + lighter_w, min(lighter_w, 0.0))
-        return ScopeLoad(float(np.average(power_w, weights=spans_s)) - fall_w, max(fall_w, 0.0))
+        mean_w = float(np.average(power_w, weights=spans_s))
+        return ScopeLoad(mean_w - fall_w, max(fall_w, 0.0), max(lighter_w, 0.0))
 
     def is_free(self, scope: int) -> bool:
         """Whether its readings count for baselines now."""

@@ -1,5 +1,6 @@
 """What each server has in the load, which a held scope must follow without free readings."""
 
+from dataclasses import dataclass
 from math import floor
 from typing import NamedTuple
 
@@ -29,6 +30,15 @@ class LoadChange(NamedTuple):
     """How much less is drawn by load that goes on, and that nothing holds back."""
 
 
+@dataclass
+class _Away:
+    hall: int
+    beyond_w: float = 0.0
+    """What it has in the load, less what it declares."""
+    counted_s: float = BASELINE_S
+    """For how many more free seconds a baseline has some of it."""
+
+
 class Turnover:
     def __init__(self, servers: int, inherited_w: Floats | None) -> None:
         """`inherited_w` is the last leader's `counted_w`, if it left a scope held."""
@@ -49,8 +59,8 @@ class Turnover:
         """Its job was sent away in a hold. Until it is back at work, its low draw is our doing."""
         self._usual_w: dict[int, float] = {}
         """The same for each workload: the mean of its jobs, when it last had any."""
-        self._away: dict[int, tuple[int, float]] = {}
-        """The same, with the hall, for each job that left its servers in a hold and waits."""
+        self._away: dict[int, _Away] = {}
+        """By number: the jobs that have left their servers, and wait."""
         self._stray_w = strays_w
         """What load of no known job has in its hall's free readings."""
         self._gone = np.zeros(servers, bool)
@@ -64,7 +74,7 @@ class Turnover:
         inventory, first, held = snapshot.inventory, self._noted_at == LONG_AGO, history.held
         number, free = snapshot.allocations.number * busy, not held.any()
         changed = number != self._number
-        ended_w = self._ended_w(snapshot, changed & (self._number > 0), free)
+        ended_w = self._ended_w(snapshot, changed & (self._number > 0))
         self._beyond_w[changed] = 0.0
         self._home = np.where(changed | free, inventory.hall, self._home)
         back, crossed_w = self._take_back(snapshot, number * changed, history.left)
@@ -83,20 +93,22 @@ class Turnover:
             self._guessed[:, changed] = False
         self._seconds_w[:, changed] = self._beyond_w[changed]
         strays = self._note_strays(snapshot, ~held[inventory.hall])
-        lighter_w = np.zeros(inventory.halls)
+        waiting = self._note_waiting(snapshot, held)
+        lighter_w: Floats = np.zeros(inventory.halls)
         if not first:
             followed = busy if free else busy & _unrestrained(snapshot)
             at_work = snapshot.estimate_w >= LOADED * (declared_w + self._beyond_w)
             self._loading &= ~(followed & (at_work | free))
             followed = followed & ~self._loading
-            lighter_w = strays.lighter_w + self._read(snapshot, followed, declared_w)
+            lighter_w = self._read(snapshot, followed, declared_w)
+            lighter_w += strays.lighter_w + waiting.lighter_w
         if free and not first:
             self._learn(snapshot, busy)
         self._number, self._noted_at = number, snapshot.now
         sure = busy & (self._home == inventory.hall) & ~self._loading & ~self._guessed.any(axis=0)
         jobs_w = (declared_w + self._beyond_w) * sure
         self.counted_w = np.array([jobs_w, self._stray_w * ~self._gone])
-        return LoadChange(ended_w + crossed_w + strays.ended_w, lighter_w)
+        return LoadChange(ended_w + crossed_w + strays.ended_w + waiting.ended_w, lighter_w)
 
     def _take_back(
         self, snapshot: FleetSnapshot, placed: Ints, sent_away: set[tuple[int, int]]
@@ -104,7 +116,8 @@ class Turnover:
         """The new servers of jobs that were away, and what each hall has lost to the others."""
         back, crossed_w = np.zeros(len(placed), bool), np.zeros(snapshot.inventory.halls)
         for job in self._away.keys() & set(placed[placed > 0].tolist()):
-            servers, (hall, beyond_w) = snapshot.allocations.servers_of[job], self._away.pop(job)
+            servers, away = snapshot.allocations.servers_of[job], self._away.pop(job)
+            hall, beyond_w = away.hall, away.beyond_w
             home = hall if (job, hall) in sent_away else int(snapshot.inventory.hall[servers[0]])
             crossed_w[hall] += beyond_w
             crossed_w[home] -= beyond_w
@@ -151,20 +164,38 @@ class Turnover:
         ended_w = self._stray_w * (self._gone.astype(int) - was_gone)
         return LoadChange(inventory.by_hall(ended_w), inventory.by_hall(lighter_w))
 
-    def _ended_w(self, snapshot: FleetSnapshot, left: Mask, free: bool) -> Floats:
+    def _ended_w(self, snapshot: FleetSnapshot, left: Mask) -> Floats:
         inventory, allocations = snapshot.inventory, snapshot.allocations
         done = left & (allocations.number == self._number)
         ended_w = sum_by(self._home, self._beyond_w * done, inventory.halls)
         for server in np.flatnonzero(left & ~done).tolist():
-            job = int(self._number[server])
-            hall, beyond_w = self._away.get(job, (int(self._home[server]), 0.0))
-            self._away[job] = hall, beyond_w + float(self._beyond_w[server])
-        for job, (hall, beyond_w) in list(self._away.items()):
-            if ended := job not in allocations.servers_of and job not in allocations.interrupted:
-                ended_w[hall] += beyond_w
-            if ended or free:
-                del self._away[job]
+            away = self._away.setdefault(int(self._number[server]), _Away(int(self._home[server])))
+            away.beyond_w += float(self._beyond_w[server])
+        for job in (
+            self._away.keys() - allocations.servers_of.keys() - allocations.interrupted.keys()
+        ):
+            away = self._away.pop(job)
+            ended_w[away.hall] += away.beyond_w
         return ended_w
+
+    def _note_waiting(self, snapshot: FleetSnapshot, held: Mask) -> LoadChange:
+        """A job that waits is declared where it last was, and drops out of free readings."""
+        inventory, first = snapshot.inventory, self._noted_at == LONG_AGO
+        ended_w, lighter_w = np.zeros((2, inventory.halls))
+        for number, job in snapshot.allocations.interrupted.items():
+            if (server := inventory.site.index_of.get(job.servers[0])) is None:
+                continue
+            hall, declared_w = int(inventory.hall[server]), snapshot.demand_w(job.spec, server)
+            if (away := self._away.get(number)) is None:
+                counted = held[hall] and (first or job.why in ("moved", "parked"))
+                self._away[number] = _Away(hall) if counted else _Away(hall, -declared_w, 0.0)
+                ended_w[hall] += 0.0 if first or counted else declared_w
+            elif away.counted_s and not (held[hall] or held[away.hall]):
+                free_s = min(snapshot.now - self._noted_at, away.counted_s)
+                less_w = (declared_w + away.beyond_w) * free_s / away.counted_s
+                away.beyond_w, away.counted_s = away.beyond_w - less_w, away.counted_s - free_s
+                lighter_w[away.hall] += less_w
+        return LoadChange(ended_w, lighter_w)
 
 
 def _unrestrained(snapshot: FleetSnapshot) -> Mask:

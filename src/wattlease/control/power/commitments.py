@@ -148,6 +148,7 @@ class Commitments:
                 lease_time(until) + LINGER_S,
                 floating=event.floats,
                 doubt_w=doubt_w(event),
+                drop=bool(event.request.drop_mw),
             )
             for since, until, owed_w in event.spans()
         ]

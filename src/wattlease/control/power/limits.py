@@ -63,6 +63,12 @@ class Limit:
     """The part of that which jobs that start now would give back."""
     doubt_w: float = 0.0
     """How much deeper its drop may be owed, for jobs that ended unseen."""
+    drop: bool = False
+
+    @property
+    def follows_load(self) -> bool:
+        """A booked limit floats only in that a drop could be offered in its place."""
+        return self.floating and self.drop
 
     @property
     def stated(self) -> "Limit":
