@@ -13,10 +13,10 @@ feature, and its row says why. The sorting was by reading, and by the tests that
 | 3 | past the fault budget an event can be missed | **Limit.** With every server cut off, only the safe caps are sure. A site that offered only those would give 3.8 MW in 1 s, not 18 |
 | 4 | hardware that is worse than rated is made up for late; cover is statistical | [**Gone**](bugs/small-sites-cover-less-than-one-cap.md) for small sites. **Known:** slow caps in a first event. **Limit:** a lone server's stuck cap leaves nothing to cover it with, and a job's first draw past what it declared cannot be known beforehand |
 | 5 | a booked drop is missed if its load ends; one that is put off can be at risk | The second is [**gone**](bugs/put-off-booking-leaves-the-schedule.md). The first is [halved](jobs-that-end.md), and **known** |
-| 6 | a booked drop can be short and read `kept` | [**Gone**](bugs/drop-credited-with-unmetered-watts.md) for servers that cap themselves. **Known** for a job that ends on a silent server, and once jobs are moved for it |
+| 6 | a booked drop can be short and read `kept` | [**Gone**](bugs/drop-credited-with-unmetered-watts.md) for servers that cap themselves. [Gone](load-of-a-held-scope.md) too for a job that ends on a silent server, and once jobs are moved for it. **Limit:** a job that an earlier event holds back counts as it last drew |
 | 7 | short excesses go unseen; kept windows read `unknown` or `missed` | [**Gone**](bugs/gap-at-the-end-makes-verdict-unknown.md) for a gap at a window's end; the rates were not measured again. **Limit:** nothing shorter than a meter's period can be seen, and a silent server's job [may have ended](verdicts.md) |
 | 8 | near the floor the mean holds only over 2.2 s; some draw is unbounded; parking can be cut off again and again | **Limit:** a slice draws more than its mean, and load that nobody declared is seen only in a reading. **Known:** the moving partition |
-| 9 | a sample of stops can miss a program; an unmeasured frozen kind counts as rated | [**Gone**](bugs/freezes-overstated.md) for frozen kinds and [large jobs](bugs/large-new-job-counted-like-its-sample.md). **Known** for many small ones |
+| 9 | a sample of stops can miss a program; an unmeasured frozen kind counts as rated | [**Gone**](bugs/freezes-overstated.md) for frozen kinds and [large jobs](bugs/large-new-job-counted-like-its-sample.md). **Known** for small ones, [until they are sampled](bugs/later-small-jobs-are-not-sampled.md) |
 | 10 | an offer can be refused when it is taken | [**Gone**](bugs/offer-lived-one-second.md) for a job that starts within its 2 s. **Known** in one plan, and on busy cores. **Limit:** a leader that freezes just before a 1 s request leaves no time. The refusal is true, and only a standing reserve, a feature, would avoid it |
 | 11 | a baseline can be off | **Known** with a silent server. **Limit:** meters are rated at 1%, and seconds with no relay up have no readings |
 | 12 | without `start`, a failover does not count against the deadline; wrong calendars | [**Gone**](bugs/calendar-leap-and-failover-end-a-window.md) for a step inside a window. **Limit:** a controller cannot know when a request was first sent, or the time if most calendars are wrong |
