@@ -190,6 +190,8 @@ class Telling:
         stamps = self._files.stamps()
         least = min(CHATTER_BYTES, *[stamps[name][2] for name in self._written(stamps)] or [0])
         quiet = all(habits.bytes_written(pid) - self._output.get(pid, 0) < least for pid in left)
+        inodes = {stamps[name][0] for name in self._written(stamps)}
+        quiet &= not any(inodes & habits.files_mapped_for_writing(pid) for pid in left)
         if quiet and not (tracebacks.unread or tracebacks.seen):
             self._left_by_program = stamps
 
