@@ -10,7 +10,15 @@ import pytest
 from tests.known.marks import known, setting_up
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import eventually, scan, snapshot
-from tests.runner.test_habits import HIDES_THE_CODE, MAPS_THE_CODE, job, kept, starts, tell
+from tests.runner.test_habits import (
+    HIDES_THE_CODE,
+    MAPS_THE_CODE,
+    job,
+    kept,
+    sees_hidden_codes,
+    starts,
+    tell,
+)
 from tests.runner.test_long_waits import hasten  # noqa: F401
 from wattlease.model.ports import SaveError
 
@@ -91,3 +99,35 @@ def test_a_fresh_log_is_no_checkpoint_once_a_resume_has_renamed_the_saved_file(y
         with setting_up():
             folder = snapshot(runner, 2).folder
         assert Path(folder, "state").exists()
+
+
+SAVES_THROUGH_A_MAP = """
+if sys.argv[1:]:
+    print("watching", flush=True)
+    while not os.path.exists("begun"):
+        time.sleep(0.02)
+    sys.exit()
+wait()
+with open("state", "w+") as file:
+    file.truncate(9999)
+    with mmap.mmap(file.fileno(), 0) as state:
+        state[:4] = b"half"
+Path("begun").touch()
+while os.path.exists(f"/proc/{os.environ['MONITOR']}"):
+    time.sleep(0.02)
+time.sleep(4)
+1 / 0
+"""
+
+
+@pytest.mark.full
+@sees_hidden_codes
+@known("the kernel counts no write to a map, so the monitor seems to have saved")
+def test_a_crash_after_part_of_a_save_through_a_map_gives_no_checkpoint(yard):  # noqa: F811
+    wrapper = "PROGRAM monitor & MONITOR=$! PROGRAM; exit 0"
+    with setting_up():
+        [runner] = yard.launch_gang(job(yard, SAVES_THROUGH_A_MAP, wrapper, stop_file="stop"))
+        eventually(lambda: "watching" in runner.log(1) and "ready" in runner.log(1))
+        runner.save(1, hold=True)
+        eventually(lambda: scan(runner).exit_code or scan(runner).held)
+    assert runner.snapshot(1) is None
