@@ -17,3 +17,7 @@ beside it, unless a promise to park needs it.
 **Cost.** Up to 2.2 s for each resume that does not fit beside the ripple. None where it fits.
 
 **Tried.** Timing alone did not mend 2000358: a resume and the next job's slice always share a second, and the swing left room for only one.
+
+**Again.** After other changes 274 failed anew, by 12%, with calendars ten times worse than rated. A server whose agent died in a failover went on slicing, and the new leader took it to be running.
+A boot then shared a second with a ripple that was 60% wider than it thought. The budget now counts the slices of such servers where they would take the ripple past its room.
+Counting them always would be simpler, but changes the course of every run with a failover and a cut, and there was no time to judge those again.

@@ -18,6 +18,20 @@ A_ROUND = round(0.25 / SLOT_S)
 """In slots. The best stretch of a period is this long, so that a round falls within it."""
 
 
+def with_unheard_w(ripple_w: Floats, snapshot: FleetSnapshot) -> Floats:
+    """The ripple, or what it is if the last leader sliced the servers that this one has not heard.
+
+    That counts where it would outgrow its room: their bounds take them to be running.
+    """
+    unheard = snapshot.envelope.standing.doubted & snapshot.silent & snapshot.draws.sliced
+    if not (ripple_w.any() and unheard.any()):
+        return ripple_w
+    pulses = snapshot.draws.pulses(snapshot.gangs, snapshot.inventory.min_cap_w, unheard)
+    wider_w = ripple_w + pulses.ripple_w()
+    outgrown = np.ptp(wider_w) > max(float(np.ptp(ripple_w)), snapshot.slices_room_w)
+    return wider_w if outgrown else ripple_w
+
+
 def crowding(
     raises: Raises, snapshot: FleetSnapshot, run: Mask, ripple_w: Floats, first: Mask
 ) -> Mask:

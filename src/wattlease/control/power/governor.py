@@ -11,7 +11,7 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.fleet.stops import StopCurve
-from wattlease.control.power.beside_slices import crowding, is_well_timed
+from wattlease.control.power.beside_slices import crowding, is_well_timed, with_unheard_w
 from wattlease.control.power.evening import fill_gaps, hold_back
 from wattlease.control.power.launches import half_launched, in_one_go, unlaunched
 from wattlease.control.power.limits import REPAY_S, Levels, Limit, binding, levels
@@ -324,7 +324,7 @@ class Governor:
         """In the ramp, for what jobs do by themselves. Returns the slices' ripple."""
         changed = (shed.run != snapshot.run).any()
         ripple_w = (snapshot.pulses_under(shed.run) if changed else snapshot.pulses).ripple_w()
-        all_w = ripple_w + _unmeasured_ripple_w(snapshot, shed.run)
+        all_w = with_unheard_w(ripple_w + _unmeasured_ripple_w(snapshot, shed.run), snapshot)
         self._ramp.patient = bool(self.measuring.any() and all_w.any())
         self._saves.watch(snapshot)
         self._strays.watch(snapshot, self._fleet.readings["draw_w"])
