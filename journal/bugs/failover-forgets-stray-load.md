@@ -1,6 +1,6 @@
 # A new leader in an event did not follow load of no known job
 
-**Found by.** the fixer of [stray load that ends while held](stray-load-ends-while-held.md)
+**Found by.** The work on [stray load that ends while held](stray-load-ends-while-held.md)
 
 **How it showed.** After a failover in an earlier event such load ended, and the next drop was short. So was a drop for the site, if the load ended in a free hall while another was held.
 

@@ -1,6 +1,6 @@
 # While a look at the state folder hung, slices stood still
 
-**Found by.** The fixer of [pauses on a bad disk](no-pause-on-a-bad-disk.md), who left it open.
+**Found by.** The work on [pauses on a bad disk](no-pause-on-a-bad-disk.md), which left it open.
 
 **How it showed.** With `stat` hanging, as on a lost NFS server, both slicers stopped where they were. The job stayed stopped past its
 longest stall, or ran freely with no lease.

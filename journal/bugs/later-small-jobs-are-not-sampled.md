@@ -1,6 +1,6 @@
 # Many small jobs that came later counted like the first sample
 
-**Found by.** the fixer of measured stops
+**Found by.** The work on measured stops
 
 **How it showed.** Eight of twenty jobs started after their kind had been measured, and went on drawing when frozen. An offer made 20 s later was accepted and missed.
 

@@ -1,6 +1,6 @@
 # With no adapter and no leader, a slowed Slurm job was killed at its limit
 
-**Found by.** The fixer of [the deputies](slurm-adapter-dies-at-acceptance.md), who left it open.
+**Found by.** The work on [the deputies](slurm-adapter-dies-at-acceptance.md), which left it open.
 
 **How it showed.** A job of two minutes was frozen for an event, and the adapter and every controller died. It stayed frozen, as it must,
 and Slurm ended it with `TIMEOUT`. So it would in format 3, and on a server that stays cut off after its event.
