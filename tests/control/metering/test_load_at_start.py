@@ -240,3 +240,21 @@ def test_a_new_leader_in_an_event_takes_a_job_that_ends_at_what_it_last_drew():
     live.end_jobs(3)
     live.wait(15)
     assert fallen_mw(live, "e") == pytest.approx(3 * (JOB_MW - 0.004), abs=0.0005)
+
+
+@pytest.mark.parametrize(("passes", "failover"), [(True, False), (True, True), (False, False)])
+def test_a_light_phase_that_passes_under_a_cap_is_no_fall_in_load(passes, failover):
+    live = LiveSite(12, layout={"halls": 2}, jobs=(JobGroup("work", 12, pausable=False),))
+    assert live.event("e", 5, notice_s=45, drop_mw=0.002).result == "accepted"
+    assert live.event("first", 2, hold_s=90, hall="0", drop_mw=0.002).result == "accepted"
+    light = np.flatnonzero(live.leader.inventory.hall == 1)[:3]
+    draw_less(live, light)
+    live.wait(15)
+    assert live.event("cap", 5, hold_s=90, hall="1", limit_mw=0.0345).result == "accepted"
+    live.wait(8)
+    if failover:
+        live.cluster.leader().kill()
+    if passes:
+        draw_less(live, light, by_w=-4000)
+    live.wait(25)
+    assert fallen_mw(live, "e") == pytest.approx(0 if passes else 0.012, abs=0.001)

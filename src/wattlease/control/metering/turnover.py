@@ -19,6 +19,8 @@ QUIET = 0.25
 """Load of no known job is gone under this share of what it drew, which no cap would bring it to."""
 LOADED = 0.95
 """A job that has come back is at work once it draws this share of what it did."""
+NOISE = 0.05
+"""One reading can be off by this share, or hold a checkpoint's writes."""
 
 
 class LoadChange(NamedTuple):
@@ -53,6 +55,8 @@ class Turnover:
         """The load has some other figure for that second, so a reading shows no change."""
         self._beyond_w = np.zeros(servers)
         """Their mean."""
+        self._unheld_w = np.zeros(servers)
+        """The same before the hold."""
         self._home = np.zeros(servers, int)
         """The hall whose load its job counts in. One that is moved in a hold keeps its first."""
         self._loading = np.zeros(servers, bool)
@@ -91,7 +95,9 @@ class Turnover:
         else:
             ended_w -= inventory.by_hall(self._beyond_w * new)
             self._guessed[:, changed] = False
-        self._seconds_w[:, changed] = self._beyond_w[changed]
+        self._seconds_w[:, changed] = self._unheld_w[changed] = self._beyond_w[changed]
+        if first:
+            self._unheld_w = np.maximum(self._unheld_w, self._expected_w(snapshot, declared_w))
         strays = self._note_strays(snapshot, ~held[inventory.hall])
         waiting = self._note_waiting(snapshot, held)
         lighter_w: Floats = np.zeros(inventory.halls)
@@ -102,8 +108,10 @@ class Turnover:
             followed = followed & ~self._loading
             lighter_w = self._read(snapshot, followed, declared_w)
             lighter_w += strays.lighter_w + waiting.lighter_w
+            lighter_w -= self._regained_w(snapshot, busy & ~followed, declared_w)
         if free and not first:
             self._learn(snapshot, busy)
+            self._unheld_w = self._beyond_w.copy()
         self._number, self._noted_at = number, snapshot.now
         sure = busy & (self._home == inventory.hall) & ~self._loading & ~self._guessed.any(axis=0)
         jobs_w = (declared_w + self._beyond_w) * sure
@@ -135,6 +143,20 @@ class Turnover:
             lighter_w += less_w * ~guessed
             was_w[followed], guessed[followed] = beyond_w[followed], False
         return sum_by(self._home, lighter_w, snapshot.inventory.halls)
+
+    def _regained_w(self, snapshot: FleetSnapshot, restrained: Mask, declared_w: Floats) -> Floats:
+        """By hall: falls that are over. A capped job wants at least what its meter shows."""
+        swing = snapshot.profiles.swing[snapshot.allocations.workload]
+        least_w = snapshot.estimate_w / (1 + swing) - declared_w
+        read = restrained & snapshot.controlled & snapshot.verified & snapshot.running
+        over = read & (least_w > self._beyond_w + NOISE * snapshot.estimate_w)
+        at_cap = snapshot.estimate_w > (1 - NOISE) * snapshot.cap_w
+        wanted_w = np.where(at_cap, self._unheld_w, np.minimum(least_w, self._unheld_w))
+        more_w = np.maximum(wanted_w - self._beyond_w, 0) * over
+        self._beyond_w += more_w
+        self._seconds_w[:, over] += more_w[over]
+        counted_w = more_w * ~self._guessed.any(axis=0)
+        return sum_by(self._home, counted_w, snapshot.inventory.halls)
 
     def _learn(self, snapshot: FleetSnapshot, busy: Mask) -> None:
         workload, kinds = snapshot.allocations.workload, len(snapshot.profiles.declared_w)
