@@ -18,3 +18,8 @@ lines, and deletes another kept file for good, takes no more checkpoints in that
 
 **Tried.** Not built: refusing to tell a program whose file is gone. One that unpacks its file, and packs it again when told, would never
 save. A kept log that the program begins afresh at each start still passes for a save.
+
+**Mended.** A second model tester found that a queue, which deletes its tasks and adds a line for each, could no longer save. A file is now not
+missed while others of its kind are untouched. It also found three holes: a file that is opened empty, a rank beside another's save, and a
+resume that starts from nothing when its file is gone. An empty file now counts as gone, no rank is excused, and a single renamed file is put
+back. After an unpacking, or a rename of several files, such a resume still starts from nothing.

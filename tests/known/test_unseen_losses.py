@@ -131,3 +131,17 @@ def test_a_crash_after_part_of_a_save_through_a_map_gives_no_checkpoint(yard):  
         runner.save(1, hold=True)
         eventually(lambda: scan(runner).exit_code or scan(runner).held)
     assert runner.snapshot(1) is None
+
+
+@pytest.mark.full
+@known("after the save that fails, the resume is run again with its file gone")
+def test_a_resume_that_has_unpacked_its_file_is_not_run_again_without_it(yard, hasten):  # noqa: F811
+    hasten("exit_mode.HANDLER_PATIENCE_S = 0.01; outcomes.YOUNG_S = 999")
+    body = "if os.path.exists('state'): save('input'); os.unlink('state')"
+    body += "\nelse: print('from nothing', flush=True); save()\nlisten(); wait(); os._exit(0)"
+    with setting_up():
+        runner = tell(yard, job(yard, body))
+        assert kept(runner) == "saved" and starts(runner, 2)
+        runner.save(2, hold=False)
+        eventually(lambda: scan(runner).exit_code or runner.log(1).count("ready") == 3)
+    assert runner.log(1).count("from nothing") == 1

@@ -17,9 +17,10 @@ from wattlease.model.jobs import ExitCheckpoint, JobSpec, signal_named
 from wattlease.model.tasks import Start
 from wattlease.runner import habits, outcomes
 from wattlease.runner.folders import KEEPER_LOST
-from wattlease.runner.kept_files import KeptFiles, Stamps, only_logged
+from wattlease.runner.kept_files import KeptFiles, Stamps
 from wattlease.runner.outcomes import EarlierAnswers, Next, Sequel
 from wattlease.runner.room import declared_bytes
+from wattlease.runner.taken_files import only_logged, put_back, taken
 from wattlease.runner.telling import WRITER_PATIENCE_S, HowToTell, Telling
 from wattlease.runner.tracebacks import Tracebacks
 from wattlease.runner.unmodified import AwakeClock, ProcessTree
@@ -122,7 +123,7 @@ class ExitMode:
         """One that only saves by itself must be left to get there. Rank 0 speaks for its gang."""
         again = self._history.fileless - 1
         early = again > 0 and self._program.age_s < HANDLER_PATIENCE_S * LONGER**again
-        if early and self._start.rank == 0 and self._has_no_news():
+        if early and (self._start.rank == 0 or self._history.gone) and self._has_no_news():
             names = ", ".join(self._rule.files)
             raise ValueError(f"it is left to run until it has written a file that matches {names}")
 
@@ -159,10 +160,12 @@ class ExitMode:
         stamps, work = self._files.stamps(), self._member.mailbox.work
         if not only_logged(self._at_start, stamps):
             return ""
-        gone = (
-            name for name, (_, _, size) in self._at_start.items() if size and name not in stamps
-        )
-        return next((os.path.relpath(name, work) for name in gone), self._history.gone)
+        match taken(self._at_start, stamps, work):
+            case [name] if put_back(name, self._at_start[name], stamps, work):
+                pass
+            case [name, *_]:
+                return os.path.relpath(name, work)
+        return self._history.gone
 
     def _checkpoint(self, telling: Telling, number: int) -> int | None:
         """Gives the rank's exit code, if it ends here."""

@@ -35,10 +35,6 @@ def gained_lines(path: str, was: Stamp | None, now: Stamp, most_bytes: float = i
     return False
 
 
-def only_logged(before: Stamps, after: Stamps) -> bool:
-    return all(gained_lines(name, before.get(name), after[name]) for name in changed(before, after))
-
-
 class KeptFiles:
     def __init__(self, rule: ExitCheckpoint, work: Path, links: LinkRules) -> None:
         self._rule, self._links = rule, links

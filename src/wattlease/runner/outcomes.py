@@ -83,9 +83,7 @@ class Sequel:
     def settle(self, greatest: int) -> tuple[Next, str]:
         """What this rank does, and why its files make no checkpoint if they do not."""
         step, cause = self._step(greatest)
-        # A worker beside a save may have removed only its lock.
-        worker = greatest >= SAVED and not (self.answer.wrote or self.answer.unready)
-        if self.history.gone and step in (Next.RESUME, Next.AGAIN) and not worker:
+        if self.history.gone and step in (Next.RESUME, Next.AGAIN):
             cause = f"its file {self.history.gone!r} is gone, and it has saved no other since"
         return step, cause
 
@@ -93,7 +91,7 @@ class Sequel:
         history, answer = self.history, self.answer
         history.told_in_vain = greatest < FINISHED and not answer.unready
         if not answer.unready:
-            fileless = greatest == NO_FILES or (answer.wrote and history.gone)
+            fileless = greatest == NO_FILES or history.gone
             history.fileless = history.fileless + 1 if fileless else 0
         if answer.wrote:
             return Next.RESUME, ""
