@@ -40,17 +40,3 @@ def test_the_leaders_own_save_is_no_fall_in_load_before_a_booked_drop():
             break
     live.wait(12)
     assert fallen_mw(live, "e") < 0.5 * JOB_MW
-
-
-@known("a save's room is held until the job is seen near its past peak")
-def test_a_gang_that_saves_in_a_light_phase_keeps_no_other_job_from_being_launched():
-    gang = JobGroup("work", 1, nodes=5, pausable=False, checkpoint_every_s=15, checkpoint_gb=1)
-    live = LiveSite(8, jobs=(gang,), layout={"ramp_mw_per_s": 0.027})
-    live.wait(10)
-    draw(live, 5, 1800)
-    live.wait(3)
-    until_it_saves(live)
-    live.wait(2)
-    live.submit("new", pause="never")
-    live.wait(20)
-    assert live.cluster.plant.physics.running.sum() == 6

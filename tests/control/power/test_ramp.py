@@ -217,3 +217,25 @@ def test_unbroken_saves_do_not_keep_a_large_gang_from_coming_back():
     last = live.leader.ledger.state.jobs[2].checkpoint.number
     live.wait(15)
     assert live.leader.ledger.state.jobs[2].checkpoint.number > last
+
+
+@pytest.mark.parametrize("light_since", ["before", "the save"])
+def test_a_save_keeps_the_ramp_only_until_its_job_draws_what_it_did_before(light_since):
+    gang = JobGroup("work", 1, nodes=5, pausable=False, checkpoint_every_s=1e6, checkpoint_gb=1)
+    live = LiveSite(6, jobs=(gang,), layout={"ramp_mw_per_s": 0.027})
+    physics = live.cluster.plant.physics
+
+    def go_light():
+        for column in range(5):
+            physics.load(column, replace(WORK, busy_w=1800), 0.0)
+
+    if light_since == "before":
+        go_light()
+    live.wait(5)
+    live.ask(api.CheckpointJob(live.cluster.genesis.running[0].id))
+    while not physics.moving[0]:
+        live.wait(0.01)
+    go_light()
+    live.submit("new", pause="never")
+    live.wait(15)
+    assert physics.running.sum() == (6 if light_since == "before" else 5)

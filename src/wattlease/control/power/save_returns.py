@@ -28,6 +28,8 @@ class SaveReturns:
         self._token = np.zeros(servers, np.uint32)
         """Of the instance that has yet to come back; 0 if none."""
         self._asked_at, self._saving_at = np.full((2, servers), LONG_AGO)
+        self._before_w = np.full(servers, NEVER)
+        """What it was seen to draw as it was asked. A job in a light phase comes back to that."""
         self._held_until = np.full(servers, LONG_AGO)
         self.held_w = 0.0
 
@@ -45,6 +47,7 @@ class SaveReturns:
         allocations, now = snapshot.allocations, snapshot.now
         readings, idle_w = snapshot.envelope.fleet.readings[at], snapshot.inventory.idle_w[at]
         usual_w = np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at])
+        usual_w = np.minimum(usual_w, self._before_w[at])
         at_work = readings["draw_w"] - idle_w >= AT_WORK * (usual_w - idle_w)
         shown = readings["heard"] > self._saving_at[at] + snapshot.ratings.meter_lag_s
         # One that is leaving does not come back, and a paused one only by a raise.
@@ -67,13 +70,18 @@ class SaveReturns:
         small = rises_w <= SHARE * budget_w
         heads, rises_w = heads[small | alone], rises_w[small | alone]
         count = max(fitting(rises_w, SHARE * budget_w - self.held_w), not self.held_w)
-        self._open(np.isin(gangs.head, heads[:count]), snapshot)
+        admitted = np.isin(gangs.head, heads[:count])
+        # One that is not yet back from its last save does not show what it will come back to.
+        seen = admitted & snapshot.verified & (self._token != snapshot.allocations.token)
+        self._open(admitted, snapshot)
+        self._before_w[seen] = snapshot.envelope.mean_w[seen]
         self.held_w += float(rises_w[:count].sum())
         return heads[:count]
 
     def _open(self, servers: Mask, snapshot: FleetSnapshot) -> None:
         self._token[servers] = snapshot.allocations.token[servers]
         self._asked_at[servers] = self._saving_at[servers] = snapshot.now
+        self._before_w[servers] = NEVER
 
 
 def _rise_w(snapshot: FleetSnapshot) -> Floats:
