@@ -101,6 +101,9 @@ class Changes:
         tried &= (running | sliced[at]) & (standing.heard[at] > self.at[at] + self._tried_s)
         # An agent that has restarted reports no failure, whatever its meter shows.
         tried &= draw_w[at] <= cap_w * (1 + self._misread)
+        # Close under what the job wants, noise alone can give one such reading, so it takes two.
+        again = standing.heard[at] > self._failed_at[at] + self._timing.renew_s / 2
+        tried &= again | (draw_w[at] < low_w[at] * (1 - 2 * self._misread))
         # Once no limit holds it, the floors' cover for failed caps stands for it again.
         tried |= cap_w >= self._inventory.peak_w[at]
         self._failed_at[at[tried]] = LONG_AGO
@@ -216,6 +219,18 @@ class Changes:
         np.add.at(self._overcount_j, inventory.hall[new], over_w.clip(0) * for_s)
         self._started_at[shown] = LONG_AGO
         return at
+
+    def late_rises_w(self, standing: Standing, draws: Draws, among: Mask) -> float:
+        """What is still to come of the raised caps that are seen to rise more slowly than rated."""
+        ratings, cap_w = self._ratings, self._cap_w
+        young = self._capped_at > standing.now - ratings.cap_settle_s - ratings.cap_check_s
+        at = np.flatnonzero(young & (self.from_w < cap_w) & among & standing.running)
+        draw_w = self._reading_w[at]
+        due_w = self.falling_cap_w(at, standing.heard[at] - ratings.meter_lag_s)
+        due_w = np.minimum(due_w, draws.low_w[at])
+        late = draw_w > self.from_w[at] * (1 + self._misread)
+        late &= draw_w < due_w * (1 - self._misread - ratings.meter_noise)
+        return float((np.minimum(cap_w, draws.high_w)[at] - draw_w)[late].sum())
 
     def take_overcount_j(self) -> Floats:
         """By hall: energy in earlier snapshots that later news shows was not drawn."""

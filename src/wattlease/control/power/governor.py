@@ -117,6 +117,12 @@ def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
     return snapshot.gangs.size * steps_w[snapshot.gangs.heads] / 2
 
 
+def _late_rises_w(snapshot: FleetSnapshot) -> float:
+    """The ramp books a raise for its rated time, so what comes later needs room of its own."""
+    envelope, known = snapshot.envelope, snapshot.controlled & snapshot.measured
+    return envelope.changes.late_rises_w(envelope.standing, snapshot.likely, known)
+
+
 def _unmeasured_ripple_w(snapshot: FleetSnapshot, run: Mask) -> Floats | float:
     """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
     draws = snapshot.draws
@@ -221,7 +227,7 @@ class Governor:
             self._order_raises(raises, now)
         elif may_raise and len(raises.servers):
             # A promise to park, or a gang's launch, cannot wait for a slow program.
-            held_w = 0.0 if resuming.any() else self._saves.held_w
+            held_w = 0.0 if resuming.any() else self._saves.held_w + _late_rises_w(snapshot)
             raised = self._raise(raises, ripple_w, held_w, snapshot)
             if wanted:
                 self._relapses.note_raises(raised, snapshot)

@@ -9,9 +9,6 @@ QUICK = {60597, 66862, 65903, 905699, 908280}
 """One for each of: a boot, a dead server, a restore, a silent job's end and a late cancel."""
 SLOW = "process", "probes wait in turn for safe points, so the site is not steady within 300 s"
 OPEN = {
-    905444: ("envelope", "one noisy reading clears a stuck cap that is 6% under its job's draw"),
-    1008606: ("envelope", "a leader that has just thawed takes a server that went off to be on"),
-    47104435: ("ramp", "a cap that is slower than rated rises into a resume's second"),
     2001277: SLOW,
     2001630: SLOW,
 }
