@@ -120,6 +120,8 @@ def _full_swings_w(snapshot: FleetSnapshot) -> Floats:
 def _late_rises_w(snapshot: FleetSnapshot) -> float:
     """The ramp books a raise for its rated time, so what comes later needs room of its own."""
     envelope, known = snapshot.envelope, snapshot.controlled & snapshot.measured
+    # A raise straight to the peak is of a job whose draw is not yet known, and may stop anywhere.
+    known &= envelope.standing.cap_w < snapshot.inventory.peak_w
     return envelope.changes.late_rises_w(envelope.standing, snapshot.likely, known)
 
 

@@ -29,7 +29,7 @@ class SaveReturns:
         """Of the instance that has yet to come back; 0 if none."""
         self._asked_at, self._saving_at = np.full((2, servers), LONG_AGO)
         self._before_w = np.full(servers, NEVER)
-        """What it was seen to draw as it was asked. A job in a light phase comes back to that."""
+        """What it drew as it was asked, if it was in a light phase. It comes back to that."""
         self._held_until = np.full(servers, LONG_AGO)
         self.held_w = 0.0
 
@@ -45,10 +45,8 @@ class SaveReturns:
 
     def _follow(self, at: Ints, snapshot: FleetSnapshot) -> None:
         allocations, now = snapshot.allocations, snapshot.now
-        readings, idle_w = snapshot.envelope.fleet.readings[at], snapshot.inventory.idle_w[at]
-        usual_w = np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at])
-        usual_w = np.minimum(usual_w, self._before_w[at])
-        at_work = readings["draw_w"] - idle_w >= AT_WORK * (usual_w - idle_w)
+        readings = snapshot.envelope.fleet.readings[at]
+        at_work = _at_work(readings["draw_w"], snapshot, at, self._before_w[at])
         shown = readings["heard"] > self._saving_at[at] + snapshot.ratings.meter_lag_s
         # One that is leaving does not come back, and a paused one only by a raise.
         stays = (allocations.token == self._token) & snapshot.staying & snapshot.top_run
@@ -73,6 +71,7 @@ class SaveReturns:
         admitted = np.isin(gangs.head, heads[:count])
         # One that is not yet back from its last save does not show what it will come back to.
         seen = admitted & snapshot.verified & (self._token != snapshot.allocations.token)
+        seen &= ~_at_work(snapshot.envelope.mean_w, snapshot, slice(None), NEVER)
         self._open(admitted, snapshot)
         self._before_w[seen] = snapshot.envelope.mean_w[seen]
         self.held_w += float(rises_w[:count].sum())
@@ -86,3 +85,11 @@ class SaveReturns:
 
 def _rise_w(snapshot: FleetSnapshot) -> Floats:
     return np.minimum(snapshot.draws.high_w, snapshot.top_cap_w) - snapshot.inventory.idle_w
+
+
+def _at_work(
+    draw_w: Floats, snapshot: FleetSnapshot, at: Ints | slice, before_w: Floats | float
+) -> Mask:
+    usual_w = np.minimum(np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at]), before_w)
+    idle_w = snapshot.inventory.idle_w[at]
+    return np.greater_equal(draw_w - idle_w, AT_WORK * (usual_w - idle_w))
