@@ -16,3 +16,6 @@ inner links.
 library of 0.3.0 is as it was.
 
 **Tried.** Not built: refusing a file that has changed since the save. A program that always rewrites its file could then never checkpoint.
+
+**Mended.** A second model tester found saves that now failed, on a tight disk and in a read-only folder, and one that read 256 GiB of holes.
+The copy is made beside the folder and skips holes. A file that has no room or cannot be copied stays linked, so there the bug remains.

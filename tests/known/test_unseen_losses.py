@@ -1,5 +1,6 @@
 """Checkpoints that are taken for whole, and are not."""
 
+import shutil
 import subprocess
 import sys
 from contextlib import suppress
@@ -20,6 +21,7 @@ from tests.runner.test_habits import (
     tell,
 )
 from tests.runner.test_long_waits import hasten  # noqa: F401
+from wattlease.job import hard_links
 from wattlease.model.ports import SaveError
 
 KEEPER = "wattlease.runner.keeper"
@@ -145,3 +147,15 @@ def test_a_resume_that_has_unpacked_its_file_is_not_run_again_without_it(yard, h
         runner.save(2, hold=False)
         eventually(lambda: scan(runner).exit_code or runner.log(1).count("ready") == 3)
     assert runner.log(1).count("from nothing") == 1
+
+
+@known("to fail the save would stop the checkpoints of a program that never changes the file")
+def test_a_hard_linked_file_with_no_room_for_a_copy_does_not_change(tmp_path, monkeypatch):
+    (home := tmp_path / "checkpoint").mkdir()
+    (state := tmp_path / "state").write_text("at the save")
+    (home / "state").hardlink_to(state)
+    usage = shutil.disk_usage(home)._replace(free=0)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    hard_links.detach(home)
+    state.write_text("torn")
+    assert (home / "state").read_text() == "at the save"

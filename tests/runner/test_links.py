@@ -1,5 +1,6 @@
 """Links from a checkpoint to files that no other server has."""
 
+import shutil
 import time
 
 import pytest
@@ -87,3 +88,18 @@ def test_a_file_with_a_name_outside_the_checkpoint_is_copied_as_it_is(tmp_path):
     assert (now.st_mode, now.st_mtime_ns) == (was.st_mode, was.st_mtime_ns)
     assert (home / "b").read_bytes() == outside.read_bytes() and now.st_blocks * 512 < 1 << 20
     assert (len(list(home.iterdir())), home.stat().st_mtime_ns) == (4, folder.st_mtime_ns)
+
+
+@pytest.mark.parametrize("fault", ["little room", "an error"])
+def test_a_file_that_cannot_be_copied_stays_linked(tmp_path, monkeypatch, fault):
+    (home := tmp_path / "outbox/checkpoint").mkdir(parents=True)
+    (outside := tmp_path / "state").write_bytes(b"x" * 8192)
+    (home / "state").hardlink_to(outside)
+    if fault == "little room":
+        usage = shutil.disk_usage(home)._replace(free=8192)
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    else:
+        monkeypatch.setattr(shutil, "copystat", lambda *_: (tmp_path / "none").stat())
+    hard_links.detach(home)
+    assert (home / "state").samefile(outside)
+    assert {path.name for path in home.parent.rglob("*")} == {"checkpoint", "state"}

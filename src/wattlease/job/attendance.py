@@ -211,7 +211,7 @@ class GangMember:
         failed = self.on_any_rank(bool(cause))
         if self._speaks and not failed:
             cause = _failure(partial(self.links.make_portable, folder))
-            cause = cause or _failure(partial(hard_links.detach, folder))
+            hard_links.detach(folder)
         if failed or cause:
             self.fail(number, cause)
         else:
