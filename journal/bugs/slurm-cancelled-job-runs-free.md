@@ -14,3 +14,8 @@ needs that time to save, and the start that preempts it was granted as one that 
 
 **Cost.** One more `squeue` in each pass of an event. A frozen job that is cancelled in an event gets next to no time for its handler, as
 the manual always said. A job that is cancelled just before an event's hold still winds up freely.
+
+**Undone.** A reviewer saw a frozen job that was requeued killed without its save, which it had made before, though the event had room to
+freeze another. Lost work is the worse bug, so this one is open, in `tests/known/test_slurm_surprises.py`. Holding only sliced jobs that were
+cancelled for good was written and dropped: a handler that needs most of `KillWait` would still be cut short. Registering the job anew, with the
+greatest weight, would let the leader hold it only if nothing else would do. That was not tried.

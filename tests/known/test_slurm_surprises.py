@@ -38,3 +38,15 @@ def test_a_granted_job_stays_in_the_reservation_that_has_its_licences():
     world.run(3)
     require(world.cluster.reserved, "the job was not granted")
     assert world.slurm.jobs["1"].reservation == "licences"
+
+
+@known("held, it could not save before Slurm kills it")
+def test_a_job_that_is_cancelled_in_an_event_can_be_slowed_until_it_has_gone():
+    world = World()
+    world.slurm.add(1, "g1")
+    world.cluster.begin_event(60)
+    world.run(3)
+    require(world.registered(), "the job was not registered")
+    world.slurm.change("1", state="COMPLETING")
+    world.run(2)
+    assert world.registered()

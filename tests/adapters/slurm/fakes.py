@@ -50,7 +50,6 @@ class FakeSlurm:
     def __init__(self) -> None:
         self.now = EPOCH
         self.jobs: dict[str, QueueEntry] = {}
-        self.completing: list[QueueEntry] = []
         self.more_nodes: list[SlurmNode] = []
         self.features: frozenset[str] = frozenset()
         self.step_list: list[JobStep] = []
@@ -131,11 +130,8 @@ class FakeSlurm:
         return value
 
     def placed(self):
-        jobs = [job for job in self.jobs.values() if job.state != "PENDING"]
+        jobs = [job for job in self.jobs.values() if job.state not in ("PENDING", "COMPLETING")]
         return self._answer([replace(job, ends_at=job.started_at + job.limit_s) for job in jobs])
-
-    def ending(self):
-        return self._answer(self.completing)
 
     def whole_job(self, id):
         return [job for job in self.placed() if job.whole == self.jobs[id].whole]

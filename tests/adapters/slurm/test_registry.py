@@ -139,19 +139,11 @@ def test_a_job_that_is_joined_before_a_booking_is_registered_as_it_now_is(world)
     assert world.registered() == [("slurm:1", "g1", "never")]
 
 
-@pytest.mark.parametrize(("event_s", "preempted"), [(60, False), (60, True), (0, False)])
-def test_a_job_that_is_cancelled_in_an_event_is_held_until_it_has_gone(world, event_s, preempted):
-    slurm = world.slurm
-    slurm.add(1, "g1", "g2")
-    world.run()
-    world.cluster.begin_event(event_s)
-    cancelled = msgspec.structs.replace(slurm.jobs.pop("1"), preempted=preempted)
-    for nodes in (("g1", "g2"), ("g2",)):
-        slurm.completing = [msgspec.structs.replace(cancelled, state="COMPLETING", nodes=nodes)]
-        world.run(2)
-        assert world.registered() == [("slurm:1", *nodes, "freeze")] * (
-            event_s > 0 and not preempted
-        )
-    slurm.completing = []
+def test_a_job_that_slurm_has_told_to_end_is_thawed_to_save_in_an_event(world):
+    world.slurm.add(1, "g1")
+    world.cluster.begin_event(60)
+    world.run(3)
+    assert world.registered()
+    world.slurm.change("1", state="COMPLETING")
     world.run()
     assert world.registered() == []

@@ -13,7 +13,6 @@ from wattlease.adapters.slurm.ports import (
     ClusterApi,
     LogPort,
     Policy,
-    QueueEntry,
     Slurm,
     SlurmError,
 )
@@ -103,15 +102,12 @@ class SlurmAdapter:
         self._registry.may_shrink = self._grants.may_spare = in_use >= BOUNDS_FROM_FORMAT
         with self._trying("register_jobs", now):
             spared, starts = self._limits.spared(view), self._starts
-            held = self._held(view) if starts.in_event else []
-            self._registry.update(view.jobs, spared, starts.starting, held, starts.next_at, now)
+            self._registry.update(
+                view.jobs, spared, starts.starting, starts.in_event, starts.next_at, now
+            )
         if holds is not None:
             with self._trying("admit_jobs", now):
                 self._starts.admit(holds, self._registry.registered(), view)
-
-    def _held(self, view: SlurmView) -> list[QueueEntry]:
-        """A job may work on until `KillWait` is over. One that is preempted needs that to save."""
-        return [job for job in self._slurm.ending() if not job.preempted] + view.jobs
 
     def _report(self, view: SlurmView) -> list[HoldSpan]:
         answer = self._cluster.report_occupancy(view.occupancy(self._site.index_of), self._fault())

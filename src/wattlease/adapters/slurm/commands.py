@@ -58,9 +58,6 @@ class SlurmCommands:
             raise
         return self._queue(PLACED, f"--jobs={jobs[0].het_id}") if jobs and jobs[0].het_id else jobs
 
-    def ending(self) -> list[QueueEntry]:
-        return self._queue("COMPLETING")
-
     def pending(self) -> list[QueueEntry]:
         jobs = self._queue("PENDING")
         # Only the short format has the excluded nodes, and only the long one the AdminComment.

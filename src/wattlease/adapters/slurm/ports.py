@@ -190,9 +190,6 @@ class Slurm(Protocol):
     def whole_job(self, id: str) -> list[QueueEntry]:
         """Its part of `placed`, with its other components, for far less of slurmctld's time."""
 
-    def ending(self) -> list[QueueEntry]:
-        """Those that have been told to end, with the nodes on which they may still be running."""
-
     def pending(self) -> list[QueueEntry]:
         """Of an array, only the tasks that are next."""
 

@@ -84,14 +84,14 @@ class Registry:
         jobs: list[QueueEntry],
         spared: Collection[str],
         starting: Collection[str],
-        held: list[QueueEntry],
+        holding: bool,
         hold_at: float,
         now: float,
     ) -> None:
         """`spared` has the ids of the jobs that must not be slowed.
 
         An event counts on those that are still running at `hold_at`, and on the grants of those
-        whose handles are in `starting`. Those in `held` keep the registrations that they have.
+        whose handles are in `starting`.
         """
         try:
             if not 0 < self._reread_at - now <= REREAD_S:
@@ -99,7 +99,8 @@ class Registry:
             reaching = [job for job in jobs if job.ends_at > hold_at]
             self._rules.count_on(reaching, self._specs(), starting)
             wanted, by_id = self._wanted(jobs, spared), {job.id: job for job in jobs}
-            self._let_go(wanted, {job.id: job.nodes for job in held}, spared)
+            unchanging = jobs if holding else []
+            self._let_go(wanted, {job.id: job.nodes for job in unchanging}, spared)
             if self._stopping != set():
                 stopping = slurm_jobs(self._cluster, "stopping")
                 self._stopping = {server for view in stopping for server in view.servers}
