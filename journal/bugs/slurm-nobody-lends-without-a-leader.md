@@ -20,3 +20,8 @@ cut off gains the time though its cap did not slow it, since no agent can tell.
 **Tried.** Rejected on paper: a lottery that picks a few servers to lend to the whole site. One server that is cut off would then lengthen
 every job, and among 12,000 it would wait hours for its turn. One pass was not enough on real Slurm: a step is lifted only once its job has
 the note, which took another 50 s.
+
+**Mended.** At first the child took nothing back. A reviewer cut a server off for 45 s with the adapter dead, and its job kept 11 minutes, enough
+to run into a booking that had counted on its end. So when the slowing is over, the child settles the loans that it began and nobody has added
+to. The job keeps one more turn, since another of its servers may still be cut off. If the agent dies, or Slurm does not answer then, the loan
+stays. `test_once_the_slowing_is_over_a_job_keeps_only_the_time_that_it_lost` shows it.

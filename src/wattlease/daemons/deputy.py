@@ -52,6 +52,7 @@ class Deputy:
         with subprocess.Popen(command, stdin=subprocess.PIPE) as child:
             while not over.wait(RESTART_S) and child.poll() is None:
                 pass
+            child.communicate(b"over")
 
 
 def _program(name: str, *arguments: str) -> list[str]:

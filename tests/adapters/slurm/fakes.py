@@ -134,7 +134,9 @@ class FakeSlurm:
         return self._answer([replace(job, ends_at=job.started_at + job.limit_s) for job in jobs])
 
     def whole_job(self, id):
-        return [job for job in self.placed() if job.whole == self.jobs[id].whole]
+        return [
+            job for job in self.placed() if id in self.jobs and job.whole == self.jobs[id].whole
+        ]
 
     def pending(self, asked=True):
         jobs = [job for job in self.jobs.values() if job.state == "PENDING"]

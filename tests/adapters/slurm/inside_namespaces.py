@@ -185,6 +185,11 @@ def test_a_server_with_no_leader_lends_time_to_its_own_jobs(yard, tmp_path):
         deputy.cover(True, True, 10)
         eventually(lambda nodes=nodes: lent() == nodes, 90)
     eventually(lambda: all(step.limit_min > 8 for step in commands.steps()), 90)
+    deputy.cover(False, False, 11)
+    noted = ["g1", "g2"]
+    eventually(
+        lambda: sorted(x.nodes[0] for x in commands.placed() if x.admin_comment) == noted, 90
+    )
 
 
 def test_under_a_hold_the_queue_keeps_its_order_its_preemption_and_its_users(yard):

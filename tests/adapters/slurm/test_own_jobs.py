@@ -19,6 +19,7 @@ def cover(world, turns, every_s=AGAIN_S, adapter=False):
     for _ in range(turns):
         own.lend([job.id for job in slurm.placed() if "g1" in job.nodes], lambda: slurm.now)
         world.run(int(every_s), adapter=adapter)
+    return own
 
 
 @pytest.mark.parametrize("every_s", [AGAIN_S, AGAIN_S + 2 * LONGEST_SPREAD_S])
@@ -47,6 +48,31 @@ def test_the_adapter_leaves_a_job_the_time_for_which_its_server_slowed_it(world,
     world.run()
     job = world.slurm.jobs["1"]
     assert (job.limit_min, job.admin_comment) == (60 + 34, "ours")
+
+
+@pytest.mark.parametrize(("turns", "kept_min"), [(1, 1), (20, 17)])
+def test_once_the_slowing_is_over_a_job_keeps_only_the_time_that_it_lost(world, turns, kept_min):
+    slurm = world.slurm
+    slurm.add(1, "g1", limit_min=60, admin_comment="ours")
+    slurm.add(2, "g1", limit_min=60)
+    slurm.step_list = [JobStep("1", "0", 30, slurm.now)]
+    own = cover(world, turns)
+    del slurm.jobs["2"]
+    own.settle(lambda: slurm.now)
+    assert (slurm.jobs["1"].limit_min, slurm.jobs["1"].admin_comment) == (60 + kept_min, "ours")
+    assert slurm.step_list[0].limit_min == 30 + kept_min
+
+
+@pytest.mark.parametrize("adapter_first", [True, False])
+def test_what_the_adapter_has_lent_is_not_taken_back(world, adapter_first):
+    world.slurm.add(1, "g1", limit_min=60)
+    world.cluster.begin_event(1800)
+    world.run(3, adapter=adapter_first)
+    own = cover(world, 1)
+    world.run(3)
+    before = world.slurm.jobs["1"]
+    own.settle(lambda: world.slurm.now)
+    assert world.slurm.jobs["1"] == before and before.limit_min > 90
 
 
 def test_nothing_is_changed_that_the_adapter_has_lent(world):

@@ -9,13 +9,7 @@ from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import HoldSpan
 from wattlease.adapters.slurm.limits import TimeLimits
 from wattlease.adapters.slurm.loans import UpcomingEvents
-from wattlease.adapters.slurm.ports import (
-    ClusterApi,
-    LogPort,
-    Policy,
-    Slurm,
-    SlurmError,
-)
+from wattlease.adapters.slurm.ports import ClusterApi, LogPort, Policy, Slurm, SlurmError
 from wattlease.adapters.slurm.registry import Registry, slurm_jobs
 from wattlease.adapters.slurm.rules import JobRules, SlurmSettings
 from wattlease.adapters.slurm.slowing import Slowing, upcoming_of
