@@ -4,8 +4,9 @@ import pytest
 
 from tests.known.marks import known, setting_up
 from tests.runner.conftest import yard  # noqa: F401
-from tests.runner.harness import eventually, scan
-from tests.runner.test_habits import job, sees_hidden_codes, tell
+from tests.runner.harness import eventually, scan, snapshot
+from tests.runner.test_habits import job, kept, sees_hidden_codes, starts, tell
+from wattlease.model.ports import SaveError
 
 BODY = """
 if sys.argv[1:]:
@@ -36,3 +37,21 @@ def test_a_save_counts_though_a_sidecar_prints_during_it_and_then_crashes(yard):
         runner = tell(yard, spec, hold=True, word="watching")
         eventually(lambda: scan(runner).exit_code or scan(runner).held)
     assert runner.snapshot(1)
+
+
+@pytest.mark.full
+@known("its last task looks like a saved file that a resume has unpacked, and its results a log")
+def test_a_queue_that_has_deleted_its_last_task_and_added_a_line_has_saved(yard):  # noqa: F811
+    body = "os.path.exists('todo') or (os.mkdir('todo'), save('todo/a'), save('todo/b'))"
+    body += "\nlisten(); wait(); task = min(Path('todo').iterdir()); task.unlink()"
+    body += "\nprint(task.name, file=open('results', 'a'), flush=True)"
+    cause = ""
+    with setting_up():
+        runner = tell(yard, job(yard, body, files=("todo", "results")))
+        assert kept(runner, "results") == "a\n" and starts(runner, 2)
+        runner.save(2, hold=True)
+        try:
+            snapshot(runner, 2)
+        except SaveError as error:
+            cause = str(error)
+    assert not cause
