@@ -75,4 +75,5 @@ Some answers are more cautious than they were, which is a cost and no weaker pro
 | the 26 ms | A margin in the pattern would lengthen the thinnest slice by a fifth. The leader and agents of two releases would then disagree on what it draws |
 | the keys of an agent that is not root | It cannot change a job's user. A mount namespace could hide the folder, but the job could still rewrite the agent's own files |
 | a site file's owner after an enrolment | To keep it would let a relay's user edit the `shutdown` command of a root agent |
+| a cancelled Slurm job that runs free in an event | [To hold it](bugs/slurm-cancelled-job-runs-free.md) cost a requeued job its save, so that fix was undone |
 | an old certificate | [Each way](bugs/old-certificate-outlives-rotation.md) needs something new on every client |

@@ -30,3 +30,17 @@ def test_a_job_with_seconds_left_outlasts_a_pause_with_no_adapter_and_no_leader(
     world.run(int(PAUSED_S), adapter=False)
     own.lend(world.running(), lambda: world.slurm.now)
     assert world.running()
+
+
+@known("a server with no lease knows of no booking, and only its own agent takes a loan back")
+def test_a_servers_own_loan_carries_no_job_into_a_booking_though_its_agent_dies():
+    world = World(default={"pause": "never"})
+    world.cluster.book(1500, 60)
+    world.slurm.add(1, limit_min=18)
+    world.run(5)
+    require(world.running() and not world.cluster.asked, "the job did not start freely")
+    own = OwnJobs(world.slurm, world.slurm.jobs["1"].nodes[0], world.slurm.now, lambda *_, **__: 0)
+    world.run(40, adapter=False)
+    own.lend(world.running(), lambda: world.slurm.now)
+    world.run(1500 - 45, adapter=False)
+    assert not world.running()
