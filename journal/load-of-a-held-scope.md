@@ -14,4 +14,4 @@ would make every second event of a pair `unknown`. A frozen meter stands in both
 **Tried.** To follow a moved job from its first reading. A job that reads its input again after our own move then looks like a fall in load, so it is
 followed only once it is back at its figure.
 
-**Cost.** Four bytes a server to each follower, once a second while a scope is held: 48 kB a second at 12,000 servers. In format 3 they are not sent.
+**Cost.** Six bytes a server to each follower, once a second while a scope is held: 72 kB a second at 12,000 servers. In format 3 they are not sent.

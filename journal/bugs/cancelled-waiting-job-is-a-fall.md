@@ -10,4 +10,4 @@
 
 **Test.** `test_to_cancel_a_job_that_waits_is_no_fall_in_load`, in `tests/control/metering/test_load_at_start.py`.
 
-**Cost.** None measured. A leader that takes over in a hold still takes every waiting job to be in the load.
+**Cost.** None measured.

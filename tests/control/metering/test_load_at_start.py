@@ -199,7 +199,9 @@ def test_a_drop_whose_start_is_older_than_the_record_is_refused():
     assert live.event("recent", 300, notice_s=-120, drop_mw=0.002).target_mw
 
 
-@pytest.mark.parametrize(("held", "failover"), [(False, False), (False, True), (True, False)])
+@pytest.mark.parametrize(
+    ("held", "failover"), [(False, False), (False, True), (True, False), (True, True)]
+)
 def test_to_cancel_a_job_that_waits_is_no_fall_in_load(held, failover):
     live = LiveSite(8, jobs=(JobGroup("work", 1, 4), JobGroup("work", 4)))
     gang = next(x for x in live.leader.ledger.state.jobs.values() if x.spec.servers == 4)
@@ -258,3 +260,19 @@ def test_a_light_phase_that_passes_under_a_cap_is_no_fall_in_load(passes, failov
         draw_less(live, light, by_w=-4000)
     live.wait(25)
     assert fallen_mw(live, "e") == pytest.approx(0 if passes else 0.012, abs=0.001)
+
+
+def test_a_light_job_that_ends_in_a_failover_falls_only_once():
+    live = LiveSite(12, layout={"halls": 2})
+    assert live.event("e", 5, notice_s=30, drop_mw=0.002).result == "accepted"
+    assert live.event("first", 2, hold_s=90, hall="0", drop_mw=0.002).result == "accepted"
+    light = np.flatnonzero(live.leader.inventory.hall == 1)[:3]
+    draw_less(live, light)
+    live.wait(15)
+    jobs = [live.leader.allocations.job_on(server).id for server in light]
+    live.leader.power_recorder.note_demand = lambda *_, **__: None
+    live.ask_together([api.CancelJob(name) for name in jobs])
+    live.wait(2)
+    live.cluster.leader().kill()
+    live.wait(16)
+    assert fallen_mw(live, "e") == pytest.approx(3 * JOB_MW, rel=0.05)

@@ -25,6 +25,10 @@ Span = tuple[float, float, float, float]
 """A calendar time, the seconds before it that a reading covers, the reading, and the demand."""
 
 
+Waiting = tuple[int, int, float, float]
+"""A job on no server, its hall, what it has in the load beyond its rating, and for how long."""
+
+
 class Second(Struct, frozen=True, array_like=True):
     """One reading, or the mean of a second's. Each list has the halls, and then the site."""
 
@@ -82,6 +86,7 @@ class BaselineSync(Struct, frozen=True, array_like=True, tag="c.pulse"):
     lighter_w: list[float] = []
     counted_kw: bytes = b""
     """While a scope is held: `History.counted_w`, in two bytes a figure."""
+    waiting: list[Waiting] = []
 
 
 class ScopeLoad(NamedTuple):
@@ -107,7 +112,8 @@ class History:
         self._lighter_w = np.zeros(halls + 1)
         """By scope: how much less its load has come to want while it is held."""
         self.counted_w: Floats | None = None
-        """What each server has in the load: one row for jobs, and one for other load."""
+        """What each server has in the load: its job, other load, and its job's rating."""
+        self.waiting: list[Waiting] = []
         self.left: set[tuple[int, int]] = set()
         """Jobs, and the halls that they left while those were held."""
         self.acting: list[tuple[str, int]] = []
@@ -247,6 +253,7 @@ class History:
             dict(self.cap_settle_s),
             self._lighter_w.tolist(),
             packed(self.counted_w if self.held.any() else None),
+            self.waiting if self.held.any() else [],
         )
 
     def follow(self, baseline_sync: BaselineSync) -> None:
@@ -267,7 +274,7 @@ class History:
         self.acting, self.cap_settle_s = baseline_sync.acting, dict(baseline_sync.cap_settle_s)
         self._inherited_w[:] = baseline_sync.inherited_w or self._moved_w
         self._lighter_w[:] = baseline_sync.lighter_w or 0.0
-        self.counted_w = _unpacked(baseline_sync.counted_kw)
+        self.counted_w, self.waiting = _unpacked(baseline_sync.counted_kw), baseline_sync.waiting
         self._demand_w[:] = [spans[-1][-1] if spans else 0.0 for spans in baseline_sync.free]
         for second in baseline_sync.seconds:
             if not self.seconds or second.calendar_s > self.seconds[-1].calendar_s:
@@ -286,7 +293,7 @@ def packed(counted_w: Floats | None) -> bytes:
 def _unpacked(counted_kw: bytes) -> Floats | None:
     if not counted_kw:
         return None
-    return np.frombuffer(counted_kw, "<f2").astype(float).reshape(2, -1) * 1e3
+    return np.frombuffer(counted_kw, "<f2").astype(float).reshape(3, -1) * 1e3
 
 
 def _mean(readings: list[Second]) -> Second:

@@ -42,6 +42,9 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
             inherited_w=moved(told.inherited_w),
             lighter_w=moved(told.lighter_w),
             counted_kw=packed(_renumbered(history.counted_w, old, site)) * bool(told.counted_kw),
+            waiting=[
+                (x[0], was_at.index(x[1]), x[2], x[3]) for x in told.waiting if x[1] in was_at
+            ],
             left=[(job, was_at.index(hall)) for job, hall in told.left if hall in was_at],
             held=[all(told.held) if at is None else told.held[at] for at in was_at[:-1]],
             contact=told.contact and replace(told.contact, power_w=moved(told.contact.power_w)),

@@ -8,7 +8,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, sum_by
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.metering.history import History
+from wattlease.control.metering.history import History, Waiting
 from wattlease.control.power.limits import BASELINE_S
 from wattlease.model.leases import Phase
 
@@ -42,11 +42,14 @@ class _Away:
 
 
 class Turnover:
-    def __init__(self, servers: int, inherited_w: Floats | None) -> None:
-        """`inherited_w` is the last leader's `counted_w`, if it left a scope held."""
-        if inherited_w is None or inherited_w.shape[1] != servers:
-            inherited_w = np.zeros((2, servers))
-        jobs_w, strays_w = inherited_w
+    def __init__(self, servers: int, history: History) -> None:
+        """It goes on from the last leader's figures, if that left a scope held."""
+        inherited_w, held = history.counted_w, history.held.any()
+        if not held or inherited_w is None or inherited_w.shape[1] != servers:
+            inherited_w = np.zeros((3, servers))
+        jobs_w, strays_w, rated_w = inherited_w
+        self._left_w = (jobs_w - rated_w) * (jobs_w > 0) * (abs(jobs_w - rated_w) > NOISE * rated_w)
+        """`_beyond_w` as inherited, for the jobs that have left by the first look."""
         self._inherited_w = jobs_w
         self._number = np.zeros(servers, int)
         self._seconds_w = np.zeros((SECONDS, servers), np.float32)
@@ -63,14 +66,18 @@ class Turnover:
         """Its job was sent away in a hold. Until it is back at work, its low draw is our doing."""
         self._usual_w: dict[int, float] = {}
         """The same for each workload: the mean of its jobs, when it last had any."""
-        self._away: dict[int, _Away] = {}
+        self._away: dict[int, _Away] = (
+            {job: _Away(hall, w, s) for job, hall, w, s in history.waiting} if held else {}
+        )
         """By number: the jobs that have left their servers, and wait."""
         self._stray_w = strays_w
         """What load of no known job has in its hall's free readings."""
         self._gone = np.zeros(servers, bool)
         self._noted_at = LONG_AGO
-        self.counted_w = np.array([jobs_w, strays_w])
-        """By server: its job's draw, or 0 if that is a guess, and then its stray load."""
+        self.counted_w = inherited_w
+        """By server: its job's draw, or 0 if that is a guess; its stray load; its job's rating."""
+        self.waiting: list[Waiting] = []
+        """Of `_away`, those that are far from their ratings."""
 
     def note(
         self, snapshot: FleetSnapshot, busy: Mask, declared_w: Floats, history: History
@@ -99,7 +106,9 @@ class Turnover:
         if first:
             self._unheld_w = np.maximum(self._unheld_w, self._expected_w(snapshot, declared_w))
         strays = self._note_strays(snapshot, ~held[inventory.hall])
+        self._left_w = self._left_w * ~busy * first
         waiting = self._note_waiting(snapshot, held)
+        ended_w += inventory.by_hall(self._left_w)
         lighter_w: Floats = np.zeros(inventory.halls)
         if not first:
             followed = busy if free else busy & _unrestrained(snapshot)
@@ -115,7 +124,7 @@ class Turnover:
         self._number, self._noted_at = number, snapshot.now
         sure = busy & (self._home == inventory.hall) & ~self._loading & ~self._guessed.any(axis=0)
         jobs_w = (declared_w + self._beyond_w) * sure
-        self.counted_w = np.array([jobs_w, self._stray_w * ~self._gone])
+        self.counted_w = np.array([jobs_w, self._stray_w * ~self._gone, declared_w])
         return LoadChange(ended_w + crossed_w + strays.ended_w + waiting.ended_w, lighter_w)
 
     def _take_back(
@@ -204,19 +213,26 @@ class Turnover:
         """A job that waits is declared where it last was, and drops out of free readings."""
         inventory, first = snapshot.inventory, self._noted_at == LONG_AGO
         ended_w, lighter_w = np.zeros((2, inventory.halls))
+        self.waiting = []
         for number, job in snapshot.allocations.interrupted.items():
             if (server := inventory.site.index_of.get(job.servers[0])) is None:
                 continue
             hall, declared_w = int(inventory.hall[server]), snapshot.demand_w(job.spec, server)
             if (away := self._away.get(number)) is None:
-                counted = held[hall] and (first or job.why in ("moved", "parked"))
-                self._away[number] = _Away(hall) if counted else _Away(hall, -declared_w, 0.0)
+                counted = bool(held[hall]) and (first or job.why in ("moved", "parked"))
+                away = _Away(hall) if counted else _Away(hall, -declared_w, 0.0)
+                self._away[number], index_of = away, inventory.site.index_of
+                at = [index_of[name] for name in job.servers if name in index_of]
+                away.beyond_w += float(self._left_w[at].sum()) * counted
+                self._left_w[at] *= not counted
                 ended_w[hall] += 0.0 if first or counted else declared_w
             elif away.counted_s and not (held[hall] or held[away.hall]):
                 free_s = min(snapshot.now - self._noted_at, away.counted_s)
                 less_w = (declared_w + away.beyond_w) * free_s / away.counted_s
                 away.beyond_w, away.counted_s = away.beyond_w - less_w, away.counted_s - free_s
                 lighter_w[away.hall] += less_w
+            if abs(away.beyond_w) > NOISE * declared_w:
+                self.waiting.append((number, away.hall, float(away.beyond_w), away.counted_s))
         return LoadChange(ended_w, lighter_w)
 
 
