@@ -10,7 +10,7 @@
 **Fix.** In an event a job keeps its registration on each node on which it is still completing. One that was preempted does not, since it
 needs that time to save, and the start that preempts it was granted as one that can only be capped.
 
-**Test.** `test_a_job_that_is_cancelled_in_an_event_is_held_until_it_has_gone`.
+**Test.** `test_a_job_that_is_cancelled_in_an_event_can_be_slowed_until_it_has_gone`, which is expected to fail.
 
 **Cost.** One more `squeue` in each pass of an event. A frozen job that is cancelled in an event gets next to no time for its handler, as
 the manual always said. A job that is cancelled just before an event's hold still winds up freely.
