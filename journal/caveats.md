@@ -76,4 +76,5 @@ Some answers are more cautious than they were, which is a cost and no weaker pro
 | the keys of an agent that is not root | It cannot change a job's user. A mount namespace could hide the folder, but the job could still rewrite the agent's own files |
 | a site file's owner after an enrolment | To keep it would let a relay's user edit the `shutdown` command of a root agent |
 | a cancelled Slurm job that runs free in an event | [To hold it](bugs/slurm-cancelled-job-runs-free.md) cost a requeued job its save, so that fix was undone |
+| a routine save just before a booked drop | A fix passed its test, but changes most simulated runs, and there was no time to judge them again |
 | an old certificate | [Each way](bugs/old-certificate-outlives-rotation.md) needs something new on every client |
