@@ -444,7 +444,7 @@ class Leader:
         self._time_limits.tick(snapshot)
         self._deputies.tick(snapshot)
         self.prober.tick(snapshot)
-        limited = bool(self.commitments.begun(now))
+        limited = bool(self.commitments.begun(now)) or self.commitments.takes_load_soon(now)
         self._checkpoints.tick(snapshot, limited, self.evacuation.parking, self.evacuation.needs)
         self._move_and_start(snapshot)
         self.sleep.tick(snapshot, self.evacuation.sleepy, self.may_raise(now))

@@ -19,6 +19,8 @@ EARLY_S = 0.06
 LINGER_S = 0.25
 """A limit is kept this long past its window, for the difference between calendars."""
 POSTPONED_S = 1.0
+DIP_S = 60.0
+"""A job that idles for a save is taken to be back at work, for a whole baseline, within this."""
 ROOM_S = 5.0
 """Room is kept for this long after it was last asked for. A client asks again sooner."""
 CALENDAR_SLIP_S = 0.01
@@ -72,6 +74,10 @@ class Commitments:
 
     def any_begun(self, now: LeaseTime) -> bool:
         return any(self.has_begun(limit, now) for limit in self.near)
+
+    def takes_load_soon(self, now: LeaseTime) -> bool:
+        """Whether a dip that began now could be in the load from which a drop is owed."""
+        return any(x.follows_load and now < x.start < now + DIP_S for x in self.near)
 
     def governed(self, now: LeaseTime) -> list[Limit]:
         """Those that have begun, less any room that is being made."""

@@ -1,10 +1,9 @@
-"""Routine checkpoints that get in the way of an event, or of other jobs."""
+"""Routine checkpoints keep clear of the seconds from which a booked drop is owed."""
 
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.control.power.test_booked_drops import JOB_MW, fallen_mw
-from tests.known.marks import known, require
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -22,7 +21,6 @@ def draw(live, servers, busy_w):
         live.cluster.plant.physics.load(server, replace(WORK, busy_w=busy_w), 0.0)
 
 
-@known("routine saves wait only once an event has begun")
 def test_the_leaders_own_save_is_no_fall_in_load_before_a_booked_drop():
     gang = JobGroup("work", 1, nodes=5, pausable=False, checkpoint_every_s=40, checkpoint_gb=1)
     others = JobGroup("work", 7, pausable=False, checkpoint_every_s=1e6)
@@ -30,7 +28,7 @@ def test_the_leaders_own_save_is_no_fall_in_load_before_a_booked_drop():
     until_it_saves(live)
     live.wait(15)
     event = live.event("e", 10, notice_s=35, drop_mw=0.002)
-    require(event.result == "accepted", event.reason)
+    assert event.result == "accepted"
     for _ in range(700):
         live.wait(0.05)
         if live.cluster.plant.physics.moving[0]:
@@ -40,3 +38,4 @@ def test_the_leaders_own_save_is_no_fall_in_load_before_a_booked_drop():
             break
     live.wait(12)
     assert fallen_mw(live, "e") < 0.5 * JOB_MW
+    assert until_it_saves(live) < 200

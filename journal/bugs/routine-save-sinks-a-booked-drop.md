@@ -1,0 +1,13 @@
+# The leader's own routine save sank a booked drop
+
+**Found by.** an independent model tester of events, on real daemons
+
+**How it showed.** A gang that idles while it saves was told to 13 s before a booked start. The load was 21 kW lower for it, and the drop was missed.
+
+**Cause.** Routine saves waited only once an event had begun.
+
+**Fix.** They wait in the minute before a booked drop starts too, as the measuring of stops does.
+
+**Test.** `tests/control/jobs/test_saves_before_a_drop.py`.
+
+**Cost.** Such a save is up to one period late. One that is a period late already, that an operator asks for, or that takes over 50 s can still lower the load.
