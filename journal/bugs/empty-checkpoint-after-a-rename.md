@@ -23,3 +23,7 @@ save. A kept log that the program begins afresh at each start still passes for a
 missed while others of its kind are untouched. It also found three holes: a file that is opened empty, a rank beside another's save, and a
 resume that starts from nothing when its file is gone. An empty file now counts as gone, no rank is excused, and a single renamed file is put
 back. After an unpacking, or a rename of several files, such a resume still starts from nothing.
+
+**Still open.** An independent model tester broke the rule that tells a queue's finished task from a saved file, in both directions. `restart.dat` renamed beside an unchanged `mesh.dat`
+passes for a task, so the job went from step 400 to 0; the first form of this fix had caught that. Tasks called `task.00001` pass for saved files, so their queue cannot save.
+Names cannot decide this. Looking first for the file's inode under another name in its own folder would mend the first case, and has not been tried. `tests/known/test_taken_files.py`.

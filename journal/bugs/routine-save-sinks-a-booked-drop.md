@@ -11,3 +11,7 @@
 **Test.** `tests/control/jobs/test_saves_before_a_drop.py`.
 
 **Cost.** Such a save is up to one period late. One that is a period late already, that an operator asks for, or that takes over 50 s can still lower the load.
+
+**Still open.** Another independent model tester showed that the wait can do harm. A save with a period of 45 s fell due 57 s before the start, waited its one period, and began 12 s before it.
+That drop was missed, and had been kept before this fix. The fix stays, since the old miss took any period, and this one takes a period under a minute or a save that is already late.
+The wait should end at the start, not after a period. `tests/known/test_routine_saves.py`.
