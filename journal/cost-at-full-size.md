@@ -12,3 +12,9 @@ booked drops, cover, meters and the ramp. Those have been run at this size only 
   Three runs cannot say whether it has become more likely.
 - A round of the four drills took 296 s, where it took 240, and 37% more CPU in all. The length of each scenario is fixed, so the time goes on
   becoming steady: a site comes up from its safe caps at the slower ramp.
+
+## Later, at `278a290`
+
+One run each of `scenarios/halvard.toml` and `scenarios/failsafe.toml`, on 8 cores of a machine whose other cores were busy. Both passed.
+The typical event was accepted in 0.4 s, reached its target in 1.7 s and cost 7.1% of throughput. Recovery took 24.2 s, and power rose at 0.57 MW/s at most.
+One run with no old side is no comparison, so the manual's figures were left as they are.

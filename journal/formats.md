@@ -15,7 +15,7 @@
 inherits the rules for lost digests and second relays. The leader keeps none of this in the log and counts only word from the last `lease_s`,
 because a daemon that is down may come back rolled back.
 
-**A race remains.** A daemon can be rolled back within `lease_s` of its last word, just as the last other one is upgraded. No protocol can tell that from a
+**A race remained,** until [each daemon was heard once more](bugs/rolled-back-as-the-format-rose.md). A daemon can be rolled back within `lease_s` of its last word, just as the last other one is upgraded. No protocol can tell that from a
 rollback a moment after the raise, so both are made harmless in the same way: a daemon that is too old stops. A crash is the fault that is tested most.
 A controller applies a committed entry before it acknowledges it as durable, so one that is too old is not added as a member.
 

@@ -17,4 +17,8 @@ and now counts that error at once.
 
 **Tried.** Failing every command that has waited a second would keep a slow BMC that works stuck for good, since each check queues another.
 
-**Undone.** It made [healthy servers with a slow BMC read `stuck`](slow-bmc-reads-stuck.md), so this bug is open and its test is an expected failure.
+**Undone.** It made [healthy servers with a slow BMC read `stuck`](slow-bmc-reads-stuck.md), so it was fixed again.
+
+**Second fix.** A late answer counts for nothing at the checks. Beside them runs one timer: a lower cap that the device has still not accepted
+when the third check is due makes the server stuck. A slow BMC that answers within 7.5 s sees the same commands and counts as before.
+`tests/daemons/test_every_fault.py` has this fault at every call, beside each fault of the disk.

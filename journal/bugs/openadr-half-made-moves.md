@@ -1,6 +1,6 @@
 # OpenADR: a refused modification left some intervals moved
 
-**Found by.** The fixer of [the mending](../openadr-mending.md), who left it open.
+**Found by.** The work on [the mending](../openadr-mending.md), which left it open.
 
 **How it showed.** Two booked intervals were to move by 100 s. The second moved, the first was refused, and so was the second's way back.
 The grid had optOut, and its old promise was not in the log. The same followed a death between the two moves.
@@ -19,3 +19,7 @@ calls for one.
 
 **Tried.** Keeping the new parts is simpler, but the manual promises that an interval keeps its id. Making the last move directly saves a
 part, but then the parts' labels cannot say whether the modification was whole.
+
+For what is left, one design was worked through and not built: give nothing up until the server has taken the optIn. A server that takes no
+answers would then keep the site shed after the grid had shortened or eased its event, which is likelier than this bug. Nor would it be
+complete: our answer can cross the next modification on the way, and a change that deepens and shortens a window cannot always be split.

@@ -18,4 +18,6 @@ it shows that a late store's only copy survives.
 
 **Cost.** A failed job whose only copy is on the silent store can be noted as having probably ended, though it can be restarted.
 
-**Left.** A second backup that is older than the first, and names an earlier checkpoint, still waits: `tests/known/test_second_restore.py`.
+**Mended.** A second backup that was older than the first, and named an earlier checkpoint, still waited. A witness now keeps a job's end
+when a restored log tells it only that the job has failed, with a checkpoint from before that end. A restart replaces it, as before. The
+same file tests both.

@@ -12,7 +12,7 @@ again at the next check, so one late answer was two of the three failures that m
 
 **Test.** `test_a_cap_that_is_answered_late_does_not_make_a_server_stuck`.
 
-**Cost.** The older bug is open again, as an expected failure in `tests/known/test_hung_cap.py`. A slow BMC can still read `stuck` for a moment
+**Cost.** The older bug was open again, until [another fix](old-reading-proves-a-cap.md). A slow BMC can still read `stuck` for a moment
 at start-up, or at 1.5 s for each request, as it could before.
 
 **Tried.** Counting an unanswered cap only if the next check found it unanswered too. Both unit tests passed, and no job was frozen in one run

@@ -7,7 +7,7 @@
 **Cause.** A held hall has no free readings, so its load is followed by the jobs in the log. This load is in none.
 
 **Fix.** The leader remembers what it drew in the free readings. In a held hall it has gone once it draws under a quarter of that, and is counted again if it comes back, so that lulls add up to nothing.
-A leader that takes over in an event has no free readings, and so counts none of it.
+A leader that takes over in an event [inherits those figures](failover-forgets-stray-load.md).
 
 **Test.** `test_load_of_no_known_job_is_a_fall_for_as_long_as_it_is_gone`, in `tests/control/metering/test_turnover.py`, and the stored plan.
 

@@ -20,3 +20,6 @@ sidecar that fails within 50 ms of the program's end still voids the save.
 **Mended.** A second tester broke the first fix. A monitor that left at the stop file excused its program's crash in mid-save. Now every
 process that is left must have written less since the order than the smallest file, and under 4 KiB, by `/proc/PID/io`. So a sidecar that
 prints more still voids the save.
+
+**Left.** On real daemons with two cores, the sidecar's crash came that soon in 2 of 12 runs, and in 4 of 12 before the later changes to telling, so those
+did not cause it. `tests/known/test_voided_saves.py` forces it, by holding back the keeper's look until both have ended.

@@ -35,6 +35,9 @@ class Machine:
         else:
             self.cap_w = cap_w
 
+    def cap_pending(self):
+        return False
+
     def read_w(self):
         return min(self.cap_w, 900) if self.rank and not self.rank.paused else 100
 
@@ -109,14 +112,14 @@ class Machine:
 class Bench:
     """An agent on a machine, with the test as its relays."""
 
-    def __init__(self, machine=None, seed=1, kind=KIND, boot=0):
+    def __init__(self, machine=None, seed=1, kind=KIND, boot=0, lender=None, now=100.0, first_s=1):
         self.machine = machine = machine or Machine()
-        self.now, self.reports, self.sequence = 100.0, [], 0
-        ports = Ports(machine, machine, machine, machine, boot)
+        self.now, self.reports, self.sequence = now, [], 0
+        ports = Ports(machine, machine, machine, machine, boot, lender)
         self.agent = Agent(
             kind, Ratings(), Timing(), ("a", "b"), ports, self._hear, Random(seed), self.now
         )
-        self.wait(1)
+        self.wait(first_s)
 
     def _hear(self, _, report):
         self.reports.append(report)

@@ -22,10 +22,10 @@ WARM_UP_S = 12
 
 
 class Simulated:
-    def __init__(self, parts=PRODUCTION, **changes):
+    def __init__(self, parts=PRODUCTION, warm_up_s=WARM_UP_S, **changes):
         run = Run(SimPlan(replace(SCENARIO, **changes)), parts)
         self.world, self.cluster = run.world, run.cluster
-        self.world.run_for(WARM_UP_S)
+        self.world.run_for(warm_up_s)
 
     @property
     def leader(self):

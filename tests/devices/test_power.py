@@ -11,7 +11,7 @@ import pytest
 
 from tests.devices.fakes import FakeServer, eventually
 from tests.devices.sites import CHIPS, CPU, GPU, redfish_table
-from wattlease.agent.capping import Capper
+from wattlease.agent.capping import STUCK_AFTER, Capper
 from wattlease.devices import power as power_module
 from wattlease.devices.factory import open_power
 from wattlease.devices.power import ServerPower
@@ -119,6 +119,41 @@ def test_a_cap_that_is_answered_late_does_not_make_a_server_stuck():
         back.set()
         capper.check(capper.settled_at)
         assert not capper.stuck
+
+
+@pytest.mark.parametrize("answered_after", [0, 1, 2, None])
+def test_a_low_reading_from_before_a_cap_that_hangs_proves_nothing(answered_after):
+    back, check_s = threading.Event(), Ratings().cap_check_s
+    control = SimpleNamespace(
+        hung_calls=0, sample_s=600, draw_w=lambda: 2000, set_cap=lambda _: back.wait()
+    )
+    with closing(ServerPower(control, GPU, ())) as power:
+        assert reads_under(power, 2001)
+        capper, stuck = Capper(Ratings(), power), []
+        capper.set(2500, 0.0)
+        for checks in range(STUCK_AFTER):
+            if checks == answered_after:
+                back.set()
+                assert eventually(lambda: not power.cap_pending())
+            capper.check((checks + 1) * check_s)
+            stuck.append(capper.stuck)
+        back.set()
+        assert stuck == [False, False, answered_after is None]
+        assert eventually(lambda: not power.cap_pending())
+        for _ in range(2):
+            capper.check(capper.settled_at)
+        assert not capper.stuck
+
+
+def test_a_hung_chip_is_a_device_error_if_no_thread_can_take_over(monkeypatch):
+    def refuse(_):
+        raise RuntimeError("can't start new thread")
+
+    control = SimpleNamespace(hung_calls=0, sample_s=600, draw_w=lambda: 2000, set_cap=bool)
+    with closing(ServerPower(control, GPU, ())) as power, monkeypatch.context() as patched:
+        control.hung_calls = 1
+        patched.setattr(threading.Thread, "start", refuse)
+        assert "no thread" in failure(power.read_w)
 
 
 def test_a_raise_that_waited_too_long_is_dropped(bmc, tmp_path):

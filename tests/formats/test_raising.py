@@ -241,3 +241,17 @@ def test_an_upgrade_amid_faults_and_rollbacks_is_safe_and_ends(seed, monkeypatch
             yield at_s + rng.uniform(10, 14), name, LATER
 
     assert not check(RunWithUpgrade(plan, steps)).unready
+
+
+def test_a_daemon_that_is_rolled_back_before_the_last_is_upgraded_holds_the_format_back():
+    site = Upgrading()
+    rolled_back, last = site.one("stores"), site.one("relays").name
+    for name in site.rollout.processes:
+        site.rollout.install(name, THIS if name == last else LATER)
+    site.world.run_for(SETTLE_S)
+    assert site.rollout.raised_at is None
+    rolled_back.kill()
+    site.rollout.installed[rolled_back.name] = THIS
+    site.world.after(3, rolled_back.revive)
+    site.install(LATER, last)
+    assert (site.rollout.raised_at, list(site.rollout.refusals)) == (None, [])

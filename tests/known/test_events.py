@@ -61,13 +61,13 @@ def test_a_booked_drop_is_kept_though_every_lease_lapsed_just_before_its_start()
     assert live.ask(api.GetEvent("e")).verdict == "kept"
 
 
-@known("small jobs that were not in the sample count like those that were")
-def test_an_offer_is_kept_though_many_new_jobs_go_on_drawing_when_frozen():
+@known("until they are sampled, small new jobs count like the earlier ones")
+def test_an_offer_is_kept_though_many_jobs_that_have_just_started_go_on_drawing_when_frozen():
     live = LiveSite(jobs=(JobGroup("work", 12),))
     live.cluster.plant.physics._paused_w[~live.snapshot().has_job] = 4000
     for number in range(8):
         live.submit(f"odd{number}", pause="freeze")
-    live.wait(20)
+    live.wait(4)
     event = whole_offer(live, 10, hold_s=10)
     live.wait(15)
     assert live.power_mw() <= 1.03 * event.target_mw

@@ -62,3 +62,13 @@ def test_idle_workers_that_outlive_their_program_hold_its_save_no_longer_than_a_
         runner = test_habits.tell(yard, test_habits.job(yard, body), hold=True)
         eventually((yard.work() / "state").exists)
     eventually(lambda: runner.snapshot(1), 8)
+
+
+@known("its program may be a launcher, and the monitor the worker that has yet to save")
+def test_a_monitor_that_is_no_script_is_killed_on_a_rank_that_writes_nothing(yard):  # noqa: F811
+    body = "import subprocess; subprocess.Popen(['tail', '-f', '/dev/null']); listen(); wait()"
+    spec = test_habits.job(yard, f"{body}; rank or save(); os._exit(0)", servers=2)
+    with setting_up():
+        gang = test_habits.tell(yard, spec, hold=True)
+        eventually((yard.work("a") / "state").exists)
+    eventually(lambda: gang[1].snapshot(1), 10)

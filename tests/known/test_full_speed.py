@@ -30,3 +30,18 @@ def test_a_job_at_full_speed_may_grow_under_a_limit_that_is_far_over_the_load():
     live.cluster.plant.physics.load(0, replace(WORK, busy_w=GPU.peak_w), 0.0)
     live.wait(30)
     assert live.power_mw() * 1e6 > 0.95 * GPU.peak_w
+
+
+@known("with little time left, any excess in the worst case is taken from it")
+def test_a_job_at_full_speed_is_not_capped_as_the_whole_offer_is_taken_with_no_fault():
+    live = LiveSite(12, jobs=(JobGroup("work", 8, pause="default"),))
+    live.submit("urgent", servers=4, full_speed=True)
+    live.wait(15)
+    urgent, caps_w = live.snapshot().allocations.full_speed, []
+    with setting_up():
+        assert urgent.sum() == 4
+        live.take_offer("e", 3, hold_s=8)
+    for _ in range(18):
+        caps_w.append(live.snapshot().cap_w[urgent].min())
+        live.wait(0.5)
+    assert min(caps_w) > 0.99 * WORK.busy_w

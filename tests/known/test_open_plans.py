@@ -10,11 +10,9 @@ from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 
 OPEN = {
-    274: "a resume that is over the whole budget lands on a wide ripple, 4% over the limit",
     2003417: "an offer is refused 70 ms later, by 5%",
-    2002477: "a hall draws 1.8% over its bound",
+    4000110: "a refusal's feasible amount is refused 10 ms later, by 9%",
     2002107: "after a restore, a paused job that the log lacks counts as idle for one round",
-    2004635: "a cap that has just lapsed is taken to fall from the reading, and bites later",
 }
 
 

@@ -63,22 +63,3 @@ def test_the_limit_holds_when_jobs_that_idled_for_their_moves_are_released_toget
             store.kill()
     require(not any(store.alive for store in live.cluster.stores), "too few were held")
     assert steepest_w(live, since_s) <= RAMP_W
-
-
-@known("a save's room is given back once the job is seen at work, within the second of its rise")
-def test_a_saves_room_is_kept_for_the_whole_second_in_which_its_job_comes_back():
-    live = LiveSite(1, jobs=(JobGroup("work", 1, checkpoint_gb=1, checkpoint_every_s=1e6),))
-    physics, kept_s = live.cluster.plant.physics, []
-    for _ in range(10):
-        live.wait(3.13)
-        live.send(api.CheckpointJob(live.cluster.genesis.running[0].id))
-        while not physics.moving[0]:
-            live.wait(0.01)
-        physics.load(0, replace(WORK, busy_w=GPU.idle_w), 0.0)
-        live.wait(0.3)
-        physics.load(0, WORK, 0.0)
-        back_s = live.world.t_s
-        while live.leader.governor._saves.held_w:
-            live.wait(0.01)
-        kept_s.append(live.world.t_s - back_s)
-    assert min(kept_s) >= 1

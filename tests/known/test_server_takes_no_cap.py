@@ -12,3 +12,16 @@ def test_a_server_that_takes_no_cap_and_may_not_pause_its_job_is_lowered_without
     bench.wait(10 * Timing().lease_s)
     require(bench.report.flags & leases.STUCK, "it does not say that it is stuck")
     assert machine.off or machine.read_w() < leased_w
+
+
+@known("each new agent keeps the guard off, and counts the failed caps from nothing")
+def test_a_server_that_takes_no_cap_pauses_its_job_though_its_agent_keeps_restarting():
+    machine, now = Machine(), 100.0
+    machine.ignoring, guard = 10**9, machine.guard()
+    for _ in range(20):
+        bench = Bench(machine, now=now)
+        for _ in range(4):
+            guard.tick(now := bench.now)
+            bench.wait(0.5)
+    require(machine.cap_w == 1000, "a cap was taken")
+    assert machine.rank.paused

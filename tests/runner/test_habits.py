@@ -290,6 +290,17 @@ def test_a_traceback_in_mid_save_counts_though_a_sidecar_has_ended_well(yard):
     assert exit_code(tell(yard, spec), 20) == 1
 
 
+@sees_hidden_codes
+def test_so_does_one_in_a_save_through_a_memory_map(yard):
+    body = "if sys.argv[1:]:\n while not os.path.exists('begun'): time.sleep(0.02)\n sys.exit()"
+    body += "\nwait(); f = open('state', 'w+'); f.truncate(9); m = mmap.mmap(f.fileno(), 9)"
+    body += "; m[:4] = b'half'; Path('begun').touch(); time.sleep(0.5); 1 / 0"
+    spec = job(yard, body, "PROGRAM side & PROGRAM; exit 0", stop_file="stop")
+    runner = tell(yard, spec, hold=True)
+    eventually(lambda: scan(runner).exit_code or scan(runner).held)
+    assert (scan(runner).exit_code, runner.snapshot(1)) == (1, None)
+
+
 def test_a_program_may_stop_a_helper_that_it_forked_and_not_wait_for_it(yard):
     body = "listen(); helper = os.fork() or time.sleep(99); wait(); save(); os.kill(helper, 15)"
     assert kept(tell(yard, job(yard, f"{body}; os._exit(0)"))) == "saved"

@@ -1,5 +1,6 @@
 """Links from a checkpoint to files that no other server has."""
 
+import shutil
 import time
 
 import pytest
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.runner.harness import eventually, refusal, scan
 from tests.runner.test_habits import job
-from wattlease.job import links
+from wattlease.job import hard_links, links
 
 
 @pytest.fixture
@@ -67,3 +68,38 @@ def test_a_program_that_keeps_its_state_on_a_local_disk_is_not_told(yard):
     eventually(lambda: "ready" in runner.log(1))
     runner.save(1, hold=True)
     assert "which would be left behind" in refusal(runner, 1) and scan(runner).exit_code is None
+
+
+def test_a_file_with_a_name_outside_the_checkpoint_is_copied_as_it_is(tmp_path):
+    (home := tmp_path / "checkpoint/inner").mkdir(parents=True)
+    with (outside := tmp_path / "state").open("wb") as file:
+        file.write(b"head")
+        file.seek(5 << 20)
+        file.write(b"tail")
+        file.truncate(9 << 20)
+    outside.chmod(0o440)
+    (home / "own").write_text("own")
+    for name, target in {"a": outside, "b": outside, "twin": home / "own"}.items():
+        (home / name).hardlink_to(target)
+    own, was, folder = (home / "own").stat(), outside.stat(), home.stat()
+    hard_links.detach(home.parent)
+    now = (home / "a").stat()
+    assert (outside.stat().st_nlink, now.st_nlink, (home / "twin").stat()) == (1, 2, own)
+    assert (now.st_mode, now.st_mtime_ns) == (was.st_mode, was.st_mtime_ns)
+    assert (home / "b").read_bytes() == outside.read_bytes() and now.st_blocks * 512 < 1 << 20
+    assert (len(list(home.iterdir())), home.stat().st_mtime_ns) == (4, folder.st_mtime_ns)
+
+
+@pytest.mark.parametrize("fault", ["little room", "an error"])
+def test_a_file_that_cannot_be_copied_stays_linked(tmp_path, monkeypatch, fault):
+    (home := tmp_path / "outbox/checkpoint").mkdir(parents=True)
+    (outside := tmp_path / "state").write_bytes(b"x" * 8192)
+    (home / "state").hardlink_to(outside)
+    if fault == "little room":
+        usage = shutil.disk_usage(home)._replace(free=8192)
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    else:
+        monkeypatch.setattr(shutil, "copystat", lambda *_: (tmp_path / "none").stat())
+    hard_links.detach(home)
+    assert (home / "state").samefile(outside)
+    assert {path.name for path in home.parent.rglob("*")} == {"checkpoint", "state"}

@@ -45,6 +45,33 @@ for attempt in range(2):
 """
 
 
+LINKS_ITS_STATE = """
+import os, time
+from pathlib import Path
+from wattlease.job import Job
+job, state = Job(), Path("state")
+state.write_text("at the save")
+def save(folder):
+    os.link(state, folder / "state")
+    Path("saved").touch()
+while not os.path.exists("saved"):
+    job.safe_point(save)
+    time.sleep(0.01)
+state.write_text("torn")
+print("rewritten", flush=True)
+time.sleep(999)
+"""
+
+
+def test_a_checkpoint_does_not_follow_a_working_file_to_which_it_was_hard_linked(yard):
+    [runner] = yard.launch_gang(
+        replace(yard.stepper(), command=(job_python(), "-c", LINKS_ITS_STATE))
+    )
+    runner.save(1, hold=False)
+    eventually(lambda: "rewritten" in runner.log(1))
+    assert Path(snapshot(runner, 1).folder, "state").read_text() == "at the save"
+
+
 def under_a_launcher(yard, **options):
     spec = yard.stepper(**options)
     script = f"for try in 1 2; do {shlex.join(spec.command)} & echo $! > pid; wait $!; done; exit 9"

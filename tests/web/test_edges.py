@@ -152,3 +152,18 @@ def test_a_hold_that_has_already_run_out_ends_nothing_and_the_dialog_says_why(pa
     amend(page, hold="5")
     assert "Not amended" in wait_for(page, "#amend-outcome", "this would end it now")
     assert [request.may_end for request in asked(cluster, api.AmendEvent)] == [False]
+
+
+def test_an_amendment_is_the_same_call_again_only_while_it_is_unanswered_and_unchanged(
+    page, cluster
+):
+    calls, lost = [], api.Problem("unavailable", "no leader")
+    page.on("request", lambda sent: calls.append(sent.headers.get("wattlease-call")))
+    script(cluster, GetStatus=status_with(PEAK))
+    visit(page, cluster)
+    for hold, answer in [(45, lost), (50, lost), (50, api.Problem("conflict", "no")), (50, lost)]:
+        script(cluster, GetStatus=status_with(PEAK), AmendEvent=answer)
+        amend(page, hold=str(hold))
+        wait_for(page, "#amend-outcome", "safe to try" if answer is lost else "Not amended")
+    first, second, again, new = filter(None, calls)
+    assert again == second and len({first, second, new}) == 3

@@ -34,6 +34,7 @@ class Capper:
         "_reassert_at",
         "_tolerance",
         "_unconfirmed",
+        "accept_by",
         "cap_w",
         "draw_w",
         "over",
@@ -58,6 +59,11 @@ class Capper:
         """A meter that still gives `_reading_w` at this time is frozen."""
         self._least_first_w = 0.0
         self._reassert_at = 0.0
+        self.accept_by = inf
+        """A device that has still not accepted a lower cap then is stuck, whatever the meter says.
+
+        The checks until then count nothing against it, since a slow one that works would add up.
+        """
         self.cap_w = 0.0
         self.draw_w = 0.0
         """0 while there is no reading."""
@@ -88,6 +94,8 @@ class Capper:
             # No meter can tell an ignored raise from a job that wants no more.
             self._command()
             self.over = False
+        pending = not rising and self._power.cap_pending()
+        self.accept_by = now + STUCK_AFTER * self._check_s if pending else inf
         # A small step, or one on a paused server, fails unseen: so say it once more regardless.
         self.settled_at = self._reassert_at = now + self._check_s
 
@@ -105,6 +113,8 @@ class Capper:
         Any reading can show that it failed. One from between two slices cannot show that it took.
         """
         self._read(now)
+        if self.accept_by < inf:
+            self._await_device(now)
         if now < self.settled_at:
             return
         excess = self.draw_w / self.cap_w - 1
@@ -123,6 +133,12 @@ class Capper:
         if now >= self._reassert_at:
             self._reassert_at = now + REASSERT_S
             self._command()
+
+    def _await_device(self, now: LeaseTime) -> None:
+        if not self._power.cap_pending():
+            self.accept_by = inf
+        elif now >= self.accept_by:
+            self.uncappable, self._unconfirmed = True, max(self._unconfirmed, STUCK_AFTER)
 
     def _read(self, now: LeaseTime) -> None:
         try:

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import ClassVar, NamedTuple
 
-from wattlease.job import meeting
+from wattlease.job import hard_links, meeting
 from wattlease.job.links import LinkRules
 from wattlease.job.mailbox import (
     FOLDER_VARIABLE,
@@ -211,6 +211,7 @@ class GangMember:
         failed = self.on_any_rank(bool(cause))
         if self._speaks and not failed:
             cause = _failure(partial(self.links.make_portable, folder))
+            hard_links.detach(folder)
         if failed or cause:
             self.fail(number, cause)
         else:

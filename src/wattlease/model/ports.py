@@ -23,6 +23,9 @@ class Power(Protocol):
     def set_cap(self, cap_w: float) -> None:
         """Ask for a cap on the whole server. Only the meter shows whether it took."""
 
+    def cap_pending(self) -> bool:
+        """Whether the device has yet to accept the last cap. `set_cap` does not wait for that."""
+
     def read_w(self) -> float: ...
 
     def shut_down(self) -> None: ...

@@ -23,7 +23,7 @@ class SiteRevision(Struct, frozen=True):
 
 class SitePlan(Struct, frozen=True):
     revision: int
-    """The one in force."""
+    """The one in force, or the one that this change became."""
     changes: list[str]
     refusals: list[str]
     """If there is any, nothing is changed."""

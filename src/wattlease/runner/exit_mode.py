@@ -20,6 +20,7 @@ from wattlease.runner.folders import KEEPER_LOST
 from wattlease.runner.kept_files import KeptFiles, Stamps
 from wattlease.runner.outcomes import EarlierAnswers, Next, Sequel
 from wattlease.runner.room import declared_bytes
+from wattlease.runner.taken_files import only_logged, put_back, taken
 from wattlease.runner.telling import WRITER_PATIENCE_S, HowToTell, Telling
 from wattlease.runner.tracebacks import Tracebacks
 from wattlease.runner.unmodified import AwakeClock, ProcessTree
@@ -122,7 +123,7 @@ class ExitMode:
         """One that only saves by itself must be left to get there. Rank 0 speaks for its gang."""
         again = self._history.fileless - 1
         early = again > 0 and self._program.age_s < HANDLER_PATIENCE_S * LONGER**again
-        if early and self._start.rank == 0 and self._files.stamps() == self._at_start:
+        if early and (self._start.rank == 0 or self._history.gone) and self._has_no_news():
             names = ", ".join(self._rule.files)
             raise ValueError(f"it is left to run until it has written a file that matches {names}")
 
@@ -146,7 +147,25 @@ class ExitMode:
             forking = program.age_s < FORKING_S and habits.is_shell(program.pid)
             if forking or (patient and not history.listeners <= {name for name, _ in counts}):
                 return False
-        return not (patient and history.told_in_vain and self._files.stamps() == self._at_start)
+        return not (patient and history.told_in_vain and self._has_no_news())
+
+    def _has_no_news(self) -> bool:
+        stamps = self._files.stamps()
+        return (
+            only_logged(self._at_start, stamps) if self._history.gone else stamps == self._at_start
+        )
+
+    def _gone_file(self) -> str:
+        """A resume may rename or unpack its file, and what is left is then no checkpoint."""
+        stamps, work = self._files.stamps(), self._member.mailbox.work
+        if not only_logged(self._at_start, stamps):
+            return ""
+        match taken(self._at_start, stamps, work):
+            case [name] if put_back(name, self._at_start[name], stamps, work):
+                pass
+            case [name, *_]:
+                return os.path.relpath(name, work)
+        return self._history.gone
 
     def _checkpoint(self, telling: Telling, number: int) -> int | None:
         """Gives the rank's exit code, if it ends here."""
@@ -156,6 +175,7 @@ class ExitMode:
             return KEEPER_LOST
         if answer.failure:
             return answer.failure
+        self._history.gone = self._gone_file()
         outcome = Sequel(self._order, telling, answer, self._history, young)
         step, cause = outcome.settle(self._member.agree(extra=outcome.vote).extra)
         if step in (Next.END, Next.FAIL):

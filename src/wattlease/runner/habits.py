@@ -27,6 +27,13 @@ def is_shell(pid: int) -> bool:
     return False
 
 
+def command(pid: int) -> bytes:
+    """A process that was only forked has its parent's."""
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/cmdline").read_bytes()
+    return b""
+
+
 def bytes_written(pid: int) -> float:
     """To files, pipes and terminals, since it began. Infinite if that cannot be seen."""
     counts = dict(line.split(": ") for line in _lines(f"/proc/{pid}/io"))

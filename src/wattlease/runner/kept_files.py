@@ -6,6 +6,7 @@ import shutil
 import stat
 from collections.abc import Iterator
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 
 from wattlease.job.links import LinkRules
@@ -23,6 +24,15 @@ Stamps = dict[str, Stamp]
 
 def changed(before: Stamps, after: Stamps) -> set[str]:
     return {name for name, stamp in after.items() if before.get(name) != stamp}
+
+
+def gained_lines(path: str, was: Stamp | None, now: Stamp, most_bytes: float = inf) -> bool:
+    """Whether the file had whole lines, and only has more of them."""
+    if was is None or was[0] != now[0] or not 0 < was[2] < now[2] < was[2] + most_bytes:
+        return False
+    with suppress(OSError), open(path, "rb") as file:
+        return all(os.pread(file.fileno(), 1, size - 1) == b"\n" for size in (was[2], now[2]))
+    return False
 
 
 class KeptFiles:

@@ -38,6 +38,8 @@ class EarlierAnswers:
     saves_by_itself: bool = False
     never_writes: bool = False
     told_in_vain: bool = False
+    gone: str = ""
+    """A file from which it was started, while that is gone and it has saved no other since."""
     fileless: int = 0
     """How many times running the gang has stopped with no file at all, and so lost its work."""
     listeners: set[str] = field(default_factory=set)
@@ -76,14 +78,21 @@ class Sequel:
             return SAVED + int(1000 * self.answer.took_s)
         if not self._stopped:
             return FINISHED
-        return OLD_FILES if self.history.has_files else NO_FILES
+        return OLD_FILES if self.history.has_files and not self.history.gone else NO_FILES
 
     def settle(self, greatest: int) -> tuple[Next, str]:
         """What this rank does, and why its files make no checkpoint if they do not."""
+        step, cause = self._step(greatest)
+        if self.history.gone and step in (Next.RESUME, Next.AGAIN):
+            cause = f"its file {self.history.gone!r} is gone, and it has saved no other since"
+        return step, cause
+
+    def _step(self, greatest: int) -> tuple[Next, str]:
         history, answer = self.history, self.answer
         history.told_in_vain = greatest < FINISHED and not answer.unready
         if not answer.unready:
-            history.fileless = history.fileless + 1 if greatest == NO_FILES else 0
+            fileless = greatest == NO_FILES or history.gone
+            history.fileless = history.fileless + 1 if fileless else 0
         if answer.wrote:
             return Next.RESUME, ""
         if answer.unready:

@@ -7,7 +7,9 @@ does follows from the pause marker and the calendar alone.
 import os
 import select
 import threading
+import time
 from contextlib import suppress
+from math import inf
 from os.path import exists  # Unlike `Path.exists`, it raises nothing when the disk is dead.
 from pathlib import Path
 
@@ -27,6 +29,8 @@ BELL = 0
 """Its standard input, to which a daemon writes when it has moved the pause marker."""
 LOOK_S = 0.5
 """How soon it sees a marker that nobody rang for, and replaces a twin that has died."""
+HUNG_S = 0.25
+"""A turn that takes this long is held up by the disk, and another thread makes the edges."""
 NICE = -15
 """The guard's. An edge must be on time on a server whose job takes every core."""
 
@@ -40,7 +44,10 @@ class Slicer:
         self._group = group_of(record, self._folder, slices.server)
         self._marker = PauseMarker(self._folder, record)
         self._brake = brake_for(self._group, BELL)
-        self._begun = False
+        self._begun = self._paused = False
+        self._braking = threading.Lock()
+        self._turn_began = inf
+        """Infinite while it waits for its next turn."""
         self._marker_is_wrong = threading.Event()
         self._calendar = TrustedCalendar(
             Path(slices.calendar), slices.trust_clock, slices.clock_error_s
@@ -50,15 +57,38 @@ class Slicer:
     def run(self) -> None:
         _name(WAITING)
         threading.Thread(target=self._keep_marking, daemon=True).start()
+        threading.Thread(target=self._stand_in, daemon=True).start()
         attend_at = 0.0
         while not self._over():
             wait_s = self._act()
             if clock.now() >= attend_at and wait_s >= LOOK_S / 2 and self._slicing.owns(BELL):
                 attend_at = clock.now() + LOOK_S
                 self._slicing.attend()
-            elif select.select([BELL], [], [], wait_s)[0]:
+            elif self._is_rung_within(wait_s):
                 os.read(BELL, select.PIPE_BUF)
+        self._braking.acquire()  # For good, so that the stand-in stops nothing after this.
         self._brake.hold(stopped=False, paused=False)
+
+    def _is_rung_within(self, wait_s: float) -> bool:
+        self._turn_began = inf
+        rung = bool(select.select([BELL], [], [], wait_s)[0])
+        self._turn_began = clock.now()
+        return rung
+
+    def _stand_in(self) -> None:
+        """It goes by memory alone: the spare marker, or else what the folder last said."""
+        while True:
+            wait_s = HUNG_S
+            if clock.now() > self._turn_began + HUNG_S:
+                with self._braking:
+                    if (paused := self._marker.in_memory()) is not None:
+                        self._paused = paused and self._may_slice(self._paused)
+                    now = clock.now()
+                    self._brake.hold(
+                        self._paused and not self._timetable.runs_at(now), self._paused
+                    )
+                    wait_s = min(wait_s, self._timetable.next_edge_s(now))
+            time.sleep(wait_s)
 
     def _act(self) -> float:
         """Returns the time until it must act again."""
@@ -66,12 +96,16 @@ class Slicer:
         # It may have been held up between deciding and acting, and so have undone its twin's edge.
         while True:
             now = clock.now()
-            self._timetable.follow(self._calendar.offset_s(), now)
+            offset_s = self._calendar.offset_s()
+            with self._braking:
+                self._timetable.follow(offset_s, now)
             sliced = self._sliced()
             wanted = sliced and not self._timetable.runs_at(now), sliced
             if wanted == done:
                 return min(LOOK_S, self._timetable.next_edge_s(now)) if sliced else LOOK_S
-            self._note(gripped=self._brake.hold(*wanted) and sliced)
+            with self._braking:
+                self._paused, gripped = sliced, self._brake.hold(*wanted) and sliced
+            self._note(gripped)
             done = wanted
 
     def _sliced(self) -> bool:
@@ -83,7 +117,9 @@ class Slicer:
             return False
         if not (paused or exists(folder.paused)):
             return self._begun
-        begun = self._begun or exists(self._slicing.gripped)
+        return self._may_slice(self._begun or exists(self._slicing.gripped))
+
+    def _may_slice(self, begun: bool) -> bool:
         return begun or not (self._slices.gang and self._calendar.in_doubt())
 
     def _note(self, gripped: bool) -> None:

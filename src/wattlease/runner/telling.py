@@ -16,7 +16,7 @@ from pathlib import Path
 from wattlease.job.mailbox import say
 from wattlease.model.jobs import ExitCheckpoint
 from wattlease.runner import habits, procfs
-from wattlease.runner.kept_files import KeptFiles, Stamp, Stamps, changed
+from wattlease.runner.kept_files import KeptFiles, Stamp, Stamps, changed, gained_lines
 from wattlease.runner.procfs import Process
 from wattlease.runner.tracebacks import Tracebacks
 from wattlease.runner.unmodified import AwakeClock, End, ProcessTree
@@ -24,7 +24,8 @@ from wattlease.runner.unmodified import AwakeClock, End, ProcessTree
 HELPER_PATIENCE_S = 5.0
 """How long the files must stand still before a bystander, such as a monitor, is killed."""
 WRITER_PATIENCE_S = 600.0
-"""How long anything may outlive the first process. It is the leader's patience with a save."""
+"""How long anything may outlive the first process, beside the job's time to a safe point. It is
+the leader's patience with a save."""
 TELL_AGAIN_S = WRITER_PATIENCE_S - 10
 """Many programs abort at a second signal, so one is sent only after this long with no answer."""
 PROMPT_S = 1.0
@@ -125,8 +126,11 @@ class Telling:
         self._their_files = self._owned_by({each.pid for each in idle})
         self._shells = {each.pid for each in everyone if habits.is_shell(each.pid)}
         self._hidden = [each for each in others if each.parent in self._shells]
+        self._workers = {x.pid for x in self._hidden if x.name != "sleep"} - self._shells
         self._output = {each.pid: habits.bytes_written(each.pid) for each in self._hidden}
         self._only_scripts = all(x.pid in self._shells or x.name == "sleep" for x in others)
+        command = habits.command(program.pid)
+        self._forks = {each.pid for each in others if habits.command(each.pid) == command}
         self._launchers = _ancestors(self.listeners, everyone)
         read, fed = (
             {inode for x in everyone for inode in habits.pipes(x.pid, writing)}
@@ -162,7 +166,7 @@ class Telling:
     def _await_first(self, newest_order: Callable[[], int], tracebacks: Tracebacks) -> int:
         number, looked_s = newest_order(), self._clock.now_s
         self._tell()
-        watched = {x.pid for x in self._hidden if x.name != "sleep"} - self._shells
+        watched = set(self._workers)
         while (code := self._program.poll()) is None:
             self._keep_stop_file()
             if ended := watched & self._program.ends.keys():
@@ -186,6 +190,8 @@ class Telling:
         stamps = self._files.stamps()
         least = min(CHATTER_BYTES, *[stamps[name][2] for name in self._written(stamps)] or [0])
         quiet = all(habits.bytes_written(pid) - self._output.get(pid, 0) < least for pid in left)
+        inodes = {stamps[name][0] for name in self._written(stamps)}
+        quiet &= not any(inodes & habits.files_mapped_for_writing(pid) for pid in left)
         if quiet and not (tracebacks.unread or tracebacks.seen):
             self._left_by_program = stamps
 
@@ -249,13 +255,15 @@ class Telling:
             ignored = set() if unknown and code == self._order.signal_code else logs
             if news - (ignored & changed(self._before, seen)):
                 still_since_s = self._clock.now_s
-            seen, awaited = stamps, unknown and not self._written(stamps)
+            seen, awaited = stamps, unknown and not self._seems_saved(stamps, left)
             idle = self._idle(left, self._writers(left, stamps, ignored))
             working = awaited or len(idle) < len(left)
-            if self._clock.now_s - began_s > WRITER_PATIENCE_S:
+            if self._clock.now_s - began_s > WRITER_PATIENCE_S + self._order.pause_s:
                 # A pool's workers inherit the handler, and idle on when their program has saved.
                 saved = self._written(by_first) and not changed(by_first, stamps) - logs
-                principals = set() if saved else self._principals & _pids(left)
+                principals = self._principals & _pids(left)
+                if saved:
+                    principals -= principals if self._beyond_logs(by_first) else self._forks
                 saving = self._writers(left, stamps, logs) or principals
                 self._kill(left)
                 return not saving and bool(self._written(stamps) or not self.listeners)
@@ -305,6 +313,19 @@ class Telling:
     def _written(self, stamps: Stamps) -> set[str]:
         """A bystander's open files are no sign of a save."""
         return changed(self._before, stamps) - self._their_files
+
+    def _beyond_logs(self, stamps: Stamps) -> bool:
+        """Whether more has been written than a few lines at the ends of files."""
+        return any(
+            not gained_lines(name, self._before.get(name), stamps[name], CHATTER_BYTES)
+            for name in self._written(stamps)
+        )
+
+    def _seems_saved(self, stamps: Stamps, left: list[Process]) -> bool:
+        """A wrapper may log the order, while its program is on its way to the save."""
+        if self._workers - _pids(left):
+            return bool(self._written(stamps))
+        return self._beyond_logs(stamps)
 
     def _kill(self, processes: list[Process]) -> None:
         if names := [each.name for each in processes if each.pid not in self._killed]:

@@ -56,4 +56,7 @@ class Witness:
         old = self._heard.get(job)
         if old is None:
             return True
+        # A restored log keeps an ended job's checkpoint, as a failed job's, if a store is silent.
+        if old.ended and news.finished and news.number < first_number(old.term + 1):
+            return False
         return news > old and (news.number, news.finished) != (old.number, old.finished)

@@ -25,6 +25,8 @@ export class AmendDialog {
   #overtaken = false;
   // Whether the fields were filled in while the start and the deadline could still be changed.
   #filledEarly = false;
+  // The call ids of the amendments that have had no answer, by path and body.
+  #unanswered = new Map();
 
   constructor(bounds, onChange) {
     Object.assign(this, { bounds, onChange });
@@ -99,7 +101,7 @@ export class AmendDialog {
       const changes = this.#read();
       if (!Object.keys(changes).length) return say("idle", "Nothing has been changed.");
       say("busy", "Amending…");
-      const amendment = await post(`${eventPath(event.id)}/amend`, { revision: event.revision + 1, ...changes });
+      const amendment = await this.#post(`${eventPath(event.id)}/amend`, { revision: event.revision + 1, ...changes });
       if (amendment.accepted) this.#conclude(event, amendment.event);
       else this.#fail(event, ...refused(amendment, changes));
     } catch (error) {
@@ -111,6 +113,19 @@ export class AmendDialog {
     } finally {
       byId("amend-controls").disabled = false;
       this.onChange();
+    }
+  }
+
+  // Sent again as the same call, it gets its first answer, whatever has been amended since.
+  async #post(path, body) {
+    const key = JSON.stringify([path, body]);
+    const callId = this.#unanswered.get(key) ?? crypto.randomUUID();
+    this.#unanswered.delete(key);
+    try {
+      return await post(path, body, callId);
+    } catch (error) {
+      if (error.undecided) this.#unanswered.set(key, callId);
+      throw error;
     }
   }
 

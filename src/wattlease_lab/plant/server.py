@@ -137,6 +137,9 @@ class PlantServer:
         else:
             self._set(at.IGNORED, self._get(at.IGNORED) + 1)
 
+    def cap_pending(self) -> bool:
+        return False
+
     def read_w(self) -> float:
         noise = self._rng.gauss(1.0, self._board.meter_noise)
         return self._reading(at.METER, at.METER_AHEAD_S) * noise

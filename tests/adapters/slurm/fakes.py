@@ -50,6 +50,8 @@ class FakeSlurm:
     def __init__(self) -> None:
         self.now = EPOCH
         self.jobs: dict[str, QueueEntry] = {}
+        self.more_nodes: list[SlurmNode] = []
+        self.features: frozenset[str] = frozenset()
         self.step_list: list[JobStep] = []
         self.reserved: dict[str, SlurmReservation] = {}
         self.settings = Policy()
@@ -119,7 +121,8 @@ class FakeSlurm:
         used = Counter()
         for job in self.jobs.values():
             used.update(dict.fromkeys(job.nodes, 2 if job.exclusive else 1))
-        return [SlurmNode(f"g{n}", "batch", True, 2, 2 - used[f"g{n}"]) for n in range(1, 6)]
+        nodes = [SlurmNode(f"g{n}", "batch", True, 2, 2, self.features) for n in range(1, 6)]
+        return [replace(it, idle_cpus=2 - used[it.name]) for it in nodes + self.more_nodes]
 
     def _answer(self, value):
         if self.down:
@@ -127,8 +130,13 @@ class FakeSlurm:
         return value
 
     def placed(self):
-        jobs = [job for job in self.jobs.values() if job.state != "PENDING"]
+        jobs = [job for job in self.jobs.values() if job.state not in ("PENDING", "COMPLETING")]
         return self._answer([replace(job, ends_at=job.started_at + job.limit_s) for job in jobs])
+
+    def whole_job(self, id):
+        return [
+            job for job in self.placed() if id in self.jobs and job.whole == self.jobs[id].whole
+        ]
 
     def pending(self, asked=True):
         jobs = [job for job in self.jobs.values() if job.state == "PENDING"]
@@ -139,6 +147,9 @@ class FakeSlurm:
 
     def steps(self):
         return self._answer([step for step in self.step_list if step.job in self.jobs])
+
+    def steps_of(self, job):
+        return [step for step in self.steps() if step.job == job.id]
 
     def nodes(self):
         return self._answer(self._nodes())

@@ -28,6 +28,7 @@ from wattlease.model.slices import PERIOD_S, pattern_of
 from wattlease.model.tasks import LendTime
 from wattlease.model.views import EventView
 from wattlease.runner import procfs
+from wattlease.runner.slurm import step_daemons
 from wattlease_lab.backends.local.sandbox import Sandbox
 
 SITE_FILE = """
@@ -155,10 +156,40 @@ def test_an_agent_lends_time_for_an_adapter_that_is_dead(yard, tmp_path):
     other = slurm.submit("sleep 900", "--time=9", "--nodelist=login1")
     eventually(lambda: len(commands.placed()) == 2 and commands.steps())
     (tmp_path / "site.toml").write_text(SITE_FILE, "ascii")
-    deputy, task = Deputy(tmp_path / "site.toml"), LendTime(((0, 1800),))
+    deputy, task = Deputy(tmp_path / "site.toml", "g1"), LendTime(((0, 1800),))
     eventually(lambda: deputy.lend(task) or commands.steps()[0].limit_min > 8 + 30, 60)
     limits = {job.id: job.limit_min for job in commands.placed()}
     assert limits[ours] >= 9 + 30 and limits[other] == 9
+
+
+def test_a_server_with_no_leader_lends_time_to_its_own_jobs(yard, tmp_path):
+    soon = "SchedulerParameters=batch_sched_delay=0,sched_interval=1,bf_interval=1"
+    slurm, commands = RealSlurm(yard.results, ["g1", "g2", "g3"], soon), SlurmCommands()
+    assert commands.whole_job("999") == []
+    (slurm.folder / "sleep.sh").write_text("#!/bin/sh\nsrun --het-group=1 sleep 900\n", "ascii")
+    components = ("--time=9", "--nodelist=g2", ":", "--time=9", "--nodelist=g1")
+    slurm.run("sbatch", "--parsable", *components, "sleep.sh")
+    tasks = ("sbatch", "--time=9", "--wrap=srun --time=8 sleep 900")
+    slurm.run(*tasks, "--array=1-2", "--nodelist=g3")
+    eventually(lambda: len(commands.placed()) == 4 and len(commands.steps()) == 2, 90)
+    running = {("g1", "2"), ("g3", "3"), ("g3", "4")}
+    eventually(lambda: running <= {(it.node, it.job) for it in step_daemons(procfs.everything())})
+    (tmp_path / "site.toml").write_text(SITE_FILE, "ascii")
+
+    def lent():
+        return sorted(job.nodes[0] for job in commands.placed() if job.limit_min > 9)
+
+    for server, nodes in (("g1", ["g1", "g2"]), ("g3", ["g1", "g2", "g3", "g3"])):
+        deputy = Deputy(tmp_path / "site.toml", server)
+        deputy.cover(True, True, 0)
+        deputy.cover(True, True, 10)
+        eventually(lambda nodes=nodes: lent() == nodes, 90)
+    eventually(lambda: all(step.limit_min > 8 for step in commands.steps()), 90)
+    deputy.cover(False, False, 11)
+    noted = ["g1", "g2"]
+    eventually(
+        lambda: sorted(x.nodes[0] for x in commands.placed() if x.admin_comment) == noted, 90
+    )
 
 
 def test_under_a_hold_the_queue_keeps_its_order_its_preemption_and_its_users(yard):

@@ -151,6 +151,20 @@ def test_the_policy_has_the_longest_overrun_and_every_budget_of_minutes():
 
 
 @pytest.mark.parametrize(
+    ("more", "delay_s"),
+    [
+        ("ResumeProgram = (null)\nPrologSlurmctld = (null)\nProlog = /bin/p", 0),
+        ("ResumeProgram = /bin/wake", 600),
+        ("RebootProgram = /sbin/reboot\nPrologSlurmctld[0] = /bin/p\nPrologTimeout = 40", 640),
+        ("PrologSlurmctld = /bin/p\nPrologEpilogTimeout = 65534", parsing.PROLOG_S),
+    ],
+)
+def test_a_job_is_taken_to_end_later_by_all_that_its_start_can_take(more, delay_s):
+    config = f"{CONFIG}ResumeTimeout           = 600 sec\n{more}\n"
+    assert parsing.policy(config, PARTITIONS, "").overrun_s == 350 + delay_s
+
+
+@pytest.mark.parametrize(
     ("job", "step"),
     [
         ("6:freezer:/slurm/uid_1000/job_7/", "step_extern"),

@@ -6,7 +6,7 @@ import pytest
 
 from tests.adapters.slurm.fakes import DAY_S
 from wattlease.adapters.slurm import starts
-from wattlease.adapters.slurm.ports import Policy, SlurmError
+from wattlease.adapters.slurm.ports import Policy, SlurmError, SlurmNode
 
 BY_TIER = Policy(tiers={"batch": 1, "urgent": 9}, preemptible_partitions=frozenset({"batch"}))
 BY_QOS = Policy(preempts_qos={"owner": frozenset({"guest"})})
@@ -114,3 +114,21 @@ def test_whatever_slurm_refuses_or_garbles_is_reported_until_it_is_mended(world,
     delattr(world.slurm, call)
     world.run(2)
     assert world.cluster.fault is None and world.slurm.holds
+
+
+@pytest.mark.parametrize("constraint", ["CPU:SKX", "c++&CPU:SKX", "[none|a/b]", "(c++&a/b)|none"])
+def test_a_features_name_may_hold_any_sign_that_is_no_operator(full, constraint):
+    full.slurm.features = frozenset({"CPU:SKX", "c++", "a/b"})
+    full.slurm.add(11, features=constraint)
+    del full.slurm.jobs["1"]
+    full.run()
+    assert let_in(full) == ["11"]
+
+
+@pytest.mark.parametrize("partitions", [("far",), ("far", "batch")])
+def test_no_node_outside_the_site_is_reserved(full, partitions):
+    full.slurm.more_nodes = [SlurmNode("far1", "far", cpus=2)]
+    full.slurm.add(10, "far1", limit_min=60, partitions=("far",))
+    full.slurm.add(11, partitions=partitions)
+    full.run(3)
+    assert not [it for it in full.slurm.reserved.values() if "far1" in it.nodes]

@@ -47,6 +47,7 @@ exit
         "test_a_hold_stops_later_jobs_too_and_ends_by_itself_without_killing_any",
         "test_every_kind_of_limit_is_moved_and_outlasts_a_dead_adapter",
         "test_an_agent_lends_time_for_an_adapter_that_is_dead",
+        "test_a_server_with_no_leader_lends_time_to_its_own_jobs",
         "test_under_a_hold_the_queue_keeps_its_order_its_preemption_and_its_users",
         "test_no_start_suspends_a_job_into_a_booking",
         "test_granted_jobs_keep_to_their_own_reservations_and_out_of_others",

@@ -137,3 +137,13 @@ def test_a_job_that_is_joined_before_a_booking_is_registered_as_it_now_is(world)
     world.slurm.add(2, "g1", comment="wattlease:pause=never")
     world.run(2)
     assert world.registered() == [("slurm:1", "g1", "never")]
+
+
+def test_a_job_that_slurm_has_told_to_end_is_thawed_to_save_in_an_event(world):
+    world.slurm.add(1, "g1")
+    world.cluster.begin_event(60)
+    world.run(3)
+    assert world.registered()
+    world.slurm.change("1", state="COMPLETING")
+    world.run()
+    assert world.registered() == []

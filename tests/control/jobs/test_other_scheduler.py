@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
@@ -225,7 +226,8 @@ def lending(live):
     for index, server in enumerate(live.cluster.servers):
         agent = server.agent._core
         lend = partial(lambda index, task: asked.append((index, task.spans)), index)
-        agent._ports = structs.replace(agent._ports, lend=lend)
+        lender = SimpleNamespace(lend=lend, cover=lambda *_: None)
+        agent._ports = structs.replace(agent._ports, lender=lender)
     return asked
 
 

@@ -5,6 +5,7 @@ import pytest
 from tests.control.jobs.test_roll_call import SPEC, Site, kept_on, site  # noqa: F401
 from wattlease.ledger.entries import JobStopping
 from wattlease.model import api
+from wattlease.model.papers import INVENTORY
 
 
 def job_in(site, backup):  # noqa: F811
@@ -142,3 +143,40 @@ def test_a_failed_jobs_only_copy_outlasts_a_roll_call_that_did_without_its_store
     bare.do(api.RestartJob(bare.old))
     assert (bare.place(bare.old)[0], bare.place(bare.old)[3]) == ("running", saved)
     assert late in kept_on(bare, 1)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_nor_does_a_second_restore_of_an_older_backup_unless_the_job_has_run_since(restarted):
+    twice = Site(ownership=False)
+    older = twice.backup
+    assert twice.saves(twice.old)
+    twice.back_up()
+    lost = kept_on(twice, 1)[0]
+    lost.kill()
+    twice.do(api.CancelJob(twice.old), 15)
+    twice.restore(20)
+    assert (twice.status()["roll_call"], twice.place(twice.old)[0]) == (None, "failed")
+    if restarted:
+        twice.do(api.RestartJob(twice.old))
+    twice.backup = older
+    twice.restore(20)
+    assert bool(twice.status()["roll_call"]) == restarted
+
+
+def test_with_one_store_replaced_but_not_refilled_and_one_away_nothing_is_given_up(site):  # noqa: F811
+    name, number = job_in(site, "lacks the job")
+    assert site.saves(name)
+    place, (replaced, late) = site.place(name), kept_on(site, number)
+    late.kill()
+    replaced.kill()
+    replaced.disk.blobs, replaced.disk.filed, replaced.disk.saved = {}, {}, {}
+    replaced.revive()
+    site.world.run_for(5)
+    assert INVENTORY in replaced.disk.filed and kept_on(site, number) == [late]
+    site.restore(0.1)
+    site.crash(place[2][0])
+    site.world.run_for(20)
+    assert site.status()["roll_call"]["stores"] == [late.name]
+    late.revive()
+    site.world.run_for(10)
+    assert (site.place(name)[0], site.place(name)[3]) == ("running", place[3])

@@ -1,8 +1,10 @@
 """Caps that are slower than rated count as slow once an event has shown it."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import WORK
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 
@@ -42,3 +44,20 @@ def test_other_caps_keep_their_rating(physics):
     live = after_one_event(**physics)
     assert live.leader.history.cap_settle_s
     assert live.leader.inventory.ratings == live.cluster.site.ratings
+
+
+def test_leases_that_lapse_in_a_failover_do_not_make_slow_caps_look_quick():
+    slow = PhysicsSettings(true_cap_settle_s=5, cap_fail_rate=0, cap_stuck_share=0)
+    jobs, work = (JobGroup("work", 8, pausable=False),), replace(WORK, busy_w=7000)
+    live = LiveSite(8, seed=0, workloads=(work,), jobs=jobs, physics=slow)
+    live.wait(10)
+    offer_mw = live.event("?", 10, drop_mw=9).feasible_mw
+    assert live.event("e", 10, hold_s=14, drop_mw=offer_mw / 2).result == "accepted"
+    live.wait(17.6)
+    learned_s = live.leader.inventory.ratings.cap_settle_s
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers)
+    live.cluster.leader().kill()
+    live.wait(4)
+    live.cluster.network.cut.clear()
+    live.wait(15)
+    assert live.leader.inventory.ratings.cap_settle_s == learned_s > 4

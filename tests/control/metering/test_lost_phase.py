@@ -10,15 +10,16 @@ COOLING_W = 35e3
 
 
 class CooledSite(LiveSite):
-    def __init__(self, servers=24, jobs=(), **tables):
+    def __init__(self, servers=24, jobs=(), cooling_w=COOLING_W, **tables):
         super().__init__(servers, sections={"devices": {"site_meter": {}}}, jobs=jobs, **tables)
-        self.shown = lambda servers_w: servers_w + COOLING_W
+        self.shown = lambda servers_w: servers_w + cooling_w
         self.world.after(2, self._poll)
         self.wait(15)
 
     def _poll(self):
-        for each in self.cluster.controllers:
-            each.call(each.life, each.site_meter, self.shown(self.power_mw() * 1e6))
+        if (shown_w := self.shown(self.power_mw() * 1e6)) is not None:
+            for each in self.cluster.controllers:
+                each.call(each.life, each.site_meter, shown_w)
         self.world.after(1, self._poll)
 
     def lose_a_phase(self):
@@ -64,3 +65,23 @@ def test_other_settings_may_make_it_read_far_less():
     live.shown = lambda servers_w: servers_w
     live.wait(15)
     assert live.fault() is None
+
+
+def read_high_once_after_an_outage(live):
+    sound, live.shown = live.shown, lambda _: None
+    live.wait(15)
+    assert "no usable reading" in live.fault()
+    readings_w = iter([live.power_mw() * 1e6 + 55e3])
+    live.shown = lambda servers_w: next(readings_w, sound(servers_w))
+
+
+@pytest.mark.parametrize("failover_s", [None, 1.5, 4])
+def test_one_high_reading_after_an_outage_does_not_condemn_it(failover_s):
+    live = CooledSite(cooling_w=5e3)
+    read_high_once_after_an_outage(live)
+    if failover_s:
+        live.wait(failover_s)
+        live.cluster.leader().kill()
+    live.wait(40)
+    assert live.fault() is None
+    assert live.status().power_mw == pytest.approx(live.power_mw() + 0.005, rel=0.03)

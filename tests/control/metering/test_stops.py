@@ -221,3 +221,32 @@ def test_a_site_is_not_steady_between_a_jobs_start_and_its_first_probe():
             return
         assert not ask(run, api.GetStatus(), views.Status).steady
     pytest.fail("it was never tried")
+
+
+def joined_by_jobs_that_draw_when_frozen(servers, count):
+    live = LiveSite(servers, jobs=(JobGroup("work", servers - count),), layout=LAYOUT)
+    live.cluster.plant.physics._paused_w[~live.snapshot().has_job] = 4000
+    live.ask_together(
+        [api.SubmitJob(f"odd{n}", JobSpec("work", pause="freeze")) for n in range(count)]
+    )
+    live.wait(30)
+    return live
+
+
+@pytest.mark.parametrize(("servers", "count"), [(20, 8), (60, 24)])
+def test_many_small_jobs_that_come_later_get_a_sample_of_their_own(servers, count):
+    live = joined_by_jobs_that_draw_when_frozen(servers, count)
+    event = live.take_offer("e", 10, hold_s=10)
+    live.wait(15)
+    assert live.power_mw() <= 1.03 * event.target_mw
+
+
+def test_a_small_site_does_not_pause_every_job_that_comes():
+    live = joined_by_jobs_that_draw_when_frozen(20, 8)
+    live.end_jobs(8)
+    for number in range(8):
+        live.submit(f"next{number}", pause="freeze")
+    since_s = live.world.t_s
+    live.wait(30)
+    assert live.status().jobs["running"] == 20
+    assert not any(x.paused_servers for x in live.cluster.samples if x.t_s > since_s)

@@ -45,6 +45,16 @@ def test_a_late_copy_of_a_refused_amendment_is_refused_by_the_next_leader_too(li
     assert live.ask(replace(asked, attempt="second")).accepted
 
 
+def test_a_late_copy_of_a_refused_amendment_is_refused_after_another_was_accepted(live):
+    asked = AmendEvent("e", 1, drop_mw=99, attempt="first")
+    refusal = live.ask(asked)
+    assert live.ask(AmendEvent("e", 1, hold_s=300, attempt="second")).accepted
+    late = live.ask(asked)
+    assert not isinstance(late, api.Problem)
+    assert (late.accepted, late.reason, late.event.revision) == (False, refusal.reason, 1)
+    assert live.ask(AmendEvent("e", 2, hold_s=200, attempt="first")).accepted
+
+
 def test_a_repeat_is_harmless_and_a_late_copy_undoes_nothing(live):
     longer, shorter = AmendEvent("e", 1, hold_s=300), AmendEvent("e", 2, hold_s=20)
     assert [live.ask(x).event.revision for x in (longer, longer, shorter)] == [1, 1, 2]

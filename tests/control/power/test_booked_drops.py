@@ -102,6 +102,15 @@ def test_an_operator_may_not_move_away_the_load_that_a_booked_drop_needs():
     assert live.ask(api.MoveJob(job.id, "0")).state == "leaving"
 
 
+def test_a_job_may_leave_a_hall_that_has_a_booked_limit():
+    live = LiveSite(16, layout={"halls": 2}, jobs=(JobGroup("work", 8),))
+    refusal = live.event("?", 10, notice_s=DAY_S, hall="0", limit_mw=1e-6)
+    limit_mw = refusal.baseline_mw - refusal.feasible_mw
+    assert live.event("e", 10, notice_s=DAY_S, hall="0", limit_mw=limit_mw).result == "accepted"
+    job = next(job for job in live.ask(api.ListJobs()).items if job.hall == "0")
+    assert getattr(live.ask(api.MoveJob(job.id, "1")), "state", None) == "leaving"
+
+
 @pytest.mark.parametrize("failover", [False, True])
 @pytest.mark.parametrize("cut_first", [False, True])
 def test_a_drop_is_owed_from_the_metered_load_though_servers_have_capped_themselves(

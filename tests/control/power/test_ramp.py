@@ -182,3 +182,60 @@ def test_jobs_that_came_to_want_more_while_they_were_capped_rise_within_the_limi
     power_w = np.array([sample.site_w for sample in live.cluster.samples if sample.t_s > 0])
     assert power_w[-1] == pytest.approx(16 * 7000)
     assert (power_w[20:] - power_w[:-20]).max() <= 10_000
+
+
+def test_a_saves_room_is_kept_for_the_whole_second_in_which_its_job_comes_back():
+    live = LiveSite(1, jobs=(JobGroup("work", 1, checkpoint_gb=1, checkpoint_every_s=1e6),))
+    physics, kept_s = live.cluster.plant.physics, []
+    for _ in range(10):
+        live.wait(3.13)
+        live.send(api.CheckpointJob(live.cluster.genesis.running[0].id))
+        while not physics.moving[0]:
+            live.wait(0.01)
+        physics.load(0, replace(WORK, busy_w=GPU.idle_w), 0.0)
+        live.wait(0.3)
+        physics.load(0, WORK, 0.0)
+        back_s = live.world.t_s
+        while live.leader.governor._saves.held_w:
+            live.wait(0.01)
+        kept_s.append(live.world.t_s - back_s)
+    assert min(kept_s) >= 1
+
+
+def test_unbroken_saves_do_not_keep_a_large_gang_from_coming_back():
+    saver = JobGroup("work", 2, pausable=False, checkpoint_every_s=1)
+    savers = (replace(saver, checkpoint_gb=size_gb) for size_gb in (20, 30, 50, 70))
+    jobs = (JobGroup("work", 1, nodes=10), *savers)
+    live = LiveSite(18, jobs=jobs, layout={"ramp_mw_per_s": 0.036})
+    live.wait(20)
+    live.take_offer("e", 10, hold_s=2)
+    live.wait(11)
+    running, gang = live.cluster.plant.physics.running, live.leader.allocations.servers_of[1]
+    assert not running[gang].any()
+    live.wait(20)
+    assert running[gang].all()
+    last = live.leader.ledger.state.jobs[2].checkpoint.number
+    live.wait(15)
+    assert live.leader.ledger.state.jobs[2].checkpoint.number > last
+
+
+@pytest.mark.parametrize("light_since", ["before", "the save"])
+def test_a_save_keeps_the_ramp_only_until_its_job_draws_what_it_did_before(light_since):
+    gang = JobGroup("work", 1, nodes=5, pausable=False, checkpoint_every_s=1e6, checkpoint_gb=1)
+    live = LiveSite(6, jobs=(gang,), layout={"ramp_mw_per_s": 0.027})
+    physics = live.cluster.plant.physics
+
+    def go_light():
+        for column in range(5):
+            physics.load(column, replace(WORK, busy_w=1800), 0.0)
+
+    if light_since == "before":
+        go_light()
+    live.wait(5)
+    live.ask(api.CheckpointJob(live.cluster.genesis.running[0].id))
+    while not physics.moving[0]:
+        live.wait(0.01)
+    go_light()
+    live.submit("new", pause="never")
+    live.wait(15)
+    assert physics.running.sum() == (6 if light_since == "before" else 5)

@@ -7,14 +7,18 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
+from tests.control.live import LiveSite
 from tests.control.simulated import SCENARIO, WARM_UP_S, Simulated
 from wattlease.api.routes import ROUTES
+from wattlease.cli.site import proposal
 from wattlease.control.requests.calls import EXPIRED
 from wattlease.ledger.calls import SWEEP_S
 from wattlease.model import api, packing
 from wattlease.model.api import Caller, Problem
 from wattlease.model.calls import REMEMBERED_S, Call
 from wattlease.model.jobs import JobSpec
+from wattlease.model.relay_pairs import pairs_of, with_relays
+from wattlease.model.site import Relay
 from wattlease.model.site_changes import fixed_settings
 from wattlease_lab.scenario.growth import _addressed
 from wattlease_lab.scenario.schema import JobGroup
@@ -29,7 +33,9 @@ BOOKING = api.EventRequest("e", 3600, 3600, limit_mw=1)
 class Site(Simulated):
     def __init__(self):
         jobs = JobGroup("work", 2, pause="freeze", checkpoint_gb=1), JobGroup("rare", 1)
-        super().__init__(jobs=jobs, site=replace(SCENARIO.site, controllers=5, byte_scale=1e-8))
+        layout = replace(SCENARIO.site, controllers=5, byte_scale=1e-8)
+        # The first leader logs the inventory, so the addresses must be there before it.
+        super().__init__(warm_up_s=0, jobs=jobs, site=layout)
         self.cluster.site = _addressed(self.cluster.site)
         for controller in self.cluster.controllers:
             controller.kill()
@@ -63,8 +69,10 @@ class Site(Simulated):
 
     def do(self, *requests):
         for request in requests:
-            if isinstance(outcome := self.copy(request, self.new_call()), Problem):
+            outcome = self.copy(request, self.new_call())
+            if isinstance(outcome, Problem) or ("refusals" in outcome and not outcome["applied"]):
                 raise RuntimeError(outcome)
+            self.until(lambda: self.leader)  # A site change begins a new term.
 
     def until(self, condition):
         for _ in range(600):
@@ -93,7 +101,8 @@ class Site(Simulated):
 
     def changed_site(self, revision, **changes):
         site = self.cluster.site
-        return api.ApplySite(revision, packing.pack(replace(site, **changes)), fixed_settings(site))
+        changed = with_relays(replace(site, **changes), pairs_of(site))
+        return api.ApplySite(revision, packing.pack(changed), fixed_settings(site))
 
 
 def turned_away_event(site):
@@ -195,9 +204,7 @@ def revoke_token(site):
 
 def turned_away_enrolment(site):
     yield api.CreateEnrolment(SECRET, ("added",))
-    servers = site.cluster.site.servers
-    added = replace(servers[0], name="added", host="added")
-    site.do(site.changed_site(0, servers=(*servers, added)))
+    site.do(site.changed_site(0, relays=(*site.cluster.site.relays, Relay("added", "added:1"))))
 
 
 def early_enrolment_revocation(site):
@@ -308,3 +315,29 @@ def test_a_call_is_forgotten_once_no_copy_can_come(site):
     assert call.key in decided.by_key
     decided.add(site.new_call(), None, call.expires_s + REMEMBERED_S + SWEEP_S)
     assert call.key not in decided.by_key
+
+
+def test_a_repeat_of_a_tokens_creation_gets_its_first_answer_though_it_has_been_revoked(site):
+    create, call = api.CreateToken("partner", "read", SECRET), site.new_call()
+    first = site.copy(create, call)
+    site.do(api.RevokeToken("partner"), api.CreateToken("partner", "read", OTHER_SECRET))
+    assert site.copy(create, call) == first
+    assert SECRET not in site.leader.core.ledger.state.access.tokens
+    assert site.copy(create, site.new_call()).code == "conflict"
+
+
+def test_a_repeat_of_a_site_change_is_told_that_it_was_applied_though_another_has_followed():
+    live = LiveSite(8, changeable=True)
+    in_force, site = live.ask(api.GetSite()), live.site_in_force()
+    change, other = (
+        replace(proposal(replace(site, storage_gb_per_s=rate), in_force)[1], attempt="first")
+        for rate in (77.0, 55.0)
+    )
+    assert live.ask(change).applied
+    live.wait(10)
+    assert live.apply(storage_gb_per_s=66.0).applied
+    live.wait(10)
+    again = live.ask(change)
+    assert (again.applied, again.revision, live.ask(api.GetSite()).number) == (True, 1, 2)
+    for request in (other, replace(change, attempt="second"), replace(change, dry_run=True)):
+        assert live.ask(request).code == "conflict"

@@ -80,3 +80,14 @@ def test_a_halls_event_that_holds_nothing_back_is_neither_blamed_nor_charged():
     live.wait(90)
     slight, deep = (live.ask(api.GetTrace(name)).costs for name in ("slight", "deep"))
     assert sum(cost.lost_s for cost in slight) < 0.15 * sum(cost.lost_s for cost in deep)
+
+
+@pytest.mark.parametrize(("edge", "state"), [("due", "holding"), ("end", "ended")])
+def test_status_is_never_behind_an_earlier_read_of_an_event(edge, state):
+    live = LiveSite(4)
+    event = live.ask(api.SubmitEvent(api.EventRequest("e", 5, 5, limit_mw=1)))
+    live.wait((getattr(event, edge) - calendar(live)).total_seconds() - 0.05)
+    assert live.status().events[0].state != state
+    while live.ask(api.GetEvent("e")).state != state:
+        pass
+    assert live.status().events[0].state == state

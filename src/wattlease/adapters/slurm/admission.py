@@ -78,7 +78,9 @@ class QueueAdmission:
                 return False
             if not ("FLEX" in own.flags or own.in_force(self.view.now)):
                 return False
-        return job.priority > 0 and bool(_WAITS_FOR_NODES.match(job.reason))
+        if job.priority <= 0 or not _WAITS_FOR_NODES.match(job.reason):
+            return False
+        return self.availability.may_use_any(job, self.holds[0].nodes)
 
     def _start(self, job: QueueEntry) -> bool:
         """False if the next job of its shape would come away with nothing."""
@@ -186,6 +188,7 @@ class QueueAdmission:
         if place is None:
             return False
         self._place_count += 1
-        if not self.holding and self._is_held(job, place.span.since):
-            self.places.append(place)
+        ours = place.nodes & self.holds[0].nodes
+        if ours and not self.holding and self._is_held(job, place.span.since):
+            self.places.append(place._replace(nodes=ours))
         return True

@@ -14,7 +14,7 @@ from wattlease.adapters.slurm.holds import HoldSpan, NodeHold
 from wattlease.adapters.slurm.ports import QueueEntry, SlurmNode
 from wattlease.adapters.slurm.view import SlurmView
 
-_FEATURE = re.compile(r"[\w.=-]+")
+_FEATURE = re.compile(r"[^&|,()\[\]\s]+")
 
 
 class NodeAvailability:
@@ -78,11 +78,17 @@ class NodeAvailability:
 
     def ever_open_to(self, job: QueueEntry, barred: Collection[str]) -> set[str]:
         """With those that are busy now, since any may be free by the time that Slurm starts it."""
+        return self._suited_to(job).difference(barred)
+
+    def may_use_any(self, job: QueueEntry, nodes: frozenset[str]) -> bool:
+        return not self._suited_to(job).isdisjoint(nodes)
+
+    def _suited_to(self, job: QueueEntry) -> set[str]:
         needs = job.partitions, job.excluded, job.gres, job.features
         if needs not in self._suited:
             nodes = (node for name in job.partitions for node in self._in_partition[name])
             self._suited[needs] = {node.name for node in nodes if _suits(job, node)}
-        return self._suited[needs].difference(barred)
+        return self._suited[needs]
 
     def fewest(self, job: QueueEntry, nodes: list[str]) -> list[str]:
         """Of these, as few as have the CPUs that it needs."""

@@ -48,6 +48,16 @@ class SlurmCommands:
     def placed(self) -> list[QueueEntry]:
         return self._queue(PLACED)
 
+    def whole_job(self, id: str) -> list[QueueEntry]:
+        try:
+            # An array's own id selects all its tasks. Only a first component's selects the others.
+            jobs = [job for job in self._queue(PLACED, f"--jobs={id}") if job.id == id]
+        except SlurmError as error:
+            if "Invalid job id" in str(error):  # A step daemon can outlive its job's record.
+                return []
+            raise
+        return self._queue(PLACED, f"--jobs={jobs[0].het_id}") if jobs and jobs[0].het_id else jobs
+
     def pending(self) -> list[QueueEntry]:
         jobs = self._queue("PENDING")
         # Only the short format has the excluded nodes, and only the long one the AdminComment.
@@ -72,8 +82,10 @@ class SlurmCommands:
             return math.inf
 
     def steps(self) -> list[JobStep]:
-        with _reading("squeue"):
-            return list(filter(None, map(parsing.step, _table("--steps", parsing.STEP_COLUMNS))))
+        return _steps()
+
+    def steps_of(self, job: QueueEntry) -> list[JobStep]:
+        return [step for step in _steps(f"--jobs={job.handle}") if step.job == job.id]
 
     def nodes(self) -> list[SlurmNode]:
         output = _run("sinfo", "--all", "--noheader", "--Node", f"--format={parsing.NODE_FORMAT}")
@@ -135,17 +147,23 @@ class SlurmCommands:
     def limit_step(self, step: JobStep, limit_min: int) -> None:
         _update(StepId=f"{step.job}.{step.name}", TimeLimit=limit_min)
 
-    def _queue(self, states: str) -> list[QueueEntry]:
+    def _queue(self, states: str, *only: str) -> list[QueueEntry]:
         with _reading("squeue"):
             columns = self._columns = self._columns or parsing.job_columns(_run("squeue", "-V"))
-            return list(map(parsing.job, _table(f"--states={states}", columns)))
+            return list(map(parsing.job, _table(columns, f"--states={states}", *only)))
 
 
-def _table(selection: str, columns: Sequence[str]) -> Iterator[dict[str, str]]:
+def _steps(*only: str) -> list[JobStep]:
+    with _reading("squeue"):
+        rows = _table(parsing.STEP_COLUMNS, "--steps", *only)
+        return list(filter(None, map(parsing.step, rows)))
+
+
+def _table(columns: Sequence[str], *selection: str) -> Iterator[dict[str, str]]:
     # A user's comment may hold any fixed separator, and newlines.
     separator = f"|{secrets.token_hex(8)}|"
     layout = ",".join(f"{column}:{separator}" for column in columns)
-    return parsing.rows(_run(*_SQUEUE, selection, f"--Format={layout}"), columns, separator)
+    return parsing.rows(_run(*_SQUEUE, *selection, f"--Format={layout}"), columns, separator)
 
 
 def _show(*what: str) -> str:

@@ -26,6 +26,9 @@ STEP_COLUMNS = ("JobID", "StepID", "TimeLimit", "StartTime")
 NODE_FORMAT = "%N|%R|%t|%C|%f|%G"
 LIMIT_CHECK_S = 30.0
 """How often slurmctld looks for jobs that are past a limit."""
+PROLOG_S = 300.0
+"""Allowed for a `PrologSlurmctld` that has no timeout."""
+NO_TIMEOUT = 65_534
 
 _UP = re.compile(r"(idle|resv|plnd|mix|alloc|comp)[~#%+-]?")
 _LIMIT = re.compile(r"(?:(?:(\d+)-)?(\d+):)?(\d+):\d+")
@@ -186,7 +189,7 @@ def policy(config: str, partitions: str, associations: str) -> Policy:
         suspends=bool(re.search(r"^PreemptMode\s*= \S*GANG", config, re.MULTILINE)),
         tiers={name: int(tier) for name, tier in tiers},
         preemptible_partitions=frozenset(giving_way * (preempts_by(config) == "partition_prio")),
-        overrun_s=max(map(_overrun_s, over)) + dying_s,
+        overrun_s=max(map(_overrun_s, over)) + dying_s + _start_delay_s(config, partitions),
         reservation_overrun_s=_overrun_s(_setting(config, "ResvOverRun")),
         budgeted_qos=qos,
         budgeted_partitions=frozenset(name for name, its in partition_qos if its in qos),
@@ -246,6 +249,17 @@ def _setting(config: str, name: str) -> str:
     if found is None:
         raise ValueError(f"it has no {name}")
     return found[1]
+
+
+def _start_delay_s(config: str, partitions: str) -> float:
+    """Slurm moves a job's end by the time that its nodes took to boot, or its prolog to run."""
+    programs = set(re.findall(r"^(\w+)\S*\s*= /", config, re.MULTILINE))
+    boots_s = re.findall(r"\bResumeTimeout\s*= ?(\d+)", f"{config}\n{partitions}")
+    prologs_s = re.findall(r"^Prolog(?:Epilog)?Timeout\s*= (\d+)", config, re.MULTILINE)
+    boot_s = max(map(int, boots_s), default=0)
+    prolog_s = max((s for s in map(int, prologs_s) if 0 < s < NO_TIMEOUT), default=PROLOG_S)
+    boots = not programs.isdisjoint(("ResumeProgram", "RebootProgram"))
+    return boot_s * boots + prolog_s * ("PrologSlurmctld" in programs)
 
 
 def _overrun_s(minutes: str) -> float:

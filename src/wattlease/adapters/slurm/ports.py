@@ -129,7 +129,7 @@ class Policy(Struct, frozen=True):
     """The settings that decide when Slurm ends a job, and which it starts first."""
 
     overrun_s: float = 0.0
-    """How long a job's processes can outlast its limit."""
+    """How long a job's processes can outlast its limit, counted from when it gets its nodes."""
     reservation_overrun_s: float = 0.0
     budgeted_qos: frozenset[str] = frozenset()
     budgeted_partitions: frozenset[str] = frozenset()
@@ -187,6 +187,9 @@ class Slurm(Protocol):
 
     def placed(self) -> list[QueueEntry]: ...
 
+    def whole_job(self, id: str) -> list[QueueEntry]:
+        """Its part of `placed`, with its other components, for far less of slurmctld's time."""
+
     def pending(self) -> list[QueueEntry]:
         """Of an array, only the tasks that are next."""
 
@@ -194,6 +197,8 @@ class Slurm(Protocol):
         """That a waiting job could start on. Without `--nodes`, `node_count` is only the least."""
 
     def steps(self) -> list[JobStep]: ...
+
+    def steps_of(self, job: QueueEntry) -> list[JobStep]: ...
 
     def nodes(self) -> list[SlurmNode]: ...
 

@@ -47,6 +47,8 @@ class Changes:
         self.from_w = np.zeros(count, np.float32)
         """Where its last cap started from."""
         self._capped_at = np.full(count, LONG_AGO)
+        self._started_at = np.full(count, LONG_AGO)
+        """When its job was launched or resumed, until a reading has shown it at work."""
         self._failed_at = np.full(count, LONG_AGO)
         self._reading_w: Floats = np.zeros(count, np.float32)
         self._moved_at = np.full(count, LONG_AGO)
@@ -73,7 +75,9 @@ class Changes:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
         # One that was sent a raise and is now stopped may have run in between.
         ran = self._running | (self._rising & ~running & ~standing.rising & ~standing.off)
-        at = np.flatnonzero(((cap_w != self._cap_w) | (running != ran)) & (heard > LONG_AGO))
+        # So may one that is back at its old cap have had the higher one, and be falling from that.
+        moved = (cap_w != self._cap_w) | ((self._rise_cap_w > cap_w + 1) & ~standing.rising)
+        at = np.flatnonzero((moved | (running != ran)) & (heard > LONG_AGO))
         if len(at):
             self._note_levels(standing, draws, at, ran, level_w[at], draw_w[at])
             # What a cap did before a stop says nothing of it now: the server may have booted.
@@ -97,6 +101,9 @@ class Changes:
         tried &= (running | sliced[at]) & (standing.heard[at] > self.at[at] + self._tried_s)
         # An agent that has restarted reports no failure, whatever its meter shows.
         tried &= draw_w[at] <= cap_w * (1 + self._misread)
+        # Close under what the job wants, noise alone can give one such reading, so it takes two.
+        again = standing.heard[at] > self._failed_at[at] + self._timing.renew_s / 2
+        tried &= again | (draw_w[at] < low_w[at] * (1 - 2 * self._misread))
         # Once no limit holds it, the floors' cover for failed caps stands for it again.
         tried |= cap_w >= self._inventory.peak_w[at]
         self._failed_at[at[tried]] = LONG_AGO
@@ -190,6 +197,41 @@ class Changes:
         likely_w[at] += (was_w - likely_w[at]) * left
         return likely_w
 
+    def light(self, standing: Standing, draws: Draws, metered: Mask, likely_w: Floats) -> Ints:
+        """The changing servers whose jobs want less than usual, so that their readings stand.
+
+        A job that is reading its input draws the same whatever its cap does.
+        """
+        ratings, inventory = self._ratings, self._inventory
+        shown_at = standing.heard - ratings.meter_lag_s
+        shown = standing.running & (shown_at > self._started_at + ratings.pause_settle_s)
+        at = np.flatnonzero(shown & ~metered & standing.responsive & ~draws.blind & ~draws.empty)
+        draw_w = self._reading_w[at]
+        cap_w = self.falling_cap_w(at, shown_at[at])
+        cap_w = np.where(shown_at[at] > self._capped_at[at], cap_w, inventory.min_cap_w[at])
+        under_w = np.minimum(np.minimum(cap_w, draws.low_w[at]), likely_w[at])
+        at = at[draw_w < under_w * (1 - 2 * self._misread)]
+        # Until this first reading, it was taken to draw at least its lowest cap.
+        new = at[self._started_at[at] > LONG_AGO]
+        over_w = np.minimum(likely_w[new], inventory.min_cap_w[new]) - self._reading_w[new]
+        for_s = standing.now - self._started_at[new] - ratings.pause_settle_s / 2
+        for_s = np.minimum(for_s, self._tried_s)
+        np.add.at(self._overcount_j, inventory.hall[new], over_w.clip(0) * for_s)
+        self._started_at[shown] = LONG_AGO
+        return at
+
+    def late_rises_w(self, standing: Standing, draws: Draws, among: Mask) -> float:
+        """What is still to come of the raised caps that are seen to rise more slowly than rated."""
+        ratings, cap_w = self._ratings, self._cap_w
+        young = self._capped_at > standing.now - ratings.cap_settle_s - ratings.cap_check_s
+        at = np.flatnonzero(young & (self.from_w < cap_w) & among & standing.running)
+        draw_w = self._reading_w[at]
+        due_w = self.falling_cap_w(at, standing.heard[at] - ratings.meter_lag_s)
+        due_w = np.minimum(due_w, draws.low_w[at])
+        late = draw_w > self.from_w[at] * (1 + self._misread)
+        late &= draw_w < due_w * (1 - self._misread - ratings.meter_noise)
+        return float((np.minimum(cap_w, draws.high_w)[at] - draw_w)[late].sum())
+
     def take_overcount_j(self) -> Floats:
         """By hall: energy in earlier snapshots that later news shows was not drawn."""
         overcount_j, self._overcount_j = self._overcount_j, np.zeros(self._inventory.halls)
@@ -209,6 +251,8 @@ class Changes:
         self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
         self._capped_at[at[first]] = self.at[at[first]]
         self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
+        started = running & ~ran[at] & ~first
+        self._started_at[at[started]] = heard[started]
         self._note_ended(standing, at, level_w)
         self._error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
         self._error_samples[at] //= 2
@@ -222,10 +266,13 @@ class Changes:
         # It may have taken a raise that it never reported, and be falling from that.
         unreported = self._rise_cap_w[at] > to_w + 1
         from_w = np.where(unreported, np.maximum(from_w, self._rise_cap_w[at]), from_w)
-        # One that was silent capped itself some time ago, and its meter shows how far it has got.
+        # One that was silent has capped itself. Once that bites, its meter shows how far it is.
+        unbitten_w = self._reading_w[at] * (1 - self._misread)
+        bitten = draw_w < np.maximum(unbitten_w, to_w * (1 + self._misread))
+        lapsed = self._silent[at] & ran[at] & ~unreported & bitten
         lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
-        cap_w[at] = from_w = np.where(self._silent[at] & ran[at] & ~unreported, lapsed_w, from_w)
-        moved = to_w != self._cap_w[at]
+        cap_w[at] = from_w = np.where(lapsed, lapsed_w, from_w)
+        moved = (to_w != self._cap_w[at]) | unreported
         self.from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
         self._capped_at[at[moved]] = heard[moved]
         # A job that starts under a cap that is still falling starts above its level.

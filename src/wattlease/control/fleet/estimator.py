@@ -77,6 +77,8 @@ class Estimator:
         self._changes.date_freezes(standing, draws, self._fleet.readings["stopped_s"])
         envelope = self._envelope(standing, draws, likely, level_w, overhead_w)
         likely_w = self._changes.likely_w(standing, likely, envelope.metered)
+        light = self._changes.light(standing, likely, envelope.metered, likely_w)
+        likely_w[light] = envelope.mean_w[light]
         # Its bounds allow for any load, but a baseline may not count one that nobody has seen.
         unread = standing.flagged(leases.BLIND) & (self._fleet.readings["draw_w"] == 0)
         likely_w = np.where(unread & (self._allocations.number == 0), draws.rest_w, likely_w)

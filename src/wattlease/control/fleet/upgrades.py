@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Ints
+from wattlease.control.arrays import LONG_AGO, NEVER, Ints
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.state import Fleet
 from wattlease.model.formats import Build
@@ -24,6 +24,8 @@ class Upgrades:
     def __init__(self, node: Node, allocations: Allocations, fleet: Fleet) -> None:
         self._node, self._allocations, self._fleet = node, allocations, fleet
         self._heard: dict[str, tuple[int, LeaseTime]] = {}
+        self._all_new_at = NEVER
+        """Each daemon must speak again after this. One may have been stopped just before."""
         fleet.format = allocations.ledger.state.format
 
     def hear(self, name: str, build: int, now: LeaseTime) -> None:
@@ -36,25 +38,35 @@ class Upgrades:
         self._fleet.format = in_use = self._allocations.ledger.state.format
         if Build.unpack(own_build).newest == in_use:
             return in_use
+        fresh_since = self._fresh_since(now)
+        if self._readable(fresh_since) <= in_use:
+            self._all_new_at = NEVER
+            return in_use
+        self._all_new_at = min(self._all_new_at, now)
+        return self._readable(max(fresh_since, self._all_new_at))
+
+    def _fresh_since(self, now: LeaseTime) -> float:
+        return now - self._allocations.inventory.site.timing.lease_s
+
+    def _readable(self, since: float) -> int:
         return min(
             Build.unpack(build).newest
-            for _, _, builds in self._roles(now)
+            for _, _, builds in self._roles(since)
             for build in np.unique(builds).tolist()
             if build != WITHDRAWN
         )
 
     def versions(self, now: LeaseTime) -> Versions:
         in_use = self._allocations.ledger.state.format
-        groups = [group for role in self._roles(now) for group in _groups(*role)]
+        groups = [group for role in self._roles(self._fresh_since(now)) for group in _groups(*role)]
         newest = max([in_use, *(each for group in groups for each in group.formats)])
         for group in groups:
             group.holds_back = newest > in_use >= max(group.formats, default=0)
         return Versions(in_use, newest, groups)
 
-    def _roles(self, now: LeaseTime) -> Iterator[tuple[DaemonRole, Sequence[str], Ints]]:
+    def _roles(self, since: float) -> Iterator[tuple[DaemonRole, Sequence[str], Ints]]:
         inventory = self._allocations.inventory
         site = inventory.site
-        since = now - site.timing.lease_s
         peers: dict[DaemonRole, list[str]] = {
             "controller": [member.name for member in self._node.contacts],
             "relay": [relay.name for relay in site.relays],
@@ -65,7 +77,7 @@ class Upgrades:
             yield role, names, np.array([build * (at > since) for build, at in heard], np.int64)
         yield "agent", inventory.names, self._agents(since)
 
-    def _agents(self, since: LeaseTime) -> Ints:
+    def _agents(self, since: float) -> Ints:
         readings, index_of = self._fleet.readings, self._allocations.inventory.site.index_of
         builds = np.where(readings["heard"] > since, readings["build"].astype(np.int64), SILENT)
         for name in index_of.keys() & self._allocations.ledger.state.service:

@@ -127,9 +127,7 @@ class Evacuation:
 
     def _follows_load(self, limit: Limit) -> bool:
         """A booked drop does so by the meter until its start, and to act for it would end that."""
-        event = self.allocations.ledger.open_events.get(limit.id)
-        floats = limit.floating and (event is None or bool(event.request.drop_mw))
-        return floats and limit.id not in self.commitments.acting
+        return limit.follows_load and limit.id not in self.commitments.acting
 
     def _save_throughput(
         self, limit: Limit, schedule: Schedule, capacity: Capacity, queue: DepartureQueue

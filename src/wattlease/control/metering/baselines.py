@@ -45,9 +45,9 @@ def ended_since_w(history: History, snapshot: FleetSnapshot, scope: int, at_s: f
     periods, load = history.baseline_periods(scope, at_s), history.load(scope, at_s)
     if not (periods and load and load.ended_w) or periods[0].since.timestamp() > at_s - FRESH_S:
         return 0.0
-    # What has ended is known only as declared, and cannot be more than is missing.
+    # Swings pass for lighter load, and would move an offer. That counts only if it is missing.
     missing_w = load.power_w + load.ended_w - _unheld_w(snapshot, scope)
-    return max(min(load.ended_w, missing_w), 0.0)
+    return max(min(load.ended_w, missing_w), load.ended_w - load.lighter_w, 0.0)
 
 
 def _unheld_w(snapshot: FleetSnapshot, scope: int) -> float:

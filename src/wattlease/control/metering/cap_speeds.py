@@ -28,6 +28,8 @@ class CapSpeeds:
         """`settle_s` is by server type, and is kept up to date."""
         self._inventory, self._settle_s = inventory, settle_s
         self._changed_at = np.full(inventory.count, LONG_AGO)
+        self._heeded = np.zeros(inventory.count, bool)
+        """It was answering at the last look."""
         self._due = np.zeros(inventory.count, bool)
         """Its cap was lowered after a rest, and that fall has not been sampled."""
         self._falls = np.zeros((3, inventory.count))
@@ -35,6 +37,10 @@ class CapSpeeds:
         self._samples_s: defaultdict[int, deque[float]] = defaultdict(
             lambda: deque(maxlen=KEPT_SAMPLES)
         )
+        for name, seen_s in settle_s.items():
+            # An earlier leader's finding is not overturned by the first few falls of this one's.
+            if name in inventory.type_index and self._is_slow(seen_s):
+                self._samples_s[inventory.type_index[name]].extend([seen_s] * KEPT_SAMPLES)
         self._rate()
 
     def watch(self, snapshot: FleetSnapshot) -> None:
@@ -68,10 +74,15 @@ class CapSpeeds:
         return at[ripe], elapsed_s[ripe] / (1 - left) * (left > SETTLED)
 
     def _follow(self, snapshot: FleetSnapshot) -> None:
-        """A fall is timed from its first order, through any trims."""
-        changes, cap_w = snapshot.envelope.changes, snapshot.envelope.standing.cap_w
-        new = np.flatnonzero(changes.at > self._changed_at + RESTED_S)
-        self._changed_at, self._due[new] = changes.at.copy(), True
+        """A fall is timed from its first order, through any trims.
+
+        One that this leader did not see begin, as when a lease lapses, would look too quick.
+        """
+        envelope = snapshot.envelope
+        changes, cap_w, fleet = envelope.changes, envelope.standing.cap_w, envelope.fleet
+        new = np.flatnonzero(changes.at > np.maximum(self._changed_at, fleet.since) + RESTED_S)
+        self._due[new] = self._heeded[new] & (fleet.cap_w[new] <= cap_w[new] + 1)
+        self._changed_at, self._heeded = changes.at.copy(), snapshot.responsive
         self._falls[:, new] = changes.at[new], changes.from_w[new], cap_w[new]
         at_work = snapshot.running & (snapshot.phase == Phase.RUNNING)
         self._due &= snapshot.controlled & snapshot.measured & at_work

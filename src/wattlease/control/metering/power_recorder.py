@@ -67,7 +67,7 @@ class PowerRecorder:
         self._worked_at = self._demanded_at = LONG_AGO
         self._leavers = Leavers(self.allocations, self.history)
         self._cap_speeds = CapSpeeds(self.inventory, self.history.cap_settle_s)
-        self._turnover = Turnover(self.inventory.count)
+        self._turnover = Turnover(self.inventory.count, self.history)
         self.recorder = TraceRecorder(
             self.inventory,
             self.ledger,
@@ -145,8 +145,9 @@ class PowerRecorder:
         for job in allocations.interrupted.values():
             if (home := inventory.site.index_of.get(job.servers[0])) is not None:
                 demand_w[inventory.hall[home]] += snapshot.demand_w(job.spec, home)
-        more_ended_w = self._turnover.note(snapshot, busy, busy_w, history.held)
-        history.note_demand(demand_w, self._leavers.moved_w(snapshot), more_ended_w)
+        change = self._turnover.note(snapshot, busy, busy_w, history)
+        history.note_demand(demand_w, self._leavers.moved_w(snapshot), *change)
+        history.counted_w, history.waiting = self._turnover.counted_w, self._turnover.waiting
 
     def sample(self, snapshot: FleetSnapshot) -> bool:
         """True if that completes a second."""

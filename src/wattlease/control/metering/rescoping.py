@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from wattlease.control.arrays import Floats
 from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.metering.history import History, Second, Span, with_site
+from wattlease.control.metering.history import History, Second, Span, packed, with_site
 from wattlease.ledger.records import JobRecord
 from wattlease.model.site import Site
 
@@ -40,12 +40,24 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
             free=[[] if at is None else spans(at) for at in was_at],
             moved_w=moved(told.moved_w),
             inherited_w=moved(told.inherited_w),
+            lighter_w=moved(told.lighter_w),
+            counted_kw=packed(_renumbered(history.counted_w, old, site)) * bool(told.counted_kw),
+            waiting=[
+                (x[0], was_at.index(x[1]), x[2], x[3]) for x in told.waiting if x[1] in was_at
+            ],
             left=[(job, was_at.index(hall)) for job, hall in told.left if hall in was_at],
             held=[all(told.held) if at is None else told.held[at] for at in was_at[:-1]],
             contact=told.contact and replace(told.contact, power_w=moved(told.contact.power_w)),
         )
     )
     return carried
+
+
+def _renumbered(counted_w: Floats | None, old: Allocations, site: Site) -> Floats | None:
+    if counted_w is None or counted_w.shape[1] != old.inventory.count:
+        return None
+    was_at = np.array([old.inventory.site.index_of.get(x.name, -1) for x in site.servers], int)
+    return np.where(was_at < 0, 0.0, counted_w[:, was_at])
 
 
 def _rerated_w(old: Allocations, site: Site, left: list[tuple[int, int]]) -> Floats:

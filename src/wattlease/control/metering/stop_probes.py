@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass
+from math import ceil
 from random import Random
 
 import numpy as np
@@ -18,7 +19,7 @@ from wattlease.control.power.ramp import SUSTAINED
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import Samples, StopSample
 from wattlease.model.leases import Phase
-from wattlease.model.site import TARGET_SLACK
+from wattlease.model.site import SILENT_SHARE, TARGET_SLACK
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import MeasureStop, StopMeasured
 from wattlease.model.timing import LeaseTime
@@ -79,13 +80,28 @@ class StopProber:
         self._tried_at = np.full(allocations.inventory.count, LONG_AGO)
         """By the first server of a job."""
         self._failures: Counter[int] = Counter()
+        self._stood_for = {*allocations.servers_of, *allocations.interrupted}
+        """The jobs that a sample has been drawn from."""
+        self._drawn_newcomers: set[int] = set()
+        self._newcomers_at = now
+        """No more are drawn before this, so that a small site's short jobs are not all paused."""
         self._due = False
+        self._seen_token = 0
+        """Later instances have started since it last looked for jobs to try."""
         self._looked_at, self._routine_at = LONG_AGO, now + ROUTINE_S
 
     @property
     def busy(self) -> bool:
-        """Whether jobs are paused for this, or are about to be."""
-        return self._due or any(len(question.paused) for question in self._open.values())
+        """Whether jobs are paused for this, or may be about to be, or offers await the result."""
+        if self._due or any(len(question.paused) for question in self._open.values()):
+            return True
+        allocations = self._allocations
+        if allocations.ledger.state.format < FIRST_FORMAT:
+            return False
+        heads = allocations.gangs.heads
+        unknown = self._stops.unknown & allocations.pausable[heads]
+        unlogged = bool(self._found) or self in self._decisions
+        return bool((unknown & (unlogged | (allocations.token[heads] > self._seen_token))).any())
 
     @property
     def _stops(self) -> StopProfiles:
@@ -104,7 +120,7 @@ class StopProber:
         now = snapshot.now
         if now < self._looked_at + LOOK_S or self._allocations.ledger.state.format < FIRST_FORMAT:
             return
-        self._looked_at = now
+        self._looked_at, self._seen_token = now, self._allocations.ledger.state.last_token
         for server, question in list(self._open.items()):
             if now > question.until or self._allocations.token[server] != question.task.token:
                 self._drop(server)
@@ -148,7 +164,8 @@ class StopProber:
             self._watch(snapshot, sliced & _steady(snapshot))
         hopeless = [kind for kind, count in self._failures.items() if count >= FIRST_SAMPLE]
         asked = [question.kind for question in self._open.values()]
-        new = fresh & self._stops.unknown & ~np.isin(kinds, hopeless + asked)
+        owed = self._stops.unknown | self._newcomers(snapshot, fresh & ~self._stops.own)
+        new = fresh & owed & ~np.isin(kinds, hopeless + asked)
         self._due, unfinished = False, set()
         if (new.any() or now >= self._routine_at) and not self._event_is_close(now):
             steps_w = snapshot.gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
@@ -171,6 +188,30 @@ class StopProber:
                 elif now >= self._routine_at and not unfinished:
                     self._try_routine(snapshot, able, steps_w, room_w)
         self._log(unfinished | set(asked))
+
+    def _newcomers(self, snapshot: FleetSnapshot, untried: Mask) -> Mask:
+        """A sample of the jobs that came after their kind's, once they exceed the fault budget.
+
+        It has their share of the kind's samples, so that the earlier jobs do not outvote them.
+        """
+        allocations, kinds, size = self._allocations, self._stops.kinds, snapshot.gangs.size
+        numbers, servers = allocations.number[snapshot.gangs.heads], snapshot.inventory.count
+        self._stood_for.update(numbers[self._stops.unknown].tolist())
+        self._stood_for &= allocations.servers_of.keys() | allocations.interrupted.keys()
+        new = untried & ~np.isin(numbers, list(self._stood_for))
+        many = new.sum() >= FIRST_SAMPLE and size[new].sum() > SILENT_SHARE * servers
+        if many and snapshot.now >= self._newcomers_at:
+            rows = []
+            for kind in np.unique(kinds[new]).tolist():
+                its = kinds == kind
+                share = size[its & new].sum() / size[its].sum()
+                count = max(FIRST_SAMPLE, ceil(share * len(self._stops.samples[kind])))
+                rows += self._drawn(its & new, size)[:count]
+            self._stood_for.update(numbers[new].tolist())
+            self._drawn_newcomers.update(numbers[rows].tolist())
+            self._newcomers_at = snapshot.now + ROUTINE_S * size[rows].sum() / servers
+        self._drawn_newcomers &= set(numbers[untried].tolist())
+        return np.isin(numbers, list(self._drawn_newcomers))
 
     def _event_is_close(self, now: LeaseTime) -> bool:
         """A probe would lower the load from which a booked drop is owed."""

@@ -15,7 +15,7 @@ from wattlease.model.api import GRANT_LIFE_S, ReserveStart
 from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime
 
-OFFER_LIFE_S = 1.0
+OFFER_LIFE_S = 2.0
 """No start that an offer did not count is logged within this of it."""
 GRANTED_S = GRANT_LIFE_S + 2.0
 """A start that another scheduler was granted is in its reports by then."""

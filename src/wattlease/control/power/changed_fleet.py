@@ -91,4 +91,4 @@ def _gone_w(old: Inventory, new: Inventory, scope: int) -> float:
 def _rescoped(limit: Limit, old: Site, inventory: Inventory, gone_w: float) -> Limit:
     """A booked drop will be owed from a load that lacks the servers that have gone."""
     scope = WHOLE_SITE if limit.scope == WHOLE_SITE else inventory.scope(old.halls[limit.scope])
-    return replace(limit, scope=scope, target_w=limit.target_w - gone_w * limit.floating)
+    return replace(limit, scope=scope, target_w=limit.target_w - gone_w * limit.follows_load)

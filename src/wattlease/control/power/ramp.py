@@ -156,6 +156,11 @@ class Ramp:
         self._advance(now)
         return self.budget_w - float(self._booked_w[0].max())
 
+    def is_clear(self, now: LeaseTime) -> bool:
+        """Whether every rise has landed, and lies a whole second back."""
+        self._advance(now)
+        return not self._booked_w.any()
+
     def take_sudden(self, each_w: Floats, now: LeaseTime) -> int:
         """The same for rises that may come all at once, such as boots and checkpoints."""
         sums_w = np.cumsum(each_w)

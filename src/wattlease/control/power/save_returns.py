@@ -6,10 +6,11 @@ So its whole draw is kept clear in the budget, until a reading shows it at work 
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, fitting
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, fitting
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.model.leases import Phase
 from wattlease.model.stop_curves import AT_WORK
+from wattlease.model.timing import LeaseTime
 
 SHARE = 0.5
 """Of the budget: the most that routine saves may hold, unless one job alone needs more."""
@@ -18,6 +19,8 @@ PROMPT_S = 10.0
 Those that wait minutes for a safe point would otherwise keep all others from their checkpoints."""
 PATIENCE_S = 60.0
 """A job that stays low for this long after its save is taken to want no more."""
+LINGER_S = 1.0
+"""Its rise may have come just before the reading that shows it, and is part of a whole second."""
 
 
 class SaveReturns:
@@ -25,25 +28,38 @@ class SaveReturns:
         self._token = np.zeros(servers, np.uint32)
         """Of the instance that has yet to come back; 0 if none."""
         self._asked_at, self._saving_at = np.full((2, servers), LONG_AGO)
+        self._before_w = np.full(servers, NEVER)
+        """What it drew as it was asked, if it was in a light phase. It comes back to that."""
+        self._held_until = np.full(servers, LONG_AGO)
         self.held_w = 0.0
 
     def watch(self, snapshot: FleetSnapshot) -> None:
         allocations, now = snapshot.allocations, snapshot.now
         saving = (snapshot.phase == Phase.SAVING) & snapshot.responsive & snapshot.current
         self._open(saving & (self._token != allocations.token), snapshot)
-        self._saving_at[saving], self.held_w = now, 0.0
-        if not len(at := np.flatnonzero(self._token)):
-            return
-        readings, idle_w = snapshot.envelope.fleet.readings[at], snapshot.inventory.idle_w[at]
-        usual_w = np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at])
-        at_work = readings["draw_w"] - idle_w >= AT_WORK * (usual_w - idle_w)
+        self._saving_at[saving] = now
+        if len(at := np.flatnonzero(self._token)):
+            self._follow(at, snapshot)
+        held = self._held_until > now
+        self.held_w = float(_rise_w(snapshot)[held].sum()) if held.any() else 0.0
+
+    def _follow(self, at: Ints, snapshot: FleetSnapshot) -> None:
+        allocations, now = snapshot.allocations, snapshot.now
+        readings = snapshot.envelope.fleet.readings[at]
+        at_work = _at_work(readings["draw_w"], snapshot, at, self._before_w[at])
         shown = readings["heard"] > self._saving_at[at] + snapshot.ratings.meter_lag_s
         # One that is leaving does not come back, and a paused one only by a raise.
         stays = (allocations.token == self._token) & snapshot.staying & snapshot.top_run
         out = stays[at] & ~(at_work & shown) & (now < self._saving_at[at] + PATIENCE_S)
         self._token[at[~out]] = 0
         held = out & ~(at_work & (now > self._asked_at[at] + PROMPT_S))
-        self.held_w = float(_rise_w(snapshot)[at[held]].sum())
+        until = self._held_until[at]
+        until = np.where(held, NEVER, np.minimum(until, now + LINGER_S))
+        self._held_until[at] = np.where(stays[at], until, LONG_AGO)
+
+    def are_brief(self, now: LeaseTime) -> bool:
+        """Whether the saves that hold room may be expected to give it back soon."""
+        return bool((self._asked_at[self._held_until > now] > now - PATIENCE_S).all())
 
     def admit(self, heads: Ints, snapshot: FleetSnapshot, budget_w: float, alone: Mask) -> Ints:
         """Those of these jobs that may begin a save. One that is too large goes only if `alone`."""
@@ -52,14 +68,28 @@ class SaveReturns:
         small = rises_w <= SHARE * budget_w
         heads, rises_w = heads[small | alone], rises_w[small | alone]
         count = max(fitting(rises_w, SHARE * budget_w - self.held_w), not self.held_w)
-        self._open(np.isin(gangs.head, heads[:count]), snapshot)
+        admitted = np.isin(gangs.head, heads[:count])
+        # One that is not yet back from its last save does not show what it will come back to.
+        seen = admitted & snapshot.verified & (self._token != snapshot.allocations.token)
+        seen &= ~_at_work(snapshot.envelope.mean_w, snapshot, slice(None), NEVER)
+        self._open(admitted, snapshot)
+        self._before_w[seen] = snapshot.envelope.mean_w[seen]
         self.held_w += float(rises_w[:count].sum())
         return heads[:count]
 
     def _open(self, servers: Mask, snapshot: FleetSnapshot) -> None:
         self._token[servers] = snapshot.allocations.token[servers]
         self._asked_at[servers] = self._saving_at[servers] = snapshot.now
+        self._before_w[servers] = NEVER
 
 
 def _rise_w(snapshot: FleetSnapshot) -> Floats:
     return np.minimum(snapshot.draws.high_w, snapshot.top_cap_w) - snapshot.inventory.idle_w
+
+
+def _at_work(
+    draw_w: Floats, snapshot: FleetSnapshot, at: Ints | slice, before_w: Floats | float
+) -> Mask:
+    usual_w = np.minimum(np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at]), before_w)
+    idle_w = snapshot.inventory.idle_w[at]
+    return np.greater_equal(draw_w - idle_w, AT_WORK * (usual_w - idle_w))

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask
+from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.fleet.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.narrowing import Bounds, Narrowed
@@ -22,6 +22,8 @@ SIGMAS = 6.5
 """Of a meter's noise. A sweep takes some 10^8 readings."""
 KEPT_STEPS = 90
 """Over 4 s: a reading of a meter or a switch stands for less than that."""
+ROUND_STEPS = 5
+"""The usual time between two looks. After a longer one, as in a freeze, more steps are needed."""
 NEWS_STEPS = 13
 """A report can take 0.6 s to reach the leader, through a second relay."""
 
@@ -45,8 +47,8 @@ class EnvelopeOracle:
         self._bias = physics.meter_bias + 1e-3
         self._rated = _is_rated(scenario)
         self._misdeclared = any(each.true_busy_w for each in scenario.workloads)
-        self._draws_w = np.zeros((KEPT_STEPS, scenario.servers))
-        self._unreported = np.zeros((KEPT_STEPS, scenario.servers), bool)
+        self._draws_w = np.zeros((2 * KEPT_STEPS, scenario.servers))
+        self._unreported = np.zeros(self._draws_w.shape, bool)
         self._copied = np.zeros(scenario.servers, int)
         self._there_step = np.zeros(scenario.servers, int)
         self._steps = 0
@@ -58,10 +60,9 @@ class EnvelopeOracle:
     def step(self) -> None:
         """A checkpoint is charged to the limit as it is ordered, and to `high` once reported."""
         self._copied = (self._copied + 1) * self._plant.physics.moving
-        self._draws_w[self._steps % KEPT_STEPS] = self._plant.draws()
-        self._unreported[self._steps % KEPT_STEPS] = (self._copied > 0) & (
-            self._copied < NEWS_STEPS
-        )
+        row = self._steps % len(self._draws_w)
+        self._draws_w[row] = self._plant.draws()
+        self._unreported[row] = (self._copied > 0) & (self._copied < NEWS_STEPS)
         self._steps += 1
 
     def looked(self, term: int, snapshot: FleetSnapshot, t_s: float) -> None:
@@ -116,7 +117,8 @@ class EnvelopeOracle:
         # A new leader cannot tell that the last one's order is still taking hold.
         unseen = np.zeros(snapshot.inventory.count, bool)
         if snapshot.now - snapshot.envelope.fleet.since < snapshot.ratings.cap_settle_s:
-            unseen = snapshot.responsive & (np.ptp(self._draws_w, axis=0) > 0)
+            draws_w = self._draws_w[self._rows_since(self._steps - KEPT_STEPS)]
+            unseen = snapshot.responsive & (np.ptp(draws_w, axis=0) > 0)
         # A job may be given a server whose stray load is too light to keep it off.
         strays = list(self._plant.unregistered())
         unseen[strays] |= snapshot.allocations.number[strays] > 0
@@ -132,7 +134,7 @@ class EnvelopeOracle:
         return snapshot.inventory.peak_w * (~there & (self._there_step > self._steps - NEWS_STEPS))
 
     def _check_ahead(self, before: _Look, after: _Look) -> None:
-        steps = np.arange(before.step, after.step) % KEPT_STEPS
+        steps = self._rows_since(before.step)
         copying_w = self._unreported[steps] * self._snapshot.inventory.checkpoint_w
         draws_w = self._draws_w[steps] - copying_w
         high_w = np.maximum(before.high_w, after.high_w) * (1 + self._error)
@@ -163,11 +165,16 @@ class EnvelopeOracle:
 
     def _check_seen(self, look: _Look) -> None:
         by_scope = self._snapshot.inventory.by_scope
-        least_w, most_w = self._draws_w.min(axis=0), self._draws_w.max(axis=0)
+        first = min(self._steps, look.step + ROUND_STEPS) - KEPT_STEPS
+        draws_w = self._draws_w[self._rows_since(first)]
+        least_w, most_w = draws_w.min(axis=0), draws_w.max(axis=0)
         self._hold("a server's high from readings", least_w, look.seen.high_w)
         self._hold("a server's low from readings", look.seen.low_w, most_w)
         self._hold("a scope's high from readings", by_scope(least_w), look.seen_totals.high_w)
         self._hold("a scope's low from readings", look.seen_totals.low_w, by_scope(most_w))
+
+    def _rows_since(self, step: int) -> Ints:
+        return np.arange(step, self._steps) % len(self._draws_w)
 
     def _hold(self, kind: str, lesser_w: Floats, greater_w: Floats) -> None:
         at = int(np.argmax(lesser_w - greater_w))

@@ -5,7 +5,8 @@ from datetime import datetime
 import pytest
 from msgspec.structs import replace
 
-from tests.lab.backends.simulated.sites import site
+from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import GPU, WORK, site
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import ShardKey
 from wattlease.model.timing import Ratings
@@ -19,6 +20,7 @@ from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.checks.findings import CheckTerms
 from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, MeterTrace
 from wattlease_lab.scenario.genesis import site_of
+from wattlease_lab.scenario.schema import JobGroup
 
 BASELINE_MW, DROP_MW = 10.0, 4.0
 SENT = EventSent(10.0, "e", 10.0, deadline_s=1.0, hold_s=20.0, hall=None, drop_mw=DROP_MW)
@@ -143,3 +145,15 @@ def test_an_unacknowledged_checkpoint_does_not_stand_in_for_a_lost_one():
             del store.disk.blobs[copy]
     storage.seed(ShardKey(1, 99, 0), 1, b"uploaded, never logged", ("store-0", "store-1"))
     assert healing.copies(run.cluster, clients) == [0, 2]
+
+
+def test_a_job_that_waits_to_launch_is_load_while_its_agent_lives():
+    live = LiveSite(1, jobs=(JobGroup("work", 0),))
+    agent = live.cluster.servers[0].agent
+    assert live.cluster.wanted_w(None) == GPU.idle_w
+    live.submit("new")
+    while live.cluster.wanted_w(None) == GPU.idle_w:
+        live.wait(0.01)
+    assert (agent.hardware.scan(), live.cluster.wanted_w(None)) == (None, WORK.busy_w)
+    agent.kill()
+    assert live.cluster.wanted_w(None) == GPU.idle_w

@@ -22,19 +22,12 @@ from wattlease_lab.scenario.schema import load
 
 SMALL = Path(__file__).parents[4] / "scenarios" / "small.toml"
 QUICK_SEEDS = range(1, 4)
-OPEN = {274: [pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ramp, by 4%")]}
-"""Their plans are in `tests/known`."""
-MORE_SEEDS = [
-    pytest.param(seed, marks=[pytest.mark.full, *OPEN.get(seed, ())]) for seed in range(4, 301)
-]
+MORE_SEEDS = [pytest.param(seed, marks=pytest.mark.full) for seed in range(4, 301)]
 
 
 @pytest.mark.parametrize("seed", [*QUICK_SEEDS, *MORE_SEEDS])
 def test_a_random_run_breaks_nothing(seed):
-    violations = Run(draw_plan(seed)).play().violations
-    if seed in OPEN and (others := [each for each in violations if each.rule != "ramp"]):
-        pytest.fail(f"it breaks more than is known: {others}")
-    assert violations == []
+    assert Run(draw_plan(seed)).play().violations == []
 
 
 @pytest.mark.full

@@ -7,18 +7,18 @@ from wattlease_lab.backends.simulated.run import Run
 
 QUICK = {60597, 66862, 65903, 905699, 908280}
 """One for each of: a boot, a dead server, a restore, a silent job's end and a late cancel."""
-SLOW = "probes wait in turn for safe points, so the site is not steady within 300 s"
+SLOW = "process", "probes wait in turn for safe points, so the site is not steady within 300 s"
 OPEN = {
-    2000358: "the last slices and a wide swing rise together, 0.4% over a tight ramp limit",
     2001277: SLOW,
     2001630: SLOW,
 }
+"""The one rule that each breaks, and why."""
 
 
 def marks_of(seed):
     marks = [] if seed in QUICK else [pytest.mark.full]
-    if why := OPEN.get(seed):
-        marks.append(pytest.mark.xfail(strict=True, raises=AssertionError, reason=why))
+    if seed in OPEN:
+        marks.append(pytest.mark.xfail(strict=True, raises=AssertionError, reason=OPEN[seed][1]))
     return marks
 
 
@@ -27,4 +27,7 @@ def marks_of(seed):
     [pytest.param(seed, marks=marks_of(seed)) for seed in stored_plans()],
 )
 def test_a_stored_plan_passes(seed):
-    assert Run(stored_plans()[seed]).play().violations == []
+    violations = Run(stored_plans()[seed]).play().violations
+    if seed in OPEN and (others := [each for each in violations if each.rule != OPEN[seed][0]]):
+        pytest.fail(f"it breaks more than is known: {others}")
+    assert violations == []

@@ -1,9 +1,7 @@
 from tests.control.live import LiveSite
-from tests.known.marks import known
 from wattlease_lab.scenario.schema import JobGroup
 
 
-@known("a job's start waits only 1 s for an offer")
 def test_an_offer_is_accepted_for_two_seconds_though_a_job_is_submitted():
     live = LiveSite(jobs=(JobGroup("work", 12),))
     offer_mw = live.event("?", 10, drop_mw=99).feasible_mw

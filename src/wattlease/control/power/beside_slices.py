@@ -1,0 +1,86 @@
+"""Rises for which the slices' ripple leaves no room.
+
+The budget takes the ripple at its worst, but never falls to nothing, since slices end only by
+rises. So a wide swing waits for them to end, and any other rise for a good moment of their period.
+"""
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.fleet.ripple import SLOTS
+from wattlease.control.fleet.snapshot import USABLE, FleetSnapshot
+from wattlease.control.power.balance import most_w
+from wattlease.control.power.raising import Raises
+from wattlease.model.slices import SLOT_S
+
+SECOND = round(1 / SLOT_S)
+A_ROUND = round(0.25 / SLOT_S)
+"""In slots. The best stretch of a period is this long, so that a round falls within it."""
+
+
+def with_unheard_w(ripple_w: Floats, snapshot: FleetSnapshot) -> Floats:
+    """The ripple, or what it is if the last leader sliced the servers that this one has not heard.
+
+    That counts where it would outgrow its room: their bounds take them to be running.
+    """
+    unheard = snapshot.envelope.standing.doubted & snapshot.silent & snapshot.draws.sliced
+    if not (ripple_w.any() and unheard.any()):
+        return ripple_w
+    pulses = snapshot.draws.pulses(snapshot.gangs, snapshot.inventory.min_cap_w, unheard)
+    wider_w = ripple_w + pulses.ripple_w()
+    outgrown = np.ptp(wider_w) > max(float(np.ptp(ripple_w)), snapshot.slices_room_w)
+    return wider_w if outgrown else ripple_w
+
+
+def crowding(
+    raises: Raises, snapshot: FleetSnapshot, run: Mask, ripple_w: Floats, first: Mask
+) -> Mask:
+    """The raises that would free a swing which has no room in the ramp until the slices end.
+
+    A launch or a resume frees one that the lowest cap does not hold down, unless it comes `first`.
+    """
+    draws, gangs, site, at = snapshot.draws, snapshot.gangs, snapshot.inventory.site, raises.servers
+    if not (len(at) and (draws.sliced & ~run & snapshot.responsive).any()):
+        return np.zeros(len(at), bool)
+    widest_w = site.ramp_mw_per_s * 1e6 - most_w(site)
+    wide = gangs.servers(gangs.sum(draws.high_w - draws.low_w) > widest_w)
+    crowds: Mask = wide[at] & snapshot.run[at] & (raises.cap_w > draws.low_w[at])
+    if np.ptp(ripple_w) > snapshot.slices_room_w:
+        steps_w = gangs.sum(2 * draws.swing_w(snapshot.cap_w, snapshot.has_job))
+        still = gangs.tally(snapshot.run | draws.sliced | first) == 0
+        crowds |= gangs.servers(still & (steps_w > widest_w))[at]
+    return crowds
+
+
+def is_well_timed(one: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> bool:
+    """Whether this raise, given now, fits beside the ripple, or would fit no better later on."""
+    if not ripple_w.any():
+        return True
+    site, gangs, draws = snapshot.inventory.site, snapshot.gangs, snapshot.draws
+    limit_w = site.ramp_mw_per_s * 1e6
+    widest_w = gangs.sum(snapshot.step_w).max(initial=snapshot.envelope.fleet.stray_step_w)
+    room_w = USABLE * limit_w - widest_w
+    resumed = np.zeros(snapshot.inventory.count, bool)
+    resumed[one.servers] = ~snapshot.run[one.servers]
+    ended_w = draws.pulses(gangs, snapshot.cap_w, resumed).ripple_w()
+    after_w = ripple_w - ended_w + float(one.quick_w[0] + one.slow_w[0])
+    landing = round((site.timing.raise_s + snapshot.ratings.pause_settle_s) / SLOT_S)
+    rises_w = _steepest_w(ripple_w, after_w, landing)
+    best_w = _ahead(rises_w, np.arange(A_ROUND)).max(axis=1).min()
+    return bool(rises_w[int(snapshot.calendar_s / SLOT_S) % SLOTS] <= max(room_w, best_w))
+
+
+def _steepest_w(before_w: Floats, after_w: Floats, landing: int) -> Floats:
+    """By the slot in which a change is ordered: the largest rise in a second that spans it."""
+    tops_w = _ahead(after_w, np.arange(landing + SECOND + 1))
+    rises_w = [
+        top_w - _ahead(before_w, np.arange(end - SECOND, min(end, landing) + 1)).min(axis=1)
+        for end, top_w in enumerate(tops_w.T)
+    ]
+    steepest_w: Floats = np.max(rises_w, axis=0)
+    return steepest_w
+
+
+def _ahead(by_slot_w: Floats, offsets: Ints) -> Floats:
+    """A row for each slot, with the values at these offsets from it."""
+    return by_slot_w[np.add.outer(np.arange(SLOTS), offsets) % SLOTS]
