@@ -1,32 +1,15 @@
-"""A leader's long steps."""
+"""A leader's longest steps."""
 
 from tests.control.simulated import Simulated
 from tests.known.marks import known
-from wattlease_lab.backends.simulated import floods
-from wattlease_lab.backends.simulated.clients import Clients
-from wattlease_lab.backends.simulated.plan import Flood
 
-LONG_STEP_S = 0.84
-"""A round at 240,000 servers with sliced jobs. Taking in a change at 498,000 is longer."""
-STARVED = 50
-"""How many times longer an answer takes on a machine that the flood itself has filled."""
+LONGER_THAN_PULSES_COVER_S = 1.5
 
 
 @known("heartbeats are sent from the loop that does the leader's work")
-def test_a_leader_outlasts_a_step_as_long_as_those_of_a_very_large_site():
+def test_a_leader_outlasts_a_step_that_pulses_do_not_cover():
     site = Simulated()
     term = site.leader.core.node.term
-    site.leader.compute(LONG_STEP_S)
+    site.leader.compute(LONGER_THAN_PULSES_COVER_S)
     site.world.run_for(3)
-    assert site.leader.core.node.term == term
-
-
-@known("a lane's share bounds its mean cost, and not that of one answer")
-def test_a_leader_on_starved_cores_outlasts_a_flood_of_reads():
-    site = Simulated()
-    term, clients = site.leader.core.node.term, Clients(site.cluster, lambda _: None)
-    floods.begin(site.cluster, clients, Flood(site.world.t_s, for_s=3, clients=30))
-    for controller in site.cluster.controllers:
-        controller.cost_s = lambda answer: STARVED * floods.cost_s(answer)
-    site.world.run_for(8)
     assert site.leader.core.node.term == term

@@ -34,7 +34,7 @@ def test_status_is_not_reused_past_the_end_of_a_window():
 def test_an_event_holds_while_a_longer_hold_waits_for_the_disks():
     live = just_before_its_end(0.1)
     for controller in live.cluster.controllers:
-        controller.slow_disk_s = 0.5
+        controller.least_disk_s = controller.slow_disk_s = 0.25
     live.send(api.AmendEvent("e", 1, hold_s=30))
     seen = []
     while (event := live.leader.ledger.state.events["e"]).revision == 0:
