@@ -1,6 +1,7 @@
 """No copy of a change acts after its call was decided, or after it expired."""
 
 from collections.abc import Callable
+from datetime import timedelta
 from itertools import count
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from wattlease.model.api import Caller, Problem
 from wattlease.model.calls import REMEMBERED_S, Call
 from wattlease.model.jobs import JobSpec
 from wattlease.model.relay_pairs import pairs_of, with_relays
+from wattlease.model.reserves import ReserveRequest
 from wattlease.model.site import Relay
 from wattlease.model.site_changes import fixed_settings
 from wattlease_lab.scenario.growth import _addressed
@@ -212,6 +214,49 @@ def early_enrolment_revocation(site):
     site.do(api.CreateEnrolment(SECRET, (site.spare,)))
 
 
+def reserve(site, **terms):
+    since = site.world.calendar(0)
+    terms = {"id": "r", "mw": 0.002, "deadline_s": 10, "hold_s": 5} | terms
+    return ReserveRequest(start=since, end=since + timedelta(hours=1), **terms)
+
+
+def withdrawn_reserve(site):
+    yield api.BookReserve(reserve(site))
+    site.do(api.CancelReserve("r"))
+
+
+def early_reserve_call(site):
+    yield api.CallReserve("r", "first")
+    site.do(api.BookReserve(reserve(site)))
+    site.world.run_for(3)
+
+
+def reserve_cancel(site):
+    site.do(api.BookReserve(reserve(site)))
+    yield api.CancelReserve("r")
+
+
+def control_off(site):
+    site.cluster.log_oracle.shadow_asked = True
+    yield api.SetControl(False, hall=site.cluster.site.halls[0])
+    site.do(api.SetControl(True))
+    site.world.run_for(30)
+
+
+def maintenance(site):
+    yield api.StartMaintenance(site.world.calendar(600))
+    site.do(api.EndMaintenance())
+
+
+def early_end_of_maintenance(site):
+    yield api.EndMaintenance()
+    site.do(api.StartMaintenance(site.world.calendar(600)))
+
+
+def rotation(site):
+    yield api.DeliverKeys({}, "done")
+
+
 class Story(NamedTuple):
     """It gives a request, and then makes the state one in which a copy would act differently."""
 
@@ -239,6 +284,13 @@ STORIES = [
     Story(api.RevokeToken, revoke_token),
     Story(api.CreateEnrolment, turned_away_enrolment),
     Story(api.RevokeEnrolment, early_enrolment_revocation),
+    Story(api.BookReserve, withdrawn_reserve),
+    Story(api.CallReserve, early_reserve_call),
+    Story(api.CancelReserve, reserve_cancel),
+    Story(api.SetControl, control_off),
+    Story(api.StartMaintenance, maintenance),
+    Story(api.EndMaintenance, early_end_of_maintenance),
+    Story(api.DeliverKeys, rotation),
 ]
 UNLOGGED = [api.ReserveStart("work", 1), api.ReportOccupancy(())]
 
@@ -249,7 +301,10 @@ def site():
 
 
 def test_every_route_that_changes_anything_is_here():
-    changing = {x.request for x in ROUTES if x.method != "GET"} - {api.PreviewEvent}
+    changing = {x.request for x in ROUTES if x.method != "GET"} - {
+        api.PreviewEvent,
+        api.PreviewReserve,
+    }
     assert changing == {x.request for x in ROUTES if x.changes}
     assert changing == {story.kind for story in STORIES} | set(map(type, UNLOGGED))
 
@@ -296,6 +351,8 @@ def test_a_repeated_refusal_of_an_amendment_states_the_same_amount(site):
 def test_a_move_to_another_hall_than_the_one_under_way_is_a_conflict(site):
     first, second = site.cluster.site.halls
     sent = [site.send_copy(api.MoveJob("job-1", x), site.new_call()) for x in (first, second)]
+    if isinstance(site.wait(sent[0]), Problem):  # The network may deliver either one first.
+        first, second, sent = second, first, sent[::-1]
     assert site.wait(sent[0])["state"] == "leaving"
     assert site.wait(sent[1]).code == "conflict"
     assert site.ask(api.MoveJob("job-1", second)).code == "conflict"
@@ -341,3 +398,19 @@ def test_a_repeat_of_a_site_change_is_told_that_it_was_applied_though_another_ha
     assert (again.applied, again.revision, live.ask(api.GetSite()).number) == (True, 1, 2)
     for request in (other, replace(change, attempt="second"), replace(change, dry_run=True)):
         assert live.ask(request).code == "conflict"
+
+
+def test_an_expired_call_fires_no_reserve_and_a_repeat_fires_it_once(site):
+    site.do(api.BookReserve(reserve(site)))
+    site.world.run_for(3)
+    record, request = site.leader.core.ledger.state.reserves["r"], api.CallReserve("r", "first")
+    for controller in site.cluster.controllers:
+        assert site.wait(site.send_copy(request, site.new_call(-0.5), controller)) == EXPIRED
+    site.world.run_for(3)
+    assert record.firings == []
+
+    first = site.copy(request, call := site.new_call())
+    site.until(lambda: record.firings and record.firing is None)
+    assert site.copy(request, call) == first
+    site.world.run_for(3)
+    assert len(record.firings) == 1
