@@ -1,13 +1,14 @@
-"""How a slicer makes an edge. No call waits, so a stop that hangs never delays the next thaw."""
+"""How a slicer makes an edge. No call waits for long, so a stop that hangs delays no thaw."""
 
 import os
 import signal
 import threading
+from collections.abc import Iterable
 from contextlib import suppress
 from queue import SimpleQueue
 from typing import Protocol
 
-from wattlease.runner import procfs
+from wattlease.runner import procfs, stop_signals
 from wattlease.runner.groups import Group, SignalledGroup
 from wattlease.runner.procfs import Process
 
@@ -45,16 +46,18 @@ class SignalBrake:
     def __init__(self, group: SignalledGroup, bell: int) -> None:
         self._group, self._bell = group, bell
         self._stopped = self._paused = False
-        self._handles: dict[tuple[int, int], int] = {}
-        """By pid and start time, parents first."""
+        self._handles: dict[Process, int] = {}
+        """By the processes as the last search saw them."""
         self._found: SimpleQueue[list[tuple[Process, int]]] = SimpleQueue()
         self._search = threading.Event()
         self._search.set()  # An earlier slicer may have left the job stopped.
         threading.Thread(target=self._keep_searching, daemon=True).start()
 
     def hold(self, stopped: bool, paused: bool) -> bool:
-        if stopped != self._stopped:
-            self._signal(list(self._handles.values()), stopped)
+        if stopped > self._stopped:
+            self._stop()
+        elif stopped < self._stopped:
+            stop_signals.resume(list(self._handles), self._send)
         # One search a period is enough, and one at the end for what only the other slicer found.
         if stopped > self._stopped or paused != self._paused:
             self._search.set()
@@ -64,21 +67,22 @@ class SignalBrake:
         return bool(self._handles)
 
     def _adopt(self, found: list[tuple[Process, int]]) -> None:
-        known, self._handles = self._handles, {(p.pid, p.started): held for p, held in found}
+        known, self._handles = self._handles, dict(found)
         for handle in known.values():
             os.close(handle)
         if self._stopped:
-            self._signal([held for process, held in found if process.state != "T"], True)
-            if self._handles.keys() - known.keys():  # They may have forked before they stopped.
+            self._stop()
+            if _names(self._handles) - _names(known):  # They may have forked before they stopped.
                 self._search.set()
         else:
-            self._signal([held for process, held in found if process.state == "T"], False)
+            stop_signals.resume([each for each in self._handles if each.state == "T"], self._send)
 
-    @staticmethod
-    def _signal(handles: list[int], stopped: bool) -> None:
-        # Children wake first, so that no parent finds a stopped child.
-        for handle in handles if stopped else reversed(handles):
-            procfs.send_to(handle, signal.SIGSTOP if stopped else signal.SIGCONT)
+    def _stop(self) -> None:
+        if not stop_signals.stop(list(self._handles), self._send):
+            self._search.set()  # Its result brings the next try.
+
+    def _send(self, process: Process, number: signal.Signals) -> None:
+        procfs.send_to(self._handles[process], number)
 
     def _keep_searching(self) -> None:
         while self._search.wait():
@@ -88,3 +92,7 @@ class SignalBrake:
                 opened = [(each, procfs.open_handle(each)) for each in members]
                 self._found.put([(each, held) for each, held in opened if held is not None])
                 os.write(self._bell, b"1")
+
+
+def _names(processes: Iterable[Process]) -> set[tuple[int, int]]:
+    return {(process.pid, process.started) for process in processes}

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from wattlease.job.mailbox import FOLDER_VARIABLE
-from wattlease.runner import marks, procfs
+from wattlease.runner import marks, procfs, stop_signals
 from wattlease.runner.procfs import Process
 
 STOP_PASSES = 4
@@ -40,7 +40,7 @@ class SignalledGroup(Group):
 
     @abstractmethod
     def members(self) -> list[Process]:
-        """Parents first. It reads the whole process table."""
+        """It reads the whole process table."""
 
     def freeze(self) -> bool:
         # Stopped processes cannot fork, so a look at the known ones is enough.
@@ -58,13 +58,12 @@ class SignalledGroup(Group):
             # One that sleeps in the kernel, or is traced, stops before it runs again.
             if all(process.pid in signalled and process.state != "R" for process in awake):
                 return True
-            procfs.send(awake, signal.SIGSTOP)
-            signalled.update(process.pid for process in awake)
+            if stop_signals.stop(members):
+                signalled.update(process.pid for process in members)
         return False
 
     def thaw(self) -> None:
-        # Children first, so that no parent wakes to find a stopped child.
-        procfs.send(reversed(self.members()), signal.SIGCONT)
+        stop_signals.resume(self.members())
 
 
 class Family(SignalledGroup):

@@ -64,6 +64,18 @@ def descendants(roots: Iterable[int], table: list[Process]) -> list[Process]:
     return found
 
 
+def children(pid: int) -> list[int]:
+    """Those that its first thread has started, with no search of the process table."""
+    return [int(word) for word in _read(f"/proc/{pid}/task/{pid}/children").split()]
+
+
+def thread_states(pid: int) -> list[str]:
+    with suppress(FileNotFoundError, ProcessLookupError):
+        lines = (_read(f"/proc/{pid}/task/{tid}/stat") for tid in os.listdir(f"/proc/{pid}/task"))
+        return [line.rpartition(b") ")[2][:1].decode() for line in lines if line]
+    return []
+
+
 def has_variable(pid: int, name: str, value: str) -> bool:
     return os.fsencode(f"{name}={value}") in _read(f"/proc/{pid}/environ").split(b"\0")
 
