@@ -4,7 +4,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from wattlease.model.jobs import Shard, ShardKey, StopReason
+from wattlease.model.jobs import Rehearsal, Shard, ShardKey, StopReason
 from wattlease.model.slices import Pattern
 from wattlease.model.tasks import Start
 
@@ -65,7 +65,10 @@ class Rank(Struct, gc=False):
     awaits_verdict: bool = False
     """It has saved, and does no work until it hears whether that checkpoint counts."""
     ended_when_told: bool = False
-    """It has exited 0 in answer to an order to save, and wrote nothing."""
+    """A keeper from before 0.5 only takes it to have finished."""
+    rehearsal: Rehearsal = "due"
+    hopeless: bool = False
+    """It has failed, and would on any server."""
 
 
 class LocalCheckpoint(Struct, frozen=True):
