@@ -1,6 +1,5 @@
 """Rises that the ramp's budget does not hold. Those of ended slices are in test_events.py."""
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -10,22 +9,6 @@ from tests.known.test_events import RAMP_W, steepest_w
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
-
-
-@known("ranks that wait for each other rise together, in whatever order they are resumed")
-def test_the_limit_holds_as_a_gang_that_is_larger_than_it_comes_back():
-    live = LiveSite(5, jobs=(JobGroup("work", 1, nodes=5),), layout={"ramp_mw_per_s": 0.01})
-    live.wait(20)
-    with setting_up():
-        live.take_offer("e", 10, hold_s=2)
-    live.wait(11)
-    running = live.cluster.plant.physics.running
-    at_work = [running.all()]
-    for _ in range(30):
-        live.wait(1)
-        at_work.append(running.all())
-    require(at_work[-1], "it has not come back")
-    assert np.diff(np.array(at_work, int)).max() * 5 * (GPU.min_cap_w - GPU.idle_w) <= 10_000
 
 
 @pytest.mark.full

@@ -239,3 +239,17 @@ def test_a_save_keeps_the_ramp_only_until_its_job_draws_what_it_did_before(light
     live.submit("new", pause="never")
     live.wait(15)
     assert physics.running.sum() == (6 if light_since == "before" else 5)
+
+
+def test_a_gang_that_would_come_back_over_the_limit_is_only_capped():
+    live = LiveSite(10, jobs=(JobGroup("work", 1, nodes=5),), layout={"ramp_mw_per_s": 0.01})
+    live.wait(20)
+    assert "ramp limit" in live.ask(api.MoveJob(live.cluster.genesis.running[0].id)).message
+    before_mw = live.power_mw()
+    live.take_offer("e", 10, hold_s=2)
+    live.wait(11)
+    assert live.power_mw() < before_mw - 0.005
+    assert live.cluster.plant.physics.running.sum() == 5
+    live.wait(30)
+    assert live.power_mw() == pytest.approx(before_mw)
+    assert not any(sample.paused_servers for sample in live.cluster.samples)

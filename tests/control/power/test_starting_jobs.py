@@ -39,10 +39,12 @@ def test_a_job_that_was_reading_its_input_is_not_held_below_its_declared_draw():
     assert live.state("timed") == "running"
 
 
-@pytest.mark.parametrize(("pause", "limit_mw"), [("never", 0.075), ("freeze", 0.045)])
-def test_an_event_leaves_no_gang_half_launched(pause, limit_mw):
-    """Each gang is too large for the ramp to launch in one second."""
-    live = LiveSite(24, jobs=(JobGroup("work", 1, 4),), layout={"ramp_mw_per_s": 0.02})
+@pytest.mark.parametrize(
+    ("pause", "limit_mw", "ramp"), [("never", 0.075, 0.02), ("freeze", 0.045, 0.0211)]
+)
+def test_an_event_leaves_no_gang_half_launched(pause, limit_mw, ramp):
+    """Each gang is too large for the ramp's budget. One over the whole limit is never frozen."""
+    live = LiveSite(24, jobs=(JobGroup("work", 1, 4),), layout={"ramp_mw_per_s": ramp})
     live.end_jobs(1)
     live.wait(5)
     for number in range(4):
