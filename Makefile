@@ -5,15 +5,18 @@ LOWEST := $(VENV)/lowest
 CORES_PER_WORKER = 1
 MOST_WORKERS = 16
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(min($(MOST_WORKERS), len(os.sched_getaffinity(0)) // $(CORES_PER_WORKER)))")
-PYTEST = pytest -q -n $(WORKERS) --dist worksteal
+PYTEST = pytest -q -n $(WORKERS) --dist worksteal $(ARGS)
 
-.PHONY: demo test test-lowest test-all lint clean
+# The tests run side by side, so numpy's own threads would only take their cores.
+test test-lowest test-all: export OPENBLAS_NUM_THREADS = 1
+
+.PHONY: demo test test-lowest test-all lint lint-rules lint-format lint-types lint-imports clean
 
 demo: $(VENV)/installed
 	$(BIN)/wattlease demo
 
 test: $(VENV)/installed-test
-	$(BIN)/$(PYTEST) -m "not full"
+	$(BIN)/$(PYTEST) -m "not full and not slow"
 
 test-lowest: $(LOWEST)/installed
 	$(LOWEST)/bin/$(PYTEST) -m "not full"
@@ -24,10 +27,18 @@ test-all: MOST_WORKERS = 12
 test-all: $(VENV)/installed-all
 	$(BIN)/$(PYTEST) -m "$(ONLY)"
 
-lint: $(VENV)/installed-lint
+lint: lint-rules lint-format lint-types lint-imports
+
+lint-rules: $(VENV)/installed-lint
 	$(BIN)/ruff check .
+
+lint-format: $(VENV)/installed-lint
 	$(BIN)/ruff format --check .
+
+lint-types: $(VENV)/installed-lint
 	$(BIN)/mypy
+
+lint-imports: $(VENV)/installed-lint
 	$(BIN)/lint-imports
 
 clean:

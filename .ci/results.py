@@ -1,0 +1,89 @@
+"""What the tasks found: each failure, the totals, and the durations for the next run."""
+
+import json
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+DURATIONS = Path("tests/durations.json")
+WORTH_RECORDING_S = 0.3
+"""Seven in ten tests take less, and together they take a few percent of the time."""
+LOG_LINES = 200
+
+
+def results_of(task):
+    path = task.file("results.jsonl")
+    lines = path.read_text().splitlines() if path.exists() else []
+    return {result["id"]: result for result in map(json.loads, lines)}
+
+
+def failures_of(task):
+    """A test that was collected and has no result is a failure, so none can drop out unseen."""
+    results = results_of(task)
+    failures = [f"{test}: it has no result" for test in task.tests if test not in results]
+    for test, result in results.items():
+        if result["outcome"] == "failed":
+            failures.append(f"{test}\n    {machine_during(task, result)}")
+    if task.code and not failures:
+        failures.append(f"it ended with status {task.code}")
+    return [f"FAILED [{task.name}] {failure}" for failure in failures]
+
+
+def machine_during(task, result):
+    if not task.file("machine.json").exists():
+        return "The stall detector left no report."
+    seen = json.loads(task.file("machine.json").read_text())
+    end = result["end"]
+    stalls = [late_s for at, late_s in seen["stalls"] if end - result["seconds"] <= at <= end]
+    worst = f", the longest of {max(stalls):.2f} s" if stalls else ""
+    return (
+        f"It took {result['seconds']:.0f} s, with {len(stalls)} stalls{worst}."
+        f" Its batch kept {seen['busy_cores']:.1f} of {task.cores} cores busy."
+    )
+
+
+def announce(task, began):
+    failures = failures_of(task)
+    minutes, seconds = divmod(round(time.monotonic() - began), 60)
+    tests = f"{len(task.tests)} tests, " if task.tests else ""
+    verdict = "FAILED" if failures else "ok"
+    print(f"{minutes:2}:{seconds:02} {task.name}: {verdict} ({tests}{task.took_s:.0f} s)")
+    if failures:
+        log = task.file("log").read_text(errors="replace").splitlines()
+        print(*(f"    | {line}" for line in log[-LOG_LINES:]), sep="\n")
+        print(f"    The whole log is {task.file('log')}.")
+
+
+def summarise(tasks, began):
+    """Whether all is well."""
+    lanes = defaultdict(list)
+    for task in tasks:
+        lanes[task.name.split("/")[0]].append(task)
+    print(f"\n{'lane':18}{'collected':>10}{'ran':>7}{'failures':>10}{'core-minutes':>14}")
+    for lane, own in sorted(lanes.items()):
+        print(
+            f"{lane:18}{sum(len(task.tests) for task in own):10}"
+            f"{sum(len(results_of(task)) for task in own):7}"
+            f"{sum(len(failures_of(task)) for task in own):10}"
+            f"{sum(task.cores * task.took_s for task in own) / 60:14.1f}"
+        )
+    failures = [failure for task in tasks for failure in failures_of(task)]
+    outcomes = Counter(x["outcome"] for task in tasks for x in results_of(task).values())
+    print("", *failures, sep="\n")
+    print(f"It took {(time.monotonic() - began) / 60:.1f} minutes.")
+    print(f"{outcomes['xfailed']} tests of known issues failed, as they are expected to.")
+    skipped = f", {outcomes['skipped']} skipped" if outcomes["skipped"] else ""
+    print(f"{outcomes['passed']} passed, {len(failures)} failed{skipped}")
+    return bool(outcomes) and not failures
+
+
+def record(tasks, full, keep_others):
+    """A full test is recorded however short, since an unknown one is taken to be long."""
+    durations = json.loads(DURATIONS.read_text()) if keep_others else {}
+    for task in tasks:
+        for test, result in results_of(task).items():
+            file, name = test.split("::", 1)
+            durations.get(file, {}).pop(name, None)
+            if test in full or result["seconds"] >= WORTH_RECORDING_S:
+                durations.setdefault(file, {})[name] = round(result["seconds"], 1)
+    DURATIONS.write_text(json.dumps(durations, indent=0, sort_keys=True) + "\n")
