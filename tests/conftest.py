@@ -11,20 +11,19 @@ from pathlib import Path
 import pytest
 
 LANES = ("virtual", "realtime", "cluster")
-VIRTUAL_FOLDERS = tuple(
-    f"tests/{folder}/"
-    for folder in (
-        "agent",
-        "audit",
-        "control",
-        "lab/backends/simulated",
-        "ledger",
-        "model",
-        "raft",
-        "relay",
-        "store",
-    )
+VIRTUAL_PLACES = (
+    "tests/agent/",
+    "tests/audit/test_drill_folder.py",
+    "tests/control/",
+    "tests/lab/backends/simulated/",
+    "tests/ledger/",
+    "tests/model/",
+    "tests/raft/",
+    "tests/relay/",
+    "tests/store/",
 )
+CLUSTERS = {"Sandbox", "run_drill"}
+SIMULATORS = {"LiveSite", "SimPlan", "Simulated"}
 LIGHT_FIXTURES = {"yard", "cluster"}
 """One server's runner, and a fake of the controllers' API."""
 
@@ -37,11 +36,14 @@ def lane_of(item):
     for mark in item.iter_markers():
         if mark.name in LANES:
             return mark.name
-    if item.nodeid.startswith(VIRTUAL_FOLDERS):
-        return "virtual"
-    if item.get_closest_marker("full") and not LIGHT_FIXTURES & set(item.fixturenames):
+    imported, full = set(vars(item.module)), item.get_closest_marker("full")
+    if full and CLUSTERS & imported:
         return "cluster"
-    return "realtime"
+    if LIGHT_FIXTURES & set(item.fixturenames):
+        return "realtime"
+    if item.nodeid.startswith(VIRTUAL_PLACES) or SIMULATORS & imported:
+        return "virtual"
+    return "cluster" if full else "realtime"
 
 
 def pytest_addoption(parser):

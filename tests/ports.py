@@ -8,22 +8,30 @@ machine begin at the same places, so a port is also claimed for as long as a tes
 import os
 import socket
 from collections import deque
+from contextlib import suppress
+from functools import cache
 from itertools import cycle, islice
 
 FIRST, EACH, WORKERS = 13_000, 400, 16
 CLAIMS = 100
 """More than one test takes."""
+GANG_BLOCKS = range(20_000, 32_768 - EACH, EACH)
+"""The kernel's own range begins at 32,768."""
 
 _worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw")) % WORKERS
 _ports = islice(cycle(range(FIRST, FIRST + EACH * WORKERS)), EACH * _worker, None)
 _claims = deque()
 
 
-def _claim(port):
+def _hold(port):
     """By an abstract socket, whose name is held in the same network namespace as the port."""
     with socket.socket(socket.AF_UNIX) as claim:
         claim.bind(f"\0wattlease-test-port-{port}")
-        _claims.append(claim.detach())
+        return claim.detach()
+
+
+def _claim(port):
+    _claims.append(_hold(port))
     if len(_claims) > CLAIMS:
         os.close(_claims.popleft())
 
@@ -51,7 +59,16 @@ def free_addresses(count):
     return [free_address() for _ in range(count)]
 
 
+@cache
+def _gang_block():
+    """Held until this process ends."""
+    for first in GANG_BLOCKS:
+        with suppress(OSError):
+            _hold(first)
+            return first
+    raise OSError("no block of ports is free")
+
+
 def gang_ports():
     """For `[jobs]`. A gang's ports come from its id, and other workers' jobs have the same."""
-    first = 20_000 + EACH * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    return {"first_port": first, "last_port": first + EACH - 1}
+    return {"first_port": _gang_block(), "last_port": _gang_block() + EACH - 1}

@@ -2,6 +2,7 @@
 
 import asyncio
 import csv
+import re
 import time
 from datetime import timedelta
 
@@ -19,6 +20,7 @@ from wattlease_lab.backends.local.sandbox import Sandbox, small_scenario
 pytestmark = pytest.mark.full
 
 NAMES = ("<script>alert(1)</script>", "=1+1")
+STALE_FOR_8_S_OR_MORE = re.compile(r"No fresh data for\s([89]|\d\d)\ss")
 
 
 def quick_scenario():
@@ -48,6 +50,7 @@ def visit_a_follower(page, sandbox):
     own = next(node for node in cluster.site.controllers if node.name != leader)
     page.goto(f"https://{own.api}/#token={cluster.folders.credentials.token('operator')}")
     wait_for(page, "#headline", "No event in force")
+    wait_until_all_follow(page, sandbox)
     return own.name, leader
 
 
@@ -61,6 +64,13 @@ def wait_until(condition):
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.2)
+
+
+def wait_until_all_follow(page, sandbox):
+    """Only then can the cluster lose a controller. A page with no data calls none silent either."""
+    wait_until(lambda: all(x.role != "silent" for x in sandbox.client.status().controllers))
+    listed = page.locator("#cluster", has_text="leader", has_not_text="silent")
+    listed.wait_for(timeout=60_000)
 
 
 def test_an_event_is_followed_through_the_death_of_the_leader_and_of_the_pages_own_controller(
@@ -87,7 +97,7 @@ def test_an_event_is_followed_through_the_death_of_the_leader_and_of_the_pages_o
         wait_for(page, "#jobs", name)
 
     sandbox.end_fault("kill", leader)
-    page.locator("#cluster", has_not_text="silent").wait_for(timeout=60_000)
+    wait_until_all_follow(page, sandbox)
     sandbox.begin_fault("kill", own)
     assert "does not answer" in wait_for(page, "#verdict", "No fresh data")
     page.wait_for_selector("#power-panel.stale")
@@ -110,13 +120,14 @@ def test_a_lost_quorum_is_remembered_and_only_live_controllers_are_linked(page, 
     sandbox.client.submit_event(EventRequest("evening", 3, 600, drop_mw=0.04))
     wait_for(page, "#headline", "Promise being kept")
     sandbox.begin_fault("kill", leader, third)
-    assert f"{own} answers" in wait_for(page, "#verdict", "No fresh data for 8")
+    page.locator("#headline", has_text=STALE_FOR_8_S_OR_MORE).wait_for(timeout=60_000)
+    assert f"{own} answers" in text_of(page, "#verdict")
     sandbox.end_fault("kill", leader, third)
     wait_for(page, "#events", "unknown")
     page.reload()
     wait_for(page, "#headline", "part of the window was not watched")
 
-    page.locator("#cluster", has_not_text="silent").wait_for(timeout=60_000)
+    wait_until_all_follow(page, sandbox)
     dead = sandbox.client.status().leader
     own, live = (name for name in (own, leader, third) if name != dead)
     api = next(node.api for node in sandbox.cluster.site.controllers if node.name == own)
