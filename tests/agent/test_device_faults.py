@@ -6,8 +6,11 @@ import pytest
 
 from tests.agent.fakes import KIND, Bench, Machine
 from wattlease.agent.capping import REASSERT_S
+from wattlease.devices.bmc_control import SAMPLE_S
+from wattlease.devices.power import STALE_SAMPLES
 from wattlease.model import leases
-from wattlease.model.ports import DeviceError
+from wattlease.model.ports import DeviceError, UnansweredError
+from wattlease.model.timing import Timing
 
 STATED_S = 12.25
 """From the last lease until a server that cannot be capped has paused its job."""
@@ -139,3 +142,80 @@ def test_progress_in_a_tiny_unit_is_no_speed():
         machine.rank.progress_s += 2e9
         hold(bench, 1)
     assert {report.speed for report in bench.reports} == {-1.0}
+
+
+def test_a_server_that_takes_no_cap_and_may_not_pause_its_job_says_so_and_loses_no_work():
+    hold(bench := Bench(machine := Machine(pausable=False)), 5)
+    machine.ignoring = 10**9
+    bench.wait(10 * Timing().lease_s)
+    assert bench.report.flags & leases.STUCK and bench.report.draw_w == 900
+    assert not (machine.off or machine.rank.paused)
+
+
+@pytest.mark.parametrize("life_s", [0.5, 1, 2, 3, 6])
+def test_a_server_that_takes_no_cap_pauses_its_job_though_its_agent_keeps_restarting(life_s):
+    machine, began, now = Machine(), 100.0, 100.0
+    machine.ignoring, guard = 10**9, machine.guard()
+    while now < began + STATED_S:
+        if (now - began) % life_s == 0:
+            bench = Bench(machine, now=now, first_s=0)
+        bench.wait(0.25)
+        if (now := bench.now) >= guard.wake_at:
+            guard.tick(now)
+    assert machine.cap_w == 1000 and machine.rank.paused
+
+
+class SlowBmc(Machine):
+    """It serves one request at a time, as `ServerPower`'s thread does, and a cap takes three."""
+
+    def __init__(self, request_s, first_requests):
+        super().__init__()
+        self.request_s, self.now = request_s, lambda: 100.0
+        self.free_at, self.work = 100 + first_requests * request_s, lambda: None
+        self.asked = self.pending = self.reading = None
+
+    def serve(self):
+        while self.free_at <= self.now():
+            self.work()
+            if self.asked is not None and self.work != self.take_cap:
+                self.taking, self.work = self.asked, self.take_cap
+                self.free_at += self.request_s * (1 if self.asked == self.cap_w else 3)
+            else:
+                self.work = self.take_reading
+                self.free_at += self.request_s
+
+    def take_cap(self):
+        self.cap_w = self.taking
+        if self.taking == self.pending:
+            self.asked = self.pending = None
+
+    def take_reading(self):
+        self.reading = Machine.read_w(self) - self.free_at / 1000, self.free_at
+
+    def set_cap(self, cap_w):
+        self.serve()
+        self.asked = self.pending = cap_w
+
+    def cap_pending(self):
+        self.serve()
+        return self.pending is not None
+
+    def read_w(self):
+        self.serve()
+        if self.reading is None or self.now() > self.reading[1] + STALE_SAMPLES * SAMPLE_S:
+            raise UnansweredError
+        return self.reading[0]
+
+
+@pytest.mark.parametrize("first_requests", [0, 6])
+@pytest.mark.parametrize("request_s", [0.2, 1.0, 1.5])
+def test_a_slow_bmc_never_reads_stuck_and_is_not_counted_on_meanwhile(request_s, first_requests):
+    bench = Bench(machine := SlowBmc(request_s, first_requests), first_s=0)
+    machine.now = lambda: bench.now
+    bench.wait(1)
+    for cap_w in (1000, 400, 700, 500, 1000, 400):
+        hold(bench, 21, cap_w=cap_w)
+        assert machine.cap_w == cap_w
+    assert not any(report.flags & leases.STUCK for report in bench.reports)
+    assert all(report.draw_w or report.flags & leases.BLIND for report in bench.reports)
+    assert not bench.report.flags & (leases.BLIND | leases.OVER_CAP)

@@ -9,12 +9,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.agent.fakes import KIND, Bench, Machine
 from tests.devices.fakes import FakeServer, eventually
 from tests.devices.sites import CHIPS, CPU, GPU, redfish_table
 from wattlease.agent.capping import STUCK_AFTER, Capper
 from wattlease.devices import power as power_module
 from wattlease.devices.factory import open_power
 from wattlease.devices.power import ServerPower
+from wattlease.model import leases
 from wattlease.model.ports import DeviceError
 from wattlease.model.timing import Ratings
 
@@ -209,3 +211,49 @@ def test_the_factory_loads_nothing_heavy():
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     heavy = {"numpy", "typer", "rich", "aiohttp", "httpx", "asyncio", "pynvml", "pymodbus", "ssl"}
     assert not heavy & set(loaded)
+
+
+def test_a_server_reads_stuck_only_once_its_bmcs_first_reading_is_overdue(monkeypatch):
+    monkeypatch.setattr(power_module, "OPEN_WAIT_S", 0)
+    answered, machine = threading.Event(), Machine()
+    bmc = SimpleNamespace(hung_calls=0, sample_s=1, draw_w=lambda: answered.wait() and 400)
+    with closing(ServerPower(bmc, KIND, ())) as slow:
+        machine.read_w = slow.read_w
+        try:
+            (bench := Bench(machine)).wait(10)
+            waiting = {report.flags & (leases.STUCK | leases.BLIND) for report in bench.reports}
+            monkeypatch.setattr(power_module, "ANSWER_S", 0)
+            bench.wait(1)
+        finally:
+            answered.set()
+    assert waiting == {leases.BLIND} and bench.report.flags & leases.STUCK
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_lease_lifts_the_caps_of_devices_that_only_a_former_type_had(tmp_path, restarts):
+    def cap(watts):
+        power.set_cap(watts)
+        assert eventually(lambda: not power.cap_pending())
+
+    server, types = FakeServer(), {"cpu": {"rapl": "cap", "rest_w": "100W"}}
+    free_w, rest = sum(server.gpu_limits_w), ("n0", server.machine, None, tmp_path)
+    power = open_power({"devices": {"types": CHIPS["types"] | types}}, GPU, *rest)
+    cap(GPU.min_cap_w)
+    if restarts:  # With a site file that no longer has the old type.
+        power.close()
+        power = open_power({"devices": {"types": types}}, CPU, *rest)
+    with closing(power):
+        power.follow(CPU)
+        cap(CPU.peak_w - 100)
+        assert sum(server.gpu_limits_w) < free_w / 2
+        cap(CPU.peak_w)
+    assert sum(server.gpu_limits_w) == free_w
+
+
+def test_a_former_types_device_that_has_been_taken_out_fails_no_cap(tmp_path):
+    (tmp_path / "redfish-1").touch()
+    with closing(
+        open_power({"devices": CHIPS}, GPU, "n0", FakeServer().machine, None, tmp_path)
+    ) as power:
+        power.set_cap(GPU.peak_w)
+        assert eventually(lambda: not power.cap_pending())

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from wattlease.model.ports import DeviceError, Power
+from wattlease.model.ports import DeviceError, Power, UnansweredError
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime, Ratings
 
@@ -33,6 +33,7 @@ class Capper:
         "_reading_w",
         "_reassert_at",
         "_tolerance",
+        "_unanswered",
         "_unconfirmed",
         "accept_by",
         "cap_w",
@@ -71,6 +72,7 @@ class Capper:
         self.over = False
         self.uncappable = False
         self.unmetered = False
+        self._unanswered = False
         self.unproven = False
         """No reading of the job at its full draw has been under this cap."""
 
@@ -81,6 +83,13 @@ class Capper:
     @property
     def stuck(self) -> bool:
         return self._failures + self._unconfirmed >= STUCK_AFTER
+
+    @property
+    def faulty(self) -> bool:
+        """Whether the device is known to need mending. One that has yet to answer is not."""
+        overdue = self.stuck and self.accept_by < inf
+        failing = not self._unanswered and (overdue or self.unmetered or self.uncappable)
+        return failing or self._failures >= STUCK_AFTER
 
     def set(self, cap_w: float, now: LeaseTime) -> None:
         rising = 0 < self.cap_w < cap_w
@@ -143,9 +152,11 @@ class Capper:
     def _read(self, now: LeaseTime) -> None:
         try:
             reading_w = self._power.read_w()
-        except DeviceError:
+        except DeviceError as error:
             self.unmetered, self.draw_w = True, 0.0
+            self._unanswered = isinstance(error, UnansweredError)
             return
+        self._unanswered = False
         if reading_w != self._reading_w:
             self._reading_w, self._move_by = reading_w, inf
             if reading_w < self._least_first_w:
@@ -155,7 +166,7 @@ class Capper:
         self.draw_w = 0.0 if self.unmetered else reading_w
 
     def _fail(self, now: LeaseTime) -> None:
-        if self.uncappable or self.unmetered:
+        if self.uncappable or self.unmetered or self.accept_by < inf:
             self._unconfirmed += 1
         else:
             self._failures, self._failed_at, self._failed_w = self._failures + 1, now, self.draw_w

@@ -13,6 +13,10 @@ class DeviceError(Exception):
     """A cap, meter or switch did not do what was asked."""
 
 
+class UnansweredError(DeviceError):
+    """A meter has given no reading yet, and no error. A slow one may still be sound."""
+
+
 class SaveError(Exception):
     """A checkpoint will not come. The text is the cause, or nothing if another rank knows it."""
 
