@@ -1,6 +1,7 @@
 """A small simulated site that a test drives one request at a time, and can look inside."""
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from tests.lab.backends.simulated.sites import site
@@ -80,11 +81,35 @@ class LiveSite:
         return taken
 
     def fixed(self, hall=None):
-        """The terms that fix a booked drop's target, so that none of its offer is kept back."""
+        """The terms of a drop from the grid's own baseline, which is here the same as ours."""
         return {"hall": hall, "baseline_mw": self.ask(api.GetOffer(hall)).baseline_mw}
 
     def take_floor(self, name, deadline_s, hall=None, **terms):
         return self.take_offer(name, deadline_s, **self.fixed(hall), **terms)
+
+    def fallen_mw(self, hall=None):
+        """The load that a drop which is booked now finds to have ended since its baseline."""
+        name = f"probe-{self.world.t_s}"
+        return self.event(name, 10, notice_s=DAY_S, hall=hall, drop_mw=0.001).fallen_mw
+
+    def seconds(self, at):
+        return (at - self.world.calendar(0)).total_seconds() + self.world.t_s
+
+    def window_mw(self, since, until, hall=None):
+        """The true power between two calendar times."""
+        since_s, until_s = self.seconds(since), self.seconds(until)
+        inside = (x for x in self.cluster.samples if since_s <= x.t_s <= until_s)
+        return np.array([x.site_w if hall is None else x.halls_w[int(hall)] for x in inside]) / 1e6
+
+    def assert_kept(self, answer):
+        """Wait for its verdict. The truth is held to the answer, and the answer has not moved."""
+        assert answer.result == "accepted", answer.reason
+        self.wait(max(self.seconds(answer.end) - self.world.t_s, 0) + 6)
+        view, owed_mw = self.ask(api.GetEvent(answer.id)), answer.target_mw - answer.fallen_mw
+        power_mw = self.window_mw(answer.due, answer.end, answer.request.hall)
+        assert view.targets == answer.targets
+        assert power_mw.max() <= 1.03 * owed_mw and power_mw.mean() <= owed_mw
+        assert view.verdict == "kept"
 
     def submit(self, name, work_s=None, **spec):
         env = {WORK_VARIABLE: str(work_s)} if work_s else {}

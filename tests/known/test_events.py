@@ -50,17 +50,6 @@ def test_the_ramp_limit_holds_when_half_of_the_sliced_jobs_end():
     assert steepest_w(live, since_s) <= RAMP_W
 
 
-@known("admission leaves room for only 5% of the servers to cap themselves")
-def test_a_booked_drop_is_kept_though_every_lease_lapsed_just_before_its_start():
-    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
-    whole_offer(live, 10, hold_s=10, notice_s=25)
-    live.cluster.network.cut.update(server.name for server in live.cluster.servers)
-    live.wait(20)
-    live.cluster.network.cut.clear()
-    live.wait(35)
-    assert live.ask(api.GetEvent("e")).verdict == "kept"
-
-
 @known("until they are sampled, small new jobs count like the earlier ones")
 def test_an_offer_is_kept_though_many_jobs_that_have_just_started_go_on_drawing_when_frozen():
     live = LiveSite(jobs=(JobGroup("work", 12),))

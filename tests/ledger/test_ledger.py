@@ -121,11 +121,13 @@ def test_a_request_that_is_logged_twice_is_audited_once():
     assert [line.action for line in audit] == ["job submitted", "job cancelled", "server drained"]
 
 
-@pytest.mark.parametrize(("later_s", "fallen_w"), [(0, 7.0), (60, None)])
-def test_a_drop_that_is_put_off_counts_from_the_load_at_its_new_start(later_s, fallen_w):
+@pytest.mark.parametrize(
+    ("format", "later_s", "fallen_w"), [(4, 0, 7.0), (4, 60, None), (5, 0, 7.0), (5, 60, 7.0)]
+)
+def test_a_drop_that_is_put_off_keeps_its_target_from_format_5(format, later_s, fallen_w):
     answer, start = accepted(), NOON + timedelta(seconds=later_s)
     amended = e.EventAmended("e", 1, answer.event.request, start, 90.0, [])
-    ledger = apply(Ledger(State()), answer, e.EventRebased("e", 7.0), amended)
+    ledger = apply(Ledger(State()), answer, e.EventRebased("e", 7.0), amended, format=format)
     assert ledger.state.events["e"].fallen_w == fallen_w
 
 

@@ -23,7 +23,7 @@ MEANING: dict[Reason, str] = {
     "unread": "too few meters were read, or the site's was not believed",
     "limit_in_doubt": "power may have been over the limit",
     "mean_in_doubt": "mean power may have been over the target",
-    "load_in_doubt": "the load at the start, from which the drop is owed, is not known",
+    "load_in_doubt": "the load from which the drop is owed is not known",
     "calendar_stepped": "the controllers' calendar was stepped",
 }
 

@@ -11,7 +11,7 @@ const say = (...outcome) => setOutcome("amend-outcome", ...outcome);
 function refused(amendment, changes) {
   const { event } = amendment;
   const ofLimit = isLimit("drop_mw" in changes || "limit_mw" in changes ? changes : event.request);
-  const fromMw = event.baseline_mw - (changes.start ? 0 : event.fallen_mw);
+  const fromMw = event.baseline_mw - event.fallen_mw;
   return ["bad", "Refused. The event stays as it was.", refusal(amendment, fromMw, ofLimit)];
 }
 

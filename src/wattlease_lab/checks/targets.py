@@ -3,9 +3,8 @@
 from collections.abc import Iterator
 from math import inf, isclose
 
-from wattlease_lab.checks import booked
 from wattlease_lab.checks.findings import CheckTerms, Finding
-from wattlease_lab.checks.windows import Exchange
+from wattlease_lab.checks.windows import Exchange, exchanges
 from wattlease_lab.promised import ALLOWED_FACTOR
 from wattlease_lab.record import DrillRecord, MeterTrace
 
@@ -39,7 +38,7 @@ def delivery(meter: MeterTrace, event: Exchange) -> float | None:
 
 def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     # Each event is held to its own target, so where windows overlap the lowest one rules.
-    for event in booked.under(record, terms):
+    for event in exchanges(record.history):
         if event.accepted:
             yield from _check_stated_target(event)
             yield from _check_answer_time(event)
@@ -65,8 +64,6 @@ def _check_answer_time(event: Exchange) -> Iterator[Finding]:
 def _check_window(meter: MeterTrace, event: Exchange) -> Iterator[Finding]:
     name, taken_s = event.sent.id, time_to_target_s(meter, event)
     target = f"{event.owed_mw:.6g} MW"
-    if event.fallen_mw:
-        target += f", since the load fell by {event.fallen_mw:.6g} MW before the start"
     if taken_s is None or taken_s > event.sent.deadline_s:
         when = "never" if taken_s is None else f"only after {taken_s:.2f} s"
         yield Finding(

@@ -11,16 +11,10 @@ class Exchange:
     sent: EventSent
     answer: EventAnswer
     cancelled_s: float
-    fallen_mw: float = 0.0
-    """How far the load fell between a drop's booking and its start."""
 
     @property
     def accepted(self) -> bool:
         return self.answer.result == "accepted"
-
-    @property
-    def booked_drop(self) -> bool:
-        return self.accepted and self.sent.limit_mw is None and self.sent.start_s > self.sent.t_s
 
     @property
     def due_s(self) -> float:
@@ -40,7 +34,7 @@ class Exchange:
     @property
     def owed_mw(self) -> float:
         """The level that power is held to."""
-        return self.target_mw - self.fallen_mw
+        return self.target_mw - self.answer.fallen_mw
 
     def shares_scope(self, hall: int | None) -> bool:
         return hall is None or self.sent.hall in (None, hall)

@@ -14,10 +14,9 @@ from wattlease.model.api import MAX_PAGE, EventRequest
 from wattlease.model.views import EventState, EventView, Sample, Trace, Verdict
 from wattlease.reports.event_report import PARTS, EventReport
 from wattlease.security.profile import Profile
-from wattlease_lab.checks import booked, targets
+from wattlease_lab.checks import targets
 from wattlease_lab.checks.baseline import BASELINE_S
-from wattlease_lab.checks.findings import CheckTerms
-from wattlease_lab.checks.windows import Exchange
+from wattlease_lab.checks.windows import Exchange, exchanges
 from wattlease_lab.record import DrillRecord, Floats, MeterTrace
 
 FOLDER = "reports"
@@ -41,7 +40,7 @@ async def fetch_traces(profile: Profile) -> dict[str, Trace]:
 
 
 def write_reports(
-    record: DrillRecord, terms: CheckTerms, zero: datetime, traces: Mapping[str, Trace], out: Path
+    record: DrillRecord, zero: datetime, traces: Mapping[str, Trace], out: Path
 ) -> None:
     """`zero` is the calendar time of the record's time 0."""
     for stale in (out / FOLDER).rglob("*"):
@@ -49,7 +48,7 @@ def write_reports(
             stale.unlink()
     for trace in traces.values():
         EventReport(trace).write(out / FOLDER / OWN_FOLDER)
-    events = booked.under(record, terms)
+    events = exchanges(record.history)
     shared_mw = _shared_mw(record.meter, [event for event in events if event.accepted])
     for event in events:
         own = traces.get(event.sent.id)
@@ -64,7 +63,7 @@ def _shared_mw(meter: MeterTrace, events: list[Exchange]) -> dict[str, Floats]:
     """By event, at each of the meter's samples: the part of its drop that others claim."""
     claimants = []
     for event in events:
-        hall, from_mw = event.sent.hall, event.answer.baseline_mw - event.fallen_mw
+        hall, from_mw = event.sent.hall, event.answer.baseline_mw - event.answer.fallen_mw
         inside = (event.due_s <= meter.t_s) & (meter.t_s <= event.end_s)
         drop_mw = from_mw - meter.power_w(hall) / 1e6
         owed_drop_mw = np.where(inside, from_mw - event.owed_mw, np.nan)
@@ -111,7 +110,7 @@ def _view(meter: MeterTrace, event: Exchange, zero: datetime) -> EventView:
         submitted_by="the drill",
         cancelled_by="the drill" if state == "cancelled" else None,
         verdict=_verdict(meter, event, state),
-        fallen_mw=event.fallen_mw,
+        fallen_mw=answer.fallen_mw,
         fell_short=_fell_short(meter, event, state),
         cancelled_at=end if state == "cancelled" else None,
     )

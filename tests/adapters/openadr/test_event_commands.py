@@ -166,7 +166,7 @@ def test_an_event_shows_its_revision_and_all_that_it_owed(cluster, run):
     cluster.answer(lambda _: replace(EVENT, fallen_mw=1.0, targets=targets))
     assert {
         "revision 2",
-        "target 32 MW; the load fell by 1 MW before the start, so 31 MW is owed",
+        "target 32 MW; the load fell by 1 MW after the baseline, so 31 MW is owed",
         f"owed 33 MW from {local(EVENT.due)} to {local(middle)}",
         f"owed 31 MW from {local(middle)} to {local(EVENT.end)}",
     } <= set(rows(run("show e")))

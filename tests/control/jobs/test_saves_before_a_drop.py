@@ -1,9 +1,9 @@
-"""Routine checkpoints keep clear of the seconds from which a booked drop is owed."""
+"""A job that idles for a routine checkpoint lowers the load, and not what a booked drop owes."""
 
+import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
-from tests.control.power.test_booked_drops import JOB_MW, fallen_mw
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -21,21 +21,21 @@ def draw(live, servers, busy_w):
         live.cluster.plant.physics.load(server, replace(WORK, busy_w=busy_w), 0.0)
 
 
-def test_the_leaders_own_save_is_no_fall_in_load_before_a_booked_drop():
-    gang = JobGroup("work", 1, nodes=5, pausable=False, checkpoint_every_s=40, checkpoint_gb=1)
+@pytest.mark.parametrize(("every_s", "notice_s"), [(40, 35), (45, 87)])
+def test_a_save_just_before_a_booked_drop_does_not_move_its_target(every_s, notice_s):
+    gang = JobGroup("work", 1, nodes=5, pausable=False, checkpoint_every_s=every_s, checkpoint_gb=1)
     others = JobGroup("work", 7, pausable=False, checkpoint_every_s=1e6)
     live = LiveSite(12, jobs=(gang, others))
     until_it_saves(live)
     live.wait(15)
-    event = live.event("e", 10, notice_s=35, drop_mw=0.002)
-    assert event.result == "accepted"
-    for _ in range(700):
+    start_s, saves = live.world.t_s + notice_s, 0
+    event = live.event("e", 10, notice_s=notice_s, drop_mw=0.002)
+    while live.world.t_s < start_s + 3:
         live.wait(0.05)
         if live.cluster.plant.physics.moving[0]:
+            saves += 1
             draw(live, 5, GPU.idle_w)
             live.wait(8)
             draw(live, 5, WORK.busy_w)
-            break
-    live.wait(12)
-    assert fallen_mw(live, "e") < 0.5 * JOB_MW
-    assert until_it_saves(live) < 200
+    assert saves
+    live.assert_kept(event)

@@ -1,19 +1,19 @@
-"""A drop is owed from the load at its start, also where no free reading shows that load."""
+"""A drop that is accepted in another event is owed without the load that has ended since."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
-from tests.control.power.test_booked_drops import JOB_MW, fallen_mw, lighten
+from tests.control.power.test_booked_drops import JOB_MW, lighten, restart_controllers
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
 
-def outcome(live, name="e"):
-    view = live.ask(api.GetEvent(name))
-    return view.verdict, "load_in_doubt" in {each.reason for each in view.evidence}
+def lighter_mw(live):
+    """With load that has only grown lighter, of which an answer counts what the jobs lack."""
+    return live.leader.history.load(-1).ended_w / 1e6
 
 
 def half_emptied_hall():
@@ -41,7 +41,7 @@ def test_a_drop_follows_the_meter_after_jobs_have_been_moved_for_it(failover_s):
         live.wait(failover_s)
         live.cluster.leader().kill()
     live.wait(85 - (failover_s or 0))
-    assert fallen_mw(live, "e") == pytest.approx(0.008, rel=0.1)
+    assert live.fallen_mw(hall="0") == pytest.approx(0.008, rel=0.1)
 
 
 @pytest.mark.parametrize("crashes", [False, True])
@@ -55,7 +55,7 @@ def test_a_job_that_grows_lighter_and_then_leaves_falls_only_once(crashes):
         number = live.leader.allocations.number[staying[0]]
         live.ask(api.CancelJob(live.leader.ledger.state.jobs[number].id))
     live.wait(70)
-    assert fallen_mw(live, "e") == pytest.approx(JOB_MW, rel=0.1)
+    assert live.fallen_mw(hall="0") == pytest.approx(JOB_MW, rel=0.1)
 
 
 def test_jobs_that_read_their_input_again_after_their_moves_are_no_fall_in_load():
@@ -65,18 +65,17 @@ def test_jobs_that_read_their_input_again_after_their_moves_are_no_fall_in_load(
     live.event("e", 10, hold_s=20, notice_s=60, hall="0", drop_mw=0.02)
     live.wait(62)
     assert live.leader.history.left
-    assert fallen_mw(live, "e") < 0.001
+    assert live.fallen_mw(hall="0") < 0.001
 
 
 def test_a_dip_that_is_over_before_the_start_is_no_fall_in_load():
     live = LiveSite(21, jobs=(JobGroup("work", 20),))
     offer_mw = live.event("?", 10, drop_mw=99).feasible_mw
-    assert live.event("e", 10, notice_s=60, drop_mw=0.95 * offer_mw).result == "accepted"
+    event = live.event("e", 10, notice_s=60, drop_mw=0.95 * offer_mw)
     lighten(live, 2)
     live.wait(15)
     lighten(live, 2, by_w=-4000)
-    live.wait(50)
-    assert fallen_mw(live, "e") < 0.001
+    live.assert_kept(event)
 
 
 def test_jobs_that_an_earlier_event_holds_back_are_no_fall_in_load():
@@ -84,7 +83,7 @@ def test_jobs_that_an_earlier_event_holds_back_are_no_fall_in_load():
     live.event("first", 5, hold_s=60, drop_mw=0.04)
     live.event("e", 5, notice_s=40, drop_mw=0.02)
     live.wait(45)
-    assert fallen_mw(live, "e") < 0.001
+    assert live.fallen_mw() < 0.001
 
 
 def strays(**site):
@@ -115,7 +114,7 @@ def test_a_new_leader_in_an_earlier_event_follows_load_of_no_known_job(change, e
             [workload] = live.site_in_force().workloads
             assert live.apply(workloads=(replace(workload, busy_w=6300.0),)).applied
     live.wait(12)
-    assert fallen_mw(live, "e") == pytest.approx(JOB_MW * (ends != "never"), abs=0.0005)
+    assert live.fallen_mw() == pytest.approx(JOB_MW * (ends != "never"), abs=0.0005)
 
 
 def test_the_site_follows_load_of_no_known_job_beside_another_halls_event():
@@ -125,11 +124,10 @@ def test_the_site_follows_load_of_no_known_job_beside_another_halls_event():
     assert live.event("e", 5, notice_s=40, drop_mw=0.002).result == "accepted"
     idle(live, stray)
     live.wait(42)
-    assert fallen_mw(live, "e") == pytest.approx(JOB_MW, abs=0.0005)
+    assert lighter_mw(live) == pytest.approx(JOB_MW, abs=0.0005)
 
 
 def drop_beside_a_silent_server(ends, notice_s=0):
-    """Also the true load at its start."""
     live = LiveSite(20)
     silent = live.cluster.servers[3]
     live.cluster.network.cut.update([silent.name])
@@ -137,56 +135,44 @@ def drop_beside_a_silent_server(ends, notice_s=0):
     if ends:
         silent.agent.hardware.stop("done")
     live.wait(18)
-    load_mw = live.power_mw()
-    assert live.event("e", 5, hold_s=25, notice_s=notice_s, drop_mw=0.03).result == "accepted"
+    event = live.event("e", 5, hold_s=25, notice_s=notice_s, drop_mw=0.03)
     live.wait(notice_s + 8)
-    return live, silent, load_mw
+    return live, silent, event
 
 
 @pytest.mark.parametrize(("notice_s", "failover"), [(0, False), (0, True), (20, True)])
-def test_a_job_that_ended_unseen_is_made_up_for_and_leaves_the_verdict_open(notice_s, failover):
-    live, _, load_mw = drop_beside_a_silent_server(ends=True, notice_s=notice_s)
+def test_a_job_that_is_found_to_have_ended_unseen_does_not_move_the_target(notice_s, failover):
+    live, _, event = drop_beside_a_silent_server(ends=True, notice_s=notice_s)
     if failover:
         live.cluster.leader().kill()
     live.cluster.network.cut.clear()
-    live.wait(20)
-    window_w = [x.site_w for x in live.cluster.samples if x.t_s > live.world.t_s - 20]
-    assert np.mean(window_w) / 1e6 <= load_mw - 0.03
-    live.wait(8)
-    assert outcome(live) == ("unknown", True)
+    live.assert_kept(event)
 
 
 def test_a_drop_is_kept_while_the_server_stays_silent():
-    live, _, load_mw = drop_beside_a_silent_server(ends=True)
-    live.wait(20)
-    assert live.power_mw() <= load_mw - 0.03
-    live.wait(8)
-    assert outcome(live) == ("kept", False)
+    live, _, event = drop_beside_a_silent_server(ends=True)
+    live.assert_kept(event)
 
 
 def test_a_job_that_is_heard_again_may_end_and_cast_no_doubt():
-    live, silent, _ = drop_beside_a_silent_server(ends=False)
+    live, silent, event = drop_beside_a_silent_server(ends=False)
     live.cluster.network.cut.clear()
     live.wait(4)
     silent.agent.hardware.stop("done")
     live.wait(4)
     live.cluster.leader().kill()
-    live.wait(20)
-    assert outcome(live) == ("kept", False)
+    live.assert_kept(event)
 
 
-def test_a_drop_from_a_load_that_no_controller_remembers_is_not_called_kept():
+def test_a_booking_is_kept_though_no_controller_remembers_the_load_at_its_start():
     live = LiveSite()
     live.event("first", 5, hold_s=40, drop_mw=0.01)
-    live.event("e", 5, hold_s=10, notice_s=25, drop_mw=0.02)
-    live.event("limit", 5, hold_s=10, notice_s=25, limit_mw=0.11)
+    drop = live.event("e", 5, hold_s=10, notice_s=25, drop_mw=0.02)
+    limit = live.event("limit", 5, hold_s=10, notice_s=25, limit_mw=0.11)
     live.wait(10)
-    for controller in live.cluster.controllers:
-        controller.kill()
-    for controller in live.cluster.controllers:
-        controller.revive()
-    live.wait(36)
-    assert (outcome(live), outcome(live, "limit")) == (("unknown", True), ("kept", False))
+    restart_controllers(live)
+    live.assert_kept(drop)
+    live.assert_kept(limit)
 
 
 def test_a_drop_whose_start_is_older_than_the_record_is_refused():
@@ -217,7 +203,7 @@ def test_to_cancel_a_job_that_waits_is_no_fall_in_load(held, failover):
     live.wait(8)
     live.ask(api.CancelJob(gang.id))
     live.wait(9)
-    assert fallen_mw(live, "e") < 0.0005
+    assert live.fallen_mw() < 0.0005
 
 
 def test_a_drop_just_after_an_event_lacks_the_jobs_that_ended_though_others_are_past_their_peak():
@@ -241,7 +227,7 @@ def test_a_new_leader_in_an_event_takes_a_job_that_ends_at_what_it_last_drew():
     live.wait(4)
     live.end_jobs(3)
     live.wait(15)
-    assert fallen_mw(live, "e") == pytest.approx(3 * (JOB_MW - 0.004), abs=0.0005)
+    assert live.fallen_mw() == pytest.approx(3 * (JOB_MW - 0.004), abs=0.0005)
 
 
 @pytest.mark.parametrize(("passes", "failover"), [(True, False), (True, True), (False, False)])
@@ -259,7 +245,7 @@ def test_a_light_phase_that_passes_under_a_cap_is_no_fall_in_load(passes, failov
     if passes:
         draw_less(live, light, by_w=-4000)
     live.wait(25)
-    assert fallen_mw(live, "e") == pytest.approx(0 if passes else 0.012, abs=0.001)
+    assert lighter_mw(live) == pytest.approx(0 if passes else 0.012, abs=0.001)
 
 
 def test_a_light_job_that_ends_in_a_failover_falls_only_once():
@@ -275,4 +261,4 @@ def test_a_light_job_that_ends_in_a_failover_falls_only_once():
     live.wait(2)
     live.cluster.leader().kill()
     live.wait(16)
-    assert fallen_mw(live, "e") == pytest.approx(3 * JOB_MW, rel=0.05)
+    assert live.fallen_mw() == pytest.approx(3 * JOB_MW, rel=0.05)

@@ -5,7 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, largest_sum
+from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.fleet.allocations import Allocations, Gangs
 from wattlease.control.fleet.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.fleet.descent import Draws
@@ -118,12 +118,6 @@ class FleetSnapshot:
     def staying_w(self) -> Floats:
         """Each server's level with nothing held back, once the jobs that are leaving have left."""
         return self.draws.occupied_w(self.inventory.peak_w, self.staying)
-
-    def lapsing_w(self, scope: int) -> float:
-        """How far the fault budget's cut-off servers can lower the load, by capping themselves."""
-        inventory = self.inventory
-        lost_w = self.staying_w - self.draws.occupied_w(inventory.safe_cap_w, self.staying)
-        return largest_sum(lost_w * inventory.within(scope), inventory.silent_budget)
 
     @cached_property
     def controlled(self) -> Mask:

@@ -125,17 +125,13 @@ class Evacuation:
             ):
                 queue.send(job, "moved", hall)
 
-    def _follows_load(self, limit: Limit) -> bool:
-        """A booked drop does so by the meter until its start, and to act for it would end that."""
-        return limit.follows_load and limit.id not in self.commitments.acting
-
     def _save_throughput(
         self, limit: Limit, schedule: Schedule, capacity: Capacity, queue: DepartureQueue
     ) -> None:
         snapshot = schedule.floor_cache.snapshot
         wanted = levels(limit, snapshot)
         savings = worthwhile(wanted, snapshot, queue.able & snapshot.jobs_within(limit.scope))
-        if (savings.sleepy & ~snapshot.has_job).any() and not self._follows_load(limit):
+        if (savings.sleepy & ~snapshot.has_job).any():
             self.commitments.act_for(limit.id)
             self._slept_for[limit.id] = savings.sleepy | self._slept_for.get(limit.id, False)
         moving = bool(len(savings.moves) and self.allocations.departing)
@@ -145,7 +141,7 @@ class Evacuation:
             self.commitments.act_for(limit.id)
             queue.send(job, "moved", hall)
             moving = True
-        if moving or self._follows_load(limit):
+        if moving:
             return
         for _, job in jobs_in(snapshot, _few(limit, schedule, savings.parks)):
             if queue.has_room(job) and capacity.has_storage_for(job):

@@ -7,13 +7,9 @@ from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.departures import DepartureQueue, jobs_in
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
-from wattlease.control.power.limits import BASELINE_S
 from wattlease.control.power.parking import PROMPT_S
 from wattlease.control.power.schedule import Schedule
-from wattlease.control.power.slots import Need, Slot
-
-LAST_CALL_S = 2.0
-"""Parking that has been put off begins this long before it must: a failover, and a round."""
+from wattlease.control.power.slots import Need
 
 
 class PromisedParking:
@@ -48,20 +44,11 @@ class PromisedParking:
             limit = slot.need.limit
             acting = limit.id in self._commitments.acting
             due = now >= (slot.free_from if acting else slot.begins_at)
-            if due and (
-                acting or (_has_work(slot.need, snapshot) and not self._dips(slot, snapshot))
-            ):
+            if due and (acting or _has_work(slot.need, snapshot)):
                 self._commitments.act_for(limit.id)
                 self.sleepy |= snapshot.inventory.within(limit.scope)
                 if now <= limit.due or limit.id in self._governor.over:
                     self._ask(slot.need, snapshot, queue)
-
-    def _dips(self, slot: Slot, snapshot: FleetSnapshot) -> bool:
-        """Whether new jobs may yet end the need, and there is time to see. Acting would keep it."""
-        limit, now = slot.need.limit, snapshot.now
-        coming = bool(snapshot.allocations.waiting) or now < self._governor.raised_at + BASELINE_S
-        mends = slot.need.floor.power_w <= limit.target_w + limit.refill_w
-        return coming and mends and now < slot.since - LAST_CALL_S
 
     def _ask(self, need: Need, snapshot: FleetSnapshot, queue: DepartureQueue) -> None:
         gangs, rows = snapshot.gangs, need.rows(snapshot.gangs)
@@ -77,6 +64,6 @@ class PromisedParking:
 
 
 def _has_work(need: Need, snapshot: FleetSnapshot) -> bool:
-    """To act holds a scope, whose load a booked drop can then no longer follow by the meter."""
+    """To act holds a scope, whose readings then count for no baseline."""
     empty = ~snapshot.has_job & snapshot.inventory.within(need.limit.scope)
     return bool(need.count or empty.any())

@@ -5,7 +5,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.metering.history import History, ScopeLoad
+from wattlease.control.metering.history import History
 from wattlease.control.power.limits import BASELINE_S, Limit
 from wattlease.model.leases import Phase
 
@@ -31,13 +31,6 @@ def baseline_now_w(
     if history.held.any():
         now_w = snapshot.likely.occupied_w(inventory.peak_w, snapshot.has_job)
     return inventory.total(now_w, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)
-
-
-def load_at(
-    history: History, snapshot: FleetSnapshot, scope: int, at_s: float = NEVER
-) -> ScopeLoad:
-    """With no free second on record, as after a restart in an event, it is the jobs' full draw."""
-    return history.load(scope, at_s) or ScopeLoad(_unheld_w(snapshot, scope), 0.0)
 
 
 def ended_since_w(history: History, snapshot: FleetSnapshot, scope: int, at_s: float) -> float:

@@ -42,17 +42,6 @@ class Leavers:
                 moved_w[hall] += _demand_w(job, snapshot)
         return moved_w
 
-    def lost_w(self, hall: int, snapshot: FleetSnapshot) -> float:
-        """What a hall will lack once it is let go: moved jobs stay away, and more are leaving."""
-        jobs, hall_index = self.allocations.ledger.state.jobs, snapshot.inventory.hall_index
-        left = {number for number, from_hall in self.history.left if from_hall == hall}
-        left |= {x.number for x in self.allocations.departing.values() if self._hall_of(x) == hall}
-        return sum(
-            _demand_w(job, snapshot)
-            for job in filter(None, map(jobs.get, sorted(left)))
-            if not job.finished and hall_index.get(job.hall or "", self._hall_of(job)) != hall
-        )
-
     def _hall_of(self, job: JobRecord) -> int | None:
         """Where it is, or last was."""
         inventory = self.allocations.inventory

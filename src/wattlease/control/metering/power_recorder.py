@@ -81,7 +81,7 @@ class PowerRecorder:
         )
         self.work_share = self.history.work_share
         self._untraced = False
-        # To let such a hall go would turn the jobs moved for a drop into a fall in its load.
+        # To let such a hall go would leave the moved jobs out of the load at its start.
         for name, revision in self.history.acting:
             if any(limit.revision == revision for limit in self.commitments.of(name)):
                 self.commitments.act_for(name)
@@ -117,7 +117,7 @@ class PowerRecorder:
         news = self._leavers.note(afresh=begins) or begins
         emptied, was = {hall for _, hall in history.left}, history.acting
         history.acting = sorted(
-            {(x.id, x.revision) for x in acting if x.floating and x.scope in emptied}
+            {(x.id, x.revision) for x in acting if now < x.start and x.scope in emptied}
         )
         return news or history.acting != was
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import cache, partial
 
 import numpy as np
 
@@ -41,8 +40,7 @@ def schedule_for(site: Site, present: Schedule, fleet: Fleet, clock: CalendarClo
     if was.kept_on is not None:
         kept_on |= np.append(was.kept_on, False)[_rows_in(old, site)]
     floor_cache = FloorCache(snapshot, rates, lambda _: let_in, arrivals.returning, kept_on=kept_on)
-    gone_w = cache(partial(_gone_w, seen.inventory, snapshot.inventory))
-    limits = [_rescoped(x, old, snapshot.inventory, gone_w(x.scope)) for x in present.limits]
+    limits = [_rescoped(x, old, snapshot.inventory) for x in present.limits]
     return present.under(floor_cache).of(limits)
 
 
@@ -79,16 +77,6 @@ def _renumbered(arrivals: Sequence[Arrival], old: Site, site: Site) -> list[Arri
     ]
 
 
-def _gone_w(old: Inventory, new: Inventory, scope: int) -> float:
-    """The idle power of the servers that leave a scope."""
-    now_at = _rows_in(new.site, old.site)
-    stays = now_at >= 0
-    if scope != WHOLE_SITE:
-        stays &= new.hall[now_at] == new.scope(old.site.halls[scope])
-    return old.total(old.idle_w * ~stays, scope)
-
-
-def _rescoped(limit: Limit, old: Site, inventory: Inventory, gone_w: float) -> Limit:
-    """A booked drop will be owed from a load that lacks the servers that have gone."""
+def _rescoped(limit: Limit, old: Site, inventory: Inventory) -> Limit:
     scope = WHOLE_SITE if limit.scope == WHOLE_SITE else inventory.scope(old.halls[limit.scope])
-    return replace(limit, scope=scope, target_w=limit.target_w - gone_w * limit.follows_load)
+    return replace(limit, scope=scope)

@@ -31,7 +31,7 @@ def as_limits(history: list[Line], commitments: Iterable[Commitment]) -> list[Li
         event = named[line.id]
         limit_mw = max(target_mw for _, target_mw in event.targets)
         if isinstance(line, EventAnswer):
-            return replace(line, target_mw=limit_mw) if event.revision else line
+            return replace(line, target_mw=limit_mw, fallen_mw=0.0) if event.revision else line
         times = {"start_s": event.start_s, "deadline_s": event.deadline_s, "hold_s": event.hold_s}
         return replace(line, **times, drop_mw=None, limit_mw=limit_mw)
 

@@ -5,8 +5,7 @@ from datetime import datetime
 import pytest
 from msgspec.structs import replace
 
-from tests.control.live import LiveSite
-from tests.lab.backends.simulated.sites import GPU, WORK, site
+from tests.lab.backends.simulated.sites import site
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import ShardKey
 from wattlease.model.timing import Ratings
@@ -17,10 +16,8 @@ from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.offers import Quote, RefusedOffer
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.checks.findings import CheckTerms
-from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, MeterTrace
+from wattlease_lab.record import EventAnswer, EventSent, MeterTrace
 from wattlease_lab.scenario.genesis import site_of
-from wattlease_lab.scenario.schema import JobGroup
 
 BASELINE_MW, DROP_MW = 10.0, 4.0
 SENT = EventSent(10.0, "e", 10.0, deadline_s=1.0, hold_s=20.0, hall=None, drop_mw=DROP_MW)
@@ -100,23 +97,17 @@ def rules(commitment, power):
     ],
 )
 def test_a_verdict_is_held_to_the_true_power(verdict, steps, fallen_mw, wrong):
-    commitment = Commitment.of(SENT, ACCEPTED)
-    commitment.last_view, commitment.fallen_mw = replace(ACCEPTED, verdict=verdict), fallen_mw
+    commitment = Commitment.of(SENT, replace(ACCEPTED, fallen_mw=fallen_mw))
+    commitment.last_view = replace(commitment.answer, verdict=verdict)
     assert rules(commitment, meter(*steps)) == ["reads"] * wrong
 
 
-def test_a_miss_is_not_excused_by_a_fall_that_the_meter_never_showed():
+@pytest.mark.parametrize("verdict", ["kept", "missed"])
+def test_a_target_may_not_move_after_its_acceptance(verdict):
     commitment = Commitment.of(SENT, ACCEPTED)
-    commitment.last_view = replace(ACCEPTED, verdict="missed", fallen_mw=3)
+    commitment.last_view = replace(ACCEPTED, verdict=verdict, fallen_mw=3)
     commitment.sent = replace(SENT, t_s=2.0, start_s=5.0)
-    assert rules(commitment, meter((10.5, 5.5))) == ["reads"]
-
-
-def test_a_fall_that_the_plants_jobs_prove_counts_against_kept():
-    commitment = Commitment.of(replace(SENT, t_s=2.0), ACCEPTED)
-    commitment.last_view, commitment.wanted_mw, power = ACCEPTED, 9.0, meter((10.5, 5.9))
-    windows.note_falls(DrillRecord(power, []), [commitment], CheckTerms(40, 100, 1.0))
-    assert rules(commitment, power) == ["reads"]
+    assert rules(commitment, meter((10.5, 5.5))) == ["target"]
 
 
 @pytest.mark.parametrize(
@@ -145,15 +136,3 @@ def test_an_unacknowledged_checkpoint_does_not_stand_in_for_a_lost_one():
             del store.disk.blobs[copy]
     storage.seed(ShardKey(1, 99, 0), 1, b"uploaded, never logged", ("store-0", "store-1"))
     assert healing.copies(run.cluster, clients) == [0, 2]
-
-
-def test_a_job_that_waits_to_launch_is_load_while_its_agent_lives():
-    live = LiveSite(1, jobs=(JobGroup("work", 0),))
-    agent = live.cluster.servers[0].agent
-    assert live.cluster.wanted_w(None) == GPU.idle_w
-    live.submit("new")
-    while live.cluster.wanted_w(None) == GPU.idle_w:
-        live.wait(0.01)
-    assert (agent.hardware.scan(), live.cluster.wanted_w(None)) == (None, WORK.busy_w)
-    agent.kill()
-    assert live.cluster.wanted_w(None) == GPU.idle_w

@@ -118,14 +118,14 @@ def test_a_booking_weeks_away_does_not_keep_a_crashed_gang_queued():
     ]
 
 
-def test_a_booked_drop_counts_from_the_load_at_its_start():
+def test_a_booked_drop_that_ended_jobs_have_met_costs_no_work():
     jobs = JobGroup("work", 14), JobGroup("work", 6, work_s=12)
     booked = ScenarioEvent("e", 10, 10, hold_s=10, drop_mw=0.025, notice_s=40, expect="accept")
     (event,) = play(site(jobs=jobs, events=(booked,))).events
-    assert event.fallen_mw > booked.drop_mw
+    assert (event.fallen_mw, event.work_lost) == (0, pytest.approx(0, abs=0.01))
 
 
-def test_a_drop_with_no_load_left_to_take_it_from_is_not_called_kept():
+def test_a_drop_with_no_load_left_to_take_it_from_is_kept():
     booked = ScenarioEvent("e", 10, 10, hold_s=10, drop_mw=0.05, notice_s=25, expect="accept")
     play(site(jobs=(JobGroup("work", 20, work_s=12),), events=(booked,)))
 
