@@ -11,6 +11,13 @@ import msgspec
 
 REPOSITORY = Path(__file__).parents[2]
 LIBRARIES = Path(msgspec.__file__).parents[1]
+RELEASE_0_1 = "53c26d28179f316f713412383d1f06147108543c"
+RELEASE_0_2 = "ea7616f987b9dfbbfbf25dbd4be0e4b9953e7b24"
+RELEASE_0_3 = "5d29478431af1dcb16803f9568231ed6a6c0edde"
+RELEASE_0_4 = "04854c51c4d8019c5772c49fb296d55bf14e24ba"
+NO_HISTORY = (
+    "the upgrade from an earlier release was not tested: it needs git, and a clone with its history"
+)
 
 
 def in_history(commit):

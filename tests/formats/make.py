@@ -1,9 +1,9 @@
-"""Made the folder `0.3.0`. It runs only on that release, which is commit 5d29478.
+"""Made the folder `0.4.0`. It runs only on that release, which is commit 04854c5.
 
-    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.3.0
+    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.4.0
 
 The JSON files in `expected` are that release's own reading of the log, the site file and its types.
-This file as that commit has it made `0.2.0`, and as ea7616f has it `0.1.0`.
+This file as that commit has it made `0.3.0`, and so on back to `0.1.0`.
 """
 
 import json
@@ -16,12 +16,14 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from blake3 import blake3
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.formats import layouts
 from tests.formats.plain import plain
 from wattlease import raft
 from wattlease.cli.setup import load_site
+from wattlease.control.copies.papers import JobPaper
 from wattlease.ledger import access
 from wattlease.ledger import entries as e
 from wattlease.ledger.records import FORMAT, EventRecord, Point, StartLoad, State, Step
@@ -29,10 +31,13 @@ from wattlease.ledger.state import Ledger, encode
 from wattlease.ledger.stops import StopSample, stop_kind
 from wattlease.model import packing
 from wattlease.model.access import Identity
-from wattlease.model.api import EventRequest
+from wattlease.model.api import EventRequest, Problem
+from wattlease.model.calls import Call
 from wattlease.model.copies import Fence, Relocation
 from wattlease.model.failures import Blame, Failure
 from wattlease.model.jobs import ExitCheckpoint, JobSpec, Manifest, Shard, ShardKey
+from wattlease.model.leases import ORDER_FIELDS, READING_FIELDS
+from wattlease.model.papers import LastHeard
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import Start
 from wattlease.model.views import Departures, Period
@@ -93,7 +98,7 @@ swing = "3%"
 swing_period_s = "4s"
 slowdown = 0.5
 """
-INVENTORY = "Name,Type,Hall,Rack,Host\nn[20-39],cpu,b,B-1,127.0.1.[1-20]\n"
+INVENTORY = "Name,Type,Hall,Rack,Host\nn[20-49],cpu,b,B-1,127.0.1.[1-30]\n"
 
 
 class History:
@@ -102,10 +107,10 @@ class History:
     def __init__(self, site):
         self._site = site
         self.ledger, self.records, self.at = Ledger(State()), [], NOON
-        self._servers = (f"n{number:02}" for number in range(40))
+        self._servers = (f"n{number:02}" for number in range(50))
 
-    def log(self, change, actor=""):
-        self.records.append(encode(e.Record(FORMAT, self.at, actor, change)))
+    def log(self, change, actor="", call=None):
+        self.records.append(encode(e.Record(FORMAT, self.at, actor, change, call)))
         self.ledger.apply(self.records[-1])
 
     def add_round(self, name):
@@ -113,7 +118,9 @@ class History:
         self._add_access(name)
         self._add_jobs(name)
         self._add_sliced(name)
+        self._add_generations(name)
         self._add_amended(name)
+        self._add_disputed(name)
         self._add_events(name)
         for sleep in ("stopping", "off", "waking"):
             self.log(e.SleepChanged([next(self._servers)], sleep))
@@ -153,6 +160,28 @@ class History:
         self.log(
             e.EventWatched(name, points, lost_s, 0.5, False, True, event.start, load, left, 3.0)
         )
+
+    def _add_disputed(self, name):
+        """A booking with refusals before and after an amendment, and a call that was answered."""
+        name = self._answer(f"{name}-disputed", start=self.at.replace(year=2098))
+        event = self.ledger.state.events[name]
+        self.log(e.AmendmentRefused(name, "first", 11_000.0, "the lowest caps"), "grid")
+        longer = replace(event.request, hold_s=40)
+        self.log(e.EventAmended(name, 1, longer, event.start, 20_000.0, [], self.at, None, "next"))
+        self.log(e.AmendmentRefused(name, "last", 12_000.0, "the lowest caps"), "grid")
+        call = Call(name, self.at.timestamp() + 3)
+        self.log(e.CallAnswered(Problem("not_found", "there is no job")), "operator", call)
+
+    def _add_generations(self, name):
+        """One with two checkpoints and failing saves, and a Slurm job that has freed a server."""
+        job = self._start(f"{name}-twice-saved", EXIT_JOB)
+        self._save(job)
+        self.log(e.CheckpointAsked(job.number), "operator")
+        self.log(e.JobCheckpointed(job.number, Manifest(8, job.token, 200.0, (SHARD,)), False, 1))
+        self.log(e.SavesFailing(job.number, job.token))
+        job = self._submit(f"{name}-shrunk", JobSpec("solver", servers=2, external=f"slurm:{name}"))
+        self.log(e.JobPlaced(job.number, 0, (next(self._servers), next(self._servers)), (77, 77)))
+        self.log(e.ServersFreed(job.number, job.servers[1:]), "operator")
 
     def _add_events(self, name):
         for verdict, power_w in (("kept", 19_000.0), ("missed", 23_000.0)):
@@ -261,6 +290,9 @@ def make_log(out, site):
 def make_store(out):
     with closing(ShardDisk(out / "store", CLUSTER, Log("s0"))) as disk:
         disk.save_fences([Fence(1, 1, 7), Fence(3, 3, 7)], [], 0)
+        disk.save_papers({1: msgpack.encode(JobPaper("early-running", API_JOB, "operator"))})
+        disk.save_testimony({1: LastHeard(2, False, 1, 7, False, 100.0)})
+        disk.testimony_file.write()
         for job in (1, 3):
             with closing(Draft(disk)) as draft:
                 draft.write(STREAM)
@@ -276,11 +308,12 @@ def make_agent(out):
         runner.save(8, hold=False)
         while not runner.log(3):
             time.sleep(0.05)
-        shutil.copytree(folder, out / "agent")
+        shutil.copytree(folder, out / "agent", ignore=shutil.ignore_patterns("launched*"))
         while runner.scan():
             runner.stop("done")
     record = out / "agent" / "active" / "5"
-    record.write_text(json.dumps(json.loads(record.read_bytes()) | {"boot": "", "keeper": [0, 0]}))
+    of_this_boot = {"boot": "", "keeper": [0, 0], "spare": ""}
+    record.write_text(json.dumps(json.loads(record.read_bytes()) | of_this_boot))
 
 
 def make_keys(out, site):
@@ -303,6 +336,7 @@ def main(out):
     site = make_site(out)
     structs = layouts.structs_in(layouts.ROOTS)
     expect(out, "layouts", {name: layouts.layout(each) for name, each in structs.items()})
+    expect(out, "rows", {"readings": READING_FIELDS, "orders": ORDER_FIELDS})
     make_log(out, site)
     make_store(out)
     make_agent(out)

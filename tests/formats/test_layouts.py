@@ -3,15 +3,17 @@
 import json
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec import msgpack
 
 from tests.formats import layouts
 from wattlease.model.jobs import JobSpec
+from wattlease.model.leases import ORDER_FIELDS, READING_FIELDS, Digest, Grant
 from wattlease.model.release import THIS
 
 
-@pytest.mark.parametrize(("number", "release"), [(2, "0.2.0"), (3, "0.3.0")])
+@pytest.mark.parametrize(("number", "release"), [(2, "0.2.0"), (3, "0.3.0"), (4, "0.4.0")])
 def test_every_type_is_cut_down_to_its_released_layout(number, release):
     """A failure means that an old field was changed, or that a struct has moved."""
     now = layouts.structs_in(layouts.ROOTS)
@@ -33,3 +35,23 @@ def test_every_type_is_cut_down_to_its_released_layout(number, release):
                 b"\x81\xa8workload\xa1w", type=JobSpec
             ).pause
         assert released["defaults"].items() <= layout["defaults"].items() or name.endswith("State")
+
+
+def test_rows_of_readings_and_orders_are_sent_as_released():
+    """A later column goes last, and the codec leaves it out."""
+    released = json.loads((Path(__file__).parent / "0.4.0/expected/rows.json").read_bytes())
+    readings, orders = ([*map(tuple, released[name])] for name in ("readings", "orders"))
+    assert (READING_FIELDS[: len(readings)], ORDER_FIELDS[: len(orders)]) == (readings, orders)
+    digest = Digest(b"site", 1, 1, 0.0, 0.0, 0, np.zeros(3, READING_FIELDS).tobytes(), [])
+    grant = Grant(1, table=np.zeros(3, ORDER_FIELDS).tobytes())
+    sent = [msgpack.decode(THIS.codecs[4].encode(it), type=type(it)) for it in (digest, grant)]
+    assert len(sent[0].readings) == 3 * np.dtype(readings).itemsize
+    assert len(sent[1].table) == 3 * np.dtype(orders).itemsize
+
+
+@pytest.mark.parametrize("number", [2, 3, 4])
+def test_an_older_format_has_no_type_or_field_that_its_release_lacked(number):
+    path = Path(__file__).parent / f"0.{number}.0/expected/layouts.json"
+    released = {name: [*it["fields"]] for name, it in json.loads(path.read_bytes()).items()}
+    written = {name: [*fields] for name, fields in THIS.codecs[number].layouts().items()}
+    assert written == released

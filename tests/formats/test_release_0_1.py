@@ -16,12 +16,15 @@ from tests.daemons.rig import keyrings, on_loop, small_site, until
 from tests.formats.plain import differences, plain
 from wattlease import raft
 from wattlease.cli.setup import load_site
+from wattlease.control.copies.papers import JobPaper
+from wattlease.control.events.amending import refusal_of
 from wattlease.daemons.controller import ControllerDaemon as Controller
 from wattlease.ledger.state import decode, encode
 from wattlease.model import api
 from wattlease.model.copies import Fence
 from wattlease.model.formats import FIRST_ROLLING_FORMAT
 from wattlease.model.jobs import ShardKey
+from wattlease.model.papers import LastHeard
 from wattlease.model.release import THIS
 from wattlease.persistence import backups, genesis
 from wattlease.persistence.logdisk import LogDisk
@@ -36,7 +39,7 @@ from wattlease.shards.disk import ShardDisk
 from wattlease.system.logs import Log
 from wattlease_lab.driver.shard_survey import holds_intact
 
-RELEASES = ("0.1.0", "0.2.0", "0.3.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
 ROUNDS = ("early", "late")
 
 
@@ -162,3 +165,19 @@ def test_tokens_and_profiles(old):
     secret = Profile.read(old / "test-only-keys" / "utility.toml").secret()
     tokens = Tokens.load(old / "test-only-keys" / "tokens.json")
     assert tokens.changes("c0").first == {hashed(secret): Identity("utility", "grid")}
+
+
+@pytest.mark.parametrize("old", ["0.4.0"], indirect=True)
+def test_a_stores_papers_and_testimony(old):
+    with closing(ShardDisk(old / "store", "test-only", Log("s0"))) as disk:
+        paper = msgspec.msgpack.decode(disk.papers()[1], type=JobPaper)
+        assert disk.testimony() == {1: LastHeard(2, False, 1, 7, False, 100.0)}
+    assert list(differences(ledger_of(old)["jobs"]["1"]["spec"], plain(paper.spec))) == []
+
+
+@pytest.mark.parametrize("old", ["0.4.0"], indirect=True)
+def test_an_amendment_that_was_refused_before_the_upgrade_keeps_its_answer(old):
+    events = backups.replay(backups.load(old / "backup").stored).events
+    for name in (f"{each}-disputed" for each in ROUNDS):
+        repeat = api.AmendEvent(name, 2, drop_mw=1, attempt="last")
+        assert refusal_of(repeat, events[name]) == (12_000.0, "the lowest caps")

@@ -15,7 +15,15 @@ import psutil
 import pytest
 import tomli_w
 
-from tests.formats.installs import Install, in_history
+from tests.formats.installs import (
+    NO_HISTORY,
+    RELEASE_0_1,
+    RELEASE_0_2,
+    RELEASE_0_3,
+    RELEASE_0_4,
+    Install,
+    in_history,
+)
 from tests.formats.later import successor
 from tests.formats.loopback import BUSY_W, CONTROLLERS, MIN_CAP_W, RELAYS, STORES, Site
 from tests.runner.harness import eventually, job_python
@@ -25,12 +33,6 @@ from wattlease.persistence import logdisk
 
 pytestmark = pytest.mark.full
 
-RELEASE_0_1 = "53c26d28179f316f713412383d1f06147108543c"
-RELEASE_0_2 = "ea7616f987b9dfbbfbf25dbd4be0e4b9953e7b24"
-RELEASE_0_3 = "5d29478431af1dcb16803f9568231ed6a6c0edde"
-NO_HISTORY = (
-    "the upgrade from an earlier release was not tested: it needs git, and a clone with its history"
-)
 LATER = successor(THIS)
 BASELINE_S = 12
 
@@ -193,6 +195,20 @@ def test_a_rolling_upgrade_from_0_2_0_keeps_an_event_and_every_jobs_meaning(fold
         assert (submit(old, "old-client"), submit(new, "new-client")) == ("never", "slice")
 
 
+@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
+def test_a_rolling_upgrade_from_0_4_0_keeps_an_event_and_its_jobs(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
+    with closing(Site(folder, servers=6)) as site:
+        terms = "--id=r", "--power=100W", "--until=+1h", "--within=10s", "--hold=1m"
+
+        def meanwhile():
+            site.do(old, "job", "show", "on-n0")
+            assert site.run(new, "reserve", "book", *terms).returncode
+
+        roll(site, (old, EARLIER[RELEASE_0_4]), (new, THIS), meanwhile)
+        assert site.get("reserves")["total"] == 0
+
+
 @pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
 def test_this_release_changes_a_site_whose_controllers_are_on_0_2_0(folder):
     old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
@@ -245,6 +261,7 @@ def test_0_2_0_opens_what_this_one_wrote_before_the_raise(folder):
 EARLIER = {
     RELEASE_0_2: ProductRelease((0, 2, 0), {2: THIS.codecs[2]}),
     RELEASE_0_3: ProductRelease((0, 3, 0), {it: THIS.codecs[it] for it in (2, 3)}),
+    RELEASE_0_4: ProductRelease((0, 4, 0), {it: THIS.codecs[it] for it in (2, 3, 4)}),
 }
 
 
@@ -297,8 +314,10 @@ def test_a_gang_on_two_releases_checkpoints_and_goes_on(folder):
 
 
 @pytest.mark.skipif(not in_history(RELEASE_0_3), reason=NO_HISTORY)
-def test_an_upgrade_from_0_3_0_and_back_and_forth_keeps_an_event_and_gangs(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_3), Install(folder / "new").put_this()
+@pytest.mark.parametrize("commit", [RELEASE_0_3, RELEASE_0_4], ids=["0.3.0", "0.4.0"])
+def test_an_upgrade_and_back_and_forth_keeps_an_event_and_gangs(folder, commit):
+    old, new = Install(folder / "old").put_commit(commit), Install(folder / "new").put_this()
+    earlier = EARLIER[commit]
     with closing(Site(folder, servers=4)) as site:
         gangs = set_up_with_gangs_on_two_releases(site, old, new)
         gangs.save_and_go_on()
@@ -311,11 +330,11 @@ def test_an_upgrade_from_0_3_0_and_back_and_forth_keeps_an_event_and_gangs(folde
         tried = ["c0", "s0", "r0", "c1", "n1", "s1", "c2", "n3", "s2"]
         for install, release, names in [
             (new, THIS, tried),
-            (old, EARLIER[RELEASE_0_3], [*tried, "n0", "n2"]),
+            (old, earlier, [*tried, "n0", "n2"]),
             (new, THIS, ["n0", "n2", *tried[::-1]]),
         ]:
             for name in names:
-                assert replace(site, name, install, release)["versions"]["format"] == 3
+                assert replace(site, name, install, release)["versions"]["format"] == earlier.newest
             site.do(
                 new, "event", "amend", "e", f"--hold={20 + site.get('events/e')['revision']}.5m"
             )
