@@ -179,3 +179,30 @@ def test_any_value_anywhere_gives_a_site_or_a_site_file_error(tmp_path_factory, 
 def test_servers_that_were_sorted_above_the_header_are_read(tmp_path):
     content = b"Our servers,,,\na,cpu,1,1\nname,type,hall,rack\nz,cpu,1,1\n"
     assert [server.name for server in load_inventory(tmp_path, content)] == ["a", "z"]
+
+
+@pytest.mark.parametrize(("first", "other"), [("ü", "u\u0308"), ("u\u0308", "ü")], ids=["c", "d"])
+def test_an_accent_may_be_written_either_way_and_a_name_keeps_its_first(tmp_path, first, other):
+    row = f"{other},{other},{other}"
+    (tmp_path / "more.csv").write_text(f"name,type,hall,rack\nc,{row}\n", "utf-8")
+    text = SMALL.replace('\nname = "cpu"', f'\nname = "{first}"').replace('"cpu"', f'"{other}"')
+    for name, it in (("a", first), ("b", other)):
+        text += f'[[servers]]\nnames = "{name}"\ntype = "{it}"\nhall = "{it}"\nrack = "{it}"\n'
+    text += (
+        f'[[workloads]]\nname = "{first}"\nserver_type = "{other}"\nbusy_w = 1000\nslowdown = 0.5\n'
+    )
+    text += f'[slurm.default]\nworkload = "{other}"\n[devices.types."{other}"]\n'
+    site = load(tmp_path, f'inventory = "more.csv"\n{text}[jobs]\nuser = "{other}"\n')
+    assert [(x.type, x.hall, x.rack) for x in site.servers] == [(first,) * 3] * 3
+    assert site.sections == {
+        "slurm": {"default": {"workload": first}},
+        "devices": {"types": {first: {}}},
+        "jobs": {"user": other},
+    }
+
+
+def test_two_workloads_may_not_differ_only_in_how_an_accent_is_written(tmp_path):
+    table = '[[workloads]]\nname = "{}"\nserver_type = "cpu"\nbusy_w = 1000\nslowdown = 0.5\n'
+    servers = '[[servers]]\nnames = "a"\ntype = "cpu"\nhall = "h"\n'
+    with pytest.raises(sitefile.SiteFileError, match="is used twice"):
+        load(tmp_path, SMALL + servers + table.format("ü") + table.format("u\u0308"))

@@ -109,10 +109,10 @@ def configured(**changes):
     return settings.read(replace(SITE, sections={"openadr": TABLE | changes}))
 
 
-def read(sent, **table):
+def read(sent, site=SITE, **table):
     listing = oadr.oadrDistributeEvent(pyld.requestID("r"), ei.vtnID("VTN"), sent)
     xml = etree.tostring(oadr.oadrPayload(oadr.oadrSignedObject(listing)))
     validate_xml_schema(xml)
     (message,) = find_all(fromstring(xml), "oadrSignedObject/*")
-    (dispatch,) = EventReader(SITE, configured(**table), VEN).read(message)
+    (dispatch,) = EventReader(site, configured(**table), VEN).read(message)
     return dispatch

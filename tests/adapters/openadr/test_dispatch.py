@@ -3,7 +3,9 @@
 from datetime import timedelta
 
 import pytest
+from msgspec.structs import replace
 
+from tests.adapters.openadr.book import SITE
 from tests.adapters.openadr.grid import VEN, seconds
 from tests.adapters.openadr.messages import (
     baseline,
@@ -267,3 +269,10 @@ def test_a_bad_setting_is_named(change):
 def test_a_name_under_targets_is_the_whole_sites_even_beside_a_hall():
     sent = hour(targets=resources("SITE-1", "east"))
     assert read(sent, targets={"resourceID": ["SITE-1"]}).terms.hall is None
+
+
+@pytest.mark.parametrize(("ours", "theirs"), [("ü", "u\u0308"), ("u\u0308", "ü")], ids=["c", "d"])
+def test_the_grid_may_write_an_accent_the_other_way(ours, theirs):
+    site = replace(SITE, servers=(*SITE.servers, replace(SITE.servers[0], hall=ours)))
+    assert read(hour(targets=resources(theirs)), site).terms.hall == ours
+    assert read(hour(targets=[("groupID", theirs)]), targets={"groupID": [ours]}).terms.steps

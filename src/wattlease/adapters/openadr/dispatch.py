@@ -20,6 +20,7 @@ from wattlease.adapters.openadr.elements import (
 from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.signals import Interval, SignalSpan, SignalStep
 from wattlease.adapters.openadr.targets import Targets
+from wattlease.model.names import composed
 from wattlease.model.site import Site
 
 
@@ -136,7 +137,7 @@ class EventReader:
         if text_at(descriptor, "testEvent") not in ("", "false"):
             raise UnsupportedError("it is a test event, and those shed nothing", Code.OK)
         market, ours = text_at(descriptor, "*/marketContext"), self._settings.market_contexts
-        if ours and market not in ours:
+        if ours and composed(market) not in map(composed, ours):
             raise UnsupportedError(f"this site is not in the market {market}", Code.TARGET_MISMATCH)
         return market
 

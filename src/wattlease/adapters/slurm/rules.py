@@ -12,6 +12,7 @@ from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.config.sitefile import section
 from wattlease.model.api import ExternalPause
 from wattlease.model.jobs import LEAST_WEIGHT, MOST_WEIGHT, JobSpec, Name
+from wattlease.model.names import Spellings
 from wattlease.model.site import Site
 from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S, pattern_of
 from wattlease.runner.slurm import PREFIX
@@ -185,6 +186,7 @@ class JobRules:
 
     def _comment(self, job: QueueEntry) -> Rule:
         rule = read_comment(job.comment) if self._settings.comments else Rule()
-        if rule.workload is not None and rule.workload not in self._site.workload_named:
-            raise ValueError(f"the site has no workload {rule.workload!r}")
-        return rule
+        workload = rule.workload and Spellings(self._site.workload_named)(rule.workload)
+        if workload is not None and workload not in self._site.workload_named:
+            raise ValueError(f"the site has no workload {workload!r}")
+        return rule.under(Rule(workload=workload))

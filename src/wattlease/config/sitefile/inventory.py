@@ -4,12 +4,12 @@ import csv
 import io
 import itertools
 import re
-import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
 
 from wattlease.config.sitefile.document import SiteFileError, read_text
 from wattlease.config.sitefile.servers import Block, ServerCollector
+from wattlease.model.names import composed
 from wattlease.model.site import Server
 
 DELIMITERS = ",;\t|"
@@ -56,7 +56,7 @@ def _rows(path: Path, text: str, delimiter: str, strict: bool = False) -> Iterat
     line = 1
     try:
         for cells in reader:
-            yield line, [unicodedata.normalize("NFC", cell).strip() for cell in cells]
+            yield line, [composed(cell).strip() for cell in cells]
             line = reader.line_num + 1
     except csv.Error as error:
         raise SiteFileError(path, line, f"not valid CSV: {error}") from error
