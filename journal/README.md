@@ -29,6 +29,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [formats](formats.md): one format number, raised through the log, for rolling upgrades.
 - [ledger-format-2](ledger-format-2.md): why an old entry keeps its old effect.
 - [live-inventory](live-inventory.md): servers and relays in the log, changed while the site runs.
+- [names](names.md): two ways to write an accent are one name, and nothing stored is renamed.
 - [site-file](site-file.md): line numbers, units and spreadsheets. That a row decides a server's relays is **superseded** by [live-inventory](live-inventory.md).
 - [format-3](format-3.md): how one codec holds everything new back from 0.2.0, and how `never` survived a new default.
 - [format-5](format-5.md): how a change to a released format, or to what its entries do, is caught.
