@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -25,6 +26,7 @@ PACKAGES = ("lammps", "openmpi-bin", "slurm-wlm", "munge", "chromium", "promethe
 BATCH_S = 45
 """Starting pytest takes about 2 s, and cores stand idle for up to one batch at the end."""
 UNKNOWN_FULL_S, UNKNOWN_QUICK_S = 20, 0.2
+OPEN_ENDED_S = 300
 FIRST = float("inf")
 
 
@@ -37,6 +39,9 @@ class Environment:
 
 
 def expected_s(test):
+    if test["own_timeout"]:
+        # It may search, for much longer than it did last time. It starts first, and alone.
+        return max(OPEN_ENDED_S, test["recorded_s"] or 0)
     if test["recorded_s"] is not None:
         return test["recorded_s"]
     return UNKNOWN_FULL_S if test["full"] else UNKNOWN_QUICK_S
@@ -161,7 +166,6 @@ def parse():
     add("--lane", action="append", default=[], choices=[*CORES, *OTHER_LANES])
     add("--installed", action="store_true", help="take .venv and Debian's packages as they are")
     add("--times", type=int, default=1, help="run each batch so many times, to find a flaky test")
-    add("--record", action="store_true", help=f"write what each test took to {results.DURATIONS}")
     options = parser.parse_args()
     if options.times < 1:
         parser.error("--times must be 1 or more")
@@ -172,6 +176,7 @@ def parse():
 
 def main():
     options, began, ended = parse(), time.monotonic(), []
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     shutil.rmtree(OUT, ignore_errors=True)
     plan = Plan(options, Path(tempfile.mkdtemp(prefix="ci-")))
     for task in pool.run(plan.first_tasks()):
@@ -183,9 +188,8 @@ def main():
         print(f"The failed batches' temporary files are kept in {plan.scratch}.")
     else:
         plan.scratch.rmdir()
-    if options.record:
-        newest = [task for task in ended if not task.name.startswith("lowest")]
-        results.record(newest, plan.full, keep_others=not plan.whole)
+    newest = [task for task in ended if not task.name.startswith("lowest")]
+    results.record(newest, plan.full, keep_others=not plan.whole)
     return 0 if results.summarise(ended, began) else 1
 
 

@@ -5,6 +5,8 @@ import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from pool import OUT
+
 DURATIONS = Path("tests/durations.json")
 WORTH_RECORDING_S = 0.3
 """Seven in ten tests take less, and together they take a few percent of the time."""
@@ -86,4 +88,4 @@ def record(tasks, full, keep_others):
             durations.get(file, {}).pop(name, None)
             if test in full or result["seconds"] >= WORTH_RECORDING_S:
                 durations.setdefault(file, {})[name] = round(result["seconds"], 1)
-    DURATIONS.write_text(json.dumps(durations, indent=0, sort_keys=True) + "\n")
+    (OUT / DURATIONS.name).write_text(json.dumps(durations, indent=0, sort_keys=True) + "\n")

@@ -23,7 +23,7 @@ VIRTUAL_PLACES = (
     "tests/store/",
 )
 CLUSTERS = {"Sandbox", "run_drill"}
-SIMULATORS = {"LiveSite", "SimPlan", "Simulated"}
+SIMULATORS = {"LiveSite", "Run", "SimPlan", "Simulated"}
 LIGHT_FIXTURES = {"yard", "cluster"}
 """One server's runner, and a fake of the controllers' API."""
 
@@ -81,6 +81,7 @@ def pytest_collection_finish(session):
                 "lane": lane_of(item),
                 "full": bool(item.get_closest_marker("full")),
                 "slow": bool(item.get_closest_marker("slow")),
+                "own_timeout": bool(item.get_closest_marker("timeout")),
                 "recorded_s": seconds_of(durations, item),
             }
             for item in session.items
