@@ -1,11 +1,11 @@
-"""Random plans that once failed, one a line, named by the seed that drew them then.
+"""Random plans that once failed, one a file in `plans`, named by the seed that drew them then.
 
 To replay one, from the project's root:
 
     python -m tests.lab.backends.simulated.stored 60597 >plan.json
     wattlease simulate --plan plan.json --trace
 
-To add one: `(xzcat stored_plans.jsonl.xz; jq -c . out/plan.json) | xz >new.xz`.
+To add one: `xz <out/plan.json >tests/lab/backends/simulated/plans/SEED.json.xz`.
 """
 
 import lzma
@@ -20,8 +20,8 @@ from wattlease_lab.backends.simulated.plan import SimPlan
 
 @cache
 def stored_plans():
-    lines = lzma.decompress(Path(__file__).with_name("stored_plans.jsonl.xz").read_bytes())
-    plans = msgspec.json.Decoder(SimPlan).decode_lines(lines)
+    paths = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
+    plans = (msgspec.json.decode(lzma.decompress(it.read_bytes()), type=SimPlan) for it in paths)
     return {plan.scenario.seed: plan for plan in plans}
 
 
