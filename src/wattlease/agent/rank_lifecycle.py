@@ -113,6 +113,7 @@ class RankLifecycle:
             return
         self._runner.pause()
         if self._save:
+            self.rank = self._runner.scan()
             self._fail(self._save, "the job was paused")
         self.rank = self._runner.scan()
 
@@ -253,8 +254,9 @@ class RankLifecycle:
         return not save.hold or (self.rank is not None and self.rank.held == save.number)
 
     def _fail(self, save: Save, cause: str) -> None:
+        """A job that is held for a move has idled, so only the leader's ramp may bring it back."""
         self._end_save(_refusal(save, cause))
-        if self.rank is not None:
+        if self.rank is not None and not (save.hold and self.running):
             self._runner.release()
 
     def _end_save(self, saved: Saved) -> None:

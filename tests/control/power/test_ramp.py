@@ -253,3 +253,54 @@ def test_a_gang_that_would_come_back_over_the_limit_is_only_capped():
     live.wait(30)
     assert live.power_mw() == pytest.approx(before_mw)
     assert not any(sample.paused_servers for sample in live.cluster.samples)
+
+
+def steepest_w(live, since_s):
+    power_w = np.array([each.site_w for each in live.cluster.samples if each.t_s > since_s])
+    return (power_w[20:] - power_w[:-20]).max()
+
+
+def test_the_limit_holds_when_jobs_that_idled_for_their_moves_are_released_together():
+    jobs = (JobGroup("work", 6, checkpoint_every_s=1e6, checkpoint_gb=100),)
+    live = LiveSite(12, jobs=jobs, layout={"ramp_mw_per_s": 0.0125})
+    physics, since_s, held = live.cluster.plant.physics, live.world.t_s, set()
+    for job in live.cluster.genesis.running:
+        live.send(api.MoveJob(job.id))
+    for _ in range(800):
+        live.wait(0.05)
+        ranks = enumerate(server.agent.hardware.scan() for server in live.cluster.servers)
+        for at, rank in ranks:
+            if rank and bool(rank.held) != (at in held):
+                held ^= {at}
+                physics.load(at, replace(WORK, busy_w=GPU.idle_w) if rank.held else WORK, 0.0)
+        for store in live.cluster.stores if len(held) >= 4 else ():
+            store.kill()
+    assert not any(store.alive for store in live.cluster.stores), "too few were held"
+    assert steepest_w(live, since_s) <= 12_500
+    assert not held
+
+
+def test_servers_are_not_switched_on_into_the_room_that_is_kept_for_a_save():
+    gang = JobGroup("work", 1, nodes=2, pausable=False, checkpoint_every_s=1e6, checkpoint_gb=1)
+    live = LiveSite(18, jobs=(gang,), layout={"ramp_mw_per_s": 0.012})
+    physics, gang = live.cluster.plant.physics, live.leader.allocations.servers_of[1]
+    assert live.event("e", 60, hold_s=600, limit_mw=0.018).result == "accepted"
+    live.wait(65)
+    assert live.status().servers.off >= 12
+    live.ask(api.CheckpointJob(live.cluster.genesis.running[0].id))
+    while not physics.moving[gang].any():
+        live.wait(0.01)
+    for column in gang:
+        physics.load(column, replace(WORK, busy_w=GPU.idle_w), 0.0)
+    live.ask(api.CancelEvent("e"))
+    since_s, low_mw = live.world.t_s + 1, 1.0
+    for _ in range(120):
+        live.wait(0.05)
+        low_mw = min(low_mw, live.power_mw())
+        if live.power_mw() > low_mw + 0.004:  # It comes back in the thick of any boots.
+            break
+    for column in gang:
+        physics.load(column, WORK, 0.0)
+    live.wait(40)
+    assert live.status().servers.off == 0
+    assert steepest_w(live, since_s) <= 12_000

@@ -102,6 +102,8 @@ class Checkpoints:
         self._released_at = np.full(count, LONG_AGO)
         self._requested_token = np.zeros(count, np.uint32)
         self._attempting = np.zeros(count, bool)
+        self._unreleased = np.zeros(count, bool)
+        """It was told to hold for a move that is now off, so its release is a rise."""
         self.starved = False
         """A leaving job is waiting for the power to write its checkpoint."""
 
@@ -143,11 +145,11 @@ class Checkpoints:
             else:
                 self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
         self._begin_for_leaving(snapshot, unfit, needed)
-        if not (parking or self.urgent(now)):
+        awaiting_room = self._release_forgotten(snapshot)
+        if not (parking or awaiting_room or self.urgent(now)):
             restoring = bool((snapshot.phase == Phase.FETCHING).any())
             self._begin_routine(snapshot, unfit, limited or restoring)
         self._ask(snapshot)
-        self._release_forgotten(snapshot)
         self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
 
     def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
@@ -253,7 +255,7 @@ class Checkpoints:
         if not unasked:
             return
         servers = np.array([server for _, server in unasked])
-        count = self.governor.claim(servers, snapshot.checkpoint_rise_w(servers), now)
+        count = self.governor.claim(servers, snapshot.checkpoint_rise_w(servers), now, saving=True)
         self.starved = any(attempt.hold for attempt, _ in unasked[count:])
         for attempt, server in unasked[:count]:
             stores = self.copy_manager.choose(now)
@@ -306,7 +308,7 @@ class Checkpoints:
         self._requested_token[attempt.servers[0]] = 0
         self._setbacks.pop(attempt.job.number, None)
         if attempt.job.state != "stopping":  # Then the order to stop carries the news.
-            self._release(attempt.job, attempt.servers, attempt.number)
+            self._let_go(attempt)
 
     def _give_up(self, attempt: Attempt, why: str, now: LeaseTime, rest_s: float = RETRY_S) -> None:
         job = attempt.job
@@ -320,7 +322,13 @@ class Checkpoints:
             )
             wait_s = min(rest_s * max(1, count - 1) ** 2, LONGEST_RETRY_S)
             self._routine_after[attempt.servers[0]] = now + wait_s
-        self._release(job, attempt.servers, attempt.number)
+        self._let_go(attempt)
+
+    def _let_go(self, attempt: Attempt) -> None:
+        if attempt.hold:
+            self._unreleased[attempt.servers] = True
+        else:
+            self._release(attempt.job, attempt.servers, attempt.number)
 
     def _distrust(self, job: JobRecord) -> None:
         if not job.saves_fail and self.allocations.ledger.state.format >= 4:
@@ -336,15 +344,23 @@ class Checkpoints:
         for server in servers:
             self.grants.give(server, release)
 
-    def _release_forgotten(self, snapshot: FleetSnapshot) -> None:
-        """Let go of ranks that wait on an attempt that is over, or was another leader's."""
-        allocations, now = self.allocations, snapshot.now
-        waiting = (snapshot.phase == Phase.HELD) | (snapshot.phase == Phase.SAVING)
-        waiting &= (
-            snapshot.responsive & snapshot.current & ~self._attempting & ~allocations.stopping
-        )
-        servers = np.flatnonzero(waiting & (self._released_at < now - ASK_AGAIN_S))
+    def _release_forgotten(self, snapshot: FleetSnapshot) -> bool:
+        """Let go of ranks that wait on an attempt that is over, or was another leader's.
+
+        Returns whether any of them has to wait for room in the ramp.
+        """
+        allocations, gangs, now = self.allocations, snapshot.gangs, snapshot.now
+        idle = snapshot.current & ~self._attempting & ~allocations.stopping
+        self._unreleased &= idle
+        saving = snapshot.phase == Phase.SAVING
+        held = self._unreleased | (snapshot.phase == Phase.HELD) | (saving & allocations.leaving)
+        waiting = (held | saving) & idle & snapshot.responsive
+        held = gangs.servers(gangs.tally(held & waiting) > 0)
+        held &= ~self.governor.admit_returns(held, snapshot)
+        servers = np.flatnonzero(waiting & ~held & (self._released_at < now - ASK_AGAIN_S))
         self._released_at[servers] = now
         for server in servers.tolist():
             if (job := allocations.job_on(server)) and job.number not in self.decisions:
+                self._unreleased[server] = False
                 self._release(job, [server], self._number)
+        return bool(held.any())

@@ -161,10 +161,12 @@ class Ramp:
         self._advance(now)
         return not self._booked_w.any()
 
-    def take_sudden(self, each_w: Floats, now: LeaseTime) -> int:
+    def take_sudden(self, each_w: Floats, now: LeaseTime, held_w: float = 0.0) -> int:
         """The same for rises that may come all at once, such as boots and checkpoints."""
         sums_w = np.cumsum(each_w)
-        return self._book(lambda last: sums_w[last] * self._quick, np.zeros(len(each_w)), now)
+        return self._book(
+            lambda last: sums_w[last] * self._quick, np.zeros(len(each_w)), now, held_w
+        )
 
     def _book(
         self,

@@ -1,7 +1,8 @@
 """Room in the ramp for jobs to come back from a save.
 
 A program that saves may fall to idle, and rises again when it likes: no order marks that moment.
-So its whole draw is kept clear in the budget, until a reading shows it at work again.
+So its whole draw is kept clear in the budget, until a reading shows it at work again. A job that
+is held for a move needs that room only if the move is dropped, and is not released without it.
 """
 
 import numpy as np
@@ -31,11 +32,15 @@ class SaveReturns:
         self._before_w = np.full(servers, NEVER)
         """What it drew as it was asked, if it was in a light phase. It comes back to that."""
         self._held_until = np.full(servers, LONG_AGO)
+        self._holding, self._returning = np.zeros((2, servers), bool)
+        """Its move was dropped, and it has yet to be given room, or has been."""
         self.held_w = 0.0
 
     def watch(self, snapshot: FleetSnapshot) -> None:
         allocations, now = snapshot.allocations, snapshot.now
-        saving = (snapshot.phase == Phase.SAVING) & snapshot.responsive & snapshot.current
+        saving = (snapshot.phase == Phase.SAVING) & ~self._holding
+        saving |= (snapshot.phase == Phase.HELD) & self._returning
+        saving &= snapshot.responsive & snapshot.current
         self._open(saving & (self._token != allocations.token), snapshot)
         self._saving_at[saving] = now
         if len(at := np.flatnonzero(self._token)):
@@ -49,9 +54,10 @@ class SaveReturns:
         at_work = _at_work(readings["draw_w"], snapshot, at, self._before_w[at])
         shown = readings["heard"] > self._saving_at[at] + snapshot.ratings.meter_lag_s
         # One that is leaving does not come back, and a paused one only by a raise.
-        stays = (allocations.token == self._token) & snapshot.staying & snapshot.top_run
+        stays = (snapshot.staying | self._returning) & ~self._holding
+        stays &= (allocations.token == self._token) & snapshot.top_run
         out = stays[at] & ~(at_work & shown) & (now < self._saving_at[at] + PATIENCE_S)
-        self._token[at[~out]] = 0
+        self._token[at[~out]] = self._returning[at[~out]] = 0
         held = out & ~(at_work & (now > self._asked_at[at] + PROMPT_S))
         until = self._held_until[at]
         until = np.where(held, NEVER, np.minimum(until, now + LINGER_S))
@@ -76,6 +82,18 @@ class SaveReturns:
         self._before_w[seen] = snapshot.envelope.mean_w[seen]
         self.held_w += float(rises_w[:count].sum())
         return heads[:count]
+
+    def admit_returns(self, held: Mask, snapshot: FleetSnapshot, budget_w: float) -> Mask:
+        """Those of these servers, which are whole jobs, for whose return room is now kept."""
+        gangs = snapshot.gangs
+        heads = gangs.heads[(held & ~self._returning)[gangs.heads]]
+        if len(heads):
+            heads = self.admit(heads, snapshot, budget_w, np.ones(len(heads), bool))
+            admitted = np.isin(gangs.head, heads)
+            self._returning |= admitted
+            self._before_w[admitted] = NEVER
+        self._holding = held & ~self._returning
+        return held & self._returning
 
     def _open(self, servers: Mask, snapshot: FleetSnapshot) -> None:
         self._token[servers] = snapshot.allocations.token[servers]
