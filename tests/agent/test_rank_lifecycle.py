@@ -110,13 +110,15 @@ def test_an_answer_is_repeated_only_while_its_hold_stands():
 
 
 @pytest.mark.parametrize("call", ["save", "snapshot"])
-def test_a_save_that_fails_is_answered_with_its_cause_and_lets_the_job_go(call):
+def test_a_hold_that_fails_is_answered_with_its_cause_and_only_the_leader_lets_the_job_go(call):
     def fail(*_):
         raise SaveError("no room")
 
     bench = Bench(type("Failing", (Machine,), {call: fail})())
     bench.grant(tasks=[Save(7, 20, True, ("a", "b"))])
     assert bench.replies == [Saved(7, 20, None, (), 0.0, "no room")]
+    assert bench.report.phase == (Phase.HELD if call == "snapshot" else Phase.RUNNING)
+    bench.grant(tasks=[Release(7, 20, 0)])
     assert bench.report.phase == Phase.RUNNING
 
 

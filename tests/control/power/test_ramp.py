@@ -10,6 +10,7 @@ from wattlease.control.power.ramp import Ramp
 from wattlease.model import api
 from wattlease.model.site import ServerType, Site
 from wattlease.model.timing import Ratings
+from wattlease_lab.backends.simulated.network import NetworkConditions
 from wattlease_lab.scenario.schema import JobGroup, JobProfile
 
 SITE = Site("site", (), (), (), (), (), (), ramp_mw_per_s=1.0)
@@ -304,3 +305,19 @@ def test_servers_are_not_switched_on_into_the_room_that_is_kept_for_a_save():
     live.wait(40)
     assert live.status().servers.off == 0
     assert steepest_w(live, since_s) <= 12_000
+
+
+@pytest.mark.parametrize("distance_s", [0.08, 0.11])
+def test_jobs_come_back_within_the_limit_though_the_relays_are_far_away(distance_s):
+    live = LiveSite(layout={"ramp_mw_per_s": 0.02})
+    before_mw = live.power_mw()
+    for relay in live.cluster.relays:
+        far = NetworkConditions(node=relay.name, distance_s=distance_s)
+        live.cluster.network.conditions.append(far)
+    live.wait(20)
+    live.take_offer("e", 10, hold_s=5)
+    live.wait(14)
+    assert live.power_mw() < before_mw / 2
+    live.wait(40)
+    assert live.power_mw() == pytest.approx(before_mw)
+    assert steepest_w(live, 0) <= 20_000

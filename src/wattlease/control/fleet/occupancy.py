@@ -6,13 +6,12 @@ from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.state import Fleet
 from wattlease.model.api import ReportOccupancy
+from wattlease.model.site import LOADED_SHARE
 from wattlease.model.timing import LeaseTime
 
 WARM_SHARE = 0.05
 WARM_SIGMAS = 6.0
 """A server is busy if it draws that share above idle, beyond its meter's bias and noise."""
-TAKEN_SHARE = 0.25
-"""It gets no job once it is this far from idle to its lowest cap. Less may be a wrong `idle_w`."""
 COOLING_S = 180.0
 """Fans run on after a job. For this long, only a draw that would make it taken shows other load."""
 LULL_S = 30.0
@@ -29,7 +28,7 @@ class Occupancy:
         ratings = inventory.site.ratings
         error = ratings.meter_bias + WARM_SIGMAS * ratings.meter_noise
         self._busy_w = inventory.idle_w * (1 + WARM_SHARE + error)
-        self._taken_w = inventory.idle_w + TAKEN_SHARE * (inventory.min_cap_w - inventory.idle_w)
+        self._taken_w = inventory.idle_w + LOADED_SHARE * (inventory.min_cap_w - inventory.idle_w)
         self._ours_at = np.full(inventory.count, LONG_AGO)
         self._lately_ours = np.zeros(inventory.count, bool)
         """A job that waits was last here, and may have left just before this leader came."""

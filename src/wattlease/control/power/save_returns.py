@@ -88,8 +88,8 @@ class SaveReturns:
         gangs = snapshot.gangs
         heads = gangs.heads[(held & ~self._returning)[gangs.heads]]
         if len(heads):
-            heads = self.admit(heads, snapshot, budget_w, np.ones(len(heads), bool))
-            admitted = np.isin(gangs.head, heads)
+            first = self.admit(heads, snapshot, budget_w, np.ones(len(heads), bool))
+            admitted = np.isin(gangs.head, first)
             self._returning |= admitted
             self._before_w[admitted] = NEVER
         self._holding = held & ~self._returning
