@@ -19,7 +19,6 @@ from wattlease.daemons import guard as guard_module
 from wattlease.model import leases
 from wattlease.model.ports import DeviceError
 from wattlease.model.timing import Ratings, Timing
-from wattlease.runner.pause_marker import PauseMarker
 
 SITE = small_site().part_for("n0")
 STEP_S = 0.125
@@ -57,43 +56,33 @@ class Fault:
 class Server(Machine):
     """Its job is in a low phase until the device falls silent, so the last reading misleads."""
 
-    def __init__(self, memory, pausable=True):
+    def __init__(self, pausable=True):
         super().__init__(pausable=pausable)
-        self.paused_on_disk, self.low_w, spare = False, inf, memory / "spare"
-        spare.unlink(missing_ok=True)
-        paused = SimpleNamespace(rename=lambda _: self._flip(False))
-        paused.exists = lambda: self.paused_on_disk
-        unpaused = SimpleNamespace(rename=lambda _: self._flip(True))
-        folder = SimpleNamespace(paused=paused, unpaused=unpaused)
-        self.marker = PauseMarker(folder, SimpleNamespace(spare=spare, pause="freeze"))
+        self.low_w = inf
         self.now, self.last_w, self.pending = lambda: 0.0, 0, False
         self.disk = self.device = Fault(self)
 
-    def _touch_disk(self, writing):
+    def _touch_disk(self):
+        """A pause writes nothing there, so only a disk that cannot be read is in its way."""
         fault = self.disk.meet()
         if fault == "hung":
             raise HangError
-        if fault == "EIO" or (fault and writing):
-            raise OSError(getattr(errno, fault), fault)
+        if fault == "EIO":
+            raise OSError(errno.EIO, fault)
 
     def scan(self):
-        self._touch_disk(writing=False)
+        self._touch_disk()
         return super().scan()
 
-    def _flip(self, paused):
-        self._touch_disk(writing=True)
-        self.paused_on_disk = paused
-
     def pause(self, paused=True):
-        self.marker.move(paused)
-        self.rank.paused = self.marker.is_set()
+        self._touch_disk()  # The agent looks for the rank's record there first.
+        self.rank.paused = paused
 
     def resume(self):
         self.pause(False)
 
     def pause_in_memory(self):
-        self.marker.move_in_memory(self.rank.pausable)
-        self.rank.paused = self.marker.is_set()
+        self.rank.paused = self.rank.pausable
 
     def set_cap(self, cap_w):
         fault = self.device.meet()
@@ -162,13 +151,13 @@ def cut_off(server, disk, device, restarts):
 
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("device", [None, "error", "silence", "stale"])
-@pytest.mark.parametrize("disk", [None, "ENOSPC", "EROFS", "EIO", "hung"])
-def test_with_no_lease_a_server_is_safe_in_time_and_it_recovers(tmp_path, disk, device, restarts):
+@pytest.mark.parametrize("disk", [None, "EIO", "hung"])
+def test_with_no_lease_a_server_is_safe_in_time_and_it_recovers(disk, device, restarts):
     """The time counts from the last lease, or from the agent's loss if that is later."""
     for disk_call in range(DISK_CALLS if disk else 1):
         for device_call in range(DEVICE_CALLS if device else 1):
             faults = (disk, disk_call), (device, device_call)
-            daemons = cut_off(server := Server(tmp_path), *faults, restarts)
+            daemons = cut_off(server := Server(), *faults, restarts)
             assert server.safe, faults
             server.disk = server.device = Fault(server)
             server.low_w = inf
@@ -180,7 +169,7 @@ def test_with_no_lease_a_server_is_safe_in_time_and_it_recovers(tmp_path, disk, 
 
 
 @pytest.mark.parametrize("device", ["error", "silence"])
-def test_a_server_that_can_neither_cap_nor_pause_says_so(tmp_path, device):
-    server = Server(tmp_path, pausable=False)
+def test_a_server_that_can_neither_cap_nor_pause_says_so(device):
+    server = Server(pausable=False)
     daemons = cut_off(server, (None,), (device,), restarts=False)
     assert not server.safe and daemons.bench.report.flags & leases.STUCK

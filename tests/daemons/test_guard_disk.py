@@ -10,7 +10,7 @@ import pytest
 from tests.agent.fakes import Machine
 from tests.daemons.rig import small_site
 from tests.devices.fakes import eventually
-from wattlease.daemons.guard import FAILED_TURNS, GuardDisk, Guards
+from wattlease.daemons.guard import GuardDisk, Guards
 from wattlease.daemons.release import HeldError
 from wattlease.devices.found_limits import RecordingControl
 from wattlease.system.loop import Loop
@@ -61,8 +61,7 @@ def test_a_guard_caps_at_once_and_takes_up_its_job_when_the_disk_is_back(disk):
 def test_a_guard_that_cannot_cap_pauses_its_job_without_the_disk(disk, stuck):
     machine = Machine()
     tended = GuardDisk(SITE, disk, lambda: disk.touch() or machine, machine.pause)
-    for _ in range(FAILED_TURNS + 1):
-        tended.tend(stuck)
+    tended.tend(stuck)
     assert eventually(lambda: machine.rank.paused == stuck)
 
 

@@ -18,7 +18,6 @@ def test_a_slicer_keeps_its_pattern_when_every_look_at_the_disk_fails(tmp_path, 
     slicer._slicing = Slicing(folder := RankFolder(tmp_path))
     slicer._slicing._ring = lambda *_, **__: True  # As on XFS that has shut down.
     slicer._folder, slicer._record_file = folder, tmp_path / "record"
-    slicer._marker = SimpleNamespace(in_memory=lambda: None)
     slicer._begun = slicer._ours = True
     slicer._group = SimpleNamespace(alive=lambda: True)
     with monkeypatch.context() as patched:

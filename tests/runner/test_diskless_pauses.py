@@ -1,6 +1,8 @@
 """A job is paused and resumed though its state disk takes no change, or is gone."""
 
 import errno
+import json
+import os
 import shutil
 from contextlib import contextmanager
 from pathlib import Path
@@ -8,11 +10,22 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import eventually, pause, scan, shell
+from tests.runner.harness import (
+    advances,
+    eventually,
+    exit_code,
+    pause,
+    scan,
+    shell,
+    snapshot,
+    stands_still,
+)
 from tests.runner.slices import slicers
 from wattlease.model.slices import Pattern
 from wattlease.runner import procfs
-from wattlease.runner.diskless import RankNote
+from wattlease.runner.calendar import TrustedCalendar
+from wattlease.runner.instance import DisklessPauser
+from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
 from wattlease.runner.slicing import SLICING, WAITING
@@ -21,13 +34,13 @@ either_pause = pytest.mark.parametrize("how", ["freeze", "slice"])
 
 
 class Server:
-    def __init__(self, yard, how):
+    def __init__(self, yard, how, in_use=0):
         self.yard, self.how = yard, how
         self.disk, self.launched = yard.folder / "a", yard.folder / "launched"
         self.restart()
         pattern = Pattern(1.0, 0.4, 0.3) if how == "slice" else None
         start = yard.start(shell("exec sleep 900", pause=how))
-        self.runner.launch(replace(start, pattern=pattern))
+        self.runner.launch(replace(start, pattern=pattern, format=in_use))
         scan(self.runner)
         eventually(self.sleepers)
         eventually(self.is_free)
@@ -35,6 +48,10 @@ class Server:
     def restart(self):
         self.runner = ProcessRunner(self.disk, "a", JobSettings(cgroups=False), self.launched)
         self.yard.runners[:] = [self.runner]
+
+    def pause_as_guard(self):
+        memory = RankMemory(self.launched)
+        return DisklessPauser(memory, "a", TrustedCalendar(memory.calendar)).pause()
 
     def sleepers(self):
         folder = str(self.disk / "ranks/1-1")
@@ -54,12 +71,18 @@ class Server:
 
 
 @contextmanager
-def failing(monkeypatch, code):
-    def rename(*_):
-        raise OSError(code, "the disk has failed")
+def failing(monkeypatch, code, disk):
+    def refusing(call):
+        def move(path, to):
+            if path.is_relative_to(disk):
+                raise OSError(code, "the disk has failed")
+            return call(path, to)
+
+        return move
 
     with monkeypatch.context() as patched:
-        patched.setattr(Path, "rename", rename)
+        patched.setattr(Path, "rename", refusing(Path.rename))
+        patched.setattr(Path, "replace", refusing(Path.replace))
         yield
 
 
@@ -75,7 +98,7 @@ def test_on_a_read_only_disk_and_when_it_is_back(yard, monkeypatch, how, paused_
         assert scan(server.runner).paused == paused
 
     turn(paused_before)
-    with failing(monkeypatch, errno.EROFS):
+    with failing(monkeypatch, errno.EROFS, server.disk):
         for paused in (not paused_before, paused_before, not paused_before):
             turn(paused)
     turn(paused_before)
@@ -84,7 +107,7 @@ def test_on_a_read_only_disk_and_when_it_is_back(yard, monkeypatch, how, paused_
 
 def test_a_job_is_ended_on_a_read_only_disk_and_forgotten_when_it_is_back(yard, monkeypatch):
     server = Server(yard, "freeze")
-    with failing(monkeypatch, errno.EROFS):
+    with failing(monkeypatch, errno.EROFS, server.disk):
         server.runner.stop("cancelled")
         eventually(lambda: not server.sleepers())
     eventually(lambda: server.runner.stop("cancelled") or server.runner.scan() is None)
@@ -95,9 +118,100 @@ def test_a_guard_pauses_with_no_disk_and_the_next_agent_resumes(yard, how, reque
     server = Server(yard, how)
     request.addfinalizer(server.restart)  # Through which the yard stops it.
     shutil.rmtree(server.disk, ignore_errors=True)
-    RankNote.beside(server.launched).pause("a")
+    server.pause_as_guard()
     eventually(server.is_held)
     server.restart()
     assert scan(server.runner).paused
     server.runner.resume()
     eventually(lambda: scan(server.runner) and server.is_free())
+
+
+@pytest.mark.parametrize("library", ["this release's", "an older one"])
+def test_a_job_between_steps_is_paused_resumed_and_let_go_on_a_read_only_disk(
+    yard, monkeypatch, library
+):
+    runner = ProcessRunner(disk := yard.folder / "a", "a", launched=yard.folder / "launched")
+    yard.runners.append(runner)
+    spec = yard.stepper(pause="step")
+    if library == "an older one":  # It knows only the folder on the disk.
+        spec = replace(spec, command=("env", "-u", "WATTLEASE_MEMORY", *spec.command))
+    runner.launch(yard.start(spec))
+    runner.save(1, hold=True)
+    snapshot(runner, 1)
+    with failing(monkeypatch, errno.EROFS, disk):
+        runner.release()
+        assert advances(runner)
+        pause(runner)
+        assert stands_still(runner)
+        runner.resume()
+        assert not scan(runner).paused and advances(runner)
+
+
+@either_pause
+@pytest.mark.parametrize("paused", [False, True])
+def test_a_rank_of_an_older_format_moves_to_memory_once_that_is_raised_and_it_runs(
+    yard, how, paused
+):
+    server = Server(yard, how, in_use=4)
+    marker = server.disk / "ranks/1-1/paused"
+    pause(server.runner)
+    assert marker.is_file() and not marker.is_symlink()  # As 0.4.0 would look for it.
+    if paused:
+        server.runner.follow_format(5)
+        assert scan(server.runner).paused and not marker.is_symlink()
+    server.runner.resume()
+    eventually(server.is_free)
+    before = {each.pid for each in slicers(yard.folder)}
+    server.runner.follow_format(5)
+    eventually(lambda: scan(server.runner) and not before & {x.pid for x in slicers(yard.folder)})
+    assert server.pause_as_guard() and marker.exists()
+    eventually(server.is_held)
+    server.restart()
+    server.runner.resume()
+    eventually(server.is_free)
+
+
+@either_pause
+def test_a_rank_of_an_older_format_moves_to_memory_if_its_disk_takes_no_pause(
+    yard, monkeypatch, how
+):
+    server = Server(yard, how, in_use=4)
+    with failing(monkeypatch, errno.EROFS, server.disk):
+        pause(server.runner)
+        eventually(lambda: [each.state for each in server.sleepers()] == ["T"])
+    server.restart()
+    assert scan(server.runner).paused
+    server.runner.resume()
+    eventually(server.is_free)
+
+
+def test_a_pause_that_0_4_0_could_keep_only_in_its_spare_file_is_taken_over(yard):
+    server = Server(yard, "freeze", in_use=4)
+    (spare := yard.folder / "launched.paused").write_bytes(b"paused")
+    record = server.disk / "active/1"
+    record.write_text(json.dumps(json.loads(record.read_text()) | {"spare": str(spare)}))
+    server.restart()
+    assert scan(server.runner).paused and not spare.exists()
+    server.runner.resume()
+    eventually(server.is_free)
+
+
+@either_pause
+def test_a_pause_outlives_the_loss_of_the_folder_in_memory(yard, how):
+    server = Server(yard, how)
+    pause(server.runner)
+    eventually(server.is_held)
+    shutil.rmtree(RankMemory(server.launched).path)
+    assert scan(server.runner).paused
+    eventually(lambda: scan(server.runner) and server.is_held())
+    server.runner.resume()
+    eventually(lambda: scan(server.runner) and server.is_free())
+
+
+def test_a_job_that_cannot_reach_its_orders_is_not_started(yard):
+    if os.geteuid() != 0:
+        pytest.skip("only under root is the job another user")
+    (closed := yard.folder / "closed").mkdir(0o700)
+    yard.runners.append(runner := ProcessRunner(yard.folder / "a", "a", launched=closed / "run"))
+    runner.launch(yard.start(yard.stepper()))
+    assert exit_code(runner) == 127 and str(closed) in scan(runner).cause

@@ -1,5 +1,6 @@
-"""A slicer goes on making edges while a look at the state folder hangs."""
+"""A slicer makes its edges while every look at the state folder would hang."""
 
+import io
 import os
 import threading
 from types import SimpleNamespace
@@ -9,50 +10,52 @@ import pytest
 
 from tests.runner.harness import eventually
 from wattlease.model.slices import Pattern
-from wattlease.runner import slicer
+from wattlease.runner import procfs, slicer
 from wattlease.runner.folders import FORMAT, InstanceRecord, RankFolder
-from wattlease.runner.pause_marker import PauseMarker
+from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.slicing import Slices, Slicing
 
 
 class HungSlicer:
     def __init__(self, path, monkeypatch, paused):
-        self.folder = folder = RankFolder(path)
-        folder.private.mkdir()
-        (folder.paused if paused else folder.unpaused).touch()
-        record = InstanceRecord(FORMAT, "", 1, 1, 0, "slice", spare=str(path / "spare"))
-        (path / "record").write_bytes(msgspec.json.encode(record))
-        self.marker, self.holds = PauseMarker(folder, record), []
-        self.back, self.hung, self.bell = threading.Event(), threading.Event(), os.pipe()
-        self.back.set()
+        on_disk = RankFolder((disk := path / "disk") / "1-1")
+        on_disk.prepare()
+        on_disk.mark(paused)
+        files = str(disk / "calendar"), True, str(disk / "record")
+        Slicing(on_disk).prepare(Slices(Pattern(0.2, 0.1, 0.0), False, "a", *files))
+        memory = RankMemory(path / "launched")
+        record = memory.take_in(InstanceRecord(FORMAT, procfs.boot_id(), 1, 1, 0, "slice"), on_disk)
+        self.folder = RankFolder(on_disk.folder, memory.path / "1-1")
+        self.folder.record.write_bytes(msgspec.json.encode(record))
+        self.holds, self.back, self.bell = [], threading.Event(), os.pipe()
         brake = SimpleNamespace(hold=lambda stopped, paused: self.holds.append(stopped) or True)
+        job = SimpleNamespace(alive=lambda: not self.back.is_set())
         monkeypatch.setattr(slicer, "BELL", self.bell[0])
         monkeypatch.setattr(slicer, "brake_for", lambda *_: brake)
+        monkeypatch.setattr(slicer, "group_of", lambda *_: job)
         monkeypatch.setattr(slicer, "_name", lambda _: None)
-        monkeypatch.setattr(slicer, "exists", self._exists)
-        slicing = Slicing(folder)
+        for module, name in ((os, "stat"), (os, "open"), (os, "rename"), (io, "open")):
+            monkeypatch.setattr(module, name, self._hanging(getattr(module, name), str(disk)))
+        slicing = Slicing(self.folder)
         slicing.owns, slicing.attend = lambda _: True, lambda: True
-        files = str(path / "calendar"), True, str(path / "record")
-        one = slicer.Slicer(slicing, Slices(Pattern(0.2, 0.1, 0.0), False, "a", *files))
-        self.thread = threading.Thread(target=one.run, daemon=True)
+        self.thread = threading.Thread(
+            target=lambda: slicer.Slicer(slicing, slicing.read()).run(), daemon=True
+        )
         self.thread.start()
-        eventually(lambda: len(self.holds) > 1)
-        self.back.clear()
-        assert self.hung.wait(60)
-        self.holds.clear()
 
-    def _exists(self, path):
-        if not self.back.is_set():
-            self.hung.set()
-            self.back.wait()
-        return os.path.exists(path)
+    def _hanging(self, call, disk):
+        def hang(path, *arguments, **options):
+            if str(path).startswith(disk):
+                self.back.wait()
+            return call(path, *arguments, **options)
+
+        return hang
 
     def makes_edges(self):
         self.holds.clear()
         return eventually(lambda: set(self.holds) == {True, False})
 
     def end(self):
-        self.folder.stopping.touch()
         self.back.set()
         self.thread.join()
         for each in self.bell:
@@ -65,7 +68,7 @@ def test_slices_go_on_or_begin_while_the_folder_hangs(tmp_path, monkeypatch, pau
     try:
         if not paused:
             assert eventually(lambda: hung.holds) and not any(hung.holds)
-            hung.marker.move_in_memory(paused=True)
+            hung.folder.mark(paused=True)
         assert hung.makes_edges()
     finally:
         hung.end()

@@ -122,7 +122,7 @@ def test_a_look_by_either_daemon_mends_the_loss_of_both_slicers(yard, cgroups, r
     procfs.send(slicers(yard.folder), signal.SIGKILL)
     eventually(lambda: not slicers(yard.folder))
     if resumed:  # By an agent that then died before its thaw.
-        folder = yard.folder / "a/ranks/1-1"
+        folder = yard.folder / "a/launched.ranks/1-1"
         (folder / "paused").rename(folder / "unpaused")
     scan(yard.runner(cgroups=cgroups))
     eventually(lambda: job.stalls(since))
@@ -175,7 +175,7 @@ def test_where_no_slicer_will_start_the_job_is_let_run_and_is_not_called_paused(
 
 def test_a_pause_whose_agent_died_before_ringing_still_begins(yard):
     job = Ticker(yard, cgroups=False)
-    folder = yard.folder / "a/ranks/1-1"
+    folder = yard.folder / "a/launched.ranks/1-1"
     (folder / "unpaused").rename(folder / "paused")
     eventually((folder / "private/gripped").exists)
     assert job.keeps_its_pattern(time.time(), periods=2)

@@ -16,6 +16,7 @@ from wattlease.job.mailbox import (
     FOLDER_VARIABLE,
     FORMAT,
     MAX_CAUSE,
+    MEMORY_VARIABLE,
     Mailbox,
     Orders,
     RankStatus,
@@ -60,7 +61,8 @@ class GangMember:
                 f"the agent speaks job format {environment['WATTLEASE_FORMAT']} and this copy of "
                 f"wattlease.job speaks {FORMAT}: install the agent's release"
             )
-        self.mailbox = Mailbox(Path(environment[FOLDER_VARIABLE]))
+        folder = environment[FOLDER_VARIABLE]
+        self.mailbox = Mailbox(Path(folder), Path(environment.get(MEMORY_VARIABLE, folder)))
         self.links = LinkRules(environment)
         self.status = self.mailbox.read_earlier_status()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"

@@ -11,6 +11,7 @@ FORMAT = 1
 """Of the orders, the status and a gang's messages. Programs may carry another release's copy."""
 
 FOLDER_VARIABLE = "WATTLEASE_FOLDER"
+MEMORY_VARIABLE = "WATTLEASE_MEMORY"
 MAX_PROGRESS_S = 1e12
 MAX_STATUS_BYTES = 4096
 """One block, so that a full disk still has room for a status where the last one was."""
@@ -66,11 +67,13 @@ class Acknowledged:
 class Mailbox:
     """A rank's folder. The job can write only inside `work`, `restore` and `outbox`."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, memory: Path | None = None) -> None:
+        """`memory` is the rank's folder on tmpfs. Links in `folder` lead to what is in it."""
         self.folder = folder
-        self.orders = folder / "orders.json"
+        self.memory = memory or folder
+        self.orders = self.memory / "orders.json"
         self.acknowledged = folder / "acknowledged.json"
-        self.paused = folder / "paused"
+        self.paused = self.memory / "paused"
         self.work = folder / "work"
         self.restore = folder / "restore"
         self.outbox = folder / "outbox"

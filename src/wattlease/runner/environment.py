@@ -4,7 +4,7 @@ import time
 import zlib
 
 from wattlease.job.links import BEGAN_VARIABLE
-from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT
+from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT, MEMORY_VARIABLE
 from wattlease.model.tasks import Start
 from wattlease.runner.folders import Launch, RankFolder
 from wattlease.runner.settings import JobSettings
@@ -32,6 +32,7 @@ def job_environment(launch: Launch, folder: RankFolder) -> dict[str, str]:
     restored = start.shard is not None and start.spec.checkpoint == "api"
     ours = {
         FOLDER_VARIABLE: str(folder.folder),
+        MEMORY_VARIABLE: str(folder.memory),
         BEGAN_VARIABLE: str(int(time.time()) - 1),  # Files' times are coarse.
         "WATTLEASE_FORMAT": str(FORMAT),
         "WATTLEASE_JOB": start.job_id,

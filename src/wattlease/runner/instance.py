@@ -7,7 +7,7 @@ from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.folders import KEEPER_LOST, InstanceRecord, RankFolder
 from wattlease.runner.groups import Cgroup, Family, Group
-from wattlease.runner.pause_marker import PauseMarker
+from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.slurm import SlurmJob
 
@@ -29,7 +29,6 @@ class Instance:
         self.record = record
         self.folder = folder
         self.group = group_of(record, folder, server)
-        self.marker = PauseMarker(folder, record)
         self._calendar = calendar
         self._slicing = Slicing(folder)
         self._slices = self._slicing.read()
@@ -48,12 +47,12 @@ class Instance:
         if self.record.pause != "freeze":
             return False
         while True:
-            wanted = self.marker.is_set()
+            wanted = self.folder.paused.exists()
             frozen = wanted and self.group.freeze()
             if not wanted:
                 self.group.thaw()
             # The other daemon may have changed its mind, and acted, in between.
-            if self.marker.is_set() == wanted:
+            if self.folder.paused.exists() == wanted:
                 return frozen
 
     def look(self, boot: str) -> Rank | None:
@@ -68,7 +67,7 @@ class Instance:
                 return None
             exit_code = KEEPER_LOST
         status, orders = folder.read_status(), folder.read_orders()
-        paused = self.marker.is_set()
+        paused = self.folder.paused.exists()
         live = exit_code is None and not stopping
         waiting = record.pause == "step" and status.waiting
         return Rank(
@@ -96,6 +95,25 @@ class Instance:
                 self.group.thaw()
                 self._slicing.mark(gripped=False)
             return False
-        if self.marker.in_memory() is not None:  # Nor can the slicers move their marker.
-            return paused and self._slicing.under_way()
         return self._slicing.gripped.exists()
+
+
+class DisklessPauser:
+    """Pauses the server's rank by what is in memory alone, so that no disk can hold it up."""
+
+    def __init__(self, memory: RankMemory, server: str, calendar: TrustedCalendar) -> None:
+        self._memory, self._server, self._calendar = memory, server, calendar
+        self._known: Instance | None = None
+
+    def pause(self) -> InstanceRecord | None:
+        """The rank, if it ran until now."""
+        if (found := self._memory.newest()) is None:
+            return None
+        if self._known is None or self._known.record != found[0]:
+            self._known = Instance(*found, self._server, self._calendar)
+        if not self._known.pausable:
+            return None
+        ran = not self._known.folder.paused.exists()
+        self._known.folder.mark(paused=True)
+        self._known.settle()
+        return self._known.record if ran else None

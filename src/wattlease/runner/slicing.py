@@ -16,14 +16,14 @@ from msgspec import Struct
 
 from wattlease.model.slices import CLOCK_ERROR_S, Pattern
 from wattlease.runner import procfs
-from wattlease.runner.folders import RankFolder, flip
+from wattlease.runner.folders import SLICERS, RankFolder, flip
 from wattlease.system import clock
 
-SLICERS = 2
 RETRY_S = 1.0
 """After a slicer has failed by itself, no other is started for this long."""
 FOLDER_VARIABLE = "WATTLEASE_SLICES"
 """Not the job's own variable, which would make a slicer one of the job's processes."""
+MEMORY_VARIABLE = "WATTLEASE_SLICES_MEMORY"
 SLICING, WAITING = "wattlease-slice", "wattlease-wait"
 """A slicer's process name, which says whether its pattern runs though every file is lost."""
 
@@ -37,19 +37,19 @@ class Slices(Struct, frozen=True):
     calendar: str
     trust_clock: bool
     record: str
-    """Where the instance's record is, for as long as the instance lasts."""
+    """Where the instance's record is on the disk, for a rank that has no folder on tmpfs."""
     clock_error_s: float = CLOCK_ERROR_S
 
 
 class Slicing:
     def __init__(self, folder: RankFolder) -> None:
         self.folder = folder
-        self.file = folder.private / "slices.json"
-        self.gripped = folder.private / "gripped"
+        self.file = folder.private_memory / "slices.json"
+        self.gripped = folder.private_memory / "gripped"
         """A slicer has the paused job's processes in hand."""
-        self.loose = folder.private / "loose"
+        self.loose = folder.private_memory / "loose"
         # A slicer holds one open and waits on it, so one write both finds and wakes the slicer.
-        self._bells = [folder.private / f"slicer-{number}" for number in range(SLICERS)]
+        self._bells = [folder.private_memory / f"slicer-{number}" for number in range(SLICERS)]
         self._children: list[subprocess.Popen[bytes]] = []
         self._retry_at = 0.0
 
@@ -83,7 +83,7 @@ class Slicing:
             flip(markers[not gripped], markers[gripped])
 
     def owns(self, bell: int) -> bool:
-        """Whether this open file is one of the folder's bells, as it is unless the disk is lost."""
+        """Whether this open file is one of the folder's bells, as it is unless that is lost."""
         with suppress(OSError):
             return any(os.path.samestat(os.fstat(bell), each.stat()) for each in self._bells)
         return False
@@ -132,7 +132,10 @@ class Slicing:
                         stdout=quiet,
                         stderr=quiet,
                         cwd="/",
-                        env={FOLDER_VARIABLE: str(self.folder.folder)},
+                        env={
+                            FOLDER_VARIABLE: str(self.folder.folder),
+                            MEMORY_VARIABLE: str(self.folder.memory),
+                        },
                         start_new_session=True,
                     )
                 )

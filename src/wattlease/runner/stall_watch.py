@@ -9,7 +9,6 @@ from pathlib import Path
 
 from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.groups import Group
-from wattlease.runner.pause_marker import PauseMarker
 from wattlease.runner.slicing import Slices, Slicing
 from wattlease.system import clock
 
@@ -18,7 +17,7 @@ LOOK_S = 0.5
 PAST_EDGE_S = 0.001
 
 
-def watch_stalls(slicing: Slicing, slices: Slices, group: Group, marker: PauseMarker) -> None:
+def watch_stalls(slicing: Slicing, slices: Slices, group: Group) -> None:
     calendar = TrustedCalendar(Path(slices.calendar), slices.trust_clock, slices.clock_error_s)
     pattern = slices.pattern
 
@@ -28,7 +27,7 @@ def watch_stalls(slicing: Slicing, slices: Slices, group: Group, marker: PauseMa
     while True:
         time.sleep(LOOK_S)
         with suppress(OSError):
-            if marker.is_set():
+            if slicing.folder.paused.exists():
                 time.sleep(pattern.period_s - position_s() + PAST_EDGE_S)
                 # Any later, and it might undo the stop of a slicer that has just been started.
                 if slicing.abandoned() and position_s() < pattern.run_s / 2:

@@ -1,0 +1,67 @@
+"""The runner's folder on tmpfs, which holds all that is needed to pause a rank.
+
+TOKEN-JOB/paused or unpaused    the pause marker
+TOKEN-JOB/orders.json           what the job is asked to do
+TOKEN-JOB/private/              the rank's record, and its slicers' pattern and bells
+calendar                        the last trusted time, for slices
+"""
+
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from wattlease.job.mailbox import replace_file
+from wattlease.runner import procfs
+from wattlease.runner.folders import InstanceRecord, RankFolder, make_folder
+from wattlease.runner.slicing import Slicing
+
+IN_MEMORY_FROM_FORMAT = 5
+"""Until then a server may go back to a release that pauses a rank only through its folder."""
+
+
+class RankMemory:
+    def __init__(self, launched: Path) -> None:
+        """It is beside `launched`, the file that names the last launch."""
+        self.path = launched.resolve().with_name(f"{launched.name}.ranks")
+        self.calendar = self.path / "calendar"
+        self._boot = procfs.boot_id()
+
+    def newest(self) -> tuple[InstanceRecord, RankFolder] | None:
+        with suppress(OSError, ValueError):
+            names = [name for name in os.listdir(self.path) if "-" in name]
+            home = self.path / max(names, key=lambda name: int(name.partition("-")[0]))
+            record = msgspec.json.decode(RankFolder(home).record.read_bytes(), type=InstanceRecord)
+            if record.boot == self._boot:
+                return record, RankFolder(Path(record.folder), home)
+        return None
+
+    def prepare(self, former_calendar: Path) -> None:
+        with suppress(OSError):
+            make_folder(self.path, 0o711)
+            if not self.calendar.exists():
+                replace_file(self.calendar, former_calendar.read_bytes())
+
+    def take_in(self, record: InstanceRecord, on_disk: RankFolder) -> InstanceRecord:
+        """Copy what a rank's folder says. The copy counts once the record given is kept in it."""
+        home = self.path / on_disk.folder.name
+        folder = RankFolder(on_disk.folder, home)
+        make_folder(self.path, 0o711)
+        folder.prepare_memory()
+        folder.mark(on_disk.paused.exists())
+        folder.write_orders(on_disk.read_orders())
+        if slices := Slicing(on_disk).read():
+            Slicing(folder).prepare(replace(slices, calendar=str(self.calendar)))
+        return replace(record, memory=str(home), folder=str(on_disk.folder), spare="")
+
+    def clear(self) -> None:
+        for home in self.path.glob("*-*"):
+            forget(RankFolder(home, home))
+
+
+def forget(folder: RankFolder) -> None:
+    folder.record.unlink(missing_ok=True)  # First, so that nobody finds half a rank.
+    shutil.rmtree(folder.memory, ignore_errors=True)
