@@ -41,7 +41,9 @@ def record_of(yard) -> Path:
 
 
 def edit_record(yard, **fields) -> None:
-    record_of(yard).write_text(json.dumps(json.loads(record_of(yard).read_text()) | fields))
+    edited = json.dumps(json.loads(record_of(yard).read_text()) | fields)
+    for copy in (record_of(yard), yard.folder / "a/launched.ranks/1-1/private/record.json"):
+        copy.write_text(edited)
 
 
 def test_a_later_agent_finds_the_order_that_started_a_rank(yard):
