@@ -17,7 +17,8 @@ Image = Stored | MemoryDisk
 class DiskFaults:
     """With `careful`, it keeps to what the promises assume, and leaves other damage undone.
 
-    They assume one bad controller's disk at a time, and that a shard's last copy survives.
+    They assume one bad controller's disk at a time, in a cluster of three members or more, and
+    that a shard's last copy survives.
     """
 
     def __init__(self, cluster: SimCluster, careful: bool) -> None:
@@ -38,8 +39,7 @@ class DiskFaults:
     def replace(self, process: SimProcess, image: Image) -> None:
         """The process is dead. A relay keeps nothing on a disk."""
         if isinstance(process, ControllerProcess) and isinstance(image, Stored):
-            other = self._unrepaired
-            if self._careful and other and other is not process and not other.caught_up:
+            if self._careful and self._is_needed(process):
                 return
             self._unrepaired, process.disk = process, image.copy()
         elif isinstance(process, StoreProcess) and isinstance(image, MemoryDisk):
@@ -54,6 +54,11 @@ class DiskFaults:
         else:
             return
         self._cluster.world.note(process.name, "its disk was replaced")
+
+    def _is_needed(self, controller: ControllerProcess) -> bool:
+        other, members = self._unrepaired, [member.name for member in controller.core.node.members]
+        one_of_two = len(members) < 3 and controller.name in members
+        return one_of_two or bool(other and other is not controller and not other.caught_up)
 
     def corrupt(self, store: StoreProcess, share: float) -> None:
         for copy in list(store.disk.blobs):
