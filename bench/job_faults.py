@@ -155,6 +155,7 @@ class Operator:
             mode,
             str(steps),
         )
+        rule = ExitCheckpoint(("state-*",), command, "USR1", check=(*command[:-2], "check", "0"))
         self.specs[name] = spec = JobSpec(
             "w",
             command,
@@ -162,7 +163,7 @@ class Operator:
             pause=rng.choice(("freeze", "slice", "step")[: 3 if mode == "api" else 2]),
             pause_s=2,
             checkpoint=mode,
-            on_exit=ExitCheckpoint(("state-*",), command, "USR1") if mode == "exit" else None,
+            on_exit=rule if mode == "exit" else None,
             checkpoint_gb=0.002,
             checkpoint_every_s=15,
         )

@@ -1,5 +1,7 @@
 """The job that bench/job_faults.py runs: job_faults_program.py SHARED api|exit STEPS.
 
+With `check` for its mode, it is the check of its own files.
+
 It writes each thing that it does to SHARED/traces, and takes its server's faults from SHARED/flags.
 """
 
@@ -77,10 +79,21 @@ def until_told():
     say("start")
     while step < last_step and not told:
         work()
-    if told:
-        save(Path())
+    save(Path()) if step < last_step else Path("done").touch()
 
 
+def check():
+    global step
+    newest = max(Path().glob("state-*"), key=os.path.getmtime, default=None)
+    if Path("done").exists() or newest is None:
+        return "done" if Path("done").exists() else "none"
+    step = int(newest.name.removeprefix("state-"))
+    return step if newest.read_bytes() == state() else "torn"
+
+
+if mode == "check":
+    print(check())
+    sys.exit()
 if (shared / "flags" / f"bad_server-{server}").exists():
     sys.exit("this server lacks a library")
 (with_api if mode == "api" else until_told)()

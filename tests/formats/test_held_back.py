@@ -101,6 +101,6 @@ def test_a_retry_gets_the_same_answer_after_the_raise(monkeypatch):
 
 def test_a_request_that_needs_the_new_format_says_so(monkeypatch):
     hold_at(monkeypatch, 2)
-    rule = ExitCheckpoint(("*",), ("resume",), signal="USR1", saved_codes=(3,))
+    rule = ExitCheckpoint(("*",), ("resume",), signal="USR1", check=("check",))
     problem = Simulated().ask(api.SubmitJob("j", JobSpec("work", checkpoint="exit", on_exit=rule)))
-    assert "finish the upgrade first" in problem.message and "saved_codes" in problem.message
+    assert "finish the upgrade first" in problem.message and "check" in problem.message

@@ -7,7 +7,6 @@ import time
 import tomllib
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
-from functools import partial
 from pathlib import Path
 from statistics import mean
 
@@ -266,9 +265,9 @@ EARLIER = {
 
 
 class Gangs:
-    """One unmodified gang, and one that carries the job library of an earlier release."""
+    """One unmodified gang with no check, and one that carries an earlier release's job library."""
 
-    def __init__(self, site, install):
+    def __init__(self, site, install, meanwhile=lambda: None):
         self._site, self._install = site, install
         stepper = stepper_from(install, site.folder)
         program = Path(__file__).parents[1] / "runner/programs/lockstep.py"
@@ -276,18 +275,29 @@ class Gangs:
         Path(command[1]).chmod(0o755)
         rule = "--checkpoint=exit", "--signal=USR1", "--file=state", f"--resume={' '.join(command)}"
         unmodified = "--workload=w", "--checkpoint-size=1MB", "--pause=freeze", *rule, *command
-        for name, options in {"exit": unmodified, "api": stepper}.items():
-            site.do(install, "job", "submit", f"--id={name}", "--servers=2", *options)
-            site.until(f"jobs/{name}", running)
-        self.jobs = {name: site.get(f"jobs/{name}") for name in ("exit", "api")}
+        self.jobs = {"exit": self._submit("exit", unmodified)}
+        meanwhile()
+        self.jobs["api"] = self._submit("api", stepper)
+
+    def _submit(self, name, options):
+        self._site.do(self._install, "job", "submit", f"--id={name}", "--servers=2", *options)
+        return self._site.until(f"jobs/{name}", running)
+
+    def _save(self, name):
+        """Whichever of its leader and its keepers is of this release refuses to tell `exit`."""
+        site, before = self._site, self._site.until(f"jobs/{name}")["checkpoint"]
+        if (asked := site.run(self._install, "job", "checkpoint", name)).returncode:
+            assert name == "exit" and "no check" in " ".join(asked.stderr.split())
+            return site.until(f"jobs/{name}")
+        return site.until(
+            f"jobs/{name}", lambda job: saved_since(before, job) or "no check" in job["cause"]
+        )
 
     def save_and_go_on(self):
         site = self._site
         for name, first in self.jobs.items():
             eventually(lambda name=name: last_step(site, name) > 5)
-            before = site.until(f"jobs/{name}")["checkpoint"]
-            site.do(self._install, "job", "checkpoint", name)
-            job = site.until(f"jobs/{name}", partial(saved_since, before))
+            job = self._save(name)
             step = last_step(site, name)
             eventually(lambda name=name, step=step: last_step(site, name) > step + 2)
             assert (job["token"], job["restarts"]) == (first["token"], 0)
@@ -365,12 +375,16 @@ def test_a_raise_is_undone_by_the_manuals_steps(folder):
             status = site.until("status", lambda it: all_heard(it) and not it["roll_call"])
             assert (len(status["controllers"]), status["versions"]["format"]) == (3, 3)
 
+        def upgrade():
+            site.stop(*site.daemons)
+            site.start(new, *site.daemons)
+            site.until(
+                "status", lambda it: it["versions"]["format"] == THIS.newest and all_heard(it)
+            )
+
         set_up(site, old)
         site.do(old, "backup", "before", "--state=secrets/logs/c0")
-        site.stop(*site.daemons)
-        site.start(new, *site.daemons)
-        site.until("status", lambda it: it["versions"]["format"] == THIS.newest and all_heard(it))
-        gangs = Gangs(site, old)
+        gangs = Gangs(site, old, meanwhile=upgrade)
         gangs.save_and_go_on()
 
         site.stop(*site.daemons)

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from tests.control.jobs.test_failures import afflict, job, small_site
 from tests.known.marks import known, require, setting_up
-from tests.runner import test_habits
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import advances, eventually, job_python, scan, steps
 
@@ -53,22 +52,3 @@ def test_a_gang_goes_on_or_fails_when_one_ranks_save_raises_before_its_collectiv
     before = steps(gang[0])
     time.sleep(2)
     assert steps(gang[0]) > before or any(scan(runner).exit_code for runner in gang)
-
-
-@known("a launcher's workers look the same, and may really be slow to save")
-def test_idle_workers_that_outlive_their_program_hold_its_save_no_longer_than_a_monitor(yard):  # noqa: F811
-    body = "listen(); os.fork() or time.sleep(999); wait(); save(); os._exit(138)"
-    with setting_up():
-        runner = test_habits.tell(yard, test_habits.job(yard, body), hold=True)
-        eventually((yard.work() / "state").exists)
-    eventually(lambda: runner.snapshot(1), 8)
-
-
-@known("its program may be a launcher, and the monitor the worker that has yet to save")
-def test_a_monitor_that_is_no_script_is_killed_on_a_rank_that_writes_nothing(yard):  # noqa: F811
-    body = "import subprocess; subprocess.Popen(['tail', '-f', '/dev/null']); listen(); wait()"
-    spec = test_habits.job(yard, f"{body}; rank or save(); os._exit(0)", servers=2)
-    with setting_up():
-        gang = test_habits.tell(yard, spec, hold=True)
-        eventually((yard.work("a") / "state").exists)
-    eventually(lambda: gang[1].snapshot(1), 10)

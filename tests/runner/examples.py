@@ -21,7 +21,8 @@ def lammps(yard: Yard, result: str, steps: int, workload: str = "w") -> JobSpec:
     script = yard.folder / "examples/lammps/in.melt"
     command = ("mpirun", "-np", "2", "lmp", "-in", str(script), "-var", "steps", str(steps))
     command += ("-var", "result", str(yard.results / result))
-    rule = ExitCheckpoint(("melt.restart",), command, stop_file="stop")
+    check = yard.check("lammps", "melt.restart")
+    rule = ExitCheckpoint(("melt.restart",), command, stop_file="stop", check=check)
     return JobSpec(
         workload, command, pause="freeze", checkpoint="exit", on_exit=rule, env=MPI_ON_LOOPBACK
     )

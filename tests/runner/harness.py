@@ -13,10 +13,13 @@ from functools import cache
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 import wattlease.job
 from wattlease.model.jobs import JobSpec, Shard
 from wattlease.model.ports import LocalCheckpoint, Rank, SaveError
 from wattlease.model.tasks import Start
+from wattlease.runner.folders import CHECK_FAILED
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings, job_account
 from wattlease.shards import pack
@@ -77,6 +80,10 @@ class Yard:
         # The id decides a gang's ports, so tests that run side by side each have their own.
         return Start(0, token, 1, self.folder.name, spec, rank, ("127.0.0.1",) * spec.servers)
 
+    def check(self, *words: str) -> tuple[str, ...]:
+        """One of the ready checks, for a program that writes `done` when it has finished."""
+        return job_python(), str(self.folder / "lib/wattlease/job/checks.py"), *words, "--done=done"
+
     def stepper(self, steps: int = 10**9, **options) -> JobSpec:
         command = (job_python(), str(self.folder / "stepper.py"), str(steps))
         return JobSpec("w", command, checkpoint="api", env=self.env, **options)
@@ -97,6 +104,7 @@ class Yard:
             eventually(lambda runner=runner: scan(runner).held == number)
             first = self.start(spec, rank, token=2)
             start = Start(0, 2, 1, first.job_id, spec, rank, first.hosts, number, Shard(0, b"", ()))
+            start = replace(start, rehearsal=scan(runner).rehearsal)
             target = self.runner(f"moved{rank}")
             ship(saved.folder, target.restore_folder(start))
             moved.append((target, start))
@@ -140,6 +148,10 @@ def refusal(runner: ProcessRunner, number: int) -> str:
 def exit_code(runner: ProcessRunner, timeout_s: float = 60) -> int | None:
     eventually(lambda: scan(runner).exit_code is not None, timeout_s)
     return scan(runner).exit_code
+
+
+def fails_its_check(runner: ProcessRunner, number: int = 1) -> bool:
+    return exit_code(runner) == CHECK_FAILED and runner.snapshot(number) is None
 
 
 def stop(runner: ProcessRunner, why="fenced") -> None:

@@ -32,7 +32,7 @@ def submit(box: Sandbox, spec: JobSpec) -> None:
     words += [f"--env={name}={value}" for name, value in spec.env.items()]
     if rule := spec.on_exit:
         words += [f"--file={rule.files[0]}", f"--stop-file={rule.stop_file}"]
-        words += [f"--resume={shlex.join(rule.resume)}"]
+        words += [f"--resume={shlex.join(rule.resume)}", f"--check={shlex.join(rule.check)}"]
     wattlease(box, "job", "submit", *words, *spec.command)
     until(box, "job", state="running")
 

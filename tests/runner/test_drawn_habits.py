@@ -13,7 +13,6 @@ import pytest
 from msgspec.structs import replace
 
 from tests.runner.harness import eventually, exit_code, job_python, scan, ship, stop
-from tests.runner.test_habits import sees_hidden_codes
 from wattlease.model.jobs import ExitCheckpoint, JobSpec, Shard
 from wattlease.model.ports import SaveError
 
@@ -47,8 +46,8 @@ def draw(random, yard):
     exits_85 = random.random() < 0.3
     script = f"{HELPERS[helper]} {WRAPPERS[wrapper]}".replace("PROGRAM", program)
     command = ("bash", "-c", script.replace("STOP", 'c=$?; [ -z "$h" ] || kill $h; exit $c'))
-    codes = (85,) * (exits_85 and wrapper != "hides the code")
-    rule = ExitCheckpoint(("first", "second", "kept.log"), command, "USR1", saved_codes=codes)
+    check = (job_python(), f"{yard.folder}/habitual.py", "check")
+    rule = ExitCheckpoint(("first", "second", "kept.log", "done"), command, "USR1", check=check)
     env |= {"HABITS": ",".join(habits + ["exits 85"] * exits_85)}
     return JobSpec("w", command, checkpoint="exit", on_exit=rule, env=env)
 
@@ -74,6 +73,7 @@ class StandInLeader:
         start = self.yard.start(self.spec, token=self.token)
         if self.acknowledged:
             start = replace(start, number=self.acknowledged, shard=Shard(0, b"", ()))
+            start = replace(start, rehearsal="passed")
             ship(str(self.stored), self.runner.restore_folder(start))
         self.runner.launch(start)
 
@@ -131,7 +131,6 @@ class StandInLeader:
 
 
 @pytest.mark.full
-@sees_hidden_codes
 @pytest.mark.parametrize("seed", range(int(os.environ.get("WATTLEASE_TEST_HABITS", 16))))
 def test_no_checkpoint_is_torn_and_only_a_crash_takes_a_job_back(yard, seed):
     random = Random(seed)

@@ -1,14 +1,17 @@
 """Unmodified programs that write their files and exit when told."""
 
+import os
 import re
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.runner.harness import (
     advances,
     eventually,
     exit_code,
+    fails_its_check,
     pause,
     refusal,
     scan,
@@ -16,26 +19,31 @@ from tests.runner.harness import (
     snapshot,
     stands_still,
     steps,
-    stop,
 )
 from tests.shards import trees
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
 from wattlease.runner.folders import hand_over
 from wattlease.runner.settings import JobSettings, job_account
 
-ENDED = "wattlease: checkpoint-1 failed: a rank has ended, so there is no whole gang to resume\n"
+ENDED = "wattlease: checkpoint-1 failed: a rank has ended, and its check does not print done\n"
 
 either_way = pytest.mark.parametrize("how", [{"signal": "USR1"}, {"stop_file": "stop"}], ids=str)
 
 
+def checking(script: str) -> tuple[str, ...]:
+    """A check that prints `none` with no `state`, and otherwise runs this."""
+    unsaved = "[ -e done ] && echo done && exit; [ ! -e state ] && echo none && exit"
+    return "sh", "-c", f"{unsaved}; {script}"
+
+
 def counter(yard, how, to=10**6, code=0, **options) -> JobSpec:
     command = ("sh", str(yard.folder / "counter.sh"), str(to), str(code))
-    rule = ExitCheckpoint(("saved",), command, **how)
+    rule = ExitCheckpoint(("saved",), command, check=yard.check("step", "saved/count"), **how)
     return JobSpec("w", command, checkpoint="exit", on_exit=rule, **options)
 
 
-def scripted(script: str, files=("state",), **options) -> JobSpec:
-    rule = ExitCheckpoint(files, ("echo", "resumed"), stop_file="stop")
+def scripted(script: str, files=("state",), check="echo 1", **options) -> JobSpec:
+    rule = ExitCheckpoint(files, ("echo", "resumed"), stop_file="stop", check=checking(check))
     return shell(script, checkpoint="exit", on_exit=rule, **options)
 
 
@@ -73,6 +81,7 @@ def test_an_abandoned_hold_resumes_but_not_while_paused(yard):
 
 def test_a_resume_that_fails_does_not_cost_the_checkpoint_just_taken(yard):
     rule = ExitCheckpoint(("state",), ("sh", "-c", "echo unfit; exit 3"), stop_file="stop")
+    rule = replace(rule, check=checking("echo 1"))
     script = "echo begun; until [ -f stop ]; do sleep 0.02; done; echo work > state"
     [runner] = yard.launch_gang(shell(script, checkpoint="exit", on_exit=rule))
     eventually(lambda: runner.log(1))
@@ -86,7 +95,7 @@ def test_a_resume_that_fails_does_not_cost_the_checkpoint_just_taken(yard):
 
 
 def test_one_ranks_order_checkpoints_the_whole_gang(yard):
-    gang = yard.launch_gang(counter(yard, {"stop_file": "stop"}, servers=2))
+    gang = yard.launch_gang(counter(yard, {"stop_file": "stop", "independent": True}, servers=2))
     assert advances(gang[0])
     gang[1].save(1, hold=True)
     assert int(Path(snapshot(gang[0], 1).folder, "saved/count").read_text()) == steps(gang[0])
@@ -107,23 +116,19 @@ def test_a_gang_with_a_finished_rank_is_not_resumed(yard):
     assert gang[0].log(1) == "done\n" + ENDED
 
 
-LOOKS_LIKE_A_STOP = pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is run again")
-"""Not strict: on busy cores it may take over the second within which an exit counts as a stop."""
-
-
 @pytest.mark.parametrize(
     ("pause", "ending", "code"),
     [
-        pytest.param("sleep 2;", "exit 0", 0, id="done after a last phase"),
-        pytest.param("sleep 2;", "echo torn > state; exit 1", 1, id="crash after a last phase"),
-        pytest.param("", "exit 0", 0, id="done", marks=[pytest.mark.full, LOOKS_LIKE_A_STOP]),
-        pytest.param("", "echo torn > state; exit 1", 1, id="crash"),
+        pytest.param("sleep 2;", "touch done", 0, id="done after a last phase"),
+        pytest.param("sleep 2;", "echo torn > state; exit 1", 125, id="crash after a last phase"),
+        pytest.param("", "touch done", 0, id="done"),
+        pytest.param("", "echo torn > state; exit 1", 125, id="crash"),
     ],
 )
 def test_an_end_just_after_the_order_is_not_taken_for_a_checkpoint(yard, pause, ending, code):
     script = f"echo old > state; {pause} echo begun; until [ -f stop ]; do sleep 0.02; done"
     script += f"; {pause} {ending}"
-    [runner] = yard.launch_gang(scripted(script))
+    [runner] = yard.launch_gang(scripted(script, check="grep -c old state"))
     eventually(lambda: runner.log(1))
     runner.save(1, hold=True)
     assert exit_code(runner) == code
@@ -149,7 +154,7 @@ def test_a_rule_that_cannot_be_followed_fails_the_job_at_once(yard, spec, cause)
 
 
 SLOW_WRITER = """
-trap 'for i in 1 2 3 4 5; do echo $i >> state; sleep 0.1; done; exit $1' USR1
+trap 'for i in 1 2 3 4 5; do echo $i >> state; sleep 0.1; [ $i = $1 ] && exit $1; done; exit' USR1
 echo begun; while :; do sleep 0.02; done
 """
 
@@ -159,9 +164,8 @@ def wrapped(yard, code=0, also="") -> JobSpec:
     (yard.folder / "writer.sh").write_text(SLOW_WRITER)
     script = f"trap 'kill -USR1 $child' USR1; {also} sh {yard.folder}/writer.sh {code} & child=$!"
     command = ("bash", "-c", f"{script}; wait $child")
-    return JobSpec(
-        "w", command, checkpoint="exit", on_exit=ExitCheckpoint(("state",), command, "USR1")
-    )
+    rule = ExitCheckpoint(("state",), command, "USR1", check=checking("grep 5 state"))
+    return JobSpec("w", command, checkpoint="exit", on_exit=rule)
 
 
 @pytest.mark.parametrize("also", ["", "sleep 1000 &"], ids=["alone", "with a monitor"])
@@ -177,30 +181,26 @@ def test_a_program_that_fails_after_its_wrapper_has_left_gives_no_checkpoint(yar
     [runner] = yard.launch_gang(wrapped(yard, code=3))
     eventually(lambda: runner.log(1))
     runner.save(1, hold=True)
-    assert exit_code(runner) == 3 and runner.snapshot(1) is None
+    assert fails_its_check(runner)
 
 
-def test_a_failure_does_not_wait_for_what_the_program_left_behind(yard):
+def test_what_a_failed_program_left_behind_is_killed_at_the_deadline(yard, hasten):
+    hasten("telling.DEADLINE_S = 3")
     [runner] = yard.launch_gang(wrapped(yard, code=3, also="(trap : TERM; sleep 1000; :) &"))
     eventually(lambda: runner.log(1))
     runner.save(1, hold=True)
-    assert exit_code(runner) == 3
+    assert exit_code(runner) == 125
 
 
-def test_another_exit_code_means_saved_only_if_the_owner_says_so(yard):
-    [runner] = yard.launch_gang(counter(yard, {"signal": "USR1"}, code=85))
-    runner.save(1, hold=False)
-    assert exit_code(runner) == 85 and "--saved-code 85" in scan(runner).cause
-    stop(runner)
-    runner.launch(
-        yard.start(counter(yard, {"signal": "USR1", "saved_codes": (85,)}, code=85), token=2)
-    )
+@pytest.mark.parametrize("code", [1, 85, 137])
+def test_the_exit_code_of_a_program_that_was_told_decides_nothing(yard, code):
+    [runner] = yard.launch_gang(counter(yard, {"signal": "USR1"}, code=code))
     runner.save(1, hold=False)
     assert snapshot(runner, 1) and advances(runner)
 
 
-def waiting_program(yard, files):
-    script = "echo begun; until [ -f stop ]; do sleep 0.02; done; date +%N > state"
+def waiting_program(yard, files, first=":"):
+    script = f"{first}; echo begun; until [ -f stop ]; do sleep 0.02; done; date +%N > state"
     spec = scripted(script, ("state", *files))
     [runner] = yard.launch_gang(spec)
     eventually(lambda: runner.log(1))
@@ -218,10 +218,8 @@ def test_a_folder_comes_back_from_a_move_as_it_was(yard):
 
 
 def test_what_a_kept_link_leads_to_is_kept_too(yard):
-    runner, spec = waiting_program(yard, ["latest"])
-    (yard.work() / "run").mkdir()
-    (yard.work() / "run/res-120").write_text("120")
-    (yard.work() / "latest").symlink_to(yard.work() / "run/res-120")
+    first = "mkdir run; printf 120 > run/res-120; ln -s $PWD/run/res-120 latest"
+    runner, spec = waiting_program(yard, ["latest"], first)
     [moved] = yard.move([runner], spec, 1)
     assert exit_code(moved) == 0
     assert (yard.work("moved0") / "latest").read_text() == "120"
@@ -237,7 +235,25 @@ def test_a_link_that_cannot_be_kept_is_refused_by_name_before_the_program_is_tol
 
 def test_files_that_are_written_through_a_link_to_shared_storage_count_as_written(yard):
     script = f"ln -s {yard.results} out; echo begun; until [ -f stop ]; do sleep 0.02; done"
-    [runner] = yard.launch_gang(scripted(f"{script}; date > out/state", ("out/*",)))
+    spec = scripted(f"{script}; echo 7 > out/state", ("out/*",))
+    check = yard.check("step", "out/state")
+    [runner] = yard.launch_gang(replace(spec, on_exit=replace(spec.on_exit, check=check)))
     eventually(lambda: runner.log(1))
     runner.save(1, hold=True)
     assert Path(snapshot(runner, 1).folder, "out").readlink() == yard.results
+
+
+RECORDS_ITS_FOLDER = """
+echo "in $PWD $HOME $(pwd -P)"; until [ -f stop ]; do sleep 0.02; done; date +%N > state
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a job mounts of its own")
+def test_a_working_folder_has_the_same_path_after_a_move(yard):
+    spec = scripted(RECORDS_ITS_FOLDER)
+    spec = replace(spec, on_exit=replace(spec.on_exit, resume=spec.command))
+    [runner] = yard.launch_gang(spec)
+    first = eventually(lambda: runner.log(1))
+    [moved] = yard.move([runner], spec, 1)
+    assert eventually(lambda: moved.log(1)) == first == f"in{' /run/wattlease-work' * 3}\n"
+    assert (yard.work("moved0") / "state").exists() and not os.listdir("/run/wattlease-work")

@@ -20,9 +20,11 @@ while :; do sleep 0.05; done
 def test_a_failed_job_says_why_and_goes_on_from_its_checkpoint(yard, tmp_path):
     (yard.folder / "job.sh").write_text(PROGRAM.format(results=yard.results))
     program = f"sh {yard.folder}/job.sh"
-    options = "--id=j --workload=w --checkpoint=exit --signal=USR1 --file=state --saved-code=85"
+    options = "--id=j --workload=w --checkpoint=exit --signal=USR1 --file=state"
+    check = "--check=sh -c 'grep -c checkpoint state || echo none'"
     with real_cluster(tmp_path) as box:
-        wattlease(box, "job", "submit", *options.split(), f"--resume={program}", *program.split())
+        rule = *options.split(), check, f"--resume={program}"
+        wattlease(box, "job", "submit", *rule, *program.split())
         until(box, "j", state="running", action="none")
         eventually(lambda: box.client.job_log("j").text)
         (yard.results / "broken").touch()

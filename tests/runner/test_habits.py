@@ -1,7 +1,6 @@
 """What ordinary wrappers, helpers and programs do when they are told to save."""
 
 import os
-import re
 from pathlib import Path
 
 import pytest
@@ -11,6 +10,7 @@ from tests.runner.harness import (
     advances,
     eventually,
     exit_code,
+    fails_its_check,
     job_python,
     refusal,
     scan,
@@ -37,17 +37,27 @@ RETURNS_AT_ONCE = "trap 'kill -USR1 $p' USR1; PROGRAM & p=$!; wait $p"
 HIDES_THE_CODE = "trap 'kill -USR1 $p; wait $p' USR1; PROGRAM & p=$!; wait $p"
 MAPS_THE_CODE = "trap 'kill -USR1 $p' USR1; PROGRAM & p=$!; wait $p; wait $p; exit 0"
 ALL = ("*",)
-OLD = "time.sleep(2.5)"
-"""After this a program is no longer taken to have only just begun."""
-SEES_HIDDEN_CODES = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 15)
-sees_hidden_codes = pytest.mark.skipif(not SEES_HIDDEN_CODES, reason="it needs Linux 6.15")
+MATURE = "exit_mode.STARTING_S = 0"
+"""For `hasten`: no program is taken to have only just begun."""
+TWO_FILES = ("state", "b")
+"""For a program whose save is cut short after its first file."""
 
 
-def job(yard, body, wrapper="exec PROGRAM", files=("state",), servers=1, **rule):
+def needing(*names):
+    """A check: 1 if the program has saved all of these, and `none` if it has begun none of them."""
+    found = " || ".join(f"[ -e {name} ]" for name in names)
+    whole = " && ".join(f"grep -qs saved {name}" for name in names)
+    return f"{found} || {{ echo none; exit; }}; {whole} && echo 1"
+
+
+def job(yard, body, wrapper="exec PROGRAM", files=("state",), servers=1, check=None, **rule):
+    """Unless `check` says otherwise, a whole save has each of `files`, or else `state`."""
     (yard.folder / "program.py").write_text(PROGRAM + body)
     command = ("bash", "-c", wrapper.replace("PROGRAM", f"{job_python()} {yard.folder}/program.py"))
+    check = check or needing(*["state"] if files == ALL else files)
+    check = ("sh", "-c", f"[ -e done ] && echo done && exit; {check}")
     rule = rule if "stop_file" in rule else {"signal": "USR1"} | rule
-    rule = ExitCheckpoint(files, rule.pop("resume", command), **rule)
+    rule = ExitCheckpoint(files, rule.pop("resume", command), check=check, **rule)
     return JobSpec("w", command, servers, checkpoint="exit", on_exit=rule)
 
 
@@ -80,7 +90,7 @@ def test_a_program_that_ignores_further_signals_is_not_killed_between_its_files(
 
 @pytest.mark.full
 def test_the_end_of_a_pipe_is_not_killed_while_it_has_more_to_write(yard):
-    slow = "(cat > /dev/null; echo 1 > a; sleep 8; echo -n saved > state)"
+    slow = "(cat > /dev/null; echo saved > a; sleep 8; echo -n saved > state)"
     wrapper = f"trap 'kill -USR1 $p' USR1; PROGRAM 3> >{slow} & p=$!; wait $p"
     assert kept(tell(yard, job(yard, "listen(); wait()", wrapper, ("a", "state")))) == "saved"
 
@@ -109,8 +119,9 @@ def test_a_monitor_is_killed_on_a_rank_that_writes_nothing(yard):
 
 def test_a_save_through_a_memory_map_counts(yard):
     body = "save(); state = mmap.mmap(os.open('state', os.O_RDWR), 5); state[:] = b'dirty'"
-    body += f"; listen(); {OLD}; wait(); time.sleep(1.5); state[:] = b'clean'"
-    assert kept(tell(yard, job(yard, body), hold=True)) == "clean"
+    body += "; listen(); wait(); time.sleep(1.5); state[:] = b'clean'"
+    spec = job(yard, body, check="grep -qs clean state && echo 1 || echo none")
+    assert kept(tell(yard, spec, hold=True)) == "clean"
 
 
 def test_a_wrapper_may_signal_its_whole_group(yard):
@@ -132,22 +143,21 @@ class TestBehindAWrapper:
         body = f"listen(); wait(); save(); sys.exit({code})"
         assert kept(tell(yard, job(yard, body, wrapper))) == "saved"
 
-    @pytest.mark.parametrize(("crash", "code"), [("os.abort()", 134), ("1 / 0", 1)])
-    @sees_hidden_codes
-    def test_a_crash_in_mid_save_gives_no_checkpoint(self, yard, wrapper, crash, code):
-        runner = tell(yard, job(yard, f"listen(); wait(); save(); {crash}", wrapper))
-        assert exit_code(runner, 20) == code and runner.snapshot(1) is None
+    @pytest.mark.parametrize("crash", ["os.abort()", "1 / 0", "sys.exit(2)"])
+    def test_a_crash_in_mid_save_gives_no_checkpoint(self, yard, wrapper, crash):
+        spec = job(yard, f"listen(); wait(); save(); {crash}", wrapper, TWO_FILES)
+        assert fails_its_check(tell(yard, spec))
 
 
-@sees_hidden_codes
 def test_a_crash_is_seen_behind_a_wrapper_of_a_program_that_watches_for_a_file(yard):
-    runner = tell(yard, job(yard, "wait(); save(); os.abort()", "PROGRAM; echo", stop_file="stop"))
-    assert exit_code(runner, 20) == 134 and runner.snapshot(1) is None
+    spec = job(yard, "wait(); save(); os.abort()", "PROGRAM; echo", TWO_FILES, stop_file="stop")
+    assert fails_its_check(tell(yard, spec))
 
 
-def test_a_crash_is_not_taken_for_the_code_that_means_saved(yard):
-    runner = tell(yard, job(yard, "listen(); wait(); save(); 1 / 0", saved_codes=(1,)))
-    assert exit_code(runner, 20) == 1 and runner.snapshot(1) is None
+@pytest.mark.parametrize("crash", ["1 / 0", "sys.exit(1)", "sys.exit(0)"])
+def test_no_exit_code_makes_half_a_save_a_checkpoint(yard, crash):
+    spec = job(yard, f"listen(); wait(); save(); {crash}", files=TWO_FILES)
+    assert fails_its_check(tell(yard, spec, hold=True))
 
 
 @pytest.mark.parametrize("cgroups", [True, False], ids=["cgroup", "signals"])
@@ -185,7 +195,7 @@ def test_a_resumed_program_is_not_told_until_it_has_its_handler_again(yard):
 def test_a_program_that_is_killed_before_it_has_a_handler_is_started_again(yard):
     body = "print('loading', flush=True); time.sleep(2); listen(); wait(); save()"
     runner = tell(yard, job(yard, body, RETURNS_AT_ONCE), word="loading")
-    assert "no handler for it yet" in refusal(runner, 1)
+    assert "no saved progress" in refusal(runner, 1)
     eventually(lambda: runner.log(1).count("loading") == 2)
     runner.save(2, hold=True)
     assert kept(runner, number=2) == "saved"
@@ -195,7 +205,7 @@ def test_so_is_one_that_had_only_its_handler_for_another_signal(yard):
     body = "signal.signal(15, lambda *_: 0); print('loading', flush=True)"
     body += "\nwhile not os.path.exists('loaded'): time.sleep(0.02)\nlisten(); wait(); save()"
     runner = tell(yard, job(yard, body, RETURNS_AT_ONCE), word="loading")
-    assert "no handler for it yet" in refusal(runner, 1)
+    assert "no saved progress" in refusal(runner, 1)
     (yard.work() / "loaded").touch()
     starts(runner, 1)
     runner.save(2, hold=True)
@@ -206,6 +216,12 @@ def test_a_signal_that_came_before_the_wrapper_had_a_program_is_sent_again(yard)
     wrapper = "trap 'kill -USR1 $p' USR1; echo loading; sleep 2; PROGRAM & p=$!; wait $p"
     runner = tell(yard, job(yard, "listen(); wait(); save()", wrapper), word="loading")
     assert kept(runner) == "saved"
+
+
+def test_it_is_sent_again_though_the_program_has_begun_a_log(yard):
+    setup = "trap 'kill -USR1 $p; t=1' USR1; echo loading; until [ $t ]; do sleep 0.02; done"
+    wrapper, body = f"{setup}; PROGRAM & p=$!; wait $p", "save('log'); listen(); wait(); save()"
+    assert kept(tell(yard, job(yard, body, wrapper, ALL), word="loading")) == "saved"
 
 
 def test_it_is_not_sent_again_for_a_compressor_that_writes_the_save(yard):
@@ -231,7 +247,7 @@ def test_a_stop_file_that_cannot_be_made_fails_only_the_save(yard):
 def test_a_kept_link_to_a_closed_place_is_kept(yard):
     (yard.folder / "closed").mkdir(0o700)
     wrapper = f"ln -sf {yard.folder}/closed/data data; exec PROGRAM"
-    spec = job(yard, "listen(); wait(); save()", wrapper, ("state", "data"))
+    spec = job(yard, "listen(); wait(); save()", wrapper, ("state", "data"), 1, needing("state"))
     assert kept(tell(yard, spec)) == "saved"
 
 
@@ -248,10 +264,9 @@ def test_an_abandoned_copy_is_deleted_before_room_is_counted(yard):
     assert refusal(runner, 2) and not abandoned.exists()
 
 
-@sees_hidden_codes
 def test_a_program_that_is_killed_in_mid_save_gives_no_checkpoint(yard):
     body = "listen(); wait(); save(); os.kill(os.getpid(), 9)"
-    assert exit_code(tell(yard, job(yard, body, HIDES_THE_CODE)), 20) == 137
+    assert fails_its_check(tell(yard, job(yard, body, HIDES_THE_CODE, TWO_FILES)))
 
 
 def test_a_wrapper_may_kill_its_program_once_that_has_saved(yard):
@@ -263,7 +278,7 @@ def test_a_wrapper_may_kill_its_program_once_that_has_saved(yard):
 
 def test_a_launcher_may_end_with_a_traceback_when_its_worker_has_saved(yard):
     body = "listen()\nif worker := os.fork(): wait(); os.kill(worker, 10); os.wait(); 1 / 0"
-    spec = job(yard, f"{body}\nwait(); save()", saved_codes=(1,))
+    spec = job(yard, f"{body}\nwait(); save()")
     assert kept(tell(yard, spec)) == "saved"
 
 
@@ -282,23 +297,19 @@ def test_nor_does_one_that_the_wrapper_waits_for_under_a_stop_file(yard):
     assert kept(tell(yard, spec, hold=True, word="watching")) == "saved"
 
 
-@sees_hidden_codes
 def test_a_traceback_in_mid_save_counts_though_a_sidecar_has_ended_well(yard):
     body = "if sys.argv[1:]:\n while not os.path.exists('a'): time.sleep(0.02)\n sys.exit()"
     body += "\nwait(); save('a'); time.sleep(0.5); 1 / 0"
-    spec = job(yard, body, "PROGRAM side & PROGRAM; exit 0", ALL, stop_file="stop")
-    assert exit_code(tell(yard, spec), 20) == 1
+    spec = job(yard, body, "PROGRAM side & PROGRAM; exit 0", ("a", "state"), stop_file="stop")
+    assert fails_its_check(tell(yard, spec))
 
 
-@sees_hidden_codes
 def test_so_does_one_in_a_save_through_a_memory_map(yard):
     body = "if sys.argv[1:]:\n while not os.path.exists('begun'): time.sleep(0.02)\n sys.exit()"
     body += "\nwait(); f = open('state', 'w+'); f.truncate(9); m = mmap.mmap(f.fileno(), 9)"
     body += "; m[:4] = b'half'; Path('begun').touch(); time.sleep(0.5); 1 / 0"
     spec = job(yard, body, "PROGRAM side & PROGRAM; exit 0", stop_file="stop")
-    runner = tell(yard, spec, hold=True)
-    eventually(lambda: scan(runner).exit_code or scan(runner).held)
-    assert (scan(runner).exit_code, runner.snapshot(1)) == (1, None)
+    assert fails_its_check(tell(yard, spec, hold=True))
 
 
 def test_a_program_may_stop_a_helper_that_it_forked_and_not_wait_for_it(yard):
@@ -310,7 +321,7 @@ def test_a_failed_save_is_seen_beside_a_helper_that_catches_every_signal(yard):
     body = "signal.signal(15, lambda *_: told.append(1)); wait(); time.sleep(1); save(); exit(2)"
     helper = "bash -c 'trap true EXIT; until [ -f state ]; do sleep 0.1; done'"
     wrapper = f"trap 'kill $p' USR1; {helper} & PROGRAM & p=$!; wait $p"
-    assert exit_code(tell(yard, job(yard, body, wrapper)), 20) == 2
+    assert fails_its_check(tell(yard, job(yard, body, wrapper, TWO_FILES)))
 
 
 def test_a_compressor_that_runs_after_the_save_is_not_taken_for_the_program(yard):
@@ -351,7 +362,8 @@ class TestBystanders:
     def test_one_that_rewrites_its_earlier_files_is_not_killed(self, yard):
         body = "for n in range(16): Path(f'part{n}').write_text('1')\nwait()"
         body += "\nfor n in range(16): save(f'part{n}'); time.sleep(0.5)"
-        spec = job(yard, body, "trap 'touch stop' USR1; PROGRAM & wait", ("part*",))
+        check = "grep -ls saved part* | wc -l | sed -n 's/^0$/none/p; /^16$/p'"
+        spec = job(yard, body, "trap 'touch stop' USR1; PROGRAM & wait", ("part*",), check=check)
         assert kept(tell(yard, spec, hold=True), "part15") == "saved"
 
     def test_a_program_under_a_launcher_that_leaves_at_once_is_not_killed(self, yard):
@@ -361,7 +373,7 @@ class TestBystanders:
         assert kept(tell(yard, spec, hold=True, word="launched")) == "saved"
 
     def test_a_file_that_the_program_kept_open_counts_as_written(self, yard):
-        body = f"f = open('state', 'w'); {OLD}; wait(); time.sleep(2); f.write('saved'); f.close()"
+        body = "f = open('state', 'w'); wait(); time.sleep(2); f.write('saved'); f.close()"
         spec = job(yard, body, "sleep 999 & PROGRAM; exit", stop_file="stop")
         assert kept(tell(yard, spec)) == "saved"
 
@@ -372,35 +384,40 @@ class TestBystanders:
 
 
 class TestAnExitWithNothingWritten:
-    def test_a_program_that_deletes_its_files_has_finished(self, yard):
-        body = "listen(); save(); wait(); os.unlink('state'); os._exit(0)"
-        assert exit_code(tell(yard, job(yard, body)), 20) == 0
+    def test_a_program_that_deletes_its_files_has_finished_if_its_check_says_so(self, yard):
+        body = "listen(); save(); wait(); os.rename('state', 'done'); os._exit(0)"
+        runner = tell(yard, job(yard, body))
+        assert exit_code(runner) == 0 and starts(runner, 1)
 
     def test_a_program_that_saves_by_itself_has_a_checkpoint(self, yard):
-        runner = tell(yard, job(yard, f"listen(); save(); {OLD}; wait(); os._exit(0)"))
+        runner = tell(yard, job(yard, "listen(); save(); wait(); os._exit(0)"))
         assert kept(runner) == "saved" and starts(runner, 2)
 
-    @pytest.mark.parametrize("before", ["0", OLD], ids=["at once", "later"])
-    def test_before_its_first_save_it_is_started_again(self, yard, before):
-        spec = job(yard, f"listen(); {before}; wait(); os._exit(0)", resume=("false",))
+    @pytest.mark.parametrize("age", ["", MATURE], ids=["at once", "later"])
+    @pytest.mark.parametrize("stops_s", [0, 3], ids=["quickly", "slowly"])
+    def test_before_its_first_save_it_is_started_again(self, yard, hasten, age, stops_s):
+        hasten(age)
+        spec = job(yard, f"listen(); wait(); time.sleep({stops_s}); os._exit(0)", resume=("false",))
         runner = tell(yard, spec)
-        assert "no file that matches state" in refusal(runner, 1) and starts(runner, 2)
+        assert "no saved progress" in refusal(runner, 1) and starts(runner, 2)
 
     def test_with_a_mistyped_name_it_is_resumed_where_it_is(self, yard):
-        body = "listen(); wait(); time.sleep(0.05); save('stat'); os._exit(0)"
-        runner = tell(yard, job(yard, body, resume=("sh", "-c", "cat stat; sleep 99")))
-        assert "no file that matches state" in refusal(runner, 1)
+        body, resume = "listen(); wait(); save(); os._exit(0)", ("sh", "-c", "cat state; sleep 99")
+        spec = job(yard, body, files=("stat",), check=needing("state"), resume=resume)
+        runner = tell(yard, spec, hold=True)
+        assert "prints 1, but on a copy of the kept files it prints none" in refusal(runner, 1)
         assert eventually(lambda: runner.log(1).endswith("saved"))
+        assert scan(runner).rehearsal == "failed"
 
     @pytest.mark.parametrize("wrapper", ["exec PROGRAM", RETURNS_AT_ONCE], ids=["bare", "wrapped"])
-    def test_a_program_in_its_last_phase_has_finished(self, yard, wrapper):
-        runner = tell(yard, job(yard, f"listen(); {OLD}; wait(); time.sleep(2.5)", wrapper))
-        assert exit_code(runner) == 0 and starts(runner, 1)
-        assert "taken to have finished" in runner.log(1) and scan(runner).ended_when_told
+    @pytest.mark.parametrize("last_phase", ["", "time.sleep(2.5);", "save();"])
+    def test_a_program_that_finishes_as_it_is_told_is_done(self, yard, wrapper, last_phase):
+        runner = tell(yard, job(yard, f"listen(); wait(); {last_phase} save('done')", wrapper))
+        assert exit_code(runner) == 0 and starts(runner, 1) and runner.snapshot(1) is None
 
-    def test_one_that_saves_when_told_has_finished_however_soon_it_ends(self, yard):
-        body = f"listen(); os.path.exists('state') and ({OLD}, wait(), os._exit(0)); wait(); save()"
-        spec = job(yard, body, files=("*",))
+    def test_so_is_one_that_has_saved_before(self, yard):
+        body = "listen(); again = os.path.exists('state'); wait()"
+        spec = job(yard, f"{body}; save('done' if again else 'state')", files=ALL)
         [moved] = yard.move([tell(yard, spec, hold=True)], spec, 1)
         starts(moved, 1)
         assert os.listdir(yard.work("moved0")) == ["state"]
@@ -421,25 +438,27 @@ else:
 class TestAGangWithARankThatWritesNothing:
     @pytest.mark.parametrize("link", ["", CONNECT], ids=["no socket", "TCP"])
     def test_a_worker_is_resumed_with_the_rest(self, yard, link):
-        body = f"{link}\nlisten(); {OLD}; wait(); time.sleep(1.5) if rank else save()"
+        body = f"{link}\nlisten(); wait(); time.sleep(1.5) if rank else save()"
         gang = tell(yard, job(yard, body, servers=2))
         assert all(snapshot(runner, 1) and starts(runner, 2) for runner in gang)
 
-    @pytest.mark.full
     def test_a_rank_that_has_finished_is_not_run_again(self, yard):
-        body = f"listen(); {OLD}; wait(); time.sleep(6) if rank else save()"
-        gang = tell(yard, replace(job(yard, body, servers=2), pause_s=0.5), hold=True)
-        assert [refusal(runner, 1) for runner in gang][1].endswith("no whole gang to resume")
-        assert starts(gang[0], 2) and gang[1].log(1).count("ready") == 1
-        (yard.work() / "stop").touch()
-        assert [exit_code(runner) for runner in gang] == [0, 0]
+        body = "listen(); wait(); time.sleep(rank); save('done' if rank else 'state')"
+        spec = job(yard, body, files=ALL, servers=2)
+        gang = tell(yard, spec)
+        assert all(snapshot(runner, 1) for runner in gang) and starts(gang[0], 2)
+        moved = yard.move(gang, spec, 2)
+        assert starts(moved[0], 1)
+        (yard.work("moved0") / "stop").touch()
+        assert [exit_code(runner) for runner in moved] == [0, 0]
+        assert (gang[1].log(1) + moved[1].log(1)).count("ready") == 1
 
     @pytest.mark.full
     def test_a_worker_that_first_ends_a_long_task_is_resumed(self, yard):
-        body = f"listen(); {OLD}; wait(); time.sleep(6) if rank else save()"
-        gang = tell(yard, job(yard, body, servers=2))
-        assert "long after the others" in refusal(gang[1], 1)
-        assert all(starts(runner, 2) for runner in gang)
+        gang = tell(
+            yard, job(yard, "listen(); wait(); time.sleep(6) if rank else save()", servers=2)
+        )
+        assert all(snapshot(runner, 1) and starts(runner, 2) for runner in gang)
 
     def test_a_worker_that_removes_its_lock_is_resumed(self, yard):
         body = "save('lock'); listen(); wait(); os.unlink('lock') if rank else save()"
@@ -447,20 +466,20 @@ class TestAGangWithARankThatWritesNothing:
         assert all(snapshot(runner, 1) and starts(runner, 2) for runner in gang)
 
     def test_a_rank_with_nothing_new_to_write_is_resumed(self, yard):
-        body = f"listen(); again = os.path.exists('state'); again and {OLD}; wait()"
+        body = "listen(); again = os.path.exists('state'); wait()"
         gang = tell(yard, job(yard, f"{body}; (rank and again) or save()", servers=2))
         assert all(snapshot(runner, 1) for runner in gang) and all(starts(x, 2) for x in gang)
         for runner in gang:
             runner.save(2, hold=True)
         assert [kept(runner, number=2) for runner in gang] == ["saved"] * 2
 
-    @pytest.mark.full
-    def test_old_files_of_a_connected_rank_that_finishes_are_not_mixed_with_new(self, yard):
-        body = f"{CONNECT}\nlisten(); again = os.path.exists('state'); again and {OLD}; wait()"
-        body += "; time.sleep(6) if rank and again else save()"
-        gang = tell(yard, job(yard, body, servers=2))
+    def test_old_files_of_a_rank_that_ends_without_saving_are_not_mixed_with_new(self, yard):
+        body = f"{CONNECT}\nlisten(); again = os.path.exists('state'); wait()"
+        body += "; (rank and again) or Path('state').write_text(str(1 + again))"
+        gang = tell(yard, job(yard, body, servers=2, check="cat state || echo none"))
         assert all(snapshot(runner, 1) for runner in gang) and all(starts(x, 2) for x in gang)
         for runner in gang:
             runner.acknowledge(1)
             runner.save(2, hold=True)
-        assert exit_code(gang[1]) and gang[0].snapshot(2) is None
+        assert fails_its_check(gang[1], 2) and gang[0].snapshot(2) is None
+        assert "prints 1, and another rank's 2" in scan(gang[1]).cause

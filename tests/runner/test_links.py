@@ -6,7 +6,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import eventually, refusal, scan
+from tests.runner.harness import advances, eventually, job_python, refusal, scan
 from tests.runner.test_habits import job
 from wattlease.job import hard_links, links
 
@@ -91,7 +91,7 @@ def test_a_file_with_a_name_outside_the_checkpoint_is_copied_as_it_is(tmp_path):
 
 
 @pytest.mark.parametrize("fault", ["little room", "an error"])
-def test_a_file_that_cannot_be_copied_stays_linked(tmp_path, monkeypatch, fault):
+def test_a_file_that_cannot_be_copied_fails_the_save(tmp_path, monkeypatch, fault):
     (home := tmp_path / "outbox/checkpoint").mkdir(parents=True)
     (outside := tmp_path / "state").write_bytes(b"x" * 8192)
     (home / "state").hardlink_to(outside)
@@ -100,6 +100,27 @@ def test_a_file_that_cannot_be_copied_stays_linked(tmp_path, monkeypatch, fault)
         monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     else:
         monkeypatch.setattr(shutil, "copystat", lambda *_: (tmp_path / "none").stat())
-    hard_links.detach(home)
-    assert (home / "state").samefile(outside)
+    with pytest.raises(OSError, match=r"'state' is a hard link|No such file"):
+        hard_links.detach(home)
     assert {path.name for path in home.parent.rglob("*")} == {"checkpoint", "state"}
+
+
+LINKS_ITS_STATE = """
+import os, shutil, time
+from pathlib import Path
+from wattlease.job import Job
+job, usage = Job(), shutil.disk_usage(".")._replace(free=0)
+shutil.disk_usage = lambda _: usage
+for step in range(10**9):
+    Path("state").write_text(str(step))
+    job.safe_point(lambda folder: os.link("state", folder / "state"))
+    print("step", step, flush=True)
+    time.sleep(0.01)
+"""
+
+
+def test_a_hard_linked_file_with_no_room_for_a_copy_gives_no_checkpoint(yard):
+    command = job_python(), "-c", LINKS_ITS_STATE
+    [runner] = yard.launch_gang(replace(yard.stepper(), command=command))
+    runner.save(1, hold=False)
+    assert "'state' is a hard link" in refusal(runner, 1) and advances(runner)

@@ -1,82 +1,76 @@
-"""Rules for unmodified programs that take minutes, with a keeper that is given less patience."""
-
-import subprocess
-import sys
+"""Processes that outlast an order to save, some with a keeper that is given less patience."""
 
 import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import eventually, refusal, scan
-from tests.runner.test_habits import RETURNS_AT_ONCE, job, kept, starts, tell
+from tests.runner.harness import eventually, exit_code, fails_its_check, refusal, scan, snapshot
+from tests.runner.test_habits import (
+    ALL,
+    RETURNS_AT_ONCE,
+    TWO_FILES,
+    job,
+    kept,
+    needing,
+    starts,
+    tell,
+)
 
 pytestmark = pytest.mark.full
 
-HASTY_KEEPER = """
-from wattlease.runner import exit_mode, keeper, outcomes, telling
-{}
-keeper.main()
-"""
+LINES = "[ -e state ] && wc -l < state || echo none"
 
 
-@pytest.fixture
-def hasten(monkeypatch):
-    start = subprocess.Popen
-
-    def hasten(settings):
-        def start_hasty(words, **options):
-            if "wattlease.runner.keeper" in words:
-                words = [sys.executable, "-I", "-c", HASTY_KEEPER.format(settings), words[-1]]
-            return start(words, **options)
-
-        monkeypatch.setattr(subprocess, "Popen", start_hasty)
-
-    return hasten
-
-
-def test_a_program_that_only_saves_by_itself_is_left_to_get_there(yard, hasten):
-    hasten("exit_mode.HANDLER_PATIENCE_S, exit_mode.LONGER = 0.01, 10**6; outcomes.YOUNG_S = 999")
-    body = "listen(); print('ready', flush=True)\nwhile not told:"
-    body += "\n if os.path.exists('dump'): save(); os.unlink('dump'); print('dumped', flush=True)"
-    runner = tell(yard, job(yard, f"{body}\n time.sleep(0.01)"))
-    assert "no file that matches" in refusal(runner, 1) and starts(runner, 2)
-    runner.save(2, hold=False)
-    assert "no file that matches" in refusal(runner, 2) and starts(runner, 3)
-    runner.save(3, hold=False)
-    assert "left to run" in refusal(runner, 3)
-    (yard.work() / "dump").touch()
-    eventually(lambda: "dumped" in runner.log(1))
-    runner.save(4, hold=True)
-    assert kept(runner, number=4) == "saved" and runner.log(1).count("ready") == 3
-
-
-def test_idle_workers_that_inherited_the_handler_do_not_void_the_save(yard, hasten):
-    hasten("telling.WRITER_PATIENCE_S = 1")
+def test_idle_workers_that_inherited_the_handler_do_not_hold_up_the_save(yard):
     body = "listen(); os.fork() or time.sleep(999); wait(); save(); os._exit(138)"
     assert kept(tell(yard, job(yard, body), hold=True)) == "saved"
 
 
-def test_a_wrapper_that_seemed_to_catch_the_signal_is_told_again_once_it_has_a_program(
-    yard, hasten
-):
-    hasten("exit_mode.HANDLER_PATIENCE_S = 0.01")
+def test_a_monitor_that_is_no_script_is_killed_on_a_rank_that_writes_nothing(yard):
+    body = "import subprocess; subprocess.Popen(['tail', '-f', '/dev/null']); listen(); wait()"
+    gang = tell(yard, job(yard, f"{body}; rank or save(); os._exit(0)", servers=2), hold=True)
+    assert snapshot(gang[1], 1) and kept(gang[0]) == "saved"
+
+
+@pytest.mark.parametrize("independent", [False, True])
+def test_a_rank_that_is_slow_to_its_first_save_is_not_killed_for_anothers(yard, independent):
+    body = "listen(); wait(); time.sleep(7 * rank); save()"
+    spec = job(yard, body, RETURNS_AT_ONCE, servers=2, independent=independent)
+    assert [kept(runner) for runner in tell(yard, spec, hold=True)] == ["saved"] * 2
+
+
+def test_a_wrapper_that_seemed_to_catch_the_signal_is_told_again_once_it_has_a_program(yard):
     setup = "trap true EXIT; echo loading; until [ -f loaded ]; do :; done"
     wrapper = f"{setup}; trap 'touch stop' USR1; PROGRAM & p=$!; wait $p; wait $p"
-    runner = tell(yard, job(yard, "wait(); save()", wrapper), word="loading")
-    assert "no handler for it yet" in refusal(runner, 1)
+    runner = tell(yard, job(yard, "listen(); wait(); save()", wrapper), word="loading")
+    assert "no saved progress" in refusal(runner, 1)
     (yard.work() / "loaded").touch()
     starts(runner, 1)
     runner.save(2, hold=True)
     assert kept(runner, number=2) == "saved"
 
 
-def test_a_missed_signal_is_sent_again_though_the_program_has_begun_a_log(yard, hasten):
-    hasten("telling.TELL_AGAIN_S = 0")
-    setup = "trap 'kill -USR1 $p; t=1' USR1; echo loading; until [ $t ]; do sleep 0.02; done"
-    wrapper, body = f"{setup}; PROGRAM & p=$!; wait $p", "save('log'); listen(); wait(); save()"
-    runner = tell(yard, job(yard, body, wrapper, ("*",)), word="loading")
-    starts(runner, 1)
-    runner.save(2, hold=True)
+def test_a_program_that_ignores_its_order_runs_on_and_is_never_told_again(yard, hasten):
+    hasten("telling.DEADLINE_S = 0.5")
+    body = "print('ready', flush=True)\nwhile not os.path.exists('end'):"
+    body += "\n os.path.exists('dump') and os.rename('dump', 'state'); time.sleep(0.01)"
+    runner = tell(yard, job(yard, f"{body}\nsave('done')", stop_file="stop"), hold=True)
+    assert "cannot move" in refusal(runner, 1) and scan(runner).rehearsal == "failed"
+    assert not (yard.work() / "stop").exists()
+    (yard.folder / "dump").write_text("saved")
+    (yard.folder / "dump").rename(yard.work() / "dump")
+    eventually((yard.work() / "state").exists)
+    runner.save(2, hold=False)
     assert kept(runner, number=2) == "saved"
+    (yard.work() / "end").touch()
+    assert exit_code(runner) == 0 and starts(runner, 1)
+
+
+def test_a_rank_that_ignores_its_gangs_order_is_killed_and_the_gang_stays(yard, hasten):
+    hasten("telling.DEADLINE_S = 5")
+    body = "listen(); wait(); time.sleep(999) if rank else save()"
+    gang = tell(yard, job(yard, body, servers=2), hold=True)
+    assert all("cannot move" in refusal(runner, 1) and starts(runner, 2) for runner in gang)
+    assert [scan(runner).rehearsal for runner in gang] == ["failed"] * 2
 
 
 LAUNCHER = """
@@ -88,36 +82,97 @@ wait(); print('told', file=open('log', 'a'), flush=True); os._exit(0)
 
 
 def test_a_line_in_a_launchers_log_is_no_save_by_a_program_that_had_to_be_killed(yard, hasten):
-    hasten("telling.WRITER_PATIENCE_S = 1")
-    runner = tell(yard, job(yard, LAUNCHER, files=("*",)), hold=True, word="launched")
-    eventually(lambda: scan(runner).exit_code or scan(runner).held)
-    assert (scan(runner).exit_code, runner.snapshot(1)) == (137, None)
+    hasten("telling.DEADLINE_S = 1")
+    runner = tell(yard, job(yard, LAUNCHER, files=ALL), hold=True, word="launched")
+    assert "cannot move" in refusal(runner, 1)
 
 
-def test_a_line_is_a_save_if_only_the_programs_own_forks_are_left(yard, hasten):
-    hasten("telling.WRITER_PATIENCE_S = 1")
+def test_a_save_that_its_launcher_cuts_short_gives_no_checkpoint(yard):
+    body = "listen(); child = os.fork()\nif not child: wait(); save(); time.sleep(999)\n"
+    body += "while not told: time.sleep(0.01)\nos.kill(child, signal.SIGUSR1)\n"
+    body += "while not os.path.exists('state'): time.sleep(0.01)\nos.kill(child, 15); os.wait()"
+    assert fails_its_check(tell(yard, job(yard, body, files=TWO_FILES), hold=True))
+
+
+def test_a_line_is_a_save_if_the_check_says_so(yard):
     body = "Path('state').write_text('1\\n'); listen(); os.fork() or time.sleep(999); wait()"
     body += "; print(2, file=open('state', 'a'), flush=True); os._exit(138)"
-    assert kept(tell(yard, job(yard, body), hold=True)) == "1\n2\n"
+    assert kept(tell(yard, job(yard, body, check=LINES), hold=True)) == "1\n2\n"
 
 
 def test_a_program_has_its_declared_time_to_reach_a_safe_point(yard, hasten):
-    hasten("telling.WRITER_PATIENCE_S = 0.1")
+    hasten("telling.DEADLINE_S = 0.1")
     spec = job(yard, "listen(); wait(); time.sleep(1.5); save()", RETURNS_AT_ONCE)
     assert kept(tell(yard, replace(spec, pause_s=600), hold=True)) == "saved"
 
 
 LOGS_THE_ORDER = "echo begun > log; trap 'echo told >> log; touch stop' USR1; PROGRAM & wait"
+BEGINS_A_LOG = "trap 'echo told > log; touch stop' USR1; PROGRAM & wait"
 
 
-def test_a_line_in_a_wrappers_log_does_not_get_its_program_killed_as_a_monitor(yard, hasten):
-    hasten("telling.HELPER_PATIENCE_S, telling.PROMPT_S = 0, 999")
-    spec = job(yard, "wait(); time.sleep(2); save()", LOGS_THE_ORDER, ("log", "state"))
+@pytest.mark.parametrize("wrapper", [LOGS_THE_ORDER, BEGINS_A_LOG], ids=["a line", "a new log"])
+def test_a_wrappers_log_does_not_get_its_program_killed(yard, hasten, wrapper):
+    hasten("telling.LINGER_S = 0")
+    body = "wait(); time.sleep(2); save()"
+    spec = job(yard, body, wrapper, ("log", "state"), check=needing("state"))
     assert kept(tell(yard, spec, hold=True)) == "saved"
 
 
-def test_a_monitor_is_killed_once_a_program_that_saves_by_adding_a_line_has_ended(yard, hasten):
-    hasten("telling.HELPER_PATIENCE_S, telling.PROMPT_S = 0, 999")
+def test_a_monitor_is_killed_once_a_program_that_saves_by_adding_a_line_has_ended(yard):
     body = "wait(); print('saved', file=open('log', 'a'), flush=True)"
-    spec = job(yard, body, f"sleep 999 & {LOGS_THE_ORDER}", ("log",))
+    check = "grep -qs saved log && echo 1 || echo none"
+    spec = job(yard, body, f"sleep 999 & {LOGS_THE_ORDER}", ("log",), check=check)
     assert kept(tell(yard, spec, hold=True), "log") == "begun\ntold\nsaved\n"
+
+
+SIDECAR_PRINTS = """
+if sys.argv[1:]:
+    while not os.path.exists("up"):
+        time.sleep(0.02)
+    print("watching", flush=True)
+    while not os.path.exists("begun"):
+        time.sleep(0.02)
+    print("it has begun to save", flush=True)
+    Path("noted").touch()
+    while os.path.exists(f"/proc/{sys.argv[1]}"):
+        time.sleep(0.02)
+    time.sleep(float(sys.argv[2]))
+    1 / 0
+save("up"); wait(); save("begun")
+while not os.path.exists("noted"):
+    time.sleep(0.02)
+save()
+"""
+
+
+@pytest.mark.parametrize("after_s", [0, 1])
+def test_a_save_counts_though_a_sidecar_prints_during_it_and_then_crashes(yard, after_s):
+    spec = job(yard, SIDECAR_PRINTS, f"PROGRAM & PROGRAM $! {after_s} & wait", stop_file="stop")
+    assert kept(tell(yard, spec, hold=True, word="watching")) == "saved"
+
+
+SAVES_THROUGH_A_MAP = """
+if sys.argv[1:]:
+    print("watching", flush=True)
+    while not os.path.exists("begun"):
+        time.sleep(0.02)
+    sys.exit()
+wait()
+with open("state", "w+") as file:
+    file.truncate(9999)
+    with mmap.mmap(file.fileno(), 0) as state:
+        state[:4] = b"half"
+Path("begun").touch()
+while os.path.exists(f"/proc/{os.environ['MONITOR']}"):
+    time.sleep(0.02)
+time.sleep(4)
+1 / 0
+"""
+
+
+def test_a_crash_after_part_of_a_save_through_a_map_gives_no_checkpoint(yard):
+    wrapper = "PROGRAM monitor & MONITOR=$! PROGRAM; exit 0"
+    [runner] = yard.launch_gang(job(yard, SAVES_THROUGH_A_MAP, wrapper, stop_file="stop"))
+    eventually(lambda: "watching" in runner.log(1) and "ready" in runner.log(1))
+    runner.save(1, hold=True)
+    assert fails_its_check(runner)

@@ -1,24 +1,36 @@
-"""A keeper that is started while an older format is in use."""
+"""A job that an earlier release took, and that so has no check."""
 
-import os
-from pathlib import Path
-
+import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import eventually, snapshot
+from tests.runner.harness import eventually, exit_code, refusal
 from tests.runner.test_exit_mode import scripted
+from wattlease.model.jobs import Shard
 
-LINKING = "echo up; until [ -f stop ]; do sleep 0.02; done; echo 7 > step-7; ln -s step-7 state"
+WAITING = "echo up; until [ -f stop ] || [ -f end ]; do sleep 0.02; done; ls"
 
 
-def test_in_format_2_a_gang_keeps_what_a_link_leads_to_though_one_rank_started_later(yard):
-    spec = scripted(LINKING, servers=2)
+def unchecked(servers):
+    spec = scripted(WAITING, servers=servers)
+    return replace(spec, on_exit=replace(spec.on_exit, check=(), saved_codes=(85,)))
+
+
+@pytest.mark.parametrize("in_use", [2, 4, 5])
+def test_a_gang_with_no_check_goes_on_and_is_not_told(yard, in_use):
     gang = [yard.runner("a"), yard.runner("b")]
-    for rank, in_use in enumerate((2, 4)):
-        gang[rank].launch(replace(yard.start(spec, rank), format=in_use))
+    for rank, runner in enumerate(gang):
+        runner.launch(replace(yard.start(unchecked(2), rank), format=in_use))
     for runner in gang:
         eventually(lambda runner=runner: "up" in runner.log(1))
         runner.save(1, hold=True)
-    for runner in gang:
-        state = Path(snapshot(runner, 1).folder, "state")
-        assert (os.path.islink(state), state.read_text()) == (False, "7\n")
+    for name, runner in zip("ab", gang, strict=True):
+        assert "no check" in refusal(runner, 1) and not (yard.work(name) / "stop").exists()
+        (yard.work(name) / "end").touch()
+    assert [exit_code(runner) for runner in gang] == [0, 0]
+
+
+def test_one_that_was_parked_resumes_from_its_checkpoint(yard):
+    runner, start = yard.runner(), replace(yard.start(unchecked(1)), shard=Shard(0, b"", ()))
+    runner.restore_folder(start)
+    runner.launch(start)
+    assert (exit_code(runner), runner.log(1)) == (0, "resumed\n")

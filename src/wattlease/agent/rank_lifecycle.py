@@ -1,5 +1,7 @@
 """The job on one server: starting, saving and stopping its rank as the leader asks."""
 
+from msgspec.structs import replace
+
 from wattlease.model.jobs import ShardKey
 from wattlease.model.leases import Phase
 from wattlease.model.ports import Rank, Runner, SaveError, Shipper, Transfer
@@ -90,7 +92,8 @@ class RankLifecycle:
         replies, rank = tuple(self.replies), self.rank
         self.replies.clear()
         if rank is not None and (rank.exit_code or rank.ended_when_told):
-            return *replies, Failed(rank.token, rank.exit_code, rank.cause[:MAX_CAUSE], rank.ran)
+            cause = rank.cause[:MAX_CAUSE]
+            return *replies, Failed(rank.token, rank.exit_code, cause, rank.ran, rank.hopeless)
         if rank is not None and rank.exit_code is None and self._runner.lacks_room():
             return *replies, LacksRoom(rank.token)
         return replies
@@ -260,6 +263,8 @@ class RankLifecycle:
             self._runner.release()
 
     def _end_save(self, saved: Saved) -> None:
+        if self.rank is not None:
+            saved = replace(saved, rehearsal=self.rank.rehearsal)
         self._saved, self._save = saved, None
         self.replies.append(saved)
         self._drop_upload()

@@ -33,6 +33,10 @@ CALLED_OFF = 1 << 62
 Save = Callable[[Path], object]
 
 
+class SaveRefusedError(Exception):
+    """Its words are the whole cause. It has none if the fault is on another rank."""
+
+
 class Proposal(NamedTuple):
     """What one rank has been asked for. The gang follows the greatest of each field."""
 
@@ -213,7 +217,7 @@ class GangMember:
         failed = self.on_any_rank(bool(cause))
         if self._speaks and not failed:
             cause = _failure(partial(self.links.make_portable, folder))
-            hard_links.detach(folder)
+            cause = cause or _failure(partial(hard_links.detach, folder))
         if failed or cause:
             self.fail(number, cause)
         else:
@@ -257,6 +261,8 @@ def _failure(work: Callable[[], None]) -> str:
         work()
     except (KeyboardInterrupt, SystemExit):
         raise
+    except SaveRefusedError as error:
+        return str(error)
     except BaseException as error:
         return f"{type(error).__name__}: {error}"
     return ""

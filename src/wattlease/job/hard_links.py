@@ -14,7 +14,7 @@ CHUNK_BYTES = 1 << 20
 def detach(home: Path) -> None:
     """Replace each file of ours that also has a name outside `home` with a copy.
 
-    One that cannot be copied stays linked: the program may never change it, and the save is good.
+    Raises `OSError` if one cannot be copied, since the program could then change the checkpoint.
     """
     names: defaultdict[int, list[Path]] = defaultdict(list)
     for parent, _, files in os.walk(home):
@@ -25,14 +25,15 @@ def detach(home: Path) -> None:
                 if own and seen.st_nlink > 1:
                     names[seen.st_ino].append(path)
     for paths in names.values():
-        with suppress(OSError):
-            seen = paths[0].lstat()
-            # The job needs room too.
-            if (
-                seen.st_nlink > len(paths)
-                and 2 * 512 * seen.st_blocks < shutil.disk_usage(home).free
-            ):
-                _replace(paths, home.with_name("copy.draft"), home.with_name("link.draft"))
+        seen = paths[0].lstat()
+        if seen.st_nlink > len(paths):
+            needed, free = 512 * seen.st_blocks, shutil.disk_usage(home).free
+            if 2 * needed > free:  # The job needs room too.
+                raise OSError(
+                    f"{str(paths[0].relative_to(home))!r} is a hard link, and the disk has "
+                    f"{free} bytes free where twice its size is {2 * needed}"
+                )
+            _replace(paths, home.with_name("copy.draft"), home.with_name("link.draft"))
 
 
 def _replace(paths: list[Path], copy: Path, link: Path) -> None:

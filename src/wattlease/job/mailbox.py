@@ -6,6 +6,7 @@ import sys
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
+from typing import Literal
 
 FORMAT = 1
 """Of the orders, the status and a gang's messages. Programs may carry another release's copy."""
@@ -49,7 +50,11 @@ class RankStatus:
     resumed: int = 0
     """The kept checkpoint that the program was given, and may still be reading."""
     ended_when_told: bool = False
-    """An unmodified program is only taken to have finished."""
+    """A keeper from before 0.5 only takes its unmodified program to have finished."""
+    rehearsal: Literal["due", "passed", "failed"] = "due"
+    """What orders to save have shown of an unmodified program."""
+    hopeless: bool = False
+    """The job's description is at fault, so it would fail on any server."""
 
     def __post_init__(self) -> None:
         if max(abs(self.progress_s), abs(self.saved_progress_s)) > MAX_PROGRESS_S:

@@ -2,6 +2,7 @@
 
 import time
 import zlib
+from pathlib import Path
 
 from wattlease.job.links import BEGAN_VARIABLE
 from wattlease.job.mailbox import FOLDER_VARIABLE, FORMAT, MEMORY_VARIABLE
@@ -16,12 +17,12 @@ def gang_port(start: Start, settings: JobSettings) -> int:
     return settings.first_port + 2 * ((zlib.crc32(start.job_id.encode()) + start.token) % pairs)
 
 
-def job_environment(launch: Launch, folder: RankFolder) -> dict[str, str]:
+def job_environment(launch: Launch, folder: RankFolder, work: Path) -> dict[str, str]:
     start = launch.start
     usual = {
         "PATH": "/usr/local/bin:/usr/bin:/bin",
         "LANG": "C.UTF-8",
-        "HOME": str(folder.work),
+        "HOME": str(work),
         "USER": launch.account.name,
         # The names that torch.distributed and its like look for.
         "RANK": str(start.rank),

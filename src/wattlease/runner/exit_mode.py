@@ -1,4 +1,4 @@
-"""Checkpoints for an unmodified program that, when told, writes its files and exits.
+"""Checkpoints for an unmodified program. Only its owner's check says "saved" or "done".
 
 This supervisor runs as the job's user and among the job's processes. So it is frozen with them,
 and a link in the working folder leads nowhere that the job could not go itself.
@@ -11,240 +11,269 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path, PurePath
 
-from wattlease.job.attendance import GangMember, Proposal
+from wattlease.job.attendance import GangMember, SaveRefusedError
 from wattlease.job.mailbox import say
-from wattlease.model.jobs import ExitCheckpoint, JobSpec, signal_named
+from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec, Rehearsal, signal_named
 from wattlease.model.tasks import Start
-from wattlease.runner import habits, outcomes
-from wattlease.runner.folders import KEEPER_LOST
-from wattlease.runner.kept_files import KeptFiles, Stamps
-from wattlease.runner.outcomes import EarlierAnswers, Next, Sequel
+from wattlease.runner.check import DONE, NONE, Check, Reading, objection
+from wattlease.runner.folders import CANNOT_START, CHECK_FAILED, KEEPER_LOST
+from wattlease.runner.kept_files import KeptFiles
 from wattlease.runner.room import declared_bytes
-from wattlease.runner.taken_files import only_logged, put_back, taken
-from wattlease.runner.telling import WRITER_PATIENCE_S, HowToTell, Telling
-from wattlease.runner.tracebacks import Tracebacks
-from wattlease.runner.unmodified import AwakeClock, ProcessTree
+from wattlease.runner.telling import DEADLINE_S, Telling, remove_stop_file
+from wattlease.runner.unmodified import AwakeClock, ProcessTree, expects, is_shell
 
-HANDLER_PATIENCE_S = 30.0
-"""How long an order waits for a starting program to be ready, before it is answered "no"."""
-LONGER = 30
-"""Each further order that gives no file makes it wait this many times longer before the next."""
+STARTING_S = REHEARSAL_S / 2
+"""A program that is this young may have no handler yet, and no new work to save."""
 FORKING_S = 0.3
 """A script that is this young may be about to start its program."""
 REORDER_S = 8.0
 """A failed save is ordered again after 3 s, or by a new leader about 5 s after the old one died."""
-NO_FORMAT = 256
-"""Above every format. A meeting gives the greatest value, so formats are counted down from here."""
-SAVES_WHEN_TOLD = ".wattlease-saves-when-told"
-"""An empty file in a rank's checkpoint, which the next instance takes out of the working folder."""
 
 
 class ExitMode:
-    def __init__(self, start: Start, environment: dict[str, str], tracebacks: Tracebacks) -> None:
-        self._start, self._environment, self._tracebacks = start, environment, tracebacks
+    """Every rank of a gang takes the same path through the calls that are meetings."""
+
+    def __init__(self, start: Start, environment: dict[str, str]) -> None:
+        self._start, self._environment = start, environment
         self._rule = rule = checked_rule(start.spec)
-        number = signal_named(rule.signal) if rule.signal else None
-        self._order = HowToTell(rule, number, start.spec.pause_s)
+        self._signal = signal_named(rule.signal) if rule.signal else None
         self._member = GangMember(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"}, 0.0)
-        self._files = KeptFiles(rule, self._member.mailbox.work, self._member.links)
+        self._files = KeptFiles(rule, Path.cwd(), self._member.links)
         self._clock = AwakeClock()
-        self._format = start.format or NO_FORMAT - 1
-        """The oldest in which a rank of the gang was started. Its keepers' protocol is followed."""
-        self._history = EarlierAnswers(has_files=start.shard is not None)
-        with suppress(OSError):
-            os.unlink(SAVES_WHEN_TOLD)
-            self._history.saves_when_told = True
-        self._finished = self._waited = False
-        self._at_start: Stamps = {}
+        self._read = Check(rule.check, environment, self._clock).read
+        self._program = ProcessTree((), environment, self._clock)
+        self._floor = NONE
+        """The progress of the newest checkpoint that this rank was given, or has handed over."""
+        self._listeners: set[str] = set()
+        """Those that had handlers when an order last brought progress."""
+        self._too_few: set[str] | None = None
+        """Those that had handlers, if the last order came too soon to show anything."""
         self._last_exit = 0
-        """The first order that was answered with the files from which the program was started."""
-        self._launch(rule.resume if start.shard is not None else start.spec.command)
+        """The order at which the program was last stopped, if its files were handed over."""
+        self._note(start.rehearsal)
 
     def run(self) -> int:
         """Run the program, and again after each checkpoint, until it really ends."""
-        while not (code := 0 if self._finished else self._program.poll()):
-            proposal = self._member.agree(extra=(code is None) * (NO_FORMAT - self._format))
+        if refusal := self._begin():
+            return refusal
+        while not (code := self._program.poll()):
+            proposal = self._member.agree(extra=code is None)
             if not proposal.extra:
                 return 0
-            self._format = min(self._format, NO_FORMAT - proposal.extra)
-            if proposal.save and self._is_adrift():
-                return KEEPER_LOST
-            if not proposal.save or not (telling := self._prepare(proposal)):
+            if not proposal.save:
                 self._clock.sleep()
-            elif (code := self._checkpoint(telling, proposal.save)) is not None:
-                break
-        if code and code != KEEPER_LOST:
-            self._store_last_exit()
+            elif failure := self._lost_folder() or self._answer(proposal.save):
+                return failure
+        self._store_last_exit()
         return code
 
-    @property
-    def _progress_s(self) -> float:
-        return self._start.progress_s + self._clock.slept_s
+    def _begin(self) -> int:
+        restored = self._start.shard is not None
+        if not self._rule.check:
+            self._launch(self._rule.resume if restored else self._start.spec.command)
+            return 0
+        reading = self._read(Path.cwd())
+        if not reading.ran or (restored and reading.fault):
+            say(f"its check {reading}")
+            return CHECK_FAILED if reading.ran else CANNOT_START
+        if restored:
+            self._floor = reading.progress
+            self._go_on(reading, gang_has_state=True)
+        elif reading.progress > NONE:
+            self._member.status = replace(self._member.status, hopeless=True)
+            self._member.report(waiting=False)
+            say(f"its check {reading} in an empty folder, so it does not look at the job's files")
+            return CHECK_FAILED
+        else:
+            self._launch(self._start.spec.command)
+        return 0
+
+    def _go_on(self, reading: Reading, gang_has_state: bool) -> None:
+        if reading.progress == DONE:
+            self._launch(())
+        elif reading.is_number or (gang_has_state and not self._rule.independent):
+            self._launch(self._rule.resume)
+        else:
+            self._launch(self._start.spec.command)
 
     def _launch(self, command: tuple[str, ...]) -> None:
-        if self._rule.stop_file:
-            with suppress(OSError):
-                os.unlink(self._rule.stop_file)
-        self._at_start, self._waited = self._files.stamps(), False
+        remove_stop_file(self._rule)
         self._program = ProcessTree(command, self._environment, self._clock)
 
-    def _prepare(self, proposal: Proposal) -> Telling | None:
-        """Whatever can be known to fail is refused now, while no rank has been stopped."""
-        cause, telling = "", None
+    def _note(self, rehearsal: Rehearsal) -> None:
+        self._rehearsal = rehearsal
+        self._member.status = replace(self._member.status, rehearsal=rehearsal)
+
+    def _answer(self, number: int) -> int:
+        """Gives the rank's exit code, if it fails here.
+
+        Whatever can be known to fail is refused first, while no rank has been stopped.
+        """
+        member, cause, ready = self._member, "", False
+        tells = self._rule.can_be_told and self._rehearsal != "failed"
         try:
-            telling = self._telling(proposal.save)
+            self._require_savable(number)
+            ready = not tells or self._is_ready()
         except Exception as error:  # No error of ours may cost the program its life.
             cause = str(error) or repr(error)
-        if self._format == 2:  # A keeper of 0.2.0 has one round here.
-            if cause:
-                self._member.fail(proposal.save, cause)
-        elif self._member.on_any_rank(bool(cause)):
-            self._member.fail(proposal.save, cause)
-            return None
-        return None if self._member.on_any_rank(telling is None) else telling
+        if member.on_any_rank(bool(cause)):
+            member.fail(number, cause)
+        elif member.on_any_rank(not ready):
+            self._clock.sleep()
+        elif tells:
+            return self._stop_and_save(number)
+        else:
+            self._hand_over(None)
+        return 0
 
-    def _telling(self, number: int) -> Telling | None:
-        """None while the program is not ready. Raises if it should not be told at all."""
-        program = self._program
-        if program.poll() is not None:
-            raise ValueError("a rank has ended, so there is no whole gang to resume")
-        self._require_hope()
-        if not self._is_ready():
-            return None
-        folder = Path(self._rule.stop_file or ".").parent
-        if not os.access(folder, os.W_OK | os.X_OK):
-            raise ValueError(f"the stop file cannot be made in {str(folder)!r}")
+    def _require_savable(self, number: int) -> None:
+        if not self._rule.check:
+            raise ValueError("it was submitted with no check, so it is never told to save")
         self._member.discard_checkpoints(before=number)
+        if self._program.poll() is not None and self._read(Path.cwd()).progress != DONE:
+            raise ValueError("a rank has ended, and its check does not print done")
         # Until it has written its files, only its description says how large they are.
-        self._files.check(0 if self._history.has_files else declared_bytes(self._start.spec))
-        return Telling(self._order, program, self._files, self._at_start, self._clock)
+        self._files.check(declared_bytes(self._start.spec) if self._floor == NONE else 0)
 
-    def _require_hope(self) -> None:
-        """One that only saves by itself must be left to get there. Rank 0 speaks for its gang."""
-        again = self._history.fileless - 1
-        early = again > 0 and self._program.age_s < HANDLER_PATIENCE_S * LONGER**again
-        if early and (self._start.rank == 0 or self._history.gone) and self._has_no_news():
-            names = ", ".join(self._rule.files)
-            raise ValueError(f"it is left to run until it has written a file that matches {names}")
+    def _is_starting(self) -> bool:
+        return self._program.age_s < STARTING_S + self._start.spec.pause_s
 
     def _is_ready(self) -> bool:
         """Until the program has set its handler, the signal would kill it."""
-        program, history, number = self._program, self._history, self._order.signal
-        patient = program.age_s < HANDLER_PATIENCE_S
-        if number is not None:
-            processes = program.processes()
-            counts = self._order.handlers(processes)
-            deaf = history.too_few is not None and counts <= history.too_few
-            # A shell with a trap on its exit seems to catch the signal, before it does and after.
-            if not patient and history.killed_among is not None:
-                deaf &= history.killed_among >= {each.name for each in processes}
-            if deaf or not habits.expects(program.pid, number):
-                if not patient:
-                    raise ValueError(f"the program has no handler for {self._rule.signal}")
-                self._waited = True
-                return False
-            # A wrapper has its trap long before the program that it passes the signal on to.
-            forking = program.age_s < FORKING_S and habits.is_shell(program.pid)
-            if forking or (patient and not history.listeners <= {name for name, _ in counts}):
-                return False
-        return not (patient and history.told_in_vain and self._has_no_news())
+        program, starting = self._program, self._is_starting()
+        if program.poll() is not None:
+            return True
+        folder = Path(self._rule.stop_file or ".").parent
+        if not os.access(folder, os.W_OK | os.X_OK):
+            raise ValueError(f"the stop file cannot be made in {str(folder)!r}")
+        if self._signal is not None and not expects(program.pid, self._signal):
+            if not starting:
+                raise ValueError(f"the program has no handler for {self._rule.signal}")
+            return False
+        if not starting:
+            return True
+        listeners = program.listeners(self._signal)
+        if self._too_few is not None and listeners <= self._too_few:
+            return False
+        # A wrapper has its trap long before the program that it passes the signal on to.
+        forking = self._signal and program.age_s < FORKING_S and is_shell(program.pid)
+        return not forking and self._listeners <= listeners
 
-    def _has_no_news(self) -> bool:
-        stamps = self._files.stamps()
-        return (
-            only_logged(self._at_start, stamps) if self._history.gone else stamps == self._at_start
-        )
-
-    def _gone_file(self) -> str:
-        """A resume may rename or unpack its file, and what is left is then no checkpoint."""
-        stamps, work = self._files.stamps(), self._member.mailbox.work
-        if not only_logged(self._at_start, stamps):
-            return ""
-        match taken(self._at_start, stamps, work):
-            case [name] if put_back(name, self._at_start[name], stamps, work):
-                pass
-            case [name, *_]:
-                return os.path.relpath(name, work)
-        return self._history.gone
-
-    def _checkpoint(self, telling: Telling, number: int) -> int | None:
-        """Gives the rank's exit code, if it ends here."""
-        young = self._waited or self._program.age_s < outcomes.YOUNG_S
-        answer = telling.carry_out(self._newest_order, self._tracebacks)
-        if self._is_adrift():
-            return KEEPER_LOST
-        if answer.failure:
-            return answer.failure
-        self._history.gone = self._gone_file()
-        outcome = Sequel(self._order, telling, answer, self._history, young)
-        step, cause = outcome.settle(self._member.agree(extra=outcome.vote).extra)
-        if step in (Next.END, Next.FAIL):
-            say(cause)
-            self._member.status = replace(self._member.status, ended_when_told=step is Next.END)
-            self._member.report(waiting=False)
-            return 0 if step is Next.END else self._order.signal_code or 1
-        self._last_exit = 0 if cause else self._last_exit if answer.unready else number
-        self._member.attend(self._member.agree(), partial(self._copy, cause), self._progress_s)
-        if self._is_adrift():
-            return KEEPER_LOST
-        self._finished = step is Next.WAIT
-        # With a mistyped `--file`, what it has just saved is there under another name.
-        again = step is Next.AGAIN and not answer.unready
-        if step is Next.RESUME or (again and self._files.others_written(telling.at_ns)):
-            self._launch(self._rule.resume)
-        elif step is Next.AGAIN:
-            self._launch(self._program.command)
-        return None
-
-    def _newest_order(self) -> int:
-        with suppress(OSError, ValueError):
-            return self._member.mailbox.read_orders().save
+    def _stop_and_save(self, number: int) -> int:
+        member, rule, read = self._member, self._rule, partial(self._read, Path.cwd())
+        pause_s, starting = self._start.spec.pause_s, member.on_any_rank(self._is_starting())
+        telling = Telling(rule, pause_s, self._program, member, read, self._floor, self._clock)
+        finishing = telling.running and telling.before == DONE
+        if member.on_any_rank(finishing) or not member.on_any_rank(telling.running):
+            member.fail(number, "its check prints done, so it is left to end" * finishing)
+            return 0
+        telling.tell()
+        if not telling.await_first():
+            self._outlast(telling)
+        telling.await_all()
+        if lost := self._lost_folder():
+            return lost
+        reading = read()
+        if cause := objection(reading, self._floor, rule.independent, member):
+            say(f"it was told to save and exited with {self._program.poll()}, but {cause}")
+            return CHECK_FAILED  # The other ranks wait at the next meeting, until they are stopped.
+        if not member.on_any_rank(reading.progress != DONE):
+            self._launch(())
+            return 0
+        if advanced := telling.brought_progress(reading):
+            self._listeners, self._too_few = telling.listeners, None
+        elif starting and self._rehearsal != "failed" and not telling.cut_short:
+            self._too_few = telling.listeners if self._rehearsal == "due" else None
+        else:
+            self._give_up_telling()
+        has_state = member.on_any_rank(reading.is_number)
+        self._hand_over(reading, advanced)
+        self._last_exit = member.status.saved if member.status.saved >= number else 0
+        if lost := self._lost_folder():
+            return lost
+        self._go_on(reading, has_state)
         return 0
 
-    def _copy(self, refusal: str, folder: Path) -> None:
-        if refusal:
-            raise ValueError(refusal)
-        if self._history.saves_when_told:
-            (folder / SAVES_WHEN_TOLD).touch()
-        (self._files.copy_plainly if self._format == 2 else self._files.copy)(folder)
+    def _outlast(self, telling: Telling) -> None:
+        """It has not heard the order, and runs on. Should it still obey, the check decides."""
+        self._give_up_telling()
+        while not telling.has_any_ended():
+            self._hand_over(None)
+            self._clock.sleep()
+        telling.renew_deadline()
+
+    def _give_up_telling(self) -> None:
+        if self._rehearsal != "failed":
+            say("the order to save brought no new progress, so the job is never told again")
+        self._note("failed")
+
+    def _hand_over(self, stopped_at: Reading | None, advanced: bool = False) -> None:
+        """Answer the orders that stand. With no reading, the program runs on meanwhile."""
+        if (proposal := self._member.agree()).save:
+            progress_s = self._start.progress_s + self._clock.slept_s
+            self._member.attend(proposal, partial(self._copy, stopped_at, advanced), progress_s)
+
+    def _copy(self, stopped_at: Reading | None, advanced: bool, folder: Path) -> None:
+        member, error, reading = self._member, None, Reading()
+        proven = advanced or self._rehearsal == "passed"
+        if member.agree().hold and not (stopped_at and proven and self._rehearsal != "failed"):
+            raise SaveRefusedError("no order to save has brought new progress, so it cannot move")
+        try:
+            self._files.copy(folder, running=stopped_at is None)
+            reading = self._read(folder)
+        except Exception as raised:
+            error = raised
+        if member.on_any_rank(error is not None):
+            raise error or SaveRefusedError
+        cause = objection(reading, self._floor, self._rule.independent, member)
+        if stopped_at and reading != stopped_at:
+            cause = f"its check {stopped_at}, but on a copy of the kept files it {reading}"
+        if member.on_any_rank(bool(cause)):
+            if stopped_at and self._rehearsal == "due":
+                self._note("failed")
+            raise SaveRefusedError(cause)
+        if not member.on_any_rank(reading.is_number):
+            raise SaveRefusedError("its check finds no saved progress yet")
+        if advanced and self._rehearsal == "due":
+            self._note("passed")
+        self._floor = reading.progress
 
     def _store_last_exit(self) -> None:
         """A rank's end ends its upload. Yet it may have failed only because we resumed it.
 
-        While its files are as it left them, a job of one server answers further orders with them.
+        While its files pass the check, a job of one server answers further orders with them.
         """
         member, clock = self._member, self._clock
         self._program.kill()
-        intact = self._start.spec.servers == 1 and self._files.stamps() == self._at_start
         began_s = asked_s = clock.now_s
-        while self._last_exit and clock.now_s < began_s + WRITER_PATIENCE_S:
+        while self._last_exit and clock.now_s < began_s + DEADLINE_S:
             orders = member.mailbox.read_orders()
             if orders.acknowledged >= self._last_exit:
                 return
             if orders.save and orders.save == member.status.saved:
                 asked_s = clock.now_s
                 member.report(waiting=True)
-            elif not intact or clock.now_s > asked_s + REORDER_S:
+            elif self._start.spec.servers > 1 or clock.now_s > asked_s + REORDER_S:
                 return
-            elif (proposal := member.agree()).save:
-                member.attend(proposal, partial(self._copy, ""), member.status.saved_progress_s)
+            elif member.agree().save:
+                self._hand_over(self._read(Path.cwd()))
             clock.sleep()
 
-    def _is_adrift(self) -> bool:
-        """With its folder replaced it would seem to have finished, or would resume from nothing."""
+    def _lost_folder(self) -> int:
+        """With its folder replaced it would resume from nothing."""
         with suppress(OSError):
             if os.path.samefile(".", self._member.mailbox.work):
-                return False
+                return 0
         self._program.kill()
         say("its working folder is gone, so it goes back to its last checkpoint")
-        return True
+        return KEEPER_LOST
 
 
 def checked_rule(spec: JobSpec) -> ExitCheckpoint:
     """The spec's `on_exit`, or `ValueError` if it cannot be followed."""
     rule = spec.on_exit
-    if rule is None or not (rule.signal or rule.stop_file):
-        raise ValueError("checkpoint = exit needs on_exit with a signal or a stop file")
+    if rule is None:
+        raise ValueError("checkpoint = exit needs on_exit")
     if spec.pause == "step":
         raise ValueError("an unmodified program has no steps to pause between: use freeze or never")
     for name in (*rule.files, rule.stop_file or "."):

@@ -83,6 +83,8 @@ class Instance:
             pattern=self._slices.pattern if self._slices else None,
             cause=folder.last_words(exit_code) if exit_code else "",
             ended_when_told=exit_code == 0 and status.ended_when_told,
+            rehearsal=status.rehearsal,
+            hopeless=status.hopeless,
             awaits_verdict=status.waiting and not paused and 0 < orders.save == status.saved,
         )
 

@@ -6,7 +6,6 @@ import shutil
 import stat
 from collections.abc import Iterator
 from contextlib import suppress
-from math import inf
 from pathlib import Path
 
 from wattlease.job.links import LinkRules
@@ -15,24 +14,8 @@ from wattlease.system.sparse import BLOCK_BYTES, data_spans
 
 SPARE_BYTES = 64 << 10
 """With less room than this, not even a program that has no files yet is told to write them."""
-
-Stamp = tuple[int, int, int]
-"""What changes when a file is written: its inode, time and size."""
-Stamps = dict[str, Stamp]
-"""By full path."""
-
-
-def changed(before: Stamps, after: Stamps) -> set[str]:
-    return {name for name, stamp in after.items() if before.get(name) != stamp}
-
-
-def gained_lines(path: str, was: Stamp | None, now: Stamp, most_bytes: float = inf) -> bool:
-    """Whether the file had whole lines, and only has more of them."""
-    if was is None or was[0] != now[0] or not 0 < was[2] < now[2] < was[2] + most_bytes:
-        return False
-    with suppress(OSError), open(path, "rb") as file:
-        return all(os.pread(file.fileno(), 1, size - 1) == b"\n" for size in (was[2], now[2]))
-    return False
+COPY_TRIES = 3
+"""Of files that the program may be writing. The leader orders the save again in any case."""
 
 
 class KeptFiles:
@@ -40,26 +23,6 @@ class KeptFiles:
         self._rule, self._links = rule, links
         self._work = work
         self._stop_file = work / (rule.stop_file or "")
-
-    def stamps(self) -> Stamps:
-        """Links are followed here: a program may write through one to shared storage."""
-        found = self._found()
-        beyond = [x for x in self._matches() if str(x) not in found or os.path.islink(x)]
-        beyond += [file for path in beyond for file in _files_under(path)]
-        beyond += [Path(path) for path, seen in found.items() if stat.S_ISLNK(seen.st_mode)]
-        for path in set(beyond) - {self._stop_file}:
-            with suppress(OSError):  # The running program has just replaced it.
-                found[str(path)] = path.stat()
-        files = ((path, seen) for path, seen in found.items() if stat.S_ISREG(seen.st_mode))
-        return {path: (seen.st_ino, seen.st_mtime_ns, seen.st_size) for path, seen in files}
-
-    def others_written(self, since_ns: int) -> bool:
-        """Whether anything in the working folder has been, by the calendar."""
-        for path in set(_files_under(self._work)) - {self._stop_file}:
-            with suppress(OSError):
-                if path.lstat().st_mtime_ns >= since_ns:
-                    return True
-        return False
 
     def check(self, expected_bytes: int) -> None:
         """Raise `OSError` or `ValueError` if the files could not be written, or not be kept."""
@@ -75,8 +38,26 @@ class KeptFiles:
         if (free := shutil.disk_usage(self._work).free) < needed:
             raise OSError(f"the disk has {free} bytes free, and a copy of the files needs {needed}")
 
-    def copy(self, folder: Path) -> None:
-        found = sorted(self._found().items())  # Folders come before what is in them.
+    def copy(self, folder: Path, running: bool) -> None:
+        """Of a `running` program, only files that all stood still while they were copied."""
+        for _ in range(COPY_TRIES):
+            found, error = self._found(), None
+            try:
+                self._copy(folder, found)
+            except OSError as raised:
+                error = raised
+            before, after = _stamps(found), _stamps(self._found() if running else found)
+            if before == after:
+                if error:
+                    raise error
+                return
+            shutil.rmtree(folder)
+            folder.mkdir()
+        name = min(path for path, _ in before.items() ^ after.items())
+        raise OSError(f"{os.path.relpath(name, self._work)!r} kept changing while it was copied")
+
+    def _copy(self, folder: Path, files: dict[str, os.stat_result]) -> None:
+        found = sorted(files.items())  # Folders come before what is in them.
         copies = [(path, f"{folder}{path.removeprefix(str(self._work))}", x) for path, x in found]
         first_names: dict[int, str] = {}
         for path, copy, seen in copies:
@@ -88,13 +69,6 @@ class KeptFiles:
             os.utime(copy, ns=(seen.st_atime_ns, seen.st_mtime_ns), follow_symlinks=False)
             if not stat.S_ISLNK(seen.st_mode):
                 os.chmod(copy, stat.S_IMODE(seen.st_mode))
-
-    def copy_plainly(self, folder: Path) -> None:
-        """Format 2's archive holds no links, so each becomes a copy of what it leads to."""
-        for path in self.stamps():
-            copy = folder / os.path.relpath(path, self._work)
-            copy.parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy2(path, copy)
 
     def _make(self, path: str, copy: str, seen: os.stat_result) -> None:
         if stat.S_ISDIR(seen.st_mode):
@@ -151,9 +125,10 @@ class KeptFiles:
         return [self._work / each for each in path.relative_to(self._work).parents[-2::-1]]
 
 
-def _files_under(folder: Path) -> list[Path]:
-    """What cannot be entered has none."""
-    return [Path(parent, name) for parent, _, names in os.walk(folder) for name in names]
+def _stamps(found: dict[str, os.stat_result]) -> dict[str, tuple[int, int, int]]:
+    """What changes when a file is written. A folder's time also shows files that are not kept."""
+    files = ((path, seen) for path, seen in found.items() if not stat.S_ISDIR(seen.st_mode))
+    return {path: (seen.st_ino, seen.st_mtime_ns, seen.st_size) for path, seen in files}
 
 
 def _copy_content(path: str, copy: str, size: int) -> None:

@@ -1,10 +1,8 @@
 """Processes, as /proc shows them. Any of them may end while we look."""
 
 import ctypes
-import fcntl
 import os
 import signal
-import struct
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
@@ -12,9 +10,6 @@ from typing import NamedTuple
 
 # Called by number, since Python built against old headers, as conda's is, has neither.
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
-_PIDFD_GET_INFO, _INFO_EXIT = 0xC040FF0B, 1 << 3
-_INFO = struct.Struct("Q52xi")
-"""Of `struct pidfd_info`: the mask, and the wait status."""
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -136,14 +131,6 @@ def open_handle(process: Process) -> int | None:
 def send_to(handle: int, number: signal.Signals) -> None:
     with suppress(ProcessLookupError, PermissionError):
         _system_call(_PIDFD_SEND_SIGNAL, handle, number, 0, 0)
-
-
-def wait_status(handle: int) -> int | None:
-    """How a process ended, once its parent has collected it. Linux tells this from 6.15 on."""
-    with suppress(OSError):
-        mask, status = _INFO.unpack(fcntl.ioctl(handle, _PIDFD_GET_INFO, _INFO.pack(_INFO_EXIT, 0)))
-        return int(status) if mask & _INFO_EXIT else None
-    return None
 
 
 def _system_call(*words: int) -> int:

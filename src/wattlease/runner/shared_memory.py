@@ -14,15 +14,12 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 
 def make_private(job_uid: int) -> None:
     """Where this process may not make namespaces, as in a container, it stays as it is."""
-    if not FOLDER.is_dir() or _LIBC.unshare(CLONE_NEWNS | CLONE_NEWIPC) != 0:
-        return
-    # What the server mounts later, such as an automounted share, still reaches the job.
-    if not _mount("none", "/", MS_REC | MS_SLAVE):
+    if not (FOLDER.is_dir() and own_mounts(CLONE_NEWNS | CLONE_NEWIPC)):
         return
     shared = os.open(FOLDER, os.O_RDONLY | os.O_DIRECTORY)
     disk = os.statvfs(shared)
     options = f"mode=1777,size={disk.f_blocks * disk.f_frsize}"
-    if _mount("tmpfs", str(FOLDER), MS_NOSUID | MS_NODEV, "tmpfs", options):
+    if mount("tmpfs", str(FOLDER), MS_NOSUID | MS_NODEV, "tmpfs", options):
         for entry in os.scandir(shared):
             with suppress(OSError):  # It has just been deleted.
                 _show(entry, shared, job_uid)
@@ -35,9 +32,14 @@ def _show(entry: os.DirEntry[str], shared: int, job_uid: int) -> None:
         return
     place = FOLDER / entry.name
     place.mkdir() if entry.is_dir() else place.touch()
-    _mount(f"/proc/self/fd/{shared}/{entry.name}", str(place), MS_BIND | MS_REC)
+    mount(f"/proc/self/fd/{shared}/{entry.name}", str(place), MS_BIND | MS_REC)
 
 
-def _mount(source: str, target: str, flags: int, kind: str = "", options: str = "") -> bool:
+def own_mounts(namespaces: int) -> bool:
+    """What the server mounts later, such as an automounted share, still reaches the job."""
+    return _LIBC.unshare(namespaces) == 0 and mount("none", "/", MS_REC | MS_SLAVE)
+
+
+def mount(source: str, target: str, flags: int, kind: str = "", options: str = "") -> bool:
     names = map(os.fsencode, (source, target, kind))
     return bool(_LIBC.mount(*names, ctypes.c_ulong(flags), options.encode()) == 0)

@@ -5,7 +5,7 @@ import signal
 import subprocess
 import time
 from contextlib import suppress
-from typing import NamedTuple
+from pathlib import Path
 
 from wattlease.job.attendance import POLL_S
 from wattlease.job.mailbox import say
@@ -13,10 +13,26 @@ from wattlease.runner import procfs
 from wattlease.runner.folders import CANNOT_START
 from wattlease.runner.procfs import Process
 
+SHELLS = ("sh", "bash", "dash", "ash", "ksh", "ksh93", "zsh", "csh", "tcsh", "busybox")
+
 
 def shell_code(return_code: int) -> int:
     """A death by signal as a shell reports it."""
     return return_code if return_code >= 0 else 128 - return_code
+
+
+def expects(pid: int, number: signal.Signals) -> bool:
+    status = procfs.status(pid)
+    caught, blocked = (int(status.get(name, ["0"])[0], 16) for name in ("SigCgt", "SigBlk"))
+    # Blocking one signal means waiting for it. Shells block them all for a moment, to fork.
+    awaited = 0 if blocked >> (signal.SIGSEGV - 1) & 1 else blocked
+    return bool((caught | awaited) >> (number - 1) & 1)
+
+
+def is_shell(pid: int) -> bool:
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/exe").readlink().name.removesuffix(" (deleted)") in SHELLS
+    return False
 
 
 class AwakeClock:
@@ -34,26 +50,21 @@ class AwakeClock:
         self.slept_s += seconds
 
 
-class End(NamedTuple):
-    code: int
-    orphan: bool
-    """If not, its parent was there to act on the code."""
-
-
 class ProcessTree:
     def __init__(
         self, command: tuple[str, ...], environment: dict[str, str], clock: AwakeClock
     ) -> None:
-        self.command = command
+        """With no command, it stands for a program that has finished."""
         self.pid = 0
-        self.ends: dict[int, End] = {}
-        """By pid, of orphans and watched processes."""
         self.gone = False
         """No process is left, of any generation."""
         self._clock = clock
         self._started_s = clock.now_s
-        self._code: int | None = None
-        self._watched: dict[int, int] = {}
+        self._code: int | None = None if command else 0
+        if command:
+            self._start(command, environment)
+
+    def _start(self, command: tuple[str, ...], environment: dict[str, str]) -> None:
         try:
             # Its own group spares us from `kill 0`. It must not lead it, or `setsid` would fail.
             with subprocess.Popen(("/bin/sh", "-c", ""), process_group=0) as leader:
@@ -71,35 +82,37 @@ class ProcessTree:
         """The first process's exit code."""
         try:
             while (ended := os.waitpid(-1, os.WNOHANG))[0]:
-                pid, code = ended[0], shell_code(os.waitstatus_to_exitcode(ended[1]))
-                if pid == self.pid and self._code is None:
+                if ended[0] == self.pid and self._code is None:
+                    code = shell_code(os.waitstatus_to_exitcode(ended[1]))
                     self._first.returncode = self._code = code
-                else:
-                    self.ends[pid] = End(code, orphan=True)
         except ChildProcessError:
             self.gone = True
-        for pid, handle in self._watched.items():
-            if pid not in self.ends and (status := procfs.wait_status(handle)) is not None:
-                self.ends[pid] = End(shell_code(os.waitstatus_to_exitcode(status)), orphan=False)
         return self._code
-
-    def watch(self, processes: list[Process]) -> None:
-        """Learn how these end, though their parents may hide it. Earlier ends are forgotten."""
-        self.ends.clear()
-        while self._watched:
-            os.close(self._watched.popitem()[1])
-        for process in processes:
-            with suppress(OSError):
-                if (handle := procfs.open_handle(process)) is not None:
-                    self._watched[process.pid] = handle
 
     def processes(self) -> list[Process]:
         """Parents first."""
         return procfs.descendants([os.getpid()], procfs.everything())
+
+    def listeners(self, number: signal.Signals | None) -> set[str]:
+        """The names of the programs that have a handler for this signal.
+
+        A shell with a trap on its exit seems to have one for every signal, so shells do not count.
+        """
+        if number is None:
+            return set()
+        others = (each for each in self.processes() if not is_shell(each.pid))
+        return {each.name for each in others if expects(each.pid, number)}
+
+    def await_gone(self, most_s: float) -> None:
+        until_s = self._clock.now_s + most_s
+        while self._clock.now_s < until_s:
+            self._clock.sleep()
+            self.poll()
+            if self.gone:
+                return
 
     def kill(self) -> None:
         while not self.gone:
             procfs.send(self.processes(), signal.SIGKILL)
             self._clock.sleep()
             self.poll()
-        self.watch([])

@@ -11,7 +11,7 @@ from wattlease.model.jobs import ExitCheckpoint, JobSpec
 UNMODIFIED = {
     "command": ("solver",),
     "checkpoint": "exit",
-    "on_exit": ExitCheckpoint(("state",), ("solver", "--resume"), signal="USR1"),
+    "on_exit": ExitCheckpoint(("state",), ("solver", "--resume"), signal="USR1", check=("check",)),
 }
 
 

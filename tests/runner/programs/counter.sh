@@ -13,3 +13,4 @@ while [ "$count" -lt "$1" ]; do
     sleep 0.02
 done
 echo "result $count"
+touch done

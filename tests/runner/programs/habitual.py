@@ -41,6 +41,12 @@ def save(folder):
     write(folder / "second")
 
 
+if sys.argv[1:] == ["check"]:
+    steps = [
+        Path(name).read_text() if Path(name).exists() else "none" for name in ("first", "second")
+    ]
+    print("done" if Path("done").exists() else steps[0] if steps[0] == steps[1] else "torn")
+    sys.exit()
 time.sleep(1.5 * ("slow start" in habits))
 job = Job() if "api" in habits else None
 source = Path() if job is None else job.restore_folder
@@ -65,3 +71,4 @@ while not (results / "end").exists():
         job.progress(step)
     say("step", step)
 say("finished", step)
+Path("done").touch()

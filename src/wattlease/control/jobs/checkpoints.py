@@ -17,7 +17,7 @@ from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.power.governor import Governor
-from wattlease.ledger.entries import JobCheckpointed, JobStaying, SavesFailing
+from wattlease.ledger.entries import JobCheckpointed, JobStaying, Rehearsed, SavesFailing
 from wattlease.ledger.records import JobRecord
 from wattlease.model.copies import first_number
 from wattlease.model.jobs import Manifest
@@ -153,6 +153,7 @@ class Checkpoints:
         self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
 
     def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
+        self._note_rehearsal(server, saved)
         attempt = self.attempts.get(int(self.allocations.number[server]))
         if attempt is None or (attempt.token, attempt.number) != (saved.token, saved.number):
             self._explain(server, saved)
@@ -168,6 +169,14 @@ class Checkpoints:
         attempt.saved[server] = saved
         if len(attempt.saved) == len(attempt.servers):
             self._log(attempt, now)
+
+    def _note_rehearsal(self, server: int, saved: Saved) -> None:
+        job = self.allocations.job_on(server)
+        if job is None or job.token != saved.token or job.spec.on_exit is None:
+            return
+        if saved.rehearsal not in ("due", job.rehearsal) and not job.is_never_told:
+            change = Rehearsed(job.number, job.token, saved.rehearsal == "passed")
+            self.decisions.decide(change, change)
 
     def lacks_room(self, server: int, token: int) -> None:
         """A save under way takes room itself, and will soon show whether there is enough."""
@@ -202,7 +211,7 @@ class Checkpoints:
             if job.number in self.attempts or job.number in self.decisions:
                 continue
             servers = self.allocations.servers_of[job.number]
-            if job.why == "parked" and not needed(snapshot, servers[0]):
+            if job.is_never_told or (job.why == "parked" and not needed(snapshot, servers[0])):
                 self.decisions.decide(job.number, JobStaying(job.number, job.token))
             elif stores and not unfit[servers[0]] and self._not_before[servers[0]] <= now:
                 self._begin(job, now)
@@ -219,6 +228,9 @@ class Checkpoints:
         requested = self._requested_token == allocations.token
         # Under a limit, or while jobs wait for their restores, it waits one more period.
         wanted = requested | (overdue_s > (allocations.checkpoint_every_s if limited else 0))
+        # A rehearsal does not, since a program that fails it loses all that it has not saved.
+        rehearsing = allocations.unrehearsed & (overdue_s > 0)
+        wanted |= rehearsing
         wanted &= ~(
             unfit
             | self._attempting
@@ -230,7 +242,7 @@ class Checkpoints:
         heads = heads[self._routine_after[heads] <= now]
         if not len(heads) or len(self.copy_manager.choose(now)) < 2:
             return
-        heads = heads[np.lexsort((-overdue_s[heads], ~requested[heads]))]
+        heads = heads[np.lexsort((-overdue_s[heads], ~rehearsing[heads], ~requested[heads]))]
         flying = self._flying(now)
         room_gb = ROUTINE_S * self.inventory.site.storage_gb_per_s
         room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
@@ -238,7 +250,7 @@ class Checkpoints:
         heads = heads[: min(count, MAX_ATTEMPTS - len(self.attempts))]
         pressing = requested[heads] | (overdue_s > 2 * allocations.checkpoint_every_s)[heads]
         for head in self.governor.admit_saves(heads, snapshot, pressing).tolist():
-            if (job := allocations.job_on(head)) and job.spec.checkpoint != "none":
+            if (job := allocations.job_on(head)) and job.spec.can_save:
                 self._begin(job, now)
 
     def _ask(self, snapshot: FleetSnapshot) -> None:

@@ -119,12 +119,14 @@ class Failures:
         shun_s = min(SHUN_S * 2 ** len(job.failed_on), LONGEST_SHUN_S)
         until = at + timedelta(seconds=0.0 if ran and lasted_s > EARLY_S else shun_s)
         failure = Failure(at, names, lasted_s, until, ran, said.exit_code, said.cause)
-        then: JobState = "failed" if ran and self._is_hopeless(job, failure) else "queued"
+        hopeless = said.hopeless or (ran and self._is_hopeless(job, failure))
+        then: JobState = "failed" if hopeless else "queued"
         note = describe(failure)
         self.host.log("instance broken", job=job.id, token=job.token, why=note)
         change = JobStopping(job.number, job.token, "crashed", then, note, ran, failure)
         self.decisions.decide(job.number, change)
-        self._blames.suspect(job, failure)
+        if not said.hopeless:
+            self._blames.suspect(job, failure)
 
     def _is_hopeless(self, job: JobRecord, newest: Failure) -> bool:
         """To fail again at once on the same server says nothing new about the job."""

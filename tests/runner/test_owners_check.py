@@ -1,0 +1,196 @@
+"""Only the owner's check says "saved" or "done"."""
+
+import re
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.runner.harness import eventually, exit_code, fails_its_check, refusal, scan
+from tests.runner.test_habits import MATURE, job, kept, starts, tell
+from wattlease.model.jobs import Shard
+from wattlease.runner.check import DONE, NONE, parse
+
+STEP = "cat state || echo none"
+DUMPS_BY_ITSELF = """
+listen()
+step = int(Path("state").read_text()) if os.path.exists("state") else 0
+print("ready from", step, flush=True)
+while not told:
+    step += 1
+    time.sleep(0.01)
+    if os.path.exists("dump"):
+        Path("draft").write_text(str(step)); os.rename("draft", "state"); os.unlink("dump")
+"""
+SAVES = "listen(); wait(); Path('state').write_text(({}).pop(os.path.exists('state')))"
+
+
+def dump(yard):
+    (order := yard.work() / "dump").touch()
+    eventually(lambda: not order.exists())
+    return (yard.work() / "state").read_text()
+
+
+@pytest.mark.parametrize(
+    ("output", "progress"),
+    [("0\n", 0), (" 12 ", 12), ("1.5e3", 1500), ("done\n", DONE), ("none", NONE)],
+)
+def test_what_a_check_may_print(output, progress):
+    assert parse(output) == (progress, "", True)
+
+
+@pytest.mark.parametrize("output", ["", "-1", "nan", "inf", "1\n2", "step 3", "Done"])
+def test_anything_else_means_that_the_files_are_no_good(output):
+    assert parse(output).fault
+
+
+@pytest.mark.parametrize("check", ["echo 1", "echo done"])
+def test_a_check_that_needs_no_files_fails_the_job_before_it_runs(yard, check):
+    [runner] = yard.launch_gang(job(yard, "wait()", check=check))
+    assert fails_its_check(runner) and scan(runner).hopeless
+    assert "in an empty folder" in scan(runner).cause and "ready" not in runner.log(1)
+
+
+def test_so_does_one_that_cannot_be_run_though_another_server_may_have_it(yard):
+    spec = job(yard, "wait()")
+    [runner] = yard.launch_gang(replace(spec, on_exit=replace(spec.on_exit, check=("/no/such",))))
+    assert exit_code(runner) == 127 and "/no/such" in scan(runner).cause
+    assert not scan(runner).hopeless
+
+
+@pytest.mark.parametrize(
+    ("check", "cause"),
+    [
+        ("echo 7; echo 'bad sum' >&2; exit 3", "exits with 3: bad sum"),
+        ("echo about 7", "prints 'about 7'"),
+        ("seq 1000; printf '%300s' 7", "prints '..."),
+        ("sleep 999", "gives no answer"),
+    ],
+)
+def test_a_check_that_fails_says_why_and_the_working_folder_is_kept(yard, hasten, check, cause):
+    hasten("check.PATIENCE_S = 2" * ("sleep" in check))
+    spec = job(yard, "listen(); wait(); save()", check=f"[ -e state ] || exit; {check}")
+    runner = tell(yard, spec, hold=True)
+    assert fails_its_check(runner) and cause in scan(runner).cause
+    runner.stop("crashed")
+    assert (yard.work() / "state").exists()
+
+
+def test_progress_that_goes_back_is_no_checkpoint(yard):
+    runner = tell(yard, job(yard, SAVES.format(["20", "19"]), check=STEP))
+    assert kept(runner) == "20" and starts(runner, 2)
+    runner.save(2, hold=False)
+    assert fails_its_check(runner, 2) and "19, and its last checkpoint is at 20" in runner.log(1)
+
+
+def test_nor_is_it_after_a_move(yard):
+    spec = job(yard, SAVES.format(["20", "19"]), check=STEP)
+    [moved] = yard.move([tell(yard, spec, hold=True)], spec, 1)
+    starts(moved, 1)
+    moved.save(2, hold=False)
+    assert fails_its_check(moved, 2)
+
+
+def test_a_restored_checkpoint_that_fails_its_check_is_not_resumed(yard):
+    spec = job(yard, "wait()", check=STEP)
+    runner, start = yard.runner(), replace(yard.start(spec), shard=Shard(0, b"", ()))
+    Path(runner.restore_folder(start), "state").write_text("torn")
+    runner.launch(start)
+    assert fails_its_check(runner) and "ready" not in runner.log(1)
+
+
+def test_a_program_that_its_check_calls_done_is_left_to_end(yard):
+    runner = tell(yard, job(yard, "listen(); save('done'); wait(); print('cut short')"))
+    assert "left to end" in refusal(runner, 1) and "cut short" not in runner.log(1)
+
+
+def test_a_save_with_new_progress_passes_the_rehearsal(yard):
+    runner = tell(yard, job(yard, "listen(); wait(); save()"), hold=True)
+    assert kept(runner) == "saved" and scan(runner).rehearsal == "passed"
+
+
+def test_a_program_that_has_only_just_resumed_may_have_nothing_new(yard):
+    spec = job(yard, SAVES.format(["20", "20"]), check=STEP)
+    runner = tell(yard, spec)
+    assert kept(runner) == "20" and starts(runner, 2)
+    runner.save(2, hold=True)
+    assert kept(runner, number=2) == "20" and scan(runner).rehearsal == "passed"
+
+
+@pytest.mark.parametrize("independent", [False, True])
+def test_only_independent_ranks_may_be_at_different_numbers(yard, independent):
+    body = "listen(); wait(); Path('state').write_text(str(5 + rank))"
+    gang = tell(yard, job(yard, body, servers=2, check=STEP, independent=independent), hold=True)
+    if independent:
+        assert [kept(runner) for runner in gang] == ["5", "6"]
+    else:
+        assert fails_its_check(gang[0]) and gang[1].snapshot(1) is None
+
+
+def test_a_gang_with_a_finished_rank_saves_if_the_check_calls_that_rank_done(yard):
+    body = "listen(); rank and (save('done'), print('ready', os.getpid()), sys.exit())"
+    gang = yard.launch_gang(job(yard, f"{body}; wait(); save()", files=("*",), servers=2))
+    assert all(starts(runner, 1) for runner in gang)
+    eventually(lambda: not Path("/proc", gang[1].log(1).split()[1]).exists())
+    gang[0].save(1, hold=False)
+    assert kept(gang[0]) == kept(gang[1], "done") == "saved" and starts(gang[0], 2)
+    assert starts(gang[1], 1)
+
+
+class TestAProgramThatOnlySavesByItself:
+    @pytest.mark.parametrize("dumped", [True, False], ids=["after a dump", "before its first"])
+    def test_it_is_told_once_and_from_then_on_loses_nothing(self, yard, hasten, dumped):
+        hasten(MATURE)
+        [runner] = yard.launch_gang(job(yard, DUMPS_BY_ITSELF, check=STEP))
+        starts(runner, 1)
+        first = dump(yard) if dumped else "0"
+        runner.save(1, hold=True)
+        assert "cannot move" in refusal(runner, 1) and scan(runner).rehearsal == "failed"
+        starts(runner, 2)
+        for number in (2, 3):
+            step = dump(yard)
+            runner.save(number, hold=False)
+            assert kept(runner, number=number) == step
+        assert re.findall(r"ready from (\d+)", runner.log(1)) == ["0", first]
+
+    @pytest.mark.parametrize("why", ["it names no signal", "an earlier instance failed"])
+    def test_it_is_never_stopped_or_held(self, yard, why):
+        named = why != "it names no signal"
+        spec = job(yard, DUMPS_BY_ITSELF, check=STEP, signal="USR1" if named else None)
+        runner = yard.runner()
+        runner.launch(replace(yard.start(spec), rehearsal="failed" if named else "due"))
+        starts(runner, 1)
+        runner.save(1, hold=False)
+        assert "no saved progress" in refusal(runner, 1)
+        step = dump(yard)
+        runner.save(2, hold=False)
+        assert kept(runner, number=2) == step
+        runner.save(3, hold=True)
+        assert "cannot move" in refusal(runner, 3) and dump(yard) != step and starts(runner, 1)
+
+    def test_an_order_as_it_starts_settles_nothing_and_is_not_repeated_at_once(self, yard):
+        runner = tell(yard, job(yard, DUMPS_BY_ITSELF, check=STEP))
+        assert refusal(runner, 1) and starts(runner, 2) and scan(runner).rehearsal == "due"
+        runner.save(2, hold=False)
+        assert len({dump(yard) for _ in range(20)}) == 20 and starts(runner, 2)
+
+    def test_half_a_dump_fails_only_the_save(self, yard):
+        body = "save('a'); wait()"
+        runner = tell(yard, job(yard, body, files=("a", "state"), signal=None))
+        assert "exits with" in refusal(runner, 1) and scan(runner).exit_code is None
+
+    def test_files_that_change_as_they_are_copied_are_no_checkpoint(self, yard, hasten):
+        hasten(WRITES_DURING_EACH_COPY)
+        runner = tell(yard, job(yard, "save(); wait()", signal=None))
+        assert "'state' kept changing" in refusal(runner, 1) and scan(runner).exit_code is None
+
+
+WRITES_DURING_EACH_COPY = """
+from wattlease.runner import kept_files
+copy = kept_files._copy_content
+def copy_and_write(path, *rest):
+    copy(path, *rest)
+    with open(path, "ab") as file:
+        file.write(b".")
+kept_files._copy_content = copy_and_write
+"""
