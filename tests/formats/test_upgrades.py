@@ -290,8 +290,14 @@ class Gangs:
             assert name == "exit" and "no check" in " ".join(asked.stderr.split())
             return site.until(f"jobs/{name}")
         return site.until(
-            f"jobs/{name}", lambda job: saved_since(before, job) or "no check" in job["cause"]
+            f"jobs/{name}", lambda job: saved_since(before, job) or self._refused(job)
         )
+
+    def _refused(self, job):
+        if "cause" in job:
+            return "no check" in job["cause"]
+        logs = (self._site.get(f"jobs/{job['id']}/log?rank={rank}") for rank in (0, 1))  # 0.2.0
+        return any(log and "no check" in log["text"] for log in logs)
 
     def save_and_go_on(self):
         site = self._site
