@@ -38,6 +38,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## Promising and shedding
 
 - [one-schedule](one-schedule.md): one schedule both admits events and acts on them.
+- [parking-after-slices](parking-after-slices.md): a sliced job must be released before it is parked, and may have to wait its turn.
 - [admission](admission.md): the floor, and the worst 5%. Its parking order and its rule for overlapping events are **superseded** by [one-schedule](one-schedule.md).
 - [planner](planner.md): one price for a watt, and a plan that does not flap.
 - [hard-bound](hard-bound.md): feedback, against a hard bound on the sum of caps.

@@ -38,6 +38,7 @@ def crowding(
     """The raises that would free a swing which has no room in the ramp until the slices end.
 
     A launch or a resume frees one that the lowest cap does not hold down, unless it comes `first`.
+    While one that does is sliced, only releases go: other slices may have to end before its can.
     """
     draws, gangs, site, at = snapshot.draws, snapshot.gangs, snapshot.inventory.site, raises.servers
     if not (len(at) and (draws.sliced & ~run & snapshot.responsive).any()):
@@ -45,6 +46,8 @@ def crowding(
     widest_w = site.ramp_mw_per_s * 1e6 - most_w(site)
     wide = gangs.servers(gangs.sum(draws.high_w - draws.low_w) > widest_w)
     crowds: Mask = wide[at] & snapshot.run[at] & (raises.cap_w > draws.low_w[at])
+    if (first & draws.sliced & ~snapshot.run)[at].any():
+        crowds |= snapshot.run[at]
     if np.ptp(ripple_w) > snapshot.slices_room_w:
         steps_w = gangs.sum(2 * draws.swing_w(snapshot.cap_w, snapshot.has_job))
         still = gangs.tally(snapshot.run | draws.sliced | first) == 0

@@ -8,6 +8,7 @@ from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
 from wattlease.control.power.ripple_cover import RippleCover
+from wattlease.model.slices import PERIOD_S
 
 MOST_LEAVING = 1000
 """Jobs that are being checkpointed to leave, at one time."""
@@ -17,6 +18,10 @@ LEAST_GB = 1e-9
 """A checkpoint that is declared empty still needs two stores that can take it."""
 PROMPT_S = 1.0
 """Jobs that begin a checkpoint within this take turns at the storage. Others are asked at once."""
+TALL_S = 0.5
+"""Slices that take this much of the ramp's time to end leave no room beside their own ripple."""
+RELEASE_TURN_S = PERIOD_S
+"""Such a job is released at one good moment of the slices' period."""
 DELAY_CLASSES_S = (5.0, 15.0, 45.0, 135.0, 405.0)
 """One slow job delays all after it, so jobs are sorted by these before anything else."""
 
@@ -32,6 +37,20 @@ class Rates(NamedTuple):
 
 def _totals(values: Floats) -> Floats:
     return np.append(0.0, np.cumsum(values))
+
+
+def _resumes_s(load: Load, by_server_s: Floats, rows: Ints) -> Floats:
+    """How long the ramp takes to resume the first so many of these jobs.
+
+    Where most slices are tall, they end one job a turn, in whatever order keeps the rest even. So
+    a sliced job may have to wait for all of them, in any hall.
+    """
+    each_s, sliced = load.gangs.sum(by_server_s), load.draws.sliced[load.gangs.heads]
+    tall = sliced & (each_s > TALL_S)
+    if each_s[tall].sum() <= each_s[sliced & ~tall].sum():
+        return _totals(each_s[rows])
+    waits = _totals((each_s * sliced)[rows]) > 0
+    return _totals((each_s * ~tall)[rows]) + waits * np.maximum(each_s[tall], RELEASE_TURN_S).sum()
 
 
 class Parking:
@@ -95,9 +114,9 @@ class Parking:
         self.work_s = _totals((storage_s + rise_s)[rows])
         self.work_s[1:] += np.maximum.accumulate(delay_s[rows])
         resume_s = (inventory.min_cap_w - inventory.idle_w) / rates.ramp_w_per_s
-        self.resume_s = _totals(gangs.sum(resume_s * load.paused)[rows])
+        self.resume_s = _resumes_s(load, resume_s * load.paused, rows)
         """A paused job must run to checkpoint. This is the ramp's time for those paused now."""
-        self.resume_all_s = _totals(gangs.sum(resume_s)[rows])
+        self.resume_all_s = _resumes_s(load, resume_s * load.busy, rows)
 
     def needed(self, target_w: float) -> int:
         """How many jobs it takes to reach a target; all that help, if it cannot be reached."""
