@@ -19,6 +19,7 @@ from types import SimpleNamespace
 import pynvml
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from tests.daemons.rig import until
 from tests.devices.fakes import FakeServer, eventually
@@ -26,6 +27,7 @@ from tests.devices.sites import CHIPS, GPU, bmc_devices, control_of, site_with
 from wattlease.daemons import metering
 from wattlease.daemons.switching import SwitchPool
 from wattlease.devices import calls, redfish, settings
+from wattlease.devices.doctor import examine_sensors
 from wattlease.devices.factory import (
     Drivers,
     open_control,
@@ -34,6 +36,7 @@ from wattlease.devices.factory import (
     open_switches,
 )
 from wattlease.model.ports import DeviceError
+from wattlease.model.site import Relay
 from wattlease.system.logs import Log
 
 LOWEST_CPU_W, LOWEST_GPU_W = 175, 200
@@ -259,7 +262,9 @@ METER_FAULTS = {
 class OnePlaceMeter:
     """It serves one connection at a time, after as many faults as it has been given."""
 
-    def __init__(self, faults=()):
+    def __init__(self, faults=(), deaf_for=0):
+        self._deaf_for = deaf_for
+        """How many requests it drops on each connection."""
         self.faults, self._listener = list(faults), socket.create_server(("127.0.0.1", 0))
         table = {"register": 0, "format": "float32", "word_order": "big", "scale_w": 1}
         table["address"] = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -277,6 +282,8 @@ class OnePlaceMeter:
                     (self.faults.pop() if self.faults else self._answer)(connection)
 
     def _answer(self, connection):
+        for _ in range(self._deaf_for):
+            connection.recv(12)
         while question := connection.recv(12):
             connection.send(reading(question))
 
@@ -301,7 +308,8 @@ def test_a_meters_fault_stops_no_controller_and_gives_no_reading(way):
         uvloop.run(run(panel))
 
 
-def test_each_leader_in_turn_reads_a_meter_that_takes_one_connection():
+@pytest.mark.parametrize("deaf_for", [0, 1, 6])
+def test_each_leader_in_turn_reads_a_meter_that_takes_one_connection(deaf_for):
     async def run(panel):
         leader, read = None, Counter()
         polls = [
@@ -315,5 +323,20 @@ def test_each_leader_in_turn_reads_a_meter_that_takes_one_connection():
             await until(lambda: read.total() >= 10)
             assert read.keys() == {leader}
 
-    with closing(OnePlaceMeter()) as panel:
+    with closing(OnePlaceMeter(deaf_for=deaf_for)) as panel:
         uvloop.run(run(panel))
+
+
+def test_the_doctor_reads_a_contact_whose_gateway_drops_its_first_requests():
+    def closed_contact(connection):
+        for _ in range(2):
+            connection.recv(12)
+        while question := connection.recv(12):
+            connection.send(question[:4] + struct.pack("!H2sBB", 4, question[6:8], 1, 0))
+
+    with closing(OnePlaceMeter([closed_contact])) as panel:
+        address = panel.site.sections["devices"]["site_meter"]["address"]
+        contact = {"address": address, "register": 0, "trip_hz": 49.7, "timeout_s": 1}
+        devices = {"frequency": {"nominal_hz": 50, "contacts": {"c": contact}}}
+        site = replace(site_with(devices), relays=(Relay("r0", "a:1"), Relay("r1", "b:1")))
+        assert [found.state for found in uvloop.run(examine_sensors(site))] == ["ok"]

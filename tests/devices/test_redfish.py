@@ -116,13 +116,18 @@ def test_the_password_follows_no_redirect_to_another_host(bmc, tmp_path):
         assert other.requests == []
 
 
-def test_the_bmcs_certificate_is_checked(tmp_path):
-    authority, context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+@pytest.mark.parametrize("below_a_root", [False, True])
+def test_the_bmcs_certificate_is_checked(tmp_path, below_a_root):
+    root, context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    authority = root.create_child_ca() if below_a_root else root
+    root.create_child_ca().cert_pem.write_to_path(tmp_path / "sister.pem")
     authority.issue_cert("127.0.0.1").configure_cert(context)
     authority.cert_pem.write_to_path(tmp_path / "ca.pem")
     with closing(FakeBmc(tls=context)) as bmc:
         with pytest.raises(DeviceError, match="CERTIFICATE_VERIFY_FAILED"):
             control_of(bmc, tmp_path).draw_w()
+        with pytest.raises(DeviceError, match="CERTIFICATE_VERIFY_FAILED"):
+            control_of(bmc, tmp_path, ca_file=str(tmp_path / "sister.pem")).draw_w()
         assert control_of(bmc, tmp_path, ca_file=str(tmp_path / "ca.pem")).draw_w() == 810
 
 

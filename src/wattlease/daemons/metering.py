@@ -21,6 +21,9 @@ class SiteMeterPort(Protocol):
 
     async def read_w(self) -> float: ...
 
+    def close(self) -> None:
+        """Give up its connection, if it has one. The next reading makes another."""
+
 
 async def poll(
     meter: SiteMeterPort, leading: Callable[[], bool], report: Callable[[float], None], log: Log
@@ -32,6 +35,7 @@ async def poll(
     task = asyncio.current_task()
     while not (task and task.cancelling()):  # A library's `wait_for` can swallow a cancellation.
         if not leading() and meter.trusted:
+            meter.close()
             await asyncio.sleep(FOLLOWER_LOOK_S)
             continue
         try:

@@ -13,6 +13,7 @@ from urllib.parse import urljoin, urlsplit
 
 from wattlease.devices.settings import RedfishSettings
 from wattlease.model.ports import DeviceError
+from wattlease.system.trust import trust_as_given
 
 MAX_BODY_BYTES = 1 << 20
 REFUSAL_WAITS_S = (0.5, 4.0, 60.0)
@@ -251,7 +252,7 @@ class Bmc:
 
 @cache
 def _trusting(ca_file: str | None) -> ssl.SSLContext:
-    return ssl.create_default_context(cafile=ca_file)
+    return trust_as_given(ssl.create_default_context(cafile=ca_file))
 
 
 def _message(body: bytes) -> str:
