@@ -52,8 +52,10 @@ async def until(condition, takes_s=0):
 
 
 class Grid:
-    def __init__(self, folder, key_type=trustme.KeyType.ECDSA):
+    def __init__(self, folder, key_type=trustme.KeyType.ECDSA, below_a_root=False):
         authority = trustme.CA(key_type=key_type)
+        if below_a_root:
+            authority = authority.create_child_ca()
         self.files = {}
         for name, holder in (("vtn", "127.0.0.1"), ("ven", "ven.example")):
             leaf = authority.issue_cert(holder, key_type=key_type)

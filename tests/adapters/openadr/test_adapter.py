@@ -1,6 +1,7 @@
 """The adapter between openleadr's server and scripted controllers, over real TLS on both sides."""
 
 import asyncio
+import ssl
 from contextlib import asynccontextmanager, closing
 
 import pytest
@@ -12,7 +13,7 @@ from tests.adapters.openadr.book import SITE, Book
 from tests.adapters.openadr.grid import Grid, event, now, signal, until
 from tests.api.fakes import FakeCluster
 from wattlease.adapters.openadr.adapter import OpenAdrAdapter
-from wattlease.adapters.openadr.exchange import NoReplyError
+from wattlease.adapters.openadr.exchange import NoReplyError, tls_context
 from wattlease.adapters.openadr.session import VtnSession
 from wattlease.adapters.openadr.settings import OpenAdrSettings
 from wattlease.adapters.openadr.telemetry import Telemetry
@@ -167,6 +168,24 @@ def test_an_opt_out_tells_the_grid_why(grid, adapter):
         assert responses[0]["response_description"] == "it is for groupID R&D, not for this site"
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("grid", [{"below_a_root": True}], indirect=True)
+def test_the_grids_authority_may_be_below_a_root(grid):
+    context = tls_context(OpenAdrSettings(**grid.settings))
+    server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server.load_cert_chain(grid.files["vtn.pem"], grid.files["vtn.key"])
+
+    async def story():
+        hang_up = lambda _, writer: writer.close()  # noqa: E731
+        async with await asyncio.start_server(hang_up, "127.0.0.1", 0, ssl=server) as listening:
+            _, writer = await asyncio.open_connection(
+                *listening.sockets[0].getsockname(), ssl=context
+            )
+            writer.close()
+            return writer.get_extra_info("peercert")
+
+    assert asyncio.run(story())
 
 
 @pytest.mark.parametrize("wrong", ["cert_file", "ca_file", "vtn_fingerprint"])

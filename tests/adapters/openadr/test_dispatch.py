@@ -258,6 +258,7 @@ def test_what_cannot_be_promised_says_why(code, cause):
         {"poll_s": 0},
         {"delta_sheds": "up"},
         {"pol_s": 1},
+        {"vtn_fingerprint": "AB:CD"},
         {"targets": {"group": ["a"]}},
     ],
 )

@@ -185,6 +185,6 @@ def play(seed):
     return history.opt_ins
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", [*range(60), 309])
 def test_all_that_has_opt_in_is_in_the_log_as_deep_and_as_early(seed):
     assert play(seed)

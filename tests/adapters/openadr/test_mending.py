@@ -1,10 +1,12 @@
 """The log is brought into line with the grid's word, whatever was refused, lost or cut off."""
 
 import asyncio
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
+from tests.adapters.openadr.book import LOAD_MW
 from tests.adapters.openadr.grid import seconds
 from tests.adapters.openadr.ven import Ven, version
 from tests.api.fakes import NO_LEADER, NOON
@@ -178,11 +180,99 @@ def test_moves_that_were_cut_off_are_taken_back_if_the_next_modification_is_refu
 def test_moves_are_finished_wherever_they_were_cut_off(changes, restart):
     ven = holding(version(0, 6, 9, begin_s=1000))
     ven.book.changes_left, moved = changes, version(1, 6, 9, begin_s=1100)
-    assert ven.hears(moved) == {}
+    both_are_booked = changes > 2
+    assert ven.hears(moved) == (IN if both_are_booked else {})
     if restart:
         ven.restart()
     assert ven.hears(moved) == IN
     assert sorted(ven.owes.values()) == [(1100, 1700, 32), (1700, 2300, 29)]
+
+
+def test_a_move_that_was_never_answered_is_taken_back_if_the_next_modification_is_refused():
+    ven = holding(version(0, 9, begin_s=1000))
+    before, ven.book.feasible_mw, ven.book.changes_left = ven.owes, 5, 1
+    assert ven.hears(version(1, 2, begin_s=1100)) == {}
+    assert ven.hears(version(2, 6, begin_s=1100)) == OUT
+    assert ven.owes == before
+    assert "could not be put back" not in ven.said["e"].reason
+
+
+def hears_but_is_not_heard(ven, dispatch):
+    async def answer(*_):
+        raise NoReplyError("HTTP status 500")
+
+    ven.tracker.receive("r", [dispatch], ven.book.calendar())
+    asyncio.run(ven.tracker.work(answer, ven.book.calendar))
+
+
+def held_mw(ven, at_s):
+    targets = (target for id in ven.book.live for target in ven.book.view(id).targets)
+    inside = (it.target_mw for it in targets if it.since <= NOON + seconds(at_s) < it.until)
+    return LOAD_MW - min(inside, default=LOAD_MW)
+
+
+CHANGES = {
+    "eased": (2, {}),
+    "shortened": (9, {"each_s": 300}),
+    "deeper_and_shorter": (12, {"each_s": 300}),
+    "eased_and_longer": (2, {"each_s": 900}),
+    "moved": (9, {"begin_s": 3000}),
+}
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("begin_s", [0, 1000], ids=["in_force", "booked"])
+@pytest.mark.parametrize("change", CHANGES)
+def test_terms_that_had_opt_in_are_held_until_the_server_has_taken_the_next(
+    change, begin_s, restart
+):
+    """Nobody knows whether an answer that failed has arrived, so both sets of terms must hold."""
+    ven, (mw, terms) = holding(version(0, 9, begin_s=begin_s)), CHANGES[change]
+    terms = {"begin_s": begin_s, "each_s": 600} | terms
+    hears_but_is_not_heard(ven, version(1, mw, **terms))
+    ven.book.feasible_mw = 1
+    if restart:
+        ven.restart()
+    assert ven.hears(version(2, 30, begin_s=begin_s, each_s=4000)) == OUT
+    assert all(held_mw(ven, begin_s + at_s) >= 9 for at_s in range(100, 600, 10))
+    assert all(held_mw(ven, terms["begin_s"] + s) >= mw for s in range(120, terms["each_s"], 10))
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("begin_s", [0, 1000], ids=["in_force", "booked"])
+@pytest.mark.parametrize("change", CHANGES)
+def test_they_are_given_up_in_the_round_in_which_it_does(change, begin_s, restart):
+    ven, (mw, terms) = holding(version(0, 9, begin_s=begin_s)), CHANGES[change]
+    terms = {"begin_s": begin_s, "each_s": 600} | terms
+    hears_but_is_not_heard(ven, dispatch := version(1, mw, **terms))
+    if restart:
+        ven.restart()
+    assert ven.hears(dispatch) == IN
+    [(id, (_, end_s, target_mw))] = ven.owes.items()
+    assert (end_s, target_mw) == (terms["begin_s"] + terms["each_s"], LOAD_MW - mw)
+    assert id == "e/0/1of1" or (change, begin_s) == ("moved", 0)
+
+
+def test_a_modification_that_wants_no_answer_is_made_at_once():
+    ven = holding(version(0, 9))
+    assert ven.hears(replace(version(1, 2), wants_answer=False)) == {}
+    assert ven.owes == {"e/0/1of1": (10, 600, 36)}
+
+
+def test_a_deeper_target_that_fits_only_for_the_shorter_time_gets_opt_in():
+    ven = holding(version(0, 6))
+    fits = ven.book._is_feasible
+    ven.book._is_feasible = lambda it, due: it.end <= NOON + seconds(300) and fits(it, due)
+    assert ven.hears(version(1, 12, each_s=300)) == IN
+    assert [held_mw(ven, at_s) for at_s in (105, 110, 299, 300)] == [6, 12, 12, 0]
+
+
+def test_a_move_whose_opt_in_was_taken_is_not_moved_back_if_the_next_is_refused():
+    ven = holding(version(0, 9, begin_s=1000))
+    ven.book.changes_left = 2
+    assert ven.hears(version(1, 9, begin_s=3000)) == IN
+    assert ven.hears(version(2, 30, begin_s=3000)) == OUT
+    assert set(ven.owes.values()) == {(3000, 3600, 29)}
 
 
 def test_a_part_is_read_though_older_events_are_forgotten_between_two_pages():
@@ -200,10 +290,12 @@ def test_a_part_is_read_though_older_events_are_forgotten_between_two_pages():
 
 def test_an_undo_that_is_refused_is_told_and_tried_again():
     ven = holding(version(0, 9, begin_s=1000))
-    before, ven.book.feasible_mw, ven.book.changes_left = ven.owes, 5, 1
-    assert ven.hears(version(1, 2, begin_s=1100)) == {}
+    before, ven.book.changes_left = ven.owes, 1
+    assert ven.hears(version(1, 9, begin_s=900, each_s=700)) == {}
+    ven.book.feasible_mw = 5
     assert ven.hears(version(2, 6, begin_s=1100)) == OUT
     assert "could not be put back" in ven.said["e"].reason
+    assert ven.owes == {"e/0/1of1": (900, 1600, 29)}
     ven.book.feasible_mw = 20
     assert (ven.works(at_s=130), ven.owes) == (OUT, before)
     assert "could not be put back" not in ven.said["e"].reason

@@ -37,7 +37,7 @@ class Server:
     reports = ()
 
     def __init__(self):
-        self.heard = []
+        self.heard, self.replies = [], {}
 
     def add_report(self, *_, **__):
         pass
@@ -47,7 +47,7 @@ class Server:
         validate_xml_schema(xml)
         (message,) = find_all(fromstring(xml), "oadrSignedObject/*")
         self.heard.append((round(asyncio.get_running_loop().time()), message))
-        return fromstring("<oadrResponse/>")
+        return self.replies.get(message_kind, fromstring("<oadrResponse/>"))
 
     tell = ask
 
@@ -63,9 +63,9 @@ class Server:
         ]
 
 
-def request(id, sample_s, report_s, point):
+def request(id, sample_s, report_s, point, report="wattlease"):
     terms = ei.reportSpecifier(
-        ei.reportSpecifierID("wattlease"),
+        ei.reportSpecifierID(report),
         xcal.granularity(xcal.duration(f"PT{sample_s}S")),
         ei.reportBackDuration(xcal.duration(f"PT{report_s}S")),
         ei.specifierPayload(ei.rID(point)),
@@ -86,7 +86,8 @@ def play(monkeypatch):
     async def read():
         return {"power": (NOON, 9), "offer_10s": (NOON, 5)}
 
-    async def story(messages):
+    async def story(messages, replies):
+        server.replies = {key: fromstring(etree.tostring(it)) for key, it in replies.items()}
         reporter = Reporter(server, configured(), SimpleNamespace(read=read), Log("t"))
         task = asyncio.create_task(reporter.run())
         for message in messages:
@@ -96,7 +97,7 @@ def play(monkeypatch):
         await asyncio.sleep(1)
         return server
 
-    yield lambda *messages: loop.run_until_complete(story(messages))
+    yield lambda *messages, **replies: loop.run_until_complete(story(messages, replies))
     loop.close()
 
 
@@ -124,3 +125,23 @@ def test_a_request_for_nothing_that_is_offered_is_declined_and_the_others_are_se
     (created,) = server.said("oadrCreatedReport")
     assert text_at(created, "eiResponse/responseCode") == "454"
     assert (server.served("a"), server.served("b")) == ([], [(150, ["power"])])
+
+
+def metadata(every_s):
+    return request("m", 0, every_s, "METADATA", report="METADATA")
+
+
+@pytest.mark.parametrize(("every_s", "times_s"), [(0, [0]), (90, [0, 90, 180])])
+def test_a_request_for_metadata_is_confirmed_and_then_gets_the_offer_again(play, every_s, times_s):
+    server = play(create(metadata(every_s)))
+    offers = [(at_s, "oadrRegisterReport") for at_s in times_s]
+    assert [(at_s, kind(it)) for at_s, it in server.heard[1:]] == [
+        (0, "oadrCreatedReport"),
+        *offers,
+    ]
+    assert text_at(server.said("oadrCreatedReport")[0], "eiResponse/responseCode") == "200"
+
+
+def test_a_server_that_answers_each_offer_with_a_request_for_it_gets_only_one(play):
+    server = play(create(), oadrRegisterReport=oadr.oadrRegisteredReport(metadata(0)))
+    assert len(server.said("oadrRegisterReport")) == 1

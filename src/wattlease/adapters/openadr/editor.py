@@ -1,7 +1,7 @@
 """Changes one event's parts in the log until they are the windows that the grid asks for.
 
 It starts from what the log holds, so it may be cut off anywhere and run again. All that can be
-refused is done by `tighten`, and only `loosen` gives anything up for good.
+refused is done by `tighten`, which gives nothing up, so that the way back needs no admission.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -12,7 +12,7 @@ from datetime import datetime, timedelta
 from msgspec.structs import replace
 
 from wattlease.adapters.openadr import parts
-from wattlease.adapters.openadr.matching import Pair, match, too_many_moves
+from wattlease.adapters.openadr.matching import Pair, match
 from wattlease.adapters.openadr.windows import AT_ONCE, Window
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.api import AmendEvent, EventRequest
@@ -62,37 +62,41 @@ class Editor:
         """The ids of the parts that `restore` found missing, and has made anew."""
         self._paired: dict[str, Window] = {}
         self._spare: list[EventView] = []
-        self._moving: list[Pair] = []
-        """Their windows have got new parts, until nothing can be refused any more."""
+        self._windows: Sequence[Window] = ()
+        self._logged = set(self.parts)
 
     @property
     def live(self) -> list[EventView]:
         return parts.live(self.parts.values(), self.calendar())
 
+    @property
+    def holds_more(self) -> bool:
+        """Whether `loosen` has anything to do."""
+        now = self.calendar()
+        pairs = (Pair(part, self._paired[part.id]) for part in self.live if part.id in self._paired)
+        return bool(self._spare) or any(it.amendment(it.window.ramp, now) for it in pairs)
+
     async def tighten(self, windows: Sequence[Window], stem: str) -> None:
         """Returns once the log covers every window. Raises `EditRefusedError`."""
+        self._windows = windows
         for _ in range(TRIES):
             pairs, new, self._spare = match(self.live, windows, self.calendar())
-            for pair in too_many_moves(pairs, self.calendar()):
-                pairs.remove(pair)
-                new.append(pair.window)
-                self._spare.append(pair.part)
-                self._moving.append(pair)
-            self._paired = {part.id: window for part, window in pairs}
-            new = [window for window in windows if window in new and self._is_owed(window, windows)]
-            for window in new:
-                label = f"{self._modification}/{window.step.number}of{new[-1].step.number}"
-                await self._add(window, stem + label)
-            await self._ask_more([pair for pair in pairs if pair.tightens(self.calendar())])
-            for part, window in pairs:
-                await self._hurry(Pair(self.parts[part.id], window))
+            moves = [pair for pair in pairs if pair.moves_away(self.calendar())]
+            self._paired = {it.part.id: it.window for it in pairs if it not in moves}
+            self._spare += [pair.part for pair in moves]
+            new += [pair.window for pair in moves]
+            await self._add_all([window for window in windows if window in new], stem)
+            for pair in pairs:
+                if pair not in moves:
+                    await self._ask_more(pair, stem)
             if not (lacking := self._lacking(windows)):
                 return
         raise EditRefusedError(f"interval {lacking[0].step.number} was not committed in time")
 
     async def loosen(self, successors: Iterable[EventView]) -> None:
         """Give up what `tighten` found that nobody asks for."""
-        for pair in self._moving:
+        doubled = [window for window in self._windows if self._double(window)]
+        for pair in match(self._spare, doubled, self.calendar())[0]:
             await self._take_over(pair)
         for part in self.live:
             if window := self._paired.get(part.id):
@@ -136,31 +140,39 @@ class Editor:
             self._doings.cancelling.add(part.id)
             self.parts[part.id] = await self._client.cancel_event(part.id)
 
-    async def _ask_more(self, pairs: list[Pair]) -> None:
-        """A change that also gives something up comes last, and the nearest of those last of all.
+    async def _add_all(self, windows: list[Window], stem: str) -> None:
+        owed = [window for window in windows if self._is_owed(window, self._windows)]
+        for window in owed:
+            label = f"{self._modification}/{window.step.number}of{owed[-1].step.number}"
+            await self._add(window, stem + label)
 
-        So what is in force is never eased and then taken back.
-        """
-        now = self.calendar()
-        mixed = [pair for pair in pairs if pair.is_mixed(now)]
-        for pair in pairs:
-            if pair not in mixed:
-                await self._change(pair)
-        mixed.sort(key=lambda pair: pair.part.due, reverse=True)
-        for pair in mixed[:-1]:
-            if not pair.swaps(now):
-                with suppress(EditRefusedError):  # The whole change may still be feasible.
-                    await self._change(pair.tighter_half())
-                    mixed.remove(pair)
-        for part, window in mixed:
-            await self._change(Pair(self.parts[part.id], window))
+    async def _ask_more(self, pair: Pair, stem: str) -> None:
+        part, window = pair
+        if pair.moves(self.calendar()) or not pair.covers(self.calendar()):
+            try:
+                await self._change(pair.tighter_half())
+            except EditRefusedError:
+                if not pair.loosens:
+                    raise
+                # The deeper of the two targets until the later end is more than both together.
+                self._spare.append(self.parts[part.id])
+                del self._paired[part.id]
+                await self._add_all([window], stem)
+                return
+        await self._hurry(Pair(self.parts[part.id], window))
+
+    def _double(self, window: Window) -> EventView | None:
+        """The booking that this modification has made for the window."""
+        soon, ours = self.calendar() + AT_ONCE, self._modification
+        booked = (it for it in self.live if soon < it.due and it not in self._spare)
+        made = (it for it in booked if parts.label(it).modification == ours)
+        return next((it for it in made if (it.start, it.due) == window.ramp), None)
 
     async def _take_over(self, pair: Pair) -> None:
         """Move a booking to where a new part stands for it, so that it keeps its id."""
-        now, ramp = self.calendar(), pair.window.ramp
-        booked = (it for it in self.live if now + AT_ONCE < it.start and it not in self._spare)
-        double = next((it for it in booked if (it.start, it.due) == ramp), None)
-        if double is None or pair.part not in self._spare or not pair.swaps(now):
+        double = self._double(pair.window)
+        made_alike = parts.label(pair.part).modification == self._modification
+        if double is None or (made_alike and double.id in self._logged):
             return
         with suppress(EditRefusedError):  # Then the new part stays, and the old one goes.
             await self._change(pair)
@@ -227,6 +239,7 @@ class Editor:
                 hall=window.hall,
                 baseline_mw=step.baseline_mw,
             )
+            self._doings.cancelling.discard(request.id)  # A restore frees ids that we have used.
             with _invalid_as_refused():
                 part = self.parts[request.id] = await self._client.submit_event(request)
             self._doings.signed = True

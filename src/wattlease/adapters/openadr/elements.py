@@ -6,7 +6,7 @@ leave out the unit of a signal that follows one without.
 
 import re
 from calendar import monthrange
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, tzinfo
 from enum import IntEnum
 from xml.etree.ElementTree import Element
 
@@ -55,9 +55,11 @@ def kind(node: Element) -> str:
     return node.tag.rpartition("}")[2]
 
 
-def instant(text: str) -> datetime:
+def instant(text: str, zone: tzinfo | None = None) -> datetime:
+    """`zone` is for a time that states none."""
     # XML Schema lets midnight be written as the end of the day before.
     at = datetime.fromisoformat(text.replace("T24:", "T00:")) + timedelta(days="T24:" in text)
+    at = at.replace(tzinfo=at.tzinfo or zone)
     if at.tzinfo is None:
         raise UnsupportedError(f"the time {text} has no zone")
     return at

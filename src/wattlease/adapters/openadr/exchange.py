@@ -1,6 +1,8 @@
 """Single requests to the grid's server, in openleadr's messages."""
 
 import ssl
+from datetime import UTC, datetime
+from functools import cache, partial
 from http import HTTPStatus
 from typing import Any
 from xml.etree.ElementTree import Element, fromstring
@@ -11,6 +13,8 @@ from openleadr import OpenADRClient, messaging, objects
 
 from wattlease.adapters.openadr.elements import Code, find_all, text_at
 from wattlease.adapters.openadr.settings import OpenAdrSettings
+from wattlease.adapters.openadr.signatures import SignatureCheck
+from wattlease.system.trust import trust_as_given
 
 PROFILE_CIPHERS = ("ECDHE-ECDSA-AES128-SHA256", "AES128-SHA256")
 """The two suites that a server may insist on. Python offers no suite without forward secrecy."""
@@ -22,7 +26,7 @@ class NoReplyError(Exception):
 
 def tls_context(settings: OpenAdrSettings) -> ssl.SSLContext:
     """Raises `ValueError`. The profile's suites come last, for servers that have no better."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = trust_as_given(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
     usual = [cipher["name"] for cipher in context.get_ciphers()]
     context.set_ciphers(":".join([*usual, *PROFILE_CIPHERS]))
     try:
@@ -38,6 +42,7 @@ class Ven(OpenADRClient):  # type: ignore[misc]
     """openleadr's client with a transport of ours. Its own hides failures, and reads only UTF-8."""
 
     def __init__(self, settings: OpenAdrSettings) -> None:
+        self._signatures = settings.vtn_fingerprint and _check_for(settings.vtn_fingerprint)
         # openleadr's templates escape nothing.
         super().__init__(
             ven_name=escape(settings.ven_name),
@@ -45,7 +50,6 @@ class Ven(OpenADRClient):  # type: ignore[misc]
             vtn_url=settings.vtn_url,
             cert=settings.cert_file,
             key=settings.key_file,
-            vtn_fingerprint=settings.vtn_fingerprint,
             disable_signature=not settings.sign_messages,
             show_fingerprint=False,
         )
@@ -77,11 +81,18 @@ class Ven(OpenADRClient):  # type: ignore[misc]
             raise NoReplyError(f"no valid reply from {service}: {error!r}") from error
 
     def _checked(self, content: bytes) -> Element:
-        tree = messaging.validate_xml_schema(content)
-        if self.vtn_fingerprint:
-            messaging.validate_xml_signature(tree, cert_fingerprint=self.vtn_fingerprint)
-        (message,) = find_all(fromstring(content), "oadrSignedObject/*")
+        messaging.validate_xml_schema(content)
+        if self._signatures:
+            (message,) = self._signatures.signed_object(content)
+        else:
+            (message,) = find_all(fromstring(content), "oadrSignedObject/*")
         return message
+
+
+@cache
+def _check_for(fingerprint: str) -> SignatureCheck:
+    """One for the process, so that a message cannot be replayed into the next registration."""
+    return SignatureCheck(fingerprint, partial(datetime.now, UTC))
 
 
 def acknowledgement(request_id: str = "", code: Code = Code.OK) -> Any:

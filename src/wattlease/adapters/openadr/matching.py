@@ -49,17 +49,12 @@ class Pair(NamedTuple):
         lasts = self.part.end + AT_ONCE > self.window.step.end
         return self.same_basis and lasts and self._is_deep_in_time(now)
 
-    def swaps(self, now: datetime) -> bool:
-        """Whether it moves, or turns a drop into a limit or back. That both asks and gives up."""
-        other_kind = (self.part.request.drop_mw is None) != (self.window.step.drop_mw is None)
-        return other_kind or self._moves(now)
+    def moves(self, now: datetime) -> bool:
+        return _can_move(self, now) and not _is_in_place(self, now)
 
-    def tightens(self, now: datetime) -> bool:
-        return self.swaps(now) or not self.covers(now)
-
-    def is_mixed(self, now: datetime) -> bool:
-        """Whether one amendment would both ask more and give something up."""
-        return self.swaps(now) or (self.loosens and not self.covers(now))
+    def moves_away(self, now: datetime) -> bool:
+        """Whether a move would give up some of what the part holds."""
+        return self.moves(now) and (self.loosens or self.window.latest(now) > self.part.due)
 
     def tighter_half(self) -> "Pair":
         """What it asks, without what it gives up."""
@@ -72,7 +67,7 @@ class Pair(NamedTuple):
     def amendment(self, ramp: RampPeriod, now: datetime) -> AmendEvent | None:
         """It names only what differs."""
         part, step = self.part, self.window.step
-        moves = self._moves(now)
+        moves = self.moves(now)
         due = ramp.due if moves else part.due
         retimes = (due, step.end) != (part.due, part.end)
         hastens = due <= now and (self.retargets or not self._is_deep_in_time(now))
@@ -107,9 +102,6 @@ class Pair(NamedTuple):
     def _is_deep_in_time(self, now: datetime) -> bool:
         return self.reached < min(self.part.end, self.window.latest(now) + AT_ONCE)
 
-    def _moves(self, now: datetime) -> bool:
-        return _can_move(self, now) and not _is_in_place(self, now)
-
 
 def match(
     live: Sequence[EventView], windows: Sequence[Window], now: datetime
@@ -125,12 +117,6 @@ def match(
                 new.remove(window)
                 spare.remove(pairs[-1].part)
     return pairs, new, spare
-
-
-def too_many_moves(pairs: Sequence[Pair], now: datetime) -> list[Pair]:
-    """The bookings that may not yet move: another change could be refused, and the way back too."""
-    mixed = [pair for pair in pairs if pair.is_mixed(now)]
-    return [it for it in mixed if len(mixed) > 1 and it.swaps(now) and _can_move(it, now)]
 
 
 def _can_move(pair: Pair, now: datetime) -> bool:

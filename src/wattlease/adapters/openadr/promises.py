@@ -46,6 +46,10 @@ class Promise:
         self._doings = Doings()
         self._editing = True
         """A change may be half made, so the log may differ from `_standing` through our doing."""
+        self._answered: int | None = None
+        """The modification whose optIn the server has taken."""
+        self._holds_on = False
+        """The log has the earlier terms too, since the grid may still count on them."""
         self._undo_refused: tuple[datetime, str] | None = None
         self._editor: Editor
         self._decision: Decision
@@ -88,12 +92,19 @@ class Promise:
             return OUTDATED
         if self._release:
             await self._release()
+            self._holds_on = False
         self._seen = {id: it for id, it in self._editor.parts.items() if it.result == "accepted"}
         if self._undo_refused:
             why = f"{self._decision.reason}. {self._undo_refused[1]}"
             return replace(self._decision, reason=why)
         self._standing, self._editing = self.live, False
         return self._decision
+
+    def opt_in_taken(self, modification: int) -> bool:
+        """Whether the next round has earlier terms to give up."""
+        self._answered = modification
+        self._editing |= self._holds_on
+        return self._holds_on
 
     def _look_as_far_as(self, ends: list[datetime]) -> None:
         self.horizon = max([*ends, self.horizon] if self.horizon else ends, default=None)
@@ -104,6 +115,10 @@ class Promise:
             self._editing, self._doings.signed = True, False
             if self._decision.opt_in:
                 self._standing = None
+        accepted = self._accepted and self._accepted.modification
+        if self._holds_on and accepted == self._answered != dispatch.modification:
+            # The older terms may be half given up, and the way back now leads to the answered ones.
+            self._standing, self._holds_on = None, False
         if self._standing is None:
             self._standing = history.before(dispatch.modification, log, now)
 
@@ -156,6 +171,8 @@ class Promise:
                 self._undo_refused = None
                 return await self._fall_back(self._opt_out(dispatch, str(error)), terms.end)
             self._let_go(partial(editor.loosen, [part for it in senior for part in it.live]))
+            if dispatch.wants_answer and self._answered != dispatch.modification:
+                self._release, self._holds_on = None, editor.holds_more
         self.terms, self._windows, self._accepted = terms, wanted, dispatch
         return COMMITTED
 

@@ -24,6 +24,8 @@ from wattlease.system.logs import Log
 
 MAX_WAITING = 100
 OFFER_AGAIN_S = 5.0
+UNASKED = "0"
+"""The request that an offer names if nobody has asked for it."""
 
 Chore = Callable[[], Awaitable[object]]
 
@@ -57,8 +59,7 @@ class Reporter:
 
     async def run(self) -> None:
         try:
-            while not await self._attempt(self._offer):
-                await asyncio.sleep(OFFER_AGAIN_S)
+            await self._offer_until_taken(UNASKED)
             while True:
                 await self._attempt(await self._chores.get())
         finally:
@@ -91,18 +92,23 @@ class Reporter:
             self.has_tried.set()
         return True
 
-    async def _offer(self) -> None:
+    async def _offer_until_taken(self, id: str) -> None:
+        while not await self._attempt(partial(self._offer, id)):
+            await asyncio.sleep(OFFER_AGAIN_S)
+
+    async def _offer(self, id: str) -> None:
         for report in self._ven.reports:
-            report.created_date_time, report.report_request_id = datetime.now(UTC), 0
+            report.created_date_time, report.report_request_id = datetime.now(UTC), escape(id)
         fields = {"request_id": utils.generate_id(), "reports": self._ven.reports}
-        reply = await self._ven.ask("EiReport", "oadrRegisterReport", report_request_id=0, **fields)
+        reply = await self._ven.ask("EiReport", "oadrRegisterReport", **fields)
         if why := complaint(reply):
             raise NoReplyError(why)
         if find_all(reply, "oadrReportRequest"):
-            await self._create(reply, text_at(reply, "eiResponse/requestID"))
+            request_id = text_at(reply, "eiResponse/requestID")
+            self._queue(partial(self._create, reply, request_id, just_offered=True))
 
-    async def _create(self, message: Element, request_id: str) -> None:
-        code = Code.OK
+    async def _create(self, message: Element, request_id: str, just_offered: bool = False) -> None:
+        code, confirmed = Code.OK, asyncio.Event()
         for request in find_all(message, "oadrReportRequest"):
             id = text_at(request, "reportRequestID")
             try:
@@ -114,9 +120,28 @@ class Reporter:
             if id in self._served:
                 self._served[id].task.cancel()
             held: list[ReportSample] = []
-            task = asyncio.create_task(self._serve(id, subscription, held))
-            self._served[id] = _Served(subscription, held, task)
-        await self._confirm("oadrCreatedReport", request_id, code)
+            if subscription.points:
+                serving = self._serve(id, subscription, held)
+            else:
+                serving = self._offer_again(id, subscription, confirmed, just_offered)
+            self._served[id] = _Served(subscription, held, asyncio.create_task(serving))
+        try:
+            await self._confirm("oadrCreatedReport", request_id, code)
+        finally:
+            confirmed.set()
+
+    async def _offer_again(
+        self, id: str, subscription: Subscription, confirmed: asyncio.Event, just_offered: bool
+    ) -> None:
+        """A request in the reply to an offer has had its first, or the two would never end."""
+        await confirmed.wait()
+        if not just_offered:
+            await asyncio.sleep((subscription.begin - datetime.now(UTC)).total_seconds())
+            await self._offer_until_taken(id)
+        while subscription.report_s:
+            await asyncio.sleep(subscription.report_s)
+            await self._offer_until_taken(id)
+        del self._served[id]
 
     async def _serve(self, id: str, subscription: Subscription, held: list[ReportSample]) -> None:
         async for _ in subscription.reports(self._telemetry, held):

@@ -1,5 +1,6 @@
 """The site file's `[openadr]` table."""
 
+import re
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -7,6 +8,8 @@ from msgspec import Meta, Struct
 from wattlease.config import sitefile
 from wattlease.model.jobs import Name
 from wattlease.model.site import Site
+
+FINGERPRINT = re.compile(r"([0-9A-Fa-f]{2}[: ]?){10}(([0-9A-Fa-f]{2}[: ]?){22})?")
 
 TargetKind = Literal[
     "groupID",
@@ -56,4 +59,9 @@ def read(site: Site) -> OpenAdrSettings:
         raise ValueError("the site file has no [openadr] table")
     if not settings.vtn_url.startswith("https://"):
         raise ValueError("openadr.vtn_url: it must start with https://, since events cut power")
+    if settings.vtn_fingerprint is not None and not FINGERPRINT.fullmatch(settings.vtn_fingerprint):
+        raise ValueError(
+            "openadr.vtn_fingerprint: give the last 10 bytes of the certificate's SHA-256, or all "
+            "32, in hexadecimal"
+        )
     return settings

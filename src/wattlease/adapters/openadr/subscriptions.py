@@ -22,6 +22,8 @@ from wattlease.adapters.openadr.telemetry import POINTS, Telemetry
 from wattlease.system import clock
 
 REPORT_ID = "wattlease"
+METADATA = "METADATA"
+"""The profile's name for our offer of reports, which a server may ask for like a report."""
 LONGEST_PERIOD = timedelta(hours=1)
 
 
@@ -34,6 +36,7 @@ class ReportSample(NamedTuple):
 @dataclass(frozen=True)
 class Subscription:
     points: tuple[str, ...]
+    """None at all asks for the offer of reports."""
     sample_s: int
     report_s: int
     """Zero asks for one report."""
@@ -46,11 +49,13 @@ class Subscription:
         (terms,), now = find_all(request, "reportSpecifier"), datetime.now(UTC)
         named = {text_at(payload, "rID") for payload in find_all(terms, "specifierPayload")}
         points = tuple(point.name for point in POINTS if point.name in named)
-        if text_at(terms, "reportSpecifierID") != REPORT_ID or not points:
+        if text_at(terms, "reportSpecifierID") == METADATA:
+            points = ()
+        elif text_at(terms, "reportSpecifierID") != REPORT_ID or not points:
             raise UnsupportedError("it asks for nothing that we offer")
         sample = duration(text_at(terms, "granularity/duration"), now)
         report = duration(text_at(terms, "reportBackDuration/duration"), now)
-        if min(sample, report) < timedelta(0) or sample > LONGEST_PERIOD:
+        if min(sample, report) < timedelta(0) or (points and sample > LONGEST_PERIOD):
             raise UnsupportedError("its period is not one that we offer")
         begin = text_at(terms, "reportInterval/properties/dtstart/date-time")
         sample_s, report_s = int((sample or report).total_seconds()), int(report.total_seconds())

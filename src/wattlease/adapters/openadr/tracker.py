@@ -55,6 +55,8 @@ class EventTracker:
         self._has_list = False
         self._asked = False
         """The server has been asked for its list since the whole log was last read."""
+        self._may_let_go = False
+        """An optIn has just been taken, which frees us of the terms before it."""
 
     def receive(
         self, request_id: str, dispatches: Iterable[Dispatch], since: datetime, whole: bool = True
@@ -109,6 +111,12 @@ class EventTracker:
         if self._asked:
             with self._or_next_round("cluster_not_answering"):
                 await self._adopt(calendar())
+        self._may_let_go = False
+        await self._settle(answer, calendar)
+        if self._may_let_go:
+            await self._settle(answer, calendar)
+
+    async def _settle(self, answer: Answer | None, calendar: Callable[[], datetime]) -> None:
         settled = [case for case in self._cases.values() if case.finished]
         # No event lets go of anything until those that take its place are in the log.
         for case in await self._tighten(calendar):
@@ -178,6 +186,8 @@ class EventTracker:
         if wanted and decision is not None and decision != case.told:
             await answer(case.request_id, dispatch, decision)
             case.told = decision
+            if decision is COMMITTED:
+                self._may_let_go |= case.promise.opt_in_taken(dispatch.modification)
         elif case.notices:
             case.notices -= 1
             await answer(case.request_id, dispatch, DROPPED)
