@@ -15,6 +15,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [failing-safe](failing-safe.md): capping needs no disk, and no evidence is never good evidence.
 - [slurm-grants-and-loans](slurm-grants-and-loans.md): a grant is a bound, and time is lent at booking.
 - [openadr-mending](openadr-mending.md): each pass reads the log, and mends the difference.
+- [openadr-answer-first](openadr-answer-first.md): terms that had optIn are held until the next answer is taken.
 - [jobs-that-end](jobs-that-end.md): how much of a booked drop's offer to keep back for jobs that end first.
 - [load-of-a-held-scope](load-of-a-held-scope.md): following a drop's load while no reading is free.
 - [cost-at-full-size](cost-at-full-size.md): what the fixes cost at 12,000 servers.
