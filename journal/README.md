@@ -25,6 +25,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## The whole
 
+- [shadow-mode](shadow-mode.md): a server with no cap under its peak, and why switching on takes two entries.
+- [maintenance](maintenance.md): agents renew their own leases, and nothing is promised until all have heard the end.
 - [starting-point](starting-point.md): the measurements, made before any code, that gave the system its shape.
 - [layout](layout.md): packages and their import rules, the test rig apart, and the leader without a shared object.
 - [formats](formats.md): one format number, raised through the log, for rolling upgrades.
@@ -34,10 +36,14 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [site-file](site-file.md): line numbers, units and spreadsheets. That a row decides a server's relays is **superseded** by [live-inventory](live-inventory.md).
 - [format-3](format-3.md): how one codec holds everything new back from 0.2.0, and how `never` survived a new default.
 - [format-5](format-5.md): how a change to a released format, or to what its entries do, is caught.
+- [one-line](one-line.md): merging the fixes and the features, and what the merge broke.
 - [leader-failures](leader-failures.md): the log outlives the leader's bugs; long steps; site changes.
 
 ## Promising and shedding
 
+- [reserve-ladder](reserve-ladder.md): where the rungs are kept, pauses before caps, and why `blink` overshoots.
+- [reserve-firings](reserve-firings.md): a firing is an event; latches; a reserve's claim; what random runs found.
+- [frequency](frequency.md): who reads the frequency, and how a crossing is told from noise.
 - [one-schedule](one-schedule.md): one schedule both admits events and acts on them.
 - [parking-after-slices](parking-after-slices.md): a sliced job must be released before it is parked, and may have to wait its turn.
 - [admission](admission.md): the floor, and the worst 5%. Its parking order and its rule for overlapping events are **superseded** by [one-schedule](one-schedule.md).
@@ -64,6 +70,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## The log
 
+- [pulses](pulses.md): telling a busy leader from a dead one, and the two bounds on a failover.
 - [restart-rule](restart-rule.md): a restart that trusts no disk.
 - [log-speed](log-speed.md): split votes, and the cost of a commit. [slow-disk-elections](slow-disk-elections.md) adds to its rule for slow disks.
 - [failover](failover.md): standing at once when the leader's connection closes.
@@ -73,6 +80,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## Jobs and checkpoints
 
+- [small-checkpoints](small-checkpoints.md): why many small checkpoints overwhelmed the stores.
 - [job-keeper](job-keeper.md): a parent process, so that a job outlives its agent.
 - [gang-waiting](gang-waiting.md): paused ranks wait outside the program's collectives.
 - [shard-digest](shard-digest.md): why BLAKE3.
@@ -88,6 +96,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## Baselines and proof
 
+- [hourly-history](hourly-history.md): a row an hour in the ledger.
 - [baseline-across-outages](baseline-across-outages.md): the relays' sums fill the seconds that no leader saw.
 - [verdicts](verdicts.md): `kept` and `missed` come from bounds, not from one estimate.
 - [event-report](event-report.md): one arithmetic for reports, and its accuracy.
@@ -97,6 +106,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## Clients and security
 
+- [users](users.md): jobs belong to accounts; the memory limit.
+- [online-rotation](online-rotation.md): the cluster carries sealed keys.
 - [request-lanes](request-lanes.md): each kind of request has a bounded share of the leader's time.
 - [api-limits](api-limits.md): spacing requests on the way in, and fuzzing. Its defence against floods is **superseded** by [request-lanes](request-lanes.md).
 - [client-failover](client-failover.md): a client that does not wait for a frozen leader.
@@ -136,6 +147,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## Speed
 
+- [relay-and-pack-cost](relay-and-pack-cost.md): what each change to relays and packs gave, and why the relay's loop is not in C.
+- [fan-out](fan-out.md): from an order to its confirmation, and an overload that fed itself.
 - [baseline](baseline.md): the first commit that passed, timed against a later one.
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.
 - [renewal-cost](renewal-cost.md): what a renewal costs an agent and a relay, and what each saving gave.
@@ -143,3 +156,14 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [answer-cost](answer-cost.md): what slices added to the time to answer an event.
 - [etcd-comparison](etcd-comparison.md): orders and failover, against etcd.
 - [simpler-policies](simpler-policies.md): work lost, against three simpler policies and a bound.
+
+## Designs that were not taken
+
+These were built on the leader of `9449c45`, which [the merge](one-line.md) left out. Their code is in that commit.
+
+- [envelope-breaches](envelope-breaches.md): the envelope's last breaches, the cover for failed caps, and the check's excuses.
+- [lent-shortfalls](lent-shortfalls.md): five means over their targets, and their two causes.
+- [refused-offers](refused-offers.md): five runs that refused their own offer.
+- [shared-nodes](shared-nodes.md): slicing shared Slurm nodes in units, and part of a large gang.
+- [leader-at-scale](leader-at-scale.md): the leader's steps up to 500,000 servers, and the next limits.
+- [command-start](command-start.md): how soon a command starts.
