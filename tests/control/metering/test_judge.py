@@ -104,3 +104,30 @@ def test_the_ledger_stores_a_verdict_and_does_not_work_it_out():
     ledger = apply(Ledger(State()), accepted())
     judgement = Judge(ledger.state.events["e"]).weigh(read(range(33), 99), last=True)
     assert verdict(apply(ledger, watched(read(range(33), 150), judgement=judgement))) == "kept"
+
+
+def amended_every(every_s, owed_w):
+    """The target takes each of `owed_w` in turn."""
+    count = int(20 / every_s)
+    steps = [Step(at(10 + every_s * (n + 1)), owed_w[n % len(owed_w)]) for n in range(count - 1)]
+    last_w = owed_w[(count - 1) % len(owed_w)]
+    return entries.EventAmended("e", 1, accepted().event.request, NOON, last_w, steps)
+
+
+@pytest.mark.parametrize("every_s", [0.1, 0.45, 0.9, 1.0, 1.7, 2.4])
+@pytest.mark.parametrize(("power_w", "expected"), [(98, "kept"), (102, "missed"), (150, "missed")])
+def test_a_window_is_weighed_however_often_it_is_amended(every_s, power_w, expected):
+    assert judged(read(range(33), power_w), amended_every(every_s, [100, 100.001]))[0] == expected
+
+
+@pytest.mark.parametrize("every_s", [0.1, 0.45, 0.9, 1.7])
+def test_short_deep_parts_do_not_hide_between_easy_ones(every_s):
+    terms = amended_every(every_s, [100, 50])
+    assert judged(read(range(33), 98), terms)[0] != "kept"
+    assert judged(read(range(33), 49), terms)[0] == "kept"
+
+
+@pytest.mark.parametrize("hold_s", [0.3, 0.8])
+@pytest.mark.parametrize(("power_w", "expected"), [(98, "kept"), (150, "unknown")])
+def test_a_window_too_short_for_a_whole_sample_is_still_weighed(hold_s, power_w, expected):
+    assert judged(read(range(33), power_w), hold_s=hold_s)[0] == expected

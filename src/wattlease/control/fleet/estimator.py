@@ -14,7 +14,7 @@ from wattlease.control.fleet.envelope import Envelope
 from wattlease.control.fleet.grants import Grants
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.occupancy import Occupancy
-from wattlease.control.fleet.profiles import Profiles
+from wattlease.control.fleet.profiles import UNREGISTERED, Profiles
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.standing import Muster, Standing
 from wattlease.control.fleet.state import Fleet
@@ -252,7 +252,9 @@ class Estimator:
         if learned is None or learned[1] is not gangs or now - learned[0] > RELEARN_S:
             seen_w = self.profiles.want_w(allocations, self._fleet.readings, measured)
             declared_w = self.profiles.declared_w[allocations.workload[gangs.heads]]
-            wants = self._swinging(seen_w), self._swinging(np.maximum(seen_w, declared_w))
+            # No cap will hold back a job at full speed if it grows, so it counts at the peak.
+            most_w = np.where(allocations.full_speed[gangs.heads], UNREGISTERED.busy_w, declared_w)
+            wants = self._swinging(seen_w), self._swinging(np.maximum(seen_w, most_w))
             warm = now - self._fleet.since > RELEARN_S
             self._learned = learned = now if warm else LONG_AGO, gangs, *wants
         return learned[2:]

@@ -78,7 +78,6 @@ class Planner:
         self._hall = snapshot.job_hall
         self._idle_w = inventory.idle_w[heads]
         self._min_cap_w, self._peak_w = inventory.min_cap_w[heads], inventory.peak_w[heads]
-        self._full_speed = allocations.full_speed[heads]
         self._low_w, self._high_w = draws.low_w[heads], draws.high_w[heads]
         self._span_w = snapshot.job_want_w - self._idle_w
         self._slowdown = snapshot.profiles.slowdown[allocations.workload[heads]]
@@ -220,9 +219,9 @@ class Planner:
         level_w = self._idle_w + share * self._span_w
         cap_w = np.where(level_w > self._low_w, 2 * level_w - self._low_w, level_w)
         limited = np.isfinite(hall_aim_w)[self._hall] | np.isfinite(site_aim_w)
-        # Under a limit even a job at full speed is capped at its usual peak, in case it wants more.
+        # Under a limit even a job that gives nothing is capped at its usual peak, in case it wants more.
         free_w = np.where(limited, np.ceil(self._high_w), NEVER)
-        cap_w = np.where(limited & (share < 1) & ~self._full_speed, np.ceil(cap_w), free_w)
+        cap_w = np.where(limited & (share < 1), np.ceil(cap_w), free_w)
         cap_w = np.clip(np.where(paused, 0, cap_w), self._min_cap_w, self._peak_w)
         speed = np.where(paused, self._stopped_speed, share**self._slowdown)
         return Plan(cap_w, paused, speed, np.where(price > FREE, np.exp(price), 0.0))

@@ -87,14 +87,7 @@ class Shed:
         self._cap(inside)
         if self._can_wait(levels):
             return
-        # The promise outranks a job's wish for full speed, and then the ramp limit.
-        full_speed = snapshot.allocations.full_speed & inside
-        least_w = snapshot.draws.level_w(snapshot.inventory.min_cap_w, snapshot.top_run)
-        if full_speed.any() and self._lower_cheapest(
-            planner, levels, full_speed, least_w, self._pause
-        ):
-            return
-        self._pause(full_speed)
+        # The promise outranks the ramp limit.
         if (too_tall := snapshot.allocations.pausable & inside & ~pausable).any():
             broken = replace(levels, ceiling_w=max(levels.top_w, levels.ceiling_w))
             self._lower_cheapest(planner, broken, too_tall, paused_w, self._pause)
