@@ -9,11 +9,20 @@ def granted(answers):
     return sum(not isinstance(answer, api.Problem) for answer in answers)
 
 
-def test_moves_do_not_take_more_of_a_booked_halls_load_together_than_in_turn():
-    live = LiveSite(40, layout={"halls": 2}, jobs=(JobGroup("work", 20, checkpoint_gb=1),))
-    assert live.event("e", 10, notice_s=2000, hall="0", drop_mw=0.031).result == "accepted"
-    jobs = [job for job in live.ask(api.ListJobs()).items if job.hall == "0"]
-    assert granted(live.ask_together([api.MoveJob(job.id, "1") for job in jobs])) == 1
+def moves_into_a_booked_hall():
+    jobs = (JobGroup("work", 20, pause="default", checkpoint_gb=1),)
+    live = LiveSite(40, layout={"halls": 2}, jobs=jobs)
+    refusal = live.event("?", 1, notice_s=30, hall="1", limit_mw=1e-6)
+    limit_mw = refusal.baseline_mw - refusal.feasible_mw + 0.003
+    assert live.event("e", 1, notice_s=30, hall="1", limit_mw=limit_mw).result == "accepted"
+    return live, [api.MoveJob(x.id, "1") for x in live.ask(api.ListJobs()).items if x.hall == "0"]
+
+
+def test_moves_do_not_take_more_of_a_booked_halls_room_together_than_in_turn():
+    live, moves = moves_into_a_booked_hall()
+    in_turn = granted([live.ask(move) for move in moves])
+    live, moves = moves_into_a_booked_hall()
+    assert 0 < granted(live.ask_together(moves)) == in_turn < len(moves)
 
 
 def test_drains_leave_a_booking_the_servers_that_it_must_switch_off():

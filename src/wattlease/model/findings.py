@@ -14,7 +14,10 @@ Reason = Literal[
     "mean_in_doubt",
     "load_in_doubt",
     "calendar_stepped",
+    "too_little_load",
 ]
+NO_DOUBTS: tuple[Reason, ...] = ("under_limit", "too_little_load")
+"""A window with no other findings was kept."""
 
 MEANING: dict[Reason, str] = {
     "under_limit": "power was shown to be under the limit",
@@ -25,6 +28,7 @@ MEANING: dict[Reason, str] = {
     "mean_in_doubt": "mean power may have been over the target",
     "load_in_doubt": "the load from which the drop is owed is not known",
     "calendar_stepped": "the controllers' calendar was stepped",
+    "too_little_load": "the load was too low for the whole reserve to be firm",
 }
 
 

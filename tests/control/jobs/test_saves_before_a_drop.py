@@ -21,7 +21,7 @@ def draw(live, servers, busy_w):
         live.cluster.plant.physics.load(server, replace(WORK, busy_w=busy_w), 0.0)
 
 
-@pytest.mark.parametrize(("every_s", "notice_s"), [(40, 35), (45, 87)])
+@pytest.mark.parametrize(("every_s", "notice_s"), [(20, 35), (45, 87)])
 def test_a_save_just_before_a_booked_drop_does_not_move_its_target(every_s, notice_s):
     gang = JobGroup("work", 1, nodes=5, pausable=False, checkpoint_every_s=every_s, checkpoint_gb=1)
     others = JobGroup("work", 7, pausable=False, checkpoint_every_s=1e6)

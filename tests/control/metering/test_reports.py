@@ -99,9 +99,12 @@ def test_the_relays_tallies_show_a_window_kept_with_every_controller_dead(cut_of
 
 def test_a_miss_with_every_controller_dead_is_called_one():
     booked = replace(EVENT, notice_s=20, hold_s=5, drop_mw=0.12)
-    run, _ = play(
-        booked, faults=(ScenarioFault("kill", "controller", at_s=15, share=1.0, for_s=32),)
-    )
+    dead = ScenarioFault("kill", "controller", at_s=15, share=1.0, for_s=32)
+    # Relays that kept their timers would meet it by themselves.
+    disarmed = ScenarioFault("kill", "relay", at_s=17, share=1.0, for_s=1)
+    run, outcome = play(booked, faults=(dead, disarmed))
+    [true] = outcome.figures.events
+    assert true.peak_mw > 1.03 * true.target_mw
     assert report(run).trace.event.verdict == "missed"
 
 

@@ -219,7 +219,7 @@ class Planner:
         level_w = self._idle_w + share * self._span_w
         cap_w = np.where(level_w > self._low_w, 2 * level_w - self._low_w, level_w)
         limited = np.isfinite(hall_aim_w)[self._hall] | np.isfinite(site_aim_w)
-        # Under a limit even a job that gives nothing is capped at its usual peak, in case it wants more.
+        # Under a limit a job that gives nothing is capped at its usual peak, lest it want more.
         free_w = np.where(limited, np.ceil(self._high_w), NEVER)
         cap_w = np.where(limited & (share < 1), np.ceil(cap_w), free_w)
         cap_w = np.clip(np.where(paused, 0, cap_w), self._min_cap_w, self._peak_w)
