@@ -12,9 +12,11 @@ def granted(answers):
 def moves_into_a_booked_hall():
     jobs = (JobGroup("work", 20, pause="default", checkpoint_gb=1),)
     live = LiveSite(40, layout={"halls": 2}, jobs=jobs)
-    refusal = live.event("?", 1, notice_s=30, hall="1", limit_mw=1e-6)
+    refusal = live.event("?", 1, hold_s=5, notice_s=30, hall="1", limit_mw=1e-6)
     limit_mw = refusal.baseline_mw - refusal.feasible_mw + 0.003
-    assert live.event("e", 1, notice_s=30, hall="1", limit_mw=limit_mw).result == "accepted"
+    assert (
+        live.event("e", 1, hold_s=5, notice_s=30, hall="1", limit_mw=limit_mw).result == "accepted"
+    )
     return live, [api.MoveJob(x.id, "1") for x in live.ask(api.ListJobs()).items if x.hall == "0"]
 
 

@@ -162,7 +162,7 @@ class Load:
         head[at[~shared]] = np.where(split, at, heads)[~shared]
         for draw_w, values in ((draws.low_w, low_w), (draws.high_w, high_w)):
             values = np.clip(values, inventory.idle_w[at] + 1, inventory.peak_w[at])
-            draw_w[at] = np.where(shared, inventory.peak_w[at], values)
+            draw_w[at] = np.where(shared | new["full_speed"][at], inventory.peak_w[at], values)
         # It has yet to be launched, which takes the ramp as a resume does.
         new["busy"][at], new["paused"][at], new["leaving"][at] = True, True, False
         new["native"][at], new["lingering"][at] = native, False

@@ -1,9 +1,11 @@
 """When each commitment's jobs are parked: as late as can be, one commitment at a time."""
 
 from bisect import bisect_left, insort
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
+
+import numpy as np
 
 from wattlease.control.arrays import NEVER, Ints
 from wattlease.control.fleet.allocations import Gangs
@@ -37,13 +39,21 @@ class Need:
         rows = gangs.row[self.floor.parking.heads[: self.count]]
         return rows[rows < gangs.count]
 
+    def nests_with(self, other: "Need") -> bool:
+        """Whether the jobs of one are all among the other's, so that they are parked only once."""
+        fewer, more = sorted((x.floor.parking.heads[: x.count] for x in (self, other)), key=len)
+        return bool(np.isin(fewer, more).all())
+
     @property
     def short_w(self) -> float:
         return float(self.floor.parking.power_w[self.count]) - self.limit.target_w
 
 
 class Slot(NamedTuple):
-    """The latest time in which a commitment's jobs can be parked. It has the storage to itself."""
+    """The latest time in which a commitment's jobs can be parked.
+
+    It shares the storage only with windows just before or after it that park the same jobs.
+    """
 
     need: Need
     since: LeaseTime
@@ -54,6 +64,8 @@ class Slot(NamedTuple):
     """By how much it would have had to begin already, or before its horizon."""
     blocked_s: float
     """If it is late: for how much of the time that is left its jobs may be paused."""
+    ready_by: LeaseTime
+    """Its deadline, or that of the first of the windows before it that leave no time to park."""
 
     @property
     def holds(self) -> bool:
@@ -69,7 +81,7 @@ class Slot(NamedTuple):
     def begins_at(self) -> LeaseTime:
         """Parking costs throughput, so it waits for as long as it could still be done twice."""
         if not self.covered:
-            return max(min(self.since, self.until) - SPARE_S, self.need.limit.due - NEAR_S)
+            return max(min(self.since, self.until) - SPARE_S, self.ready_by - NEAR_S)
         return max(self.since - (self.until - self.since) - SPARE_S, self.free_from)
 
     def worse_than(self, old: "Slot | None", after_s: float = 0.0) -> bool:
@@ -94,38 +106,62 @@ def merged(intervals: Iterable[Interval]) -> list[Interval]:
 class SlotFinder:
     """Gives needs their slots. They must come the last due first."""
 
-    def __init__(self, earliest: LeaseTime, taken: Iterable[Slot] = ()) -> None:
+    def __init__(self, earliest: LeaseTime, taken: Sequence[Slot] = ()) -> None:
         self._earliest = earliest
-        self._storing = sorted((x.since, x.until) for x in taken if x.need.count)
+        self._storing = merged((x.since, x.until) for x in taken if x.need.count)
+        self._later = [x for x in taken if x.need.count and x.ready_by < x.need.limit.due]
+        """The slots that have had to go before earlier windows."""
 
     def place(self, need: Need, by: LeaseTime, *paused: list[Interval]) -> Slot:
         """It ends by `by`, and avoids the times in which its jobs may be `paused`."""
-        parking, horizon = need.floor.parking, need.limit.due - need.horizon_s
-        since, until, free_from = by, by, -NEVER
+        parking, due = need.floor.parking, need.limit.due
+        since, until, free_from, ready_by = by, by, -NEVER, due
         if need.count:
             ends = (end for each in paused for _, end in _last_before(each, by, 2))
-            resume_s = (
-                parking.resume_all_s if any(horizon < x < by for x in ends) else parking.resume_s
-            )
+            resumes_all = any(due - need.horizon_s < x < by for x in ends)
+            resume_s = parking.resume_all_s if resumes_all else parking.resume_s
             length_s = float(parking.work_s[need.count] + resume_s[need.count])
-            while until > horizon and (
-                in_the_way := [
-                    begin
-                    for each in (self._storing, *paused)
-                    for begin, end in _last_before(each, until)
-                    if end > until - length_s
-                ]
-            ):
-                until = min(in_the_way)
+            storing = self._storing_beside(need)
+            while until > max(ready_by - need.horizon_s, self._earliest - need.horizon_s):
+                if pausing := _begins_in_the_way(paused, until, length_s):
+                    until = min(pausing)
+                    ready_by = until + due - by
+                elif taken := _begins_in_the_way([storing], until, length_s):
+                    until = min(taken)
+                else:
+                    break
             since = until - length_s
             free_from = max(
                 (end for x in paused for _, end in _last_before(x, until)), default=-NEVER
             )
-            insort(self._storing, (since, until))
-        first = max(self._earliest, horizon)
+            if storing is self._storing:
+                insort(storing, (since, until))
+            else:
+                self._storing = merged([*self._storing, (since, until)])
+        first = max(self._earliest, ready_by - need.horizon_s)
         blocked = merged(x for each in paused for x in each) if since < first else []
         blocked_s = sum(max(min(end, by) - max(begin, first), 0.0) for begin, end in blocked)
-        return Slot(need, since, until, free_from, first - since, blocked_s * bool(need.count))
+        late_s, blocked_s = first - since, blocked_s * bool(need.count)
+        slot = Slot(need, since, until, free_from, late_s, blocked_s, ready_by)
+        if ready_by < due:
+            self._later.append(slot)
+        return slot
+
+    def _storing_beside(self, need: Need) -> list[Interval]:
+        """Less the time in which later windows park the same jobs, before this one."""
+        self._later = [x for x in self._later if x.since < need.limit.due]
+        shared = [x for x in self._later if x.until < need.limit.due and need.nests_with(x.need)]
+        if not shared:
+            return self._storing
+        spans = merged((x.since, x.until) for x in shared)
+        return [span for span in self._storing if span not in spans]
+
+
+def _begins_in_the_way(
+    busy: Iterable[list[Interval]], until: LeaseTime, length_s: float
+) -> list[LeaseTime]:
+    last = (interval for each in busy for interval in _last_before(each, until))
+    return [begin for begin, end in last if end > until - length_s]
 
 
 def _last_before(intervals: list[Interval], at: LeaseTime, count: int = 1) -> list[Interval]:
