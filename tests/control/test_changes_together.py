@@ -9,21 +9,17 @@ def granted(answers):
     return sum(not isinstance(answer, api.Problem) for answer in answers)
 
 
-def moves_into_a_booked_hall():
-    jobs = (JobGroup("work", 20, pause="default", checkpoint_gb=1),)
-    live = LiveSite(40, layout={"halls": 2}, jobs=jobs)
-    refusal = live.event("?", 1, hold_s=5, notice_s=30, hall="1", limit_mw=1e-6)
-    limit_mw = refusal.baseline_mw - refusal.feasible_mw + 0.003
-    assert (
-        live.event("e", 1, hold_s=5, notice_s=30, hall="1", limit_mw=limit_mw).result == "accepted"
-    )
+def moves_before_parking():
+    jobs = (JobGroup("work", 30, checkpoint_gb=100),)
+    live = LiveSite(60, layout={"halls": 3, "storage_gb_per_s": 10}, jobs=jobs)
+    live.take_offer("e", 10, notice_s=330, hall="2")
     return live, [api.MoveJob(x.id, "1") for x in live.ask(api.ListJobs()).items if x.hall == "0"]
 
 
-def test_moves_do_not_take_more_of_a_booked_halls_room_together_than_in_turn():
-    live, moves = moves_into_a_booked_hall()
+def test_moves_do_not_take_more_of_a_bookings_storage_together_than_in_turn():
+    live, moves = moves_before_parking()
     in_turn = granted([live.ask(move) for move in moves])
-    live, moves = moves_into_a_booked_hall()
+    live, moves = moves_before_parking()
     assert 0 < granted(live.ask_together(moves)) == in_turn < len(moves)
 
 

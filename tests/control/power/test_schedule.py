@@ -21,7 +21,7 @@ def test_halls_with_one_deadline_get_the_storage_one_after_another():
     assert [live.event(x, 200, drop_mw=some_mw, hall=x).result for x in "01"] == ["accepted"] * 2
     last = live.event("2", 200, drop_mw=alone_mw, hall="2")
     assert last.result == "refused"
-    assert pausing_mw < last.feasible_mw < alone_mw
+    assert last.feasible_mw == pytest.approx(pausing_mw, rel=1e-3)
     slots = live.schedule().slots
     assert len(slots) >= 2
     assert all(slot.holds for slot in slots)
