@@ -78,7 +78,9 @@ class Yard:
 
     def start(self, spec: JobSpec, rank: int = 0, token: int = 1) -> Start:
         # The id decides a gang's ports, so tests that run side by side each have their own.
-        return Start(0, token, 1, self.folder.name, spec, rank, ("127.0.0.1",) * spec.servers)
+        return Start(
+            0, token, 1, self.folder.name, spec, rank, ("127.0.0.1",) * spec.servers, secret="ours"
+        )
 
     def check(self, *words: str) -> tuple[str, ...]:
         """One of the ready checks, for a program that writes `done` when it has finished."""

@@ -313,3 +313,20 @@ def test_the_last_answer_is_not_repeated_to_the_next_stages_process(monkeypatch)
         assert chair.maximum([0] * 4) == asked.result() == [2, 0, 0, 0]
     second.close()
     chair.close()
+
+
+@pytest.mark.parametrize("guess", ["", "another job's"])
+def test_a_meeting_hears_only_those_who_have_its_secret(guess):
+    port, wrong = free_port(), meeting._Seal(7, guess)
+    chair = Coordinator("127.0.0.1", port, token=7, size=2, secret="ours")
+    guest = Participant("127.0.0.1", port, token=7, rank=1, secret="ours")
+    with ThreadPoolExecutor() as pool:
+        agreed = pool.submit(chair.maximum, [0, 1, 0, 0])
+        # A vote to pause, and a greeting that would end the gang for its count.
+        for message in (wrong.pack(1, 1, 1, 0, 0, 0), wrong.pack(meeting.GREETING, 1, 9, 1, 1, 0)):
+            with socket.create_connection(("127.0.0.1", port)) as other:
+                other.sendall(message)
+                assert other.recv(100) == b""
+        assert guest.maximum([0, 0, 2, 0]) == agreed.result() == [0, 1, 2, 0]
+    guest.close()
+    chair.close()

@@ -13,7 +13,6 @@ from wattlease.cli.setup import explaining_errors
 from wattlease.cli.terminal import Exit, fail, plain
 
 if TYPE_CHECKING:
-    from wattlease.model.site import Site
     from wattlease.security.enrolment import Welcome
 
 TIMEOUT_S = 30.0
@@ -29,7 +28,14 @@ def command(
     name: Annotated[
         str | None, typer.Option(help="In the inventory.", show_default="the short host name")
     ] = None,
-    site_file: Annotated[Path, typer.Option("--site", help="Where to write it.")] = places.SITE,
+    site_file: Annotated[
+        Path | None,
+        typer.Option(
+            "--site",
+            help="Where to write it.",
+            show_default=f"{places.SITE} for a server, or else in the key folder",
+        ),
+    ] = None,
     keys_folder: Annotated[Path, typer.Option("--keys", help="Where to write them.")] = places.KEYS,
 ) -> None:
     """Fetch this server's, relay's or store's key folder and site file, with a one-time token."""
@@ -50,6 +56,9 @@ def command(
         application = Application(name, _claim(keys_folder / CLAIM_FILE))
         with explaining_answers("Run this command again: the token is not lost."):
             welcome = asyncio.run(enrol(controllers, token, application, TIMEOUT_S))
+        if site_file is None:
+            on_server = welcome.keys.role == "agent"
+            site_file = places.SITE if on_server else keys_folder / places.OWN_SITE
         kept = _install(welcome, site_file, keys_folder)
     keys = welcome.keys
     wrote = (
@@ -58,13 +67,17 @@ def command(
     print(plain(f"Enrolled the {keys.role} {name} in {keys.cluster_id}. Wrote {wrote}."))
 
 
-def _check_places(name: str, site_file: Path, keys_folder: Path) -> None:
+def _check_places(name: str, site_file: Path | None, keys_folder: Path) -> None:
     """Before the token is spent."""
     from wattlease.security.keys import NODE_KEY_FILE, Keyring
 
     key_file = keys_folder / NODE_KEY_FILE
     if key_file.exists() and (owner := Keyring.load(key_file).name) != name:
         fail(f"{keys_folder} has the keys of {owner}: move them away first", Exit.CONFLICT)
+    if (
+        site_file is None
+    ):  # Its role is not known yet. The claim shows that the key folder takes it.
+        return
     site_file.parent.mkdir(parents=True, exist_ok=True)
     if not site_file.exists() and not os.access(site_file.parent, os.W_OK):
         fail(f"cannot write in {site_file.parent}", Exit.FAILED)
@@ -83,35 +96,18 @@ def _claim(path: Path) -> str:
 
 
 def _install(welcome: "Welcome", site_file: Path, keys_folder: Path) -> bool:
-    """True if a site file that someone else put there was kept: other daemons may read it."""
+    """True if a site file that someone else put there was kept."""
     from wattlease.config import sitefile
     from wattlease.security.keys import NODE_KEY_FILE, Keyring
     from wattlease.system.files import write_private
 
     kept = site_file.exists() and not site_file.read_bytes().startswith(FIRST_LINE.encode())
     if not kept:
-        write_private(
-            site_file, (FIRST_LINE + sitefile.dumps(_shared(welcome, site_file))).encode()
-        )
-    Keyring(welcome.keys).save(keys_folder / NODE_KEY_FILE)
+        write_private(site_file, (FIRST_LINE + sitefile.dumps(welcome.site)).encode())
+    Keyring(welcome.keys).save(key_file := keys_folder / NODE_KEY_FILE)
     (keys_folder / CLAIM_FILE).unlink(missing_ok=True)
+    if os.geteuid() == 0:  # They are for the daemon's user, whose folder this is.
+        owner = keys_folder.stat()
+        for path in (key_file,) if kept else (key_file, site_file):
+            os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
     return kept
-
-
-def _shared(welcome: "Welcome", site_file: Path) -> "Site":
-    """Its site, with what this machine's other daemons need from the file that is there."""
-    from msgspec.structs import replace
-
-    from wattlease.config import sitefile
-    from wattlease.model.access import SECTIONS_OF
-
-    site, role = welcome.site, welcome.keys.role
-    try:
-        old = sitefile.load_as_written(site_file)
-    except sitefile.SiteFileError:  # There is none, or no daemon can start with it.
-        return site
-    own = next(sections for name, sections in SECTIONS_OF.items() if name == role)
-    others = {key: table for key, table in old.sections.items() if key not in own}
-    taken = {part for relay in site.relays for part in (relay.name, relay.address)}
-    relays = [x for x in old.relays if role == "agent" and not taken & {x.name, x.address}]
-    return replace(site, sections=others | site.sections, relays=(*site.relays, *relays))

@@ -6,3 +6,5 @@ SITE = Path("/etc/wattlease/site.toml")
 KEYS = Path("/etc/wattlease/keys")
 STATE = Path("/var/lib/wattlease")
 WATCHDOG = Path("/run/wattlease/watchdog")
+OWN_SITE = "site.toml"
+"""In the key folder of a relay or a store that has enrolled."""

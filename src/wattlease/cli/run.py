@@ -18,6 +18,12 @@ app = typer.Typer(
 )
 
 KeysOption = Annotated[Path, typer.Option("--keys", help="This node's folder from init.")]
+OwnSiteOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--site", help="The site file.", show_default=f"the key folder's, or else {places.SITE}"
+    ),
+]
 StateOption = Annotated[Path, typer.Option("--state", help="Where it keeps its data.")]
 WatchdogOption = Annotated[Path, typer.Option(help="A file on tmpfs, shared by agent and guard.")]
 
@@ -39,7 +45,7 @@ def controller(
 
 
 @app.command()
-def relay(site_file: SiteOption = places.SITE, keys_folder: KeysOption = places.KEYS) -> None:
+def relay(site_file: OwnSiteOption = None, keys_folder: KeysOption = places.KEYS) -> None:
     """Pass leases to agents and their reports to the leader."""
     from wattlease.daemons.relay import run_relay
 
@@ -49,7 +55,7 @@ def relay(site_file: SiteOption = places.SITE, keys_folder: KeysOption = places.
 
 @app.command()
 def store(
-    site_file: SiteOption = places.SITE,
+    site_file: OwnSiteOption = None,
     keys_folder: KeysOption = places.KEYS,
     state: StateOption = places.STATE / "store",
 ) -> None:
@@ -88,9 +94,12 @@ def guard(
         run_guard(site_file, keys_folder, state, watchdog)
 
 
-def _identify(site_file: Path, keys_folder: Path, role: "Role") -> "tuple[Site, Keyring]":
+def _identify(site_file: Path | None, keys_folder: Path, role: "Role") -> "tuple[Site, Keyring]":
     from wattlease.security.keys import load_node_keys, roles
 
+    if site_file is None:
+        own = keys_folder / places.OWN_SITE
+        site_file = own if own.exists() else places.SITE
     site, keys = load_site(site_file), load_node_keys(keys_folder, role)
     if roles(site).get(keys.name) != role:
         raise ValueError(f"{site_file} has no {role} named {keys.name!r}")

@@ -57,7 +57,7 @@ async def _authority(controllers: Sequence[str], token: str, until: float) -> by
         async def send(address: str, message: Message) -> HttpAnswer:
             outcome, _ = await link.send(address, message)
             if isinstance(outcome, bytes):
-                why = f"{address} is not of the cluster that made this token"
+                why = f"{address} is not of the cluster that made this token, or has new keys"
                 outcome = pinned(token, outcome) or ApiError("unauthorized", why)
             return HttpAnswer(outcome, None)
 

@@ -5,6 +5,7 @@ import math
 import ssl
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any, NamedTuple, Protocol
 from urllib.parse import quote, urlencode
 
@@ -117,7 +118,7 @@ class HttpLink:
         self._headers = {"Content-Type": "application/json"}
         if secret := profile.secret():
             self._headers["Authorization"] = f"Bearer {secret}"
-        self._tls = profile.tls()
+        self._trust, self._tls = profile, profile.tls()
         self._session: aiohttp.ClientSession | None = None
         self._ahead_s = 0.0
         """How far the cluster's calendar is ahead of this machine's, by the last answer."""
@@ -134,11 +135,14 @@ class HttpLink:
                 URL(f"https://{address}{message.target}", encoded=True),
                 data=message.body,
                 headers=self._call_headers(message),
+                ssl=self._tls,
                 server_hostname=self._server_name,
                 allow_redirects=False,
             ) as response:
                 body = await response.read()
         except aiohttp.ClientConnectorCertificateError as error:
+            with suppress(ValueError):  # After a rotation, the next try has the new ca.pem.
+                self._tls = self._trust.tls()
             reason = f"its certificate is not trusted: {error.certificate_error}"
             return HttpAnswer(NotConnectedError("unavailable", reason), None)
         except aiohttp.ClientConnectorError as error:
@@ -162,9 +166,7 @@ class HttpLink:
         # A session binds to the running loop, so the constructor cannot make it.
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    ssl=self._tls, limit=0, keepalive_timeout=KEEP_ALIVE_S
-                ),
+                connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEP_ALIVE_S),
                 headers=self._headers,
                 timeout=aiohttp.ClientTimeout(total=None),
                 cookie_jar=aiohttp.DummyCookieJar(),

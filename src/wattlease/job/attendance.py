@@ -91,6 +91,7 @@ class GangMember:
             int(environment["WATTLEASE_RANK"]) * local_size + local_rank,
             int(environment["WATTLEASE_SIZE"]) * local_size,
             _lift_if_called_off,
+            environment.get("WATTLEASE_SECRET", ""),
         )
 
     def proposal(self) -> Proposal:

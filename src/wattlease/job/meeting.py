@@ -26,7 +26,7 @@ AWAY_S = 10.0
 COMPLAIN_S = 30.0
 """Ranks start some seconds apart. One that has not met its gang by now says so in its log."""
 
-# Format, token, round, rank, then the numbers.
+# Format, seal, round, rank, then the numbers.
 _MESSAGE = struct.Struct(f"!IQQI{WIDTH}q")
 GREETING = 0
 """In place of a round. A guest says its count of the gang, which round it is at, and its pid.
@@ -39,11 +39,38 @@ Rule = Callable[[list[int]], list[int]]
 """From the greatest of each number to the answer. Only rank 0 applies it, so all get the same."""
 
 
+class _Seal:
+    """Marks a message as this instance's own, with no need to send the secret.
+
+    An instance that began in a format with no secrets has only its token for that.
+    """
+
+    def __init__(self, token: int, secret: str) -> None:
+        import hmac  # Not above, since the guard loads this package and must stay small.
+
+        self._token, self._secret, self._hmac = token, secret.encode(), hmac
+
+    def pack(self, round_number: int, rank: int, *numbers: int) -> bytes:
+        message = _MESSAGE.pack(FORMAT, self._token, round_number, rank, *numbers)
+        if not self._secret:
+            return message
+        (seal,) = struct.unpack_from("!Q", self._hmac.digest(self._secret, message, "sha256"))
+        return _MESSAGE.pack(FORMAT, seal, round_number, rank, *numbers)
+
+    def unpack(self, message: bytes) -> tuple[int, int, list[int]] | None:
+        """The round, the rank and the numbers. None for a stranger's message."""
+        _, _, round_number, rank, *numbers = _MESSAGE.unpack(message)
+        genuine = self._hmac.compare_digest(message, self.pack(round_number, rank, *numbers))
+        return (round_number, rank, numbers) if genuine else None
+
+
 class Coordinator:
     """Rank 0's side."""
 
-    def __init__(self, host: str, port: int, token: int, size: int, rule: Rule = list) -> None:
-        self._token = token
+    def __init__(
+        self, host: str, port: int, token: int, size: int, rule: Rule = list, secret: str = ""
+    ) -> None:
+        self._seal = _Seal(token, secret)
         self._size = size
         self._rule = rule
         self._round = 1
@@ -70,7 +97,7 @@ class Coordinator:
             self._gather(numbers)
             columns = zip(*self._brought.values(), strict=True)
             greatest = self._rule([max(column) for column in columns])
-            self._answer = _MESSAGE.pack(FORMAT, self._token, self._round, 0, *greatest)
+            self._answer = self._seal.pack(self._round, 0, *greatest)
             self._round, self._brought = self._round + 1, {}
             for connection in self._guests.values():
                 self._send_answer(connection)
@@ -131,11 +158,14 @@ class Coordinator:
         self._partial[connection] += chunk
         if len(self._partial[connection]) < _MESSAGE.size:
             return
-        version, token, round_number, rank, *numbers = _MESSAGE.unpack(self._partial[connection])
-        self._partial[connection] = b""
-        if (version, token, round_number) == (FORMAT, self._token, GREETING):
+        said, self._partial[connection] = self._seal.unpack(self._partial[connection]), b""
+        if said is None:
+            self._drop(connection)
+            return
+        round_number, rank, numbers = said
+        if round_number == GREETING:
             self._greet(connection, rank, *numbers[:3])
-        elif (version, token) != (FORMAT, self._token) or not 0 < rank < self._size:
+        elif not 0 < rank < self._size:
             self._drop(connection)
         elif round_number == self._round:
             self._guests[rank] = connection
@@ -157,7 +187,7 @@ class Coordinator:
             raise RuntimeError(OUT_OF_STEP)
         if round_number > self._round:
             with suppress(OSError):
-                refusal = _MESSAGE.pack(FORMAT, self._token, GREETING, 0, *[0] * WIDTH)
+                refusal = self._seal.pack(GREETING, 0, *[0] * WIDTH)
                 connection.sendall(refusal, socket.MSG_NOSIGNAL)
 
     def _send_answer(self, connection: socket.socket) -> None:
@@ -173,9 +203,11 @@ class Coordinator:
 class Participant:
     """Any other rank's side."""
 
-    def __init__(self, host: str, port: int, token: int, rank: int, size: int = 2) -> None:
+    def __init__(
+        self, host: str, port: int, token: int, rank: int, size: int = 2, secret: str = ""
+    ) -> None:
         self._address = (host, port)
-        self._token = token
+        self._seal = _Seal(token, secret)
         self._rank = rank
         self._size = size
         self._round = 0
@@ -183,7 +215,7 @@ class Participant:
 
     def maximum(self, numbers: Sequence[int]) -> list[int]:
         self._round += 1
-        question = _MESSAGE.pack(FORMAT, self._token, self._round, self._rank, *numbers)
+        question = self._seal.pack(self._round, self._rank, *numbers)
         complain_at = time.monotonic() + COMPLAIN_S
         while True:
             try:
@@ -210,7 +242,7 @@ class Participant:
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10)
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
             numbers = self._size, self._round, os.getpid(), 0
-            question = _MESSAGE.pack(FORMAT, self._token, GREETING, self._rank, *numbers) + question
+            question = self._seal.pack(GREETING, self._rank, *numbers) + question
         self._connection.sendall(question, socket.MSG_NOSIGNAL)
         answer = b""
         while len(answer) < _MESSAGE.size:
@@ -218,10 +250,13 @@ class Participant:
             if not chunk:
                 raise ConnectionResetError("rank 0 closed the connection")
             answer += chunk
-        version, token, round_number, _, *greatest = _MESSAGE.unpack(answer)
-        if (version, token, round_number) == (FORMAT, self._token, GREETING):
+        # Only rank 0 answers, so an echo of this rank's own words is no answer.
+        if (said := self._seal.unpack(answer)) is None or said[1] != 0:
+            raise ConnectionError("the answer is not from this gang's rank 0")
+        round_number, _, greatest = said
+        if round_number == GREETING:
             raise RuntimeError(OUT_OF_STEP)
-        if (version, token, round_number) != (FORMAT, self._token, self._round):
+        if round_number != self._round:
             raise ConnectionError("the answer is to another question")
         return greatest
 
@@ -239,13 +274,15 @@ class Alone:
 Meeting = Coordinator | Participant | Alone
 
 
-def join(host: str, port: int, token: int, rank: int, size: int, rule: Rule = list) -> Meeting:
+def join(
+    host: str, port: int, token: int, rank: int, size: int, rule: Rule = list, secret: str = ""
+) -> Meeting:
     """Take a rank's place at the meeting on rank 0's host."""
     if size == 1:
         return Alone()
     if rank == 0:
-        return Coordinator(host, port, token, size, rule)
-    return Participant(host, port, token, rank, size)
+        return Coordinator(host, port, token, size, rule, secret)
+    return Participant(host, port, token, rank, size, secret)
 
 
 def _listen(host: str, port: int, backlog: int) -> socket.socket:

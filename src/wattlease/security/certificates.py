@@ -69,6 +69,15 @@ def new_certificate(
     return _key_pem(key) + certificate.public_bytes(serialization.Encoding.PEM)
 
 
+def signer_among(authorities: bytes, authority_key: bytes) -> bytes:
+    """Of several certificates in one PEM text, the one that this key belongs to."""
+    public = serialization.load_pem_private_key(authority_key, password=None).public_key()
+    for each in x509.load_pem_x509_certificates(authorities):
+        if each.public_key() == public:
+            return each.public_bytes(serialization.Encoding.PEM)
+    raise CredentialError("the authority's key belongs to no certificate in ca.pem")
+
+
 def expiry(pem: bytes) -> datetime:
     """When the first certificate in a PEM text ends."""
     return x509.load_pem_x509_certificate(pem).not_valid_after_utc

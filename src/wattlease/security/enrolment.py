@@ -14,6 +14,8 @@ from wattlease.security.keys import NodeKey
 from wattlease.security.tokens import SECRET_BYTES
 from wattlease.system.files import CredentialError
 
+MOST_AUTHORITIES = 2
+"""During a rotation: the old one and the new."""
 _TOKEN = re.compile(r"wle_(?P<pin>[0-9a-f]{64})_[A-Za-z0-9_-]{43}")
 _CERTIFICATE = re.compile(f"{ssl.PEM_HEADER}[^-]+{ssl.PEM_FOOTER}")
 
@@ -30,11 +32,11 @@ class Welcome(Struct, frozen=True):
 
 
 def new_enrolment_token(authority: bytes) -> str:
-    """It holds the hash of the authority's certificate, by which a node knows the cluster."""
+    """It holds the hash of the authorities' certificates, by which a node knows the cluster."""
     certificates = _certificates(authority)
-    if len(certificates) != 1:
-        raise CredentialError("the profile's ca_file must hold the cluster's authority alone")
-    return f"wle_{sha256(certificates[0]).hexdigest()}_{secrets.token_urlsafe(SECRET_BYTES)}"
+    if not 1 <= len(certificates) <= MOST_AUTHORITIES:
+        raise CredentialError("the profile's ca_file must be the cluster's ca.pem, with no more")
+    return f"wle_{sha256(b''.join(certificates)).hexdigest()}_{secrets.token_urlsafe(SECRET_BYTES)}"
 
 
 def pin_of(token: str) -> str:
@@ -44,9 +46,10 @@ def pin_of(token: str) -> str:
 
 
 def pinned(token: str, offered: bytes) -> bytes | None:
-    """The certificate that the token names, as DER. Whatever came with it is not trusted."""
-    pin = pin_of(token)
-    return next((it for it in _certificates(offered) if sha256(it).hexdigest() == pin), None)
+    """The certificates that the token names, as DER. Whatever came with them is not trusted."""
+    pin, certificates = pin_of(token), _certificates(offered)
+    choices = (*certificates, b"".join(certificates))
+    return next((it for it in choices if sha256(it).hexdigest() == pin), None)
 
 
 def _certificates(pem: bytes) -> list[bytes]:

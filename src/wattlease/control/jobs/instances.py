@@ -227,8 +227,8 @@ class InstanceReconciler:
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
         pattern = pattern_of(job.spec, job.phase_s, site.ratings)
         if (saved := job.checkpoint) is None:
-            return Start(*place, pattern=pattern, rehearsal=job.rehearsal)
+            return Start(*place, pattern=pattern, rehearsal=job.rehearsal, secret=job.secret)
         if not self.copy_manager.fenced(job, now):
             return None
         restore = saved.number, saved.shards[rank], saved.progress_s
-        return Start(*place, *restore, pattern, rehearsal=job.rehearsal)
+        return Start(*place, *restore, pattern, rehearsal=job.rehearsal, secret=job.secret)
