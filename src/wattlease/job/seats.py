@@ -45,7 +45,7 @@ class Seat:
             self._taken = True
             with suppress(OSError):  # A full disk must not kill the job.
                 self._take()
-        if self._miscounted.exists():
+        if os.path.exists(self._miscounted):  # It raises nothing while the folder is made again.
             raise RuntimeError(f"a process on this server is missing from checkpoints: {ADVICE}")
 
     def leave(self) -> None:
