@@ -84,6 +84,9 @@ class Machine:
     def release(self):
         self.rank.held = 0
 
+    def shift(self, shift_s):
+        self.rank.shift_s = shift_s
+
     def catch_up(self, number):
         self.caught_up = number
 

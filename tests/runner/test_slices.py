@@ -250,3 +250,22 @@ def test_a_doubted_step_moves_no_process_s_calendar_and_a_trusted_one_moves_all(
     assert (first.in_doubt(), first.offset_s(), opened().offset_s()) == (True, 1000, 1000)
     system.update(doubted=False, offset_s=1000.3)
     assert (first.in_doubt(), first.offset_s(), opened().offset_s()) == (False, 1000.3, 1000.3)
+
+
+def test_a_shift_moves_the_slices_with_no_longer_stall_and_ends_with_the_pause(yard):
+    job = Ticker(yard, cgroups=False)
+    pause(job.runner)
+    since = time.time()
+    assert job.keeps_its_pattern(since, periods=1)
+    wait_for(0.8)  # Its new slice has just ended, so it must not skip the former one.
+    job.runner.shift(0.3)
+    rank = scan(job.runner)
+    assert (rank.shift_s, rank.pattern) == (0.3, QUICK.shifted(0.3))
+    moved = time.time() + 2 * QUICK.period_s
+    eventually(lambda: len(job.stalls(moved)) > 2)
+    assert max(end - begin for begin, end in job.stalls(since)) < QUICK.period_s - 0.15
+    assert min(rank.pattern.position_s(end + 0.002) for _, end in job.stalls(moved)) < 0.05
+    assert min(QUICK.position_s(end + 0.002) for _, end in job.stalls(moved)) > 0.25
+    job.runner.resume()
+    pause(job.runner)
+    assert scan(job.runner).pattern == QUICK

@@ -14,6 +14,8 @@ from wattlease.model.tasks import (
     Reply,
     Save,
     Saved,
+    Shift,
+    Shifted,
     Start,
     Stop,
     Stopped,
@@ -91,6 +93,8 @@ class RankLifecycle:
         """For one report. Any report may be lost, so each one tells of a rank that has failed."""
         replies, rank = tuple(self.replies), self.rank
         self.replies.clear()
+        if rank is not None and rank.shift_s:
+            replies = *replies, Shifted(rank.token, rank.shift_s)
         if rank is not None and (rank.exit_code or rank.ended_when_told):
             cause = rank.cause[:MAX_CAUSE]
             return *replies, Failed(rank.token, rank.exit_code, cause, rank.ran, rank.hopeless)
@@ -128,6 +132,11 @@ class RankLifecycle:
             self._runner.launch(self._start)
             self._start = None
         self.rank = self._runner.scan()
+
+    def shift(self, shift: Shift) -> None:
+        rank = self.rank
+        if rank and rank.token == shift.token and rank.paused and rank.pattern:
+            self._runner.shift(shift.shift_s)
 
     def start(self, start: Start) -> None:
         if self.token:

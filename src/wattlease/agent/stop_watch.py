@@ -31,7 +31,12 @@ class StopWatch:
         if rank is None or not rank.paused or rank.exit_code is not None:
             self._paused_since = self._stopped_at = self.pattern = None
             return
-        was_sliced, self.pattern = self.pattern is not None, rank.pattern
+        was_sliced = self.pattern is not None
+        if self.pattern and rank.pattern and rank.pattern.phase_s != self.pattern.phase_s:
+            # Until it has had a whole new slice, it runs in its former ones too.
+            self._paused_since = now + rank.pattern.period_s + rank.pattern.run_s
+            self._stopped_at = None
+        self.pattern = rank.pattern
         if self._paused_since is None or rank.pausing:
             self._paused_since = now
         if rank.pausing:

@@ -74,6 +74,9 @@ class Rank(Struct, gc=False):
     hopeless: bool = False
     """It has failed, and would on any server."""
 
+    shift_s: float = 0.0
+    """By how much the phase of `pattern` has been shifted."""
+
 
 class LocalCheckpoint(Struct, frozen=True):
     """A rank's checkpoint files, complete on the local disk."""
@@ -114,6 +117,9 @@ class Runner(Calendar, Protocol):
         """Freeze it, hold it between steps, or leave its pattern running, until `resume`."""
 
     def resume(self) -> None: ...
+
+    def shift(self, shift_s: float) -> None:
+        """Until `resume`, begin its slices this much later. No stall becomes longer by that."""
 
     def save(self, number: int, hold: bool) -> None:
         """Have the gang write a checkpoint at one point. A held rank gives the same one again.

@@ -55,6 +55,14 @@ class Instance:
             if self.folder.paused.exists() == wanted:
                 return frozen
 
+    def shift(self, shift_s: float) -> None:
+        """The slicers of a rank with no folder on tmpfs are too old to follow."""
+        if self._slices and not self._slices.gang and self.folder.in_memory:
+            self._slicing.shift(shift_s)
+
+    def unshift(self) -> None:
+        self._slicing.unshift()
+
     def look(self, boot: str) -> Rank | None:
         """None if a reboot ended it."""
         record, folder = self.record, self.folder
@@ -70,6 +78,7 @@ class Instance:
         paused = self.folder.paused.exists()
         live = exit_code is None and not stopping
         waiting = record.pause == "step" and status.waiting
+        shift_s = self._slicing.shifting().shift_s if paused and self._slices else 0.0
         return Rank(
             token=record.token,
             job=record.job,
@@ -80,7 +89,8 @@ class Instance:
             held=orders.save if orders.hold and status.held == orders.save else 0,
             progress_s=status.progress_s,
             exit_code=exit_code,
-            pattern=self._slices.pattern if self._slices else None,
+            pattern=self._slices.pattern.shifted(shift_s) if self._slices else None,
+            shift_s=shift_s,
             cause=folder.last_words(exit_code) if exit_code else "",
             ended_when_told=exit_code == 0 and status.ended_when_told,
             rehearsal=status.rehearsal,

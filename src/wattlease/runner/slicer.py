@@ -50,7 +50,9 @@ class Slicer:
         self._calendar = TrustedCalendar(
             Path(slices.calendar), slices.trust_clock, slices.clock_error_s
         )
-        self._timetable = Timetable(slices.pattern, self._calendar.offset_s())
+        offset_s, shifting = self._calendar.offset_s(), slicing.shifting()
+        self._timetable = Timetable(slices.pattern, offset_s - shifting.former_s)
+        self._timetable.follow(offset_s - shifting.shift_s, shifting.at)
 
     def run(self) -> None:
         _name(WAITING)
@@ -71,7 +73,9 @@ class Slicer:
         # It may have been held up between deciding and acting, and so have undone its twin's edge.
         while True:
             now = clock.now()
-            self._timetable.follow(self._calendar.offset_s(), now)
+            # A later phase is the same as an earlier calendar.
+            offset_s = self._calendar.offset_s() - self._slicing.shifting().shift_s
+            self._timetable.follow(offset_s, now)
             sliced = self._sliced()
             wanted = sliced and not self._timetable.runs_at(now), sliced
             if wanted == done:

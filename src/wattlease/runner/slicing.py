@@ -15,9 +15,11 @@ import msgspec
 from msgspec import Struct
 
 from wattlease.model.slices import CLOCK_ERROR_S, Pattern
+from wattlease.model.timing import LeaseTime
 from wattlease.runner import procfs
 from wattlease.runner.folders import SLICERS, RankFolder, flip
 from wattlease.system import clock
+from wattlease.system.files import write_private
 
 RETRY_S = 1.0
 """After a slicer has failed by itself, no other is started for this long."""
@@ -41,6 +43,14 @@ class Slices(Struct, frozen=True):
     clock_error_s: float = CLOCK_ERROR_S
 
 
+class Shifting(Struct, frozen=True):
+    """The last change to the pattern's phase. A slicer that starts later needs all of it."""
+
+    shift_s: float = 0.0
+    former_s: float = 0.0
+    at: LeaseTime = 0.0
+
+
 class Slicing:
     def __init__(self, folder: RankFolder) -> None:
         self.folder = folder
@@ -48,6 +58,7 @@ class Slicing:
         self.gripped = folder.private_memory / "gripped"
         """A slicer has the paused job's processes in hand."""
         self.loose = folder.private_memory / "loose"
+        self._shifting = folder.private_memory / "shifting.json"
         # A slicer holds one open and waits on it, so one write both finds and wakes the slicer.
         self._bells = [folder.private_memory / f"slicer-{number}" for number in range(SLICERS)]
         self._children: list[subprocess.Popen[bytes]] = []
@@ -57,6 +68,7 @@ class Slicing:
         """Every file is made now, while the job cannot have filled the disk."""
         self.file.write_bytes(msgspec.json.encode(slices))
         self.gripped.unlink(missing_ok=True)
+        self.unshift()
         self.loose.touch()
         for bell in self._bells:
             with suppress(FileExistsError):
@@ -68,6 +80,22 @@ class Slicing:
             return msgspec.json.decode(self.file.read_bytes(), type=Slices)
         except (FileNotFoundError, msgspec.DecodeError):  # A power cut can empty it.
             return None
+
+    def shifting(self) -> Shifting:
+        try:
+            return msgspec.json.decode(self._shifting.read_bytes(), type=Shifting)
+        except (OSError, msgspec.DecodeError):
+            return Shifting()
+
+    def shift(self, shift_s: float) -> None:
+        shifting = Shifting(shift_s, self.shifting().shift_s, clock.now())
+        with suppress(OSError):  # Its reports then show the leader that it has not moved.
+            write_private(self._shifting, msgspec.json.encode(shifting), sync=False)
+        self.attend(wake=True)
+
+    def unshift(self) -> None:
+        with suppress(OSError):
+            self._shifting.unlink()
 
     def attend(self, wake: bool = False) -> bool:
         """Start any slicer that is missing. False if there is none and none can be started."""

@@ -22,7 +22,7 @@ def watch_stalls(slicing: Slicing, slices: Slices, group: Group) -> None:
     pattern = slices.pattern
 
     def position_s() -> float:
-        return pattern.position_s(calendar.offset_s() + clock.now())
+        return pattern.position_s(calendar.offset_s() + clock.now() - slicing.shifting().shift_s)
 
     while True:
         time.sleep(LOOK_S)

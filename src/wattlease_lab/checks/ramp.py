@@ -4,10 +4,13 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from wattlease.model.slices import PERIOD_S
 from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.record import DrillRecord, FaultLine, Floats
 
 POWER_BACK_S = 2.0
+FIRST_BEATS_S = 2 * PERIOD_S
+"""No controller hears of a gap in the slices before it shows, so its pulses are excused so long."""
 _SPAN_S = 1 + 1e-9
 """One second, however its ends were rounded."""
 
@@ -16,6 +19,12 @@ def steepest_rise(record: DrillRecord, terms: CheckTerms) -> tuple[float, float]
     """The rise in MW, less the boots of servers that get power back, and when it topped out."""
     t_s = record.meter.t_s
     rise_w = _rises_w(t_s, record.meter.power_w())
+    for server in {gap.server for gap in terms.gaps}:
+        excused_w = np.zeros_like(rise_w)
+        for gap in (gap for gap in terms.gaps if gap.server == server):
+            span = slice(*t_s.searchsorted([gap.t_s, gap.t_s + FIRST_BEATS_S]))
+            excused_w[span] = np.maximum(excused_w[span], gap.pulse_w)
+        rise_w -= excused_w
     for fault in record.lines(FaultLine):
         if fault.kind == "crash" and fault.phase == "end":
             booting = (t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)

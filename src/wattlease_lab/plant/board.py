@@ -16,7 +16,7 @@ from wattlease.model.jobs import StopReason
 from wattlease.model.slices import Pattern
 from wattlease_lab.plant.hardware import Shape
 
-FORMAT = b"WLBOARD2"
+FORMAT = b"WLBOARD3"
 _HEAD = struct.Struct("<8sQQdddd")
 
 # Commands: rows of words that servers write and the plant watches.
@@ -42,7 +42,9 @@ READINGS = (4, 8)
 # The pattern that a launch leaves for `scan`. The period is 0 if there is none.
 PERIOD, RUN, PHASE = range(12, 15)
 CLOCK_ERROR = 15
-REALS = 16
+SHIFT = 16
+"""By how much the agent has shifted the pattern's phase."""
+REALS = 17
 
 UP, OFF, BOOTING = range(3)
 

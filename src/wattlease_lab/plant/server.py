@@ -67,7 +67,7 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
     board.reals[at.LAUNCH_PROGRESS][column] = launch.progress_s or 0.0
     pattern = launch.pattern or Pattern(0.0, 0.0, 0.0)
     board.reals[at.PERIOD][column], board.reals[at.RUN][column] = pattern.period_s, pattern.run_s
-    board.reals[at.PHASE][column] = pattern.phase_s
+    board.reals[at.PHASE][column], board.reals[at.SHIFT][column] = pattern.phase_s, 0.0
 
 
 class PlantServer:
@@ -178,12 +178,14 @@ class PlantServer:
             progress_s,
             ended - 1 if ended else None,
             self._pattern(),
+            shift_s=self._board.reals[at.SHIFT][column],
         )
 
     def _pattern(self) -> Pattern | None:
         reals, column = self._board.reals, self._column
         if period_s := reals[at.PERIOD][column]:
-            return Pattern(period_s, reals[at.RUN][column], reals[at.PHASE][column])
+            phase_s = reals[at.PHASE][column] + reals[at.SHIFT][column]
+            return Pattern(period_s, reals[at.RUN][column], phase_s)
         return None
 
     @property
@@ -232,6 +234,10 @@ class PlantServer:
     def resume(self) -> None:
         if self.paused:
             self._command(at.PAUSE, 0)
+            self.shift(0.0)
+
+    def shift(self, shift_s: float) -> None:
+        self._board.reals[at.SHIFT][self._column] = shift_s
 
     def save(self, number: int, hold: bool) -> None:
         if self._occupant():

@@ -1,9 +1,11 @@
 """Drawn changes to a scenario that the controller is not told of, and jobs that must be sliced."""
 
+from math import ceil
 from random import Random
 
 from msgspec.structs import replace
 
+from wattlease.model.slices import LARGEST_PULSE
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, Scenario
 
 FIRST_REQUEST_S = 20.0
@@ -44,6 +46,13 @@ def with_room_to_slice(scenario: Scenario, share: float) -> Scenario:
     """A ramp limit under which this share of the servers could begin a slice together."""
     span_w = sum(kind.count * (kind.peak_w - kind.idle_w) for kind in scenario.server_types)
     ramp = scenario.site.ramp_mw_per_s + share * span_w / 1e6
+    return replace(scenario, site=replace(scenario.site, ramp_mw_per_s=ramp))
+
+
+def with_sliced_gangs(scenario: Scenario, gang: int) -> Scenario:
+    """At least the lowest ramp limit under which a job on `gang` servers is sliced at all."""
+    pulse_w = gang * max(kind.min_cap_w - kind.idle_w for kind in scenario.server_types)
+    ramp = max(scenario.site.ramp_mw_per_s, ceil(pulse_w / LARGEST_PULSE + 1) / 1e6)
     return replace(scenario, site=replace(scenario.site, ramp_mw_per_s=ramp))
 
 

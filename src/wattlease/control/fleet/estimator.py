@@ -121,7 +121,7 @@ class Estimator:
             blind=blind,
             empty=off | ~at_work | ~has_job,
             duty=allocations.duty,
-            phase_s=allocations.phase_s,
+            phase_s=allocations.phase_s + self._fleet.shifts.shift_s(standing.heard, standing.now),
             stop=self._stop_curve(standing),
             settle_s=self._site.ratings.pause_settle_s,
         )

@@ -1,6 +1,6 @@
 """The fleet at one moment. Levels are means, as in `Draws`."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -14,6 +14,7 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.profiles import Profiles
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.model.jobs import JobSpec
+from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease.model.timing import LeaseTime, Ratings
 
 USABLE = 0.95
@@ -172,8 +173,20 @@ class FleetSnapshot:
         if not self.draws.sliced.any():
             return 0.0
         if scope not in self._ripples_w:
-            self._ripples_w[scope] = float(self.pulses.ripple_w(self.jobs_within(scope)).max())
+            ripple_w = self.pulses.ripple_w(self.jobs_within(scope)) + self.former_slices_w(scope)
+            self._ripples_w[scope] = float(ripple_w.max())
         return self._ripples_w[scope]
+
+    def former_slices_w(self, scope: int) -> Floats | float:
+        """By slot: what jobs that have just been shifted may add, in their former slices."""
+        shifts, heads = self.envelope.fleet.shifts, self.gangs.heads
+        if (doubled := shifts.doubled(self.now)) is None:
+            return 0.0
+        start_s = (self.allocations.phase_s + shifts.former_s)[heads]
+        # One whose order was lost has only those, and is back in the ripple.
+        moved = doubled[heads] & (np.abs(start_s - self.pulses.start_s) > SLOT_S / 2)
+        former = replace(self.pulses, start_s=start_s)[moved & self.jobs_within(scope)]
+        return former.ripple_w() + float((former.height_w * former.length_s).sum()) / PERIOD_S
 
     @cached_property
     def _ripples_w(self) -> dict[int, float]:

@@ -4,8 +4,10 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.fleet.shifts import Shifts
 from wattlease.control.fleet.switches import SwitchStates
 from wattlease.model import leases
+from wattlease.model.tasks import Task
 from wattlease.model.timing import LeaseTime
 
 READING = np.dtype(leases.READING_FIELDS)
@@ -41,6 +43,9 @@ class Fleet:
         """The highest cap to which an unacknowledged raise may have taken it; 0 if none."""
         self.switches = SwitchStates(inventory)
         self.changed = np.ones(count, bool)
+        self.shifts = Shifts(count, self._timing)
+        self.tasks: list[tuple[int, Task]] = []
+        """By server: those that go out with the next orders."""
 
     def hear(self, relay: int, packed: bytes, offset_s: float) -> None:
         """Merge a relay's readings. `offset_s` takes its clock to ours."""

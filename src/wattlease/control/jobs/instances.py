@@ -21,6 +21,7 @@ from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.jobs.failures import Failures
 from wattlease.control.power.governor import Governor
+from wattlease.control.power.load import SLIP_S
 from wattlease.ledger.entries import FREED_FROM_FORMAT, JobStopped, JobStopping, ServersFreed
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
@@ -37,6 +38,7 @@ CANCEL_GRACE_S = 10.0
 class Proof:
     token: int
     challenge: int
+    since: LeaseTime
     missing: set[int] = field(default_factory=set)
     asked_at: LeaseTime = LONG_AGO
 
@@ -61,13 +63,20 @@ class InstanceReconciler:
         )
         count = self.inventory.count
         self._sleepy: Mask = np.zeros(count, bool)
+        self._owed: Mask = np.zeros(count, bool)
         self._asked_at = np.full(count, LONG_AGO)
         self._absent_since = np.full(count, NEVER)
         self._gone_token = np.zeros(count, np.uint32)
 
-    def tick(self, snapshot: FleetSnapshot, sleepy: Mask | None = None) -> None:
-        """`sleepy` servers are to be switched off for an event, which waits for no job's grace."""
+    def tick(
+        self, snapshot: FleetSnapshot, sleepy: Mask | None = None, owed: Mask | None = None
+    ) -> None:
+        """`sleepy` servers are to be switched off for an event, which waits for no job's grace.
+
+        A promise counts on those that are `owed`, so their stops wait for no turn either.
+        """
         self._sleepy = self._sleepy if sleepy is None else sleepy
+        self._owed = self._owed if owed is None else owed
         self._end_broken(snapshot)
         self.failures.tick(snapshot)
         if self.allocations.ledger.state.roll_call is None:  # Else the ledger may be what is wrong.
@@ -99,9 +108,9 @@ class InstanceReconciler:
         if proof is None or proof.token != job.token:
             servers = set(self.allocations.servers_of[job.number])
             proof = self._proofs[job.number] = Proof(
-                job.token, self.rng.getrandbits(62) | 1, servers
+                job.token, self.rng.getrandbits(62) | 1, now, servers
             )
-        if now - proof.asked_at < ASK_AGAIN_S:
+        if now - proof.asked_at < ASK_AGAIN_S or self._awaits_turn(job, proof, now):
             return
         proof.asked_at = now
         proof.missing -= {server for server in proof.missing if self._is_gone(server, job.token)}
@@ -114,6 +123,17 @@ class InstanceReconciler:
             self.grants.give(server, stop)
         self._conclude(job, proof)
         self._free(job, set(self.allocations.servers_of[job.number]) - proof.missing)
+
+    def _awaits_turn(self, job: JobRecord, proof: Proof, now: LeaseTime) -> bool:
+        """Slices that end together leave a gap, so the leader's own stops go in an even order."""
+        servers = self.allocations.servers_of[job.number]
+        if job.why != "done" or job.spec.external or proof.asked_at > LONG_AGO:
+            return False
+        # A booking may be counting on a time limit, or on these servers being switched off.
+        overdue = job.then != "cancelled" and now > proof.since + SLIP_S / 2
+        if overdue or self._owed[servers].any():
+            return False
+        return self.governor.slices.holds_stop(servers, job.token, job.spec.pause == "slice")
 
     def forget(self, job: JobRecord) -> None:
         self._proofs.pop(job.number, None)

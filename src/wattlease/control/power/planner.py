@@ -15,6 +15,7 @@ from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.balance import flips, tolerated_w
+from wattlease.control.power.gaps import unsliceable
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
@@ -44,16 +45,6 @@ class Plan:
     speed: Floats
     hall_price: Floats
     """Value a second for each watt; 0 where no limit binds."""
-
-
-def unsliceable(snapshot: FleetSnapshot) -> Mask:
-    """By job: the ramp has no room for its slices, or they count as giving nothing."""
-    draws, gangs, inventory = snapshot.draws, snapshot.gangs, snapshot.inventory
-    if not draws.sliced.any():
-        return np.zeros(gangs.count, bool)
-    pulses = draws.pulses(gangs, inventory.min_cap_w, draws.sliced)
-    tall = pulses.height_w > snapshot.slices_room_w
-    return (gangs.tally(draws.sliced) > 0) & (tall | (pulses.height_w == 0))
 
 
 class Planner:
@@ -128,7 +119,7 @@ class Planner:
         if len(ties.rows):
             self.pause_price = ties.total(self.pause_price * stake_w) / ties.total(stake_w)
         useless = self._paused_off_w(self._least) < WORTH_A_PAUSE * self._cappable_w
-        self.unsliceable = unsliceable(snapshot)
+        self.unsliceable = unsliceable(snapshot, limited)
         self.pause_price[useless | ~allocations.pausable[heads] | self.unsliceable] = NEVER
 
     def _slice_share(self) -> Floats:

@@ -25,12 +25,15 @@ class Totals(Struct):
     """Truly kept, inside the fault budget."""
     unknown_windows: int = 0
     """Those of them whose verdict was `unknown`."""
+    first_beats: int = 0
+    """Runs that passed the ramp limit only by the pulses of a gap that had just opened."""
 
     def add(self, outcome: Outcome) -> None:
         self.runs += 1
         self.within_budget += outcome.standard != "wild"
         self.simulated_s += outcome.simulated_s
         self.missed += sum(miss.rule == "deadline" for miss in outcome.misses)
+        self.first_beats += any(miss.rule == "first beat" for miss in outcome.misses)
         if outcome.standard == "budget":
             self.kept_windows += len(outcome.verdicts)
             self.unknown_windows += outcome.verdicts.count("unknown")

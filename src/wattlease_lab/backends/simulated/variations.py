@@ -103,10 +103,10 @@ def worse_hardware(rng: Random, plan: SimPlan) -> SimPlan:
 
 
 def unmodified(rng: Random, plan: SimPlan) -> SimPlan:
-    """Jobs on default settings, which time out if frozen. Mostly the ramp limit allows slices."""
+    """Jobs on default settings, which time out if frozen. Some sites may slice their gangs."""
     scenario = troubles.with_default_jobs(rng, plan.scenario)
-    room = 0.0 if "tight_ramp" in plan.kinds else rng.choice((0.0, 0.2, 0.5, 1.0))
-    return replace(plan, scenario=troubles.with_room_to_slice(scenario, room))
+    gang = 0 if "tight_ramp" in plan.kinds else rng.choice((0, 1, 2, 4))
+    return replace(plan, scenario=troubles.with_sliced_gangs(scenario, gang))
 
 
 def uniform(rng: Random, plan: SimPlan) -> SimPlan:

@@ -1,0 +1,50 @@
+"""How far each sliced server's phase has been shifted from the one that it was placed with.
+
+A shift lasts until the job is resumed. Every report tells of it until then, so a new leader needs
+no record of it. For a while after a shift the job runs in its former slices too.
+"""
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
+from wattlease.model.tasks import Shifted
+from wattlease.model.timing import LeaseTime, Timing
+
+FIRST_FORMAT = 5
+
+
+class Shifts:
+    def __init__(self, servers: int, timing: Timing) -> None:
+        self._timing = timing
+        self._told_s, self._ordered_s, self.former_s = np.zeros((3, servers), np.float32)
+        self._told_at, self._ordered_at, self._former_until = np.full((3, servers), LONG_AGO)
+        self._until = LONG_AGO
+        """After this there are no former slices, and no order awaits its answer."""
+
+    def hear(self, server: int, reply: Shifted, heard: LeaseTime) -> None:
+        """`heard` is the time of the server's newest report."""
+        self._told_s[server], self._told_at[server] = reply.shift_s, heard
+
+    def order(self, servers: Ints, from_s: Floats, to_s: Floats, both_s: float, now: float) -> None:
+        """`both_s` is for how long a job that takes this order runs in both slices."""
+        self.former_s[servers], self._ordered_s[servers] = from_s, to_s
+        self._ordered_at[servers] = now
+        self._former_until[servers] = until = now + self._timing.reach_s + both_s
+        self._until = max(self._until, until)
+
+    def shift_s(self, heard: Floats, now: LeaseTime) -> Floats:
+        """By server, once the orders already given have landed."""
+        told_s = self._told_s * (self._told_at >= heard)
+        if now >= self._until:
+            return told_s
+        return np.where(now < self._ordered_at + self._timing.reach_s, self._ordered_s, told_s)
+
+    def unconfirmed(self, now: LeaseTime) -> bool:
+        if now >= self._until:
+            return False
+        awaited = now < self._ordered_at + self._timing.reach_s
+        return bool((awaited & (self._told_s != self._ordered_s)).any())
+
+    def doubled(self, now: LeaseTime) -> Mask | None:
+        """The servers that may still run in their former slices. None if there are none."""
+        return None if now >= self._until else self._former_until > now

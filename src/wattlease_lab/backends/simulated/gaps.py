@@ -1,0 +1,39 @@
+"""Notes each gap that a fault or a job's own end leaves in the slices, for the ramp's checker."""
+
+import numpy as np
+
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease_lab.checks.findings import Gap
+from wattlease_lab.plant.plant import Plant
+
+
+class GapWatch:
+    def __init__(self, plant: Plant, servers: int) -> None:
+        self._plant = plant
+        self._pulse_w = np.zeros(servers)
+        self._slicing, self._unheard = np.zeros((2, servers), bool)
+        self._begun_s = 0.0
+        self.gaps: list[Gap] = []
+
+    def step(self, t_s: float) -> None:
+        for server in self._plant.take_ended_slices():
+            self.gaps.append(Gap(t_s, server, float(self._pulse_w[server])))
+
+    def looked(self, snapshot: FleetSnapshot, t_s: float) -> None:
+        """A server that is cut off leaves its gap as others' slices begin, until it is back."""
+        if len(snapshot.run) != len(self._pulse_w):
+            return
+        able = snapshot.draws.sliced & snapshot.allocations.pausable
+        top_w = np.minimum(snapshot.draws.high_w, snapshot.loosest_cap_w)
+        self._pulse_w = np.where(able, top_w - snapshot.inventory.idle_w, self._pulse_w)
+        slicing = able & ~snapshot.run & snapshot.responsive
+        unheard = able & snapshot.silent
+        if slicing.any() or self._slicing.any():
+            if begun := (slicing & ~self._slicing).any():
+                self._begun_s = t_s
+            # Silence shows only some time after the cut.
+            heard_s = t_s + snapshot.envelope.standing.heard - snapshot.now
+            since_s = np.where(unheard, np.maximum(heard_s, self._begun_s), t_s)
+            for server in np.flatnonzero((unheard != self._unheard) | (unheard & begun)).tolist():
+                self.gaps.append(Gap(float(since_s[server]), server, float(self._pulse_w[server])))
+        self._slicing, self._unheard = slicing, unheard
