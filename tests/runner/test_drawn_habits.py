@@ -1,4 +1,6 @@
-"""Programs with habits drawn at random, under orders that come at any moment.
+"""Programs with habits drawn at random, under orders and crashes that come at any moment.
+
+They are judged by the steps that they really took, which wattlease never sees.
 
 WATTLEASE_TEST_HABITS=200 draws that many, with `-n` workers.
 """
@@ -13,6 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.runner.harness import eventually, exit_code, job_python, scan, ship, stop
+from tests.runner.test_habits import MATURE
 from wattlease.model.jobs import ExitCheckpoint, JobSpec, Shard
 from wattlease.model.ports import SaveError
 
@@ -31,6 +34,10 @@ HELPERS = {
 }
 LAUNCHER = "for try in 1 2 3 4 5 6; do PROGRAM && exit; done; exit 1"
 ORDERS = ("checkpoint", "checkpoint", "move", "move", "abandon", "crash")
+CRASH_POINTS = ("before", "between", "between", "between", "after")
+CRASHES = ("abort", "traceback", "exit 0", "exit 2", "exit 85", "terminated")
+DEADLINE = "telling.DEADLINE_S = 15"
+"""A helper that outlives a crash is killed only at the deadline."""
 
 
 def draw(random, yard):
@@ -44,6 +51,9 @@ def draw(random, yard):
     wrapper, helper = random.choice(list(WRAPPERS)), random.choice(list(HELPERS))
     wrapper = "waits twice" if helper == "catches TERM" else wrapper
     exits_85 = random.random() < 0.3
+    odds = {"only dumps": 0.25 * ("mapped" not in habits), "slow to stop": 0.3}
+    odds["saves its last step"] = 0.5
+    habits += [name for name, chance in odds.items() if random.random() < chance]
     script = f"{HELPERS[helper]} {WRAPPERS[wrapper]}".replace("PROGRAM", program)
     command = ("bash", "-c", script.replace("STOP", 'c=$?; [ -z "$h" ] || kill $h; exit $c'))
     check = (job_python(), f"{yard.folder}/habitual.py", "check")
@@ -58,6 +68,7 @@ class StandInLeader:
     def __init__(self, yard, spec):
         self.yard, self.spec, self.stored = yard, spec, yard.folder / "stored"
         self.token = self.number = self.acknowledged = self.step = 0
+        self.rehearsal = "due"
         self.floors = []
         """How long the trace was at each acknowledgement, and the step that was saved."""
         self.start()
@@ -70,14 +81,14 @@ class StandInLeader:
     def start(self):
         self.token += 1
         self.runner = self.yard.runner(f"server{self.token}")
-        start = self.yard.start(self.spec, token=self.token)
+        start = replace(self.yard.start(self.spec, token=self.token), rehearsal=self.rehearsal)
         if self.acknowledged:
             start = replace(start, number=self.acknowledged, shard=Shard(0, b"", ()))
-            start = replace(start, rehearsal="passed")
             ship(str(self.stored), self.runner.restore_folder(start))
         self.runner.launch(start)
 
     def restart(self, why):
+        self.rehearsal = scan(self.runner).rehearsal
         stop(self.runner, why)
         self.start()
 
@@ -86,10 +97,13 @@ class StandInLeader:
         self.number += 1
         self.runner.save(self.number, hold)
         try:
-            eventually(lambda: scan(self.runner).exit_code or self.runner.snapshot(self.number), 90)
+            eventually(lambda: self.has_ended() or self.runner.snapshot(self.number), 90)
             return self.runner.snapshot(self.number)
         except SaveError:
             return None
+
+    def has_ended(self):
+        return scan(self.runner).exit_code is not None
 
     def order(self, what, random):
         if what == "abandon":
@@ -98,7 +112,9 @@ class StandInLeader:
             time.sleep(random.random())
         else:
             if what == "crash":
-                (self.yard.results / "crash").touch()
+                crash = f"{random.choice(CRASH_POINTS)},{random.choice(CRASHES)}"
+                (self.yard.results / "draft").write_text(crash)
+                (self.yard.results / "draft").rename(self.yard.results / "crash")
             if saved := self.save(hold=what == "move"):
                 self.acknowledge(Path(saved.folder))
                 if what == "move":
@@ -118,7 +134,7 @@ class StandInLeader:
         self.floors.append((len(self.trace()), self.step))
         self.runner.acknowledge(self.number)
 
-    def finish(self):
+    def finish(self, as_it_is_told):
         def at_work():
             if scan(self.runner).exit_code:
                 self.restart("crashed")
@@ -128,26 +144,36 @@ class StandInLeader:
         (self.yard.results / "crash").unlink(missing_ok=True)
         seen = len(self.trace())
         eventually(at_work, 90)
+        if as_it_is_told:
+            (self.yard.results / "end when told").touch()
+            self.save(hold=False)
+            self.runner.release()
+        (self.yard.results / "end").touch()
 
 
 @pytest.mark.full
-@pytest.mark.parametrize("seed", range(int(os.environ.get("WATTLEASE_TEST_HABITS", 16))))
-def test_no_checkpoint_is_torn_and_only_a_crash_takes_a_job_back(yard, seed):
+@pytest.mark.parametrize("seed", range(int(os.environ.get("WATTLEASE_TEST_HABITS", 24))))
+def test_no_checkpoint_is_torn_and_only_a_crash_takes_a_job_back(yard, hasten, seed):
     random = Random(seed)
-    leader = StandInLeader(yard, spec := draw(random, yard))
+    spec = draw(random, yard)
+    only_dumps = "only dumps" in spec.env["HABITS"]
+    hasten(f"{DEADLINE}; {MATURE * only_dumps}")
+    leader = StandInLeader(yard, spec)
     print(spec.command, spec.env["HABITS"])
     for what in [*random.choices(ORDERS[:-1], k=2), *random.choices(ORDERS, k=2), "checkpoint"]:
         time.sleep(random.choice([0, 0.3, 2]))
         assert scan(leader.runner).exit_code != 0, "it is done, with work left"
         leader.order(what, random)
-    leader.finish()
-    (yard.results / "end").touch()
+    leader.finish(as_it_is_told=random.random() < 0.5)
     assert exit_code(leader.runner) == 0
-    reached, crashed = 0, False
-    for line, (what, step) in enumerate(trace := leader.trace()):
+    trace = leader.trace()
+    assert [what for what, _ in trace].count("finished") == 1, "it was run again once finished"
+    reached, crashed, losses = 0, False, 0
+    for line, (what, step) in enumerate(trace):
         if what == "start":
             floor = max((saved for length, saved in leader.floors if length <= line), default=0)
             assert step >= floor, "it went back past a checkpoint"
-            assert step >= reached or crashed, "it went back with no crash"
+            losses += step < reached and not crashed
         reached, crashed = step, what == "crash"
-    assert [what for what, _ in trace].count("finished") == 1
+    # Only an order can show that a program does not save when it is told.
+    assert losses <= only_dumps, f"it went back {losses} times with no crash"
