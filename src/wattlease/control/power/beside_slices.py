@@ -4,18 +4,31 @@ The budget takes the ripple at its worst, but never falls to nothing, since slic
 rises. So a wide swing waits for them to end, and any other rise for a good moment of their period.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.fleet.ripple import SLOTS
 from wattlease.control.fleet.snapshot import USABLE, FleetSnapshot
+from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.power.balance import most_w
-from wattlease.control.power.raising import Raises
+from wattlease.control.power.raising import Raises, rippling
 from wattlease.model.slices import SLOT_S
 
 SECOND = round(1 / SLOT_S)
 A_ROUND = round(0.25 / SLOT_S)
 """In slots. The best stretch of a period is this long, so that a round falls within it."""
+
+
+def unmeasured_ripple_w(snapshot: FleetSnapshot, paused: Mask) -> Floats | float:
+    """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
+    draws = snapshot.draws
+    unknown = paused & (draws.duty > 0)
+    if not (unknown.any() and (unknown := unknown & ~rippling(draws)).any()):
+        return 0.0
+    rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
+    return rated.pulses(snapshot.gangs, snapshot.loosest_cap_w, unknown).ripple_w()
 
 
 def with_unheard_w(ripple_w: Floats, snapshot: FleetSnapshot) -> Floats:
@@ -59,22 +72,48 @@ def is_well_timed(one: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> boo
     """Whether this raise, given now, fits beside the ripple, or would fit no better later on."""
     if not ripple_w.any():
         return True
-    site, gangs, draws = snapshot.inventory.site, snapshot.gangs, snapshot.draws
-    limit_w = site.ramp_mw_per_s * 1e6
-    widest_w = gangs.sum(snapshot.step_w).max(initial=snapshot.envelope.fleet.stray_step_w)
-    room_w = USABLE * limit_w - widest_w
     resumed = np.zeros(snapshot.inventory.count, bool)
     resumed[one.servers] = ~snapshot.run[one.servers]
-    ended_w = draws.pulses(gangs, snapshot.cap_w, resumed).ripple_w()
+    ended_w = snapshot.draws.pulses(snapshot.gangs, snapshot.cap_w, resumed).ripple_w()
+    ended_w += unmeasured_ripple_w(snapshot, resumed)
     after_w = ripple_w - ended_w + float(one.quick_w[0] + one.slow_w[0])
-    landing = round((site.timing.raise_s + snapshot.ratings.pause_settle_s) / SLOT_S)
-    rises_w = _steepest_w(ripple_w, after_w, landing)
-    best_w = _ahead(rises_w, np.arange(A_ROUND)).max(axis=1).min()
-    return bool(rises_w[int(snapshot.calendar_s / SLOT_S) % SLOTS] <= max(room_w, best_w))
+    rises_w = _steepest_w(ripple_w, after_w, snapshot)
+    slot = int(snapshot.calendar_s / SLOT_S) % SLOTS
+    return bool(rises_w[slot] <= max(_room_w(snapshot), _best_w(rises_w)))
 
 
-def _steepest_w(before_w: Floats, after_w: Floats, landing: int) -> Floats:
+def never_well_timed(
+    raises: Raises, snapshot: FleetSnapshot, run: Mask, ripple_w: Floats, first: Mask
+) -> Mask:
+    """The launches and resumes that fit at no moment of the period, and so wait for slices to end.
+
+    One that itself ends slices cannot wait for that, and nor can one that comes `first`.
+    """
+    at, sliced = raises.servers, snapshot.draws.sliced
+    waits = ~(snapshot.run | sliced | first)[at]
+    if not (waits.any() and (sliced & ~run & snapshot.responsive).any()):
+        return np.zeros(len(at), bool)
+    room_w = _room_w(snapshot) - _best_w(_steepest_w(ripple_w, ripple_w, snapshot))
+    too_large = np.zeros(snapshot.inventory.count, bool)
+    too_large[at] = waits & (raises.quick_w > room_w)
+    return snapshot.gangs.servers(snapshot.gangs.tally(too_large) > 0)[at] & waits
+
+
+def _room_w(snapshot: FleetSnapshot) -> float:
+    steps_w, stray_w = snapshot.gangs.sum(snapshot.step_w), snapshot.envelope.fleet.stray_step_w
+    return USABLE * snapshot.inventory.site.ramp_mw_per_s * 1e6 - float(
+        steps_w.max(initial=stray_w)
+    )
+
+
+def _best_w(rises_w: Floats) -> float:
+    return float(_ahead(rises_w, np.arange(A_ROUND)).max(axis=1).min())
+
+
+def _steepest_w(before_w: Floats, after_w: Floats, snapshot: FleetSnapshot) -> Floats:
     """By the slot in which a change is ordered: the largest rise in a second that spans it."""
+    late_s = snapshot.inventory.site.timing.raise_s + snapshot.ratings.pause_settle_s
+    landing = round(late_s / SLOT_S)
     tops_w = _ahead(after_w, np.arange(landing + SECOND + 1))
     rises_w = [
         top_w - _ahead(before_w, np.arange(end - SECOND, min(end, landing) + 1)).min(axis=1)
