@@ -16,7 +16,7 @@ import pool
 import results
 from pool import OUT, Task
 
-CORES = {"virtual": 1, "realtime": 2, "cluster": 3}
+CORES = {"virtual": 1, "realtime": 2, "cluster": 2}
 """For each batch of a lane. journal/ci.md has what they were measured to use."""
 OTHER_LANES = ("lint", "make-test", "lowest")
 MAKE_TEST_WORKERS = 3
