@@ -4,11 +4,15 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from tests.control.settling import settle
 from tests.lab.backends.simulated.sites import site
 from wattlease.api.routes import ROUTE_OF
 from wattlease.cli.site import proposal
+from wattlease.ledger.entries import StopsMeasured
+from wattlease.ledger.stops import StopSample
 from wattlease.model import api, packing
 from wattlease.model.jobs import JobSpec
+from wattlease.model.stop_curves import StopMeasure
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.plan import SimPlan
@@ -31,7 +35,7 @@ class LiveSite:
                 controller.kill()
                 controller.revive()
         self._clients = Clients(self.cluster, lambda _: None)
-        self.wait(25)
+        self.settle(at_least_s=25)
         self.cluster.begin()
 
     @property
@@ -46,6 +50,16 @@ class LiveSite:
 
     def wait(self, seconds):
         self.world.run_for(seconds)
+
+    def settle(self, at_least_s=0):
+        settle(self.world, self.cluster, at_least_s)
+
+    def as_if_measured(self, *names):
+        """These jobs' stops count as rated, like those of jobs that have run before."""
+        jobs = map(self.leader.ledger.job_named.get, names)
+        samples = {"": [StopSample(job.number, StopMeasure()) for job in jobs]}
+        self.leader.decisions.decide(names, StopsMeasured(samples))
+        self.wait(0.05)
 
     def send(self, request):
         self._clients.ask(request)

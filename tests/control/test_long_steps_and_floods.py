@@ -12,7 +12,7 @@ STARVED = 50
 
 
 def test_a_leader_outlasts_a_step_as_long_as_those_of_a_very_large_site():
-    site = Simulated()
+    site = Simulated(warm_up_s=25)
     term = site.leader.core.node.term
     site.leader.compute(LONG_STEP_S)
     site.world.run_for(3)

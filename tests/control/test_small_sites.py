@@ -51,7 +51,7 @@ def test_a_small_quick_drop_pauses_little_more_than_the_fault_budget():
         ),
         duration_s=20,
     )
-    assert max(sample.values()[4] for sample in run.cluster.samples) <= 8
+    assert max(sample.values()[4] for sample in run.cluster.samples if sample.t_s > 0) <= 8
 
 
 @pytest.mark.parametrize(

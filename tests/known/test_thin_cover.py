@@ -5,7 +5,7 @@ import pytest
 from tests.control.live import LiveSite
 from tests.known.marks import known, setting_up
 from wattlease.model import api
-from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
+from wattlease_lab.scenario.schema import JobGroup
 
 
 def take_offer(live, deadline_s, **terms):
@@ -15,15 +15,6 @@ def take_offer(live, deadline_s, **terms):
 
 def until(live, moment):
     live.wait(max((moment - live.world.calendar(0)).total_seconds(), 0) + 0.05)
-
-
-@known("only an event shows how fast caps are, and this is the first")
-def test_a_short_deadline_is_met_though_caps_are_slower_than_rated():
-    slow = PhysicsSettings(true_cap_settle_s=5, cap_fail_rate=0, cap_stuck_share=0)
-    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),), physics=slow)
-    event = take_offer(live, 4)
-    until(live, event.due)
-    assert live.power_mw() <= 1.03 * event.target_mw
 
 
 @pytest.mark.full

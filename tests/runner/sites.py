@@ -72,7 +72,7 @@ def shed(box: Sandbox, servers: int, hold_s: float) -> None:
     time.sleep(BASELINE_S)
     drop_mw = (servers - 0.3) * PAUSE_SAVES_MW
     request = EventRequest("event", 10, hold_s, drop_mw=drop_mw)
-    # A site is steady before its new jobs' stops are measured, and until then they back no offer.
+    # A job that is slow to start is measured only after the site has first read steady.
     eventually(lambda: box.client.preview_event(request).accepted)
     event = box.client.submit_event(request)
     assert event.result == "accepted", event

@@ -47,6 +47,10 @@ class StopMeter:
         if stopped_s < 0 or not unbroken:
             self._stopped_at = None
         if self._stopped_at is None:
+            if pattern is None and stopped_s > GAP_S:
+                # Another slice comes in each period, but a freeze that was missed is over.
+                self.answer = StopMeasured(self.task.token, self.task.challenge, None)
+                return
             if not (0 <= stopped_s <= GAP_S and watch.is_whole(now)):
                 self._readings = [StopReading(0.0, share)]
                 return

@@ -1,4 +1,4 @@
-"""The stops that have been measured: the newest few of each kind of job."""
+"""What stops and caps have been seen to do."""
 
 from collections.abc import Mapping
 from typing import Protocol, TypeVar
@@ -8,7 +8,14 @@ from msgspec import Struct
 from wattlease.model.stop_curves import StopMeasure
 
 KEPT_STOPS = 64
-"""For each kind. Enough to show a kind of program that one job in twenty runs."""
+"""For each kind. Offers go by each job's own stop, but formats 3 and 4 have these in the state."""
+
+
+class CapSpeed(Struct, frozen=True, array_like=True, gc=False):
+    settle_s: float
+    """How long a server type's caps were seen to take."""
+    rated_s: float
+    """The site's `cap_settle_s` at the time."""
 
 
 class StopSample(Struct, frozen=True, array_like=True, gc=False):

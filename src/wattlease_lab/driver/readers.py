@@ -14,6 +14,7 @@ from wattlease.system import clock
 from wattlease_lab.driver.history import HistoryRecorder
 from wattlease_lab.driver.live import Tasks
 from wattlease_lab.driver.pipe import ClusterError
+from wattlease_lab.driver.script import measuring_s
 from wattlease_lab.driver.status_reads import StatusReads
 
 READS_PER_S = 12
@@ -34,7 +35,7 @@ class Readers:
             )
             for controller in site.controllers
         }
-        self._steady_limit_s = START_S + 3 * _ramp_up_s(site)
+        self._steady_limit_s = START_S + 3 * _ramp_up_s(site) + measuring_s(site)
         self._tasks = Tasks()
         self._reads = StatusReads(self._tasks, self._ask, lambda: self.recorder)
         self._answered = asyncio.Event()

@@ -146,7 +146,8 @@ def undisturbed():
 def test_the_steps_are_all_that_a_move_has():
     others = {step.split()[1] for step in undisturbed().passed - set(STEPS)}
     assert set(STEPS) <= undisturbed().passed
-    assert others <= {"Release", "InventoryChanged", "MeasureStop", "StopMeasured", "StopsMeasured"}
+    measuring = {"MeasureStop", "StopMeasured", "StopsMeasured", "CapsTimed"}
+    assert others <= {"Release", "InventoryChanged", *measuring}
 
 
 SEEDS = [1, *(pytest.param(seed, marks=pytest.mark.full) for seed in range(2, 6))]

@@ -64,7 +64,8 @@ def test_a_far_booking_holds_only_the_jobs_that_could_be_running_then(live):
     assert live.ask(api.ReserveStart("work", 4, time_limit_s=120)).granted
     assert not live.ask(api.ReserveStart("work", 4, time_limit_s=21 * DAY_S)).granted
     assert not live.ask(api.ReserveStart("work", 1)).granted
-    assert live.ask(api.ReserveStart("work", 1, pause="freeze")).granted
+    # Until its stop has been measured, a job that may be frozen counts like one that may not.
+    assert not live.ask(api.ReserveStart("work", 1, pause="freeze")).granted
 
 
 def test_a_start_that_may_share_a_server_is_charged_for_the_gang_that_it_would_tie():

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.metering.test_reports import ask, report
+from tests.control.settling import settle
 from tests.control.test_small_sites import SITE
 from tests.lab.backends.simulated.sites import offer, site
 from wattlease.control.fleet.inventory import Inventory
@@ -38,7 +39,7 @@ def metered_site():
         world.after(1, poll)
 
     world.after(2, poll)
-    world.run_for(30)
+    settle(world, cluster, 30)
     return world, cluster, Clients(cluster, lambda _: None)
 
 
@@ -100,7 +101,7 @@ class Metered:
         self.world, self.cluster = self.run.world, self.run.cluster
         self.cluster.site = replace(self.cluster.site, sections={"devices": {"site_meter": {}}})
         self.world.after(2, self._poll)
-        self.world.run_for(25)
+        settle(self.world, self.cluster, 25)
 
     def _poll(self):
         self.world.after(1, self._poll)

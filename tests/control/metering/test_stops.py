@@ -1,5 +1,6 @@
 """Offers rest on stops that have been measured, and nobody says which programs give nothing."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -7,7 +8,8 @@ from tests.control.live import LiveSite
 from tests.control.metering.test_reports import ask
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, offer, play, site
 from wattlease.cli.stop_text import stop_summary
-from wattlease.control.fleet.stop_profiles import expected
+from wattlease.control.fleet.stop_profiles import StopProfiles
+from wattlease.control.metering.tries import AGAIN_S, PROMPT_TRIES
 from wattlease.ledger.stops import KEPT_STOPS, StopSample, add_samples
 from wattlease.model import api, views
 from wattlease.model.jobs import JobSpec
@@ -52,7 +54,7 @@ def test_slices_are_held_back_until_they_are_measured():
     run.world.run_for(20)
     [after] = stops(run)
     assert (after.lag_s, after.left, after.held_back_mw) == (0, 0, 0)
-    assert 4 <= after.jobs_measured < 12
+    assert after.jobs_measured == SERVERS
     assert firm_mw(run) > 0.1
 
 
@@ -61,15 +63,8 @@ def test_freezes_are_held_back_until_they_are_measured():
     assert stops(run)[0].samples == 0
     assert firm_mw(run) < 0.01
     run.world.run_for(20)
-    assert stops(run)[0].samples >= 4
+    assert stops(run)[0].jobs_measured == SERVERS
     assert firm_mw(run) > 0.15
-
-
-@pytest.mark.parametrize("pause", ["default", "freeze"])
-def test_the_largest_job_of_a_kind_is_in_its_first_sample(pause):
-    run = started(25, jobs=(JobGroup("work", 37, pause=pause), JobGroup("work", 1, 3, pause=pause)))
-    allocations = run.cluster.leader().core.leader.allocations
-    assert allocations.stops.own[allocations.gangs.size.argmax()]
 
 
 @pytest.mark.parametrize("after_s", [4, 30])
@@ -91,23 +86,6 @@ def test_a_large_new_job_is_held_back_only_until_it_has_been_measured(pause):
     assert live.status().stops[0].held_back_mw > 0
     live.wait(25)
     assert live.status().stops[0].held_back_mw == 0
-
-
-def test_a_gang_whose_stop_could_not_be_read_is_tried_again_before_its_kind_is_offered():
-    run = started(2, jobs=(JobGroup("work", 37), JobGroup("work", 1, 3)))
-    prober = run.cluster.leader().core.leader.prober
-    answered, lost = prober.answered, []
-
-    def lose_the_first(server, reply):
-        if not lost and server < 3:
-            lost.append(reply := replace(reply, measure=None))
-        answered(server, reply)
-
-    prober.answered = lose_the_first
-    run.world.run_for(30)
-    allocations = run.cluster.leader().core.leader.allocations
-    assert lost
-    assert allocations.stops.own[allocations.gangs.size.argmax()]
 
 
 def test_a_gang_with_long_steps_holds_up_no_other_kinds_sample():
@@ -152,56 +130,17 @@ def test_a_workload_that_gives_nothing_is_capped_while_the_other_is_sliced():
     workloads = WORK, replace(WORK, name="queued", true_queue_s=3)
     jobs = tuple(JobGroup(each.name, SERVERS // 2, pause="default") for each in workloads)
     run = started(30, workloads=workloads, jobs=jobs)
-    before, _ = stops(run)
     request = api.EventRequest("e", 10, 60, drop_mw=0.08)
     assert ask(run, api.SubmitEvent(request), views.EventView).result == "accepted"
     run.world.run_for(30)
     snapshot = run.cluster.leader().core.leader.seen()[0]
     assert set(snapshot.allocations.workload[~snapshot.run].tolist()) == {0}
     work, queued = stops(run)
-    assert queued.giving_nothing == queued.samples > 0
-    assert snapshot.allocations.stops.own[snapshot.gangs.row[~snapshot.run]].all()
-    assert work.jobs_measured > before.jobs_measured
-
-
-@pytest.mark.full
-def test_a_few_more_jobs_are_measured_every_ten_minutes():
-    run = started(30, jobs=(JobGroup("work", 14, pause="default"),))
-    [before] = stops(run)
-    run.world.run_for(560)
-    assert stops(run) == [before]
-    run.world.run_for(25)
-    assert stops(run)[0].jobs_measured == before.jobs_measured + 1
+    assert queued.giving_nothing == queued.jobs == work.jobs_measured
 
 
 def samples(*measures):
     return [StopSample(job, measure) for job, measure in enumerate(measures)]
-
-
-def test_jobs_that_were_not_tried_count_worse_than_a_mixed_sample_and_no_worse_than_its_worst():
-    mixed = samples(*[StopMeasure()] * 30, *[StopMeasure(0.4, 0.1, 0.4)] * 10)
-    many, one = expected(mixed, 1000), expected(mixed, 1)
-    assert many.values == pytest.approx((0.4, 0.046, 0.185), abs=0.002)
-    assert one == StopMeasure(0.4, 0.1, 0.4)
-
-
-def test_a_program_that_gives_nothing_widens_the_slices_and_does_not_delay_the_rest():
-    figure = expected(samples(*[StopMeasure()] * 63, NO_FALL), 1000)
-    assert figure.lag_s == 0
-    assert figure.overrun_s > NO_FALL.overrun_s / 64
-    assert expected(samples(NO_FALL), 1000) == NO_FALL
-
-
-def test_noise_in_a_few_widths_is_no_overrun_and_many_samples_show_a_small_one():
-    widths_s = [0.03, -0.02, 0.01, 0.0]
-    assert expected(samples(*(StopMeasure(0, 0, x) for x in widths_s)), 1000).overrun_s == 0
-    wider = samples(*(StopMeasure(0, 0, x + 0.01) for x in widths_s * 16))
-    assert expected(wider, 1000).overrun_s > 0.015
-
-
-def test_widths_that_a_slow_meter_cut_short_do_not_cancel_the_long_ones():
-    mixed = samples(*(StopMeasure(0, 0, x) for x in (-0.23, 0.2) * 32))
-    assert expected(mixed, 1000).overrun_s > 0.1
 
 
 def test_the_log_keeps_the_newest_samples_and_one_for_each_job():
@@ -234,19 +173,104 @@ def joined_by_jobs_that_draw_when_frozen(servers, count):
 
 
 @pytest.mark.parametrize(("servers", "count"), [(20, 8), (60, 24)])
-def test_many_small_jobs_that_come_later_get_a_sample_of_their_own(servers, count):
+def test_many_small_jobs_that_come_later_count_by_their_own_stops(servers, count):
     live = joined_by_jobs_that_draw_when_frozen(servers, count)
     event = live.take_offer("e", 10, hold_s=10)
     live.wait(15)
     assert live.power_mw() <= 1.03 * event.target_mw
 
 
-def test_a_small_site_does_not_pause_every_job_that_comes():
-    live = joined_by_jobs_that_draw_when_frozen(20, 8)
-    live.end_jobs(8)
+@pytest.mark.parametrize("pause", ["slice", "freeze"])
+def test_an_offer_is_kept_though_many_jobs_that_have_just_started_go_on_drawing_when_stopped(pause):
+    live = LiveSite(jobs=(JobGroup("work", 12, pause=pause),))
+    live.cluster.plant.physics._paused_w[~live.snapshot().has_job] = 4000
     for number in range(8):
-        live.submit(f"next{number}", pause="freeze")
-    since_s = live.world.t_s
-    live.wait(30)
-    assert live.status().jobs["running"] == 20
-    assert not any(x.paused_servers for x in live.cluster.samples if x.t_s > since_s)
+        live.submit(f"odd{number}", pause=pause)
+    live.wait(4)
+    event = live.take_offer("e", 10, hold_s=10)
+    live.wait(15)
+    assert live.power_mw() <= 1.03 * event.target_mw
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_rare_program_that_gives_nothing_is_found_before_it_is_offered(seed):
+    run = Run(SimPlan(scenario("freeze", seed=seed)))
+    run.cluster.plant.physics._paused_w[::10] = WORK.busy_w
+    run.world.run_for(35)
+    [seen] = stops(run)
+    assert (seen.jobs_measured, seen.giving_nothing) == (SERVERS, SERVERS // 10)
+
+
+def pauses_begun(samples):
+    return int(np.diff([x.paused_servers for x in samples], prepend=0).clip(0).sum())
+
+
+def test_a_job_is_paused_once_however_long_it_runs_and_whoever_leads():
+    run = started(40, pause="freeze", jobs=(JobGroup("work", 5),))
+    run.cluster.leader().kill()
+    run.world.run_for(AGAIN_S / 4)
+    assert pauses_begun(run.cluster.samples) == 5
+
+
+def losing_answers(run, count):
+    """Of the first three servers, which have the gang."""
+    prober = run.cluster.leader().core.leader.probes.stops
+    answered, lost = prober.answered, []
+
+    def lose_the_first(server, reply):
+        if len({*lost, reply.challenge}) <= count and server < 3:
+            lost.append(reply.challenge)
+            reply = replace(reply, measure=None)
+        answered(server, reply)
+
+    prober.answered = lose_the_first
+    return lost
+
+
+def test_a_job_whose_stop_could_not_be_read_is_tried_again():
+    run = started(2, jobs=(JobGroup("work", 37), JobGroup("work", 1, 3)))
+    lost = losing_answers(run, 1)
+    run.world.run_for(30)
+    assert lost
+    assert stops(run)[0].jobs_measured == 38
+
+
+def test_one_that_never_can_be_is_left_in_peace_and_only_capped():
+    run = started(2, jobs=(JobGroup("work", 1, 3),))
+    lost = losing_answers(run, 99)
+    run.world.run_for(90)
+    assert len(set(lost)) == PROMPT_TRIES
+    assert ask(run, api.GetStatus(), views.Status).steady
+    assert stops(run)[0].held_back_mw > 0
+
+
+def test_a_width_that_a_slow_meter_cut_short_does_not_cancel_a_long_one():
+    own = np.array([(0, 0, -0.23), (0, 0, 0.2)]).T
+    profiles = StopProfiles(LiveSite(1).cluster.site, 5, np.ones(2, bool), own)
+    assert profiles.by_job[2].tolist() == [0, 0.2]
+
+
+def test_jobs_are_measured_under_a_limit_that_takes_nothing_from_them():
+    live = LiveSite(jobs=(JobGroup("work", 10),))
+    assert live.event("far over", 10, hold_s=3600, limit_mw=1).result == "accepted"
+    live.wait(15)
+    live.submit("new", pause="freeze")
+    live.wait(20)
+    assert live.status().stops[0].jobs_measured == 11
+
+
+def test_jobs_that_keep_arriving_do_not_keep_each_other_from_being_measured():
+    live = LiveSite(SERVERS, layout=LAYOUT, jobs=(JobGroup("work", 2, pause="slice"),))
+    for number in range(30):
+        live.submit(f"new{number}", pause="slice")
+        live.wait(1.5)
+    assert live.status().stops[0].jobs_measured >= 20
+
+
+def test_a_probe_is_not_said_to_keep_a_limit():
+    run, said = started(2), set()
+    for _ in range(30):
+        run.world.run_for(0.5)
+        said.add(run.cluster.leader().core.leader.governor.doing.split(":")[0])
+    assert "measuring what stops and caps give" in said
+    assert "to keep a limit" not in said

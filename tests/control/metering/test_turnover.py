@@ -48,8 +48,9 @@ def test_an_understated_workload_does_not_swell_the_others():
 @pytest.mark.parametrize("workload", ["work", "odd"])
 def test_a_new_job_makes_up_for_as_much_as_it_draws_and_a_new_leader_knows(workload):
     live = held_site(busy_w=3000, true_busy_w=WORK.busy_w)
-    end(live, "odd", 2)
+    # It waits already, or the event might switch the freed servers off before it comes.
     live.ask(api.SubmitJob("new", JobSpec(workload)))
+    end(live, "odd", 2)
     live.wait(10)
     assert live.state("new") == "running"
     live.cluster.leader().kill()

@@ -175,11 +175,11 @@ def test_jobs_that_came_to_want_more_while_they_were_capped_rise_within_the_limi
     work = replace(WORK, busy_w=5000)
     jobs, layout = (JobGroup("work", 16, pausable=False),), {"ramp_mw_per_s": 0.01}
     live = LiveSite(16, workloads=(work,), jobs=jobs, layout=layout)
-    assert live.event("e", 5, hold_s=5, limit_mw=0.078).result == "accepted"
-    live.wait(7)
+    assert live.event("e", 10, hold_s=5, limit_mw=0.078).result == "accepted"
+    live.wait(12)
     for column in range(16):
         live.cluster.plant.physics.load(column, replace(work, busy_w=7000), 0.0)
-    live.wait(20)
+    live.settle(at_least_s=20)
     power_w = np.array([sample.site_w for sample in live.cluster.samples if sample.t_s > 0])
     assert power_w[-1] == pytest.approx(16 * 7000)
     assert (power_w[20:] - power_w[:-20]).max() <= 10_000

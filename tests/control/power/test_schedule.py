@@ -71,13 +71,17 @@ def test_only_jobs_that_will_be_gone_or_can_be_parked_start_before_a_tight_booki
     booked.submit("long", time_limit_s=21 * DAY_S)
     booked.submit("short", time_limit_s=120)
     booked.submit("movable", pause="freeze", checkpoint="api")
+    booked.submit("unmeasured", pause="freeze")
+    booked.as_if_measured("movable")
     booked.wait(10)
-    states = {name: booked.state(name) for name in ("endless", "long", "short", "movable")}
+    names = "endless", "long", "short", "movable", "unmeasured"
+    states = {name: booked.state(name) for name in names}
     assert states == {
         "endless": "queued",
         "long": "queued",
         "short": "running",
         "movable": "running",
+        "unmeasured": "queued",
     }
     assert booked.status().risks == []
     booked.ask(api.CancelEvent("far"))
@@ -86,8 +90,10 @@ def test_only_jobs_that_will_be_gone_or_can_be_parked_start_before_a_tight_booki
 
 
 def test_a_job_is_stopped_at_its_time_limit_but_gets_back_what_an_event_took():
-    live = LiveSite(4, jobs=(JobGroup("work", 0),))
+    live = LiveSite(4)
+    live.end_jobs(4)
     live.submit("job", servers=4, pause="freeze", time_limit_s=60)
+    live.as_if_measured("job")
     live.wait(15)
     assert live.event("pause", 2, hold_s=40, limit_mw=0.005).result == "accepted"
     live.wait(75)

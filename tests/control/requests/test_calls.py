@@ -71,6 +71,7 @@ class Site(Simulated):
 
     def do(self, *requests):
         for request in requests:
+            self.until(lambda: self.leader)
             outcome = self.copy(request, self.new_call())
             if isinstance(outcome, Problem) or ("refusals" in outcome and not outcome["applied"]):
                 raise RuntimeError(outcome)

@@ -15,6 +15,10 @@ from wattlease.control.fleet.stops import StopCurve
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
 
+UNTIMED_CAP_S = 8.5
+"""A cap whose type has not been timed counts only with this much time left, which a deadline of
+10 s has even after a failover."""
+
 
 def cap_course(ratings: Ratings, elapsed_s: Floats | float) -> tuple[Floats, Floats]:
     """The share of a cap's drop that is still to come, and the chance that it has not taken."""
@@ -171,7 +175,7 @@ class Descent:
     def capped_w(self, from_w: Floats, drop_w: Floats) -> Floats:
         """If a cap arrives that takes `drop_w` off in the end."""
         left = _expected_left(self.inventory.ratings, self.left_s - self.reach_s)
-        return from_w - drop_w * np.float32(1 - left)
+        return from_w - self._counted(drop_w) * np.float32(1 - left)
 
     def paused_w(self, pause_s: Floats, from_cap_w: Floats, to_cap_w: Floats) -> Floats:
         """If an order to pause arrives, which the job obeys within `pause_s`.
@@ -189,7 +193,7 @@ class Descent:
     def cut_w(self, from_w: Floats, leaseless_w: Floats) -> Floats:
         """If nothing arrives, so that it only lapses."""
         left = _expected_left(self.inventory.ratings, self._unleased_s)
-        return from_w - np.maximum(from_w - leaseless_w, 0) * np.float32(1 - left)
+        return from_w - self._counted(np.maximum(from_w - leaseless_w, 0)) * np.float32(1 - left)
 
     def ordered_risks(self, drop_w: Floats) -> Risks:
         """Of caps that are ordered now, and take `drop_w` off in the end."""
@@ -201,7 +205,11 @@ class Descent:
 
     def _risks(self, drop_w: Floats, elapsed_s: float) -> Risks:
         left, failed = cap_course(self.inventory.ratings, elapsed_s)
-        return Risks.of(drop_w * np.float32(1 - left), float(failed))
+        return Risks.of(self._counted(drop_w) * np.float32(1 - left), float(failed))
+
+    def _counted(self, drop_w: Floats) -> Floats:
+        untimed = self.inventory.untimed
+        return drop_w * ~untimed if self.left_s < UNTIMED_CAP_S and untimed.any() else drop_w
 
     @property
     def _unleased_s(self) -> float:

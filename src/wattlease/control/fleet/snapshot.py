@@ -125,6 +125,13 @@ class FleetSnapshot:
         return self.responsive & self.has_job & ~self.draws.blind
 
     @cached_property
+    def unhindered(self) -> Mask:
+        """Its job has shown its own draw, or all that a limit's cap at its usual peak lets it."""
+        at_its_peak = (self.cap_w >= self.draws.high_w - 1) & (self.cap_w < self.inventory.peak_w)
+        pinned = self.envelope.changes.proved_cap_w <= self.cap_w
+        return self.measured | (at_its_peak & pinned & self.verified & self.current)
+
+    @cached_property
     def rested(self) -> Mask:
         """It may be trimmed. Each new cap restarts its agent's check, so trims must be rare."""
         return self.changed_at + 2 * self.ratings.cap_check_s < self.now

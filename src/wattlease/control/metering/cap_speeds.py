@@ -5,11 +5,15 @@ from collections import defaultdict, deque
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.control.arrays import LONG_AGO, Floats, Ints
-from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.ledger.entries import CapsTimed
+from wattlease.ledger.stops import CapSpeed
 from wattlease.model.leases import Phase
 
+FIRST_FORMAT = 5
 LEAST_FALL, MOVED = 0.12, 0.04
 """Of the draw. A meter's error would hide the course of a smaller fall, or a smaller move."""
 RESTED_S = 15.0
@@ -21,80 +25,144 @@ QUICKER = 0.25
 """Even this quantile must be slow: a cap that was ignored at first looks so too."""
 SLOW = 1.25
 """Times the rating. Under that, the samples' own error could explain it."""
+NEWS = 0.05
+"""A slow finding is replaced by one that differs by this share."""
 
 
 class CapSpeeds:
-    def __init__(self, inventory: Inventory, settle_s: dict[str, float]) -> None:
-        """`settle_s` is by server type, and is kept up to date."""
-        self._inventory, self._settle_s = inventory, settle_s
+    """It keeps the inventory's `ratings` and `untimed` up to date."""
+
+    def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
+        self._inventory = inventory = allocations.inventory
+        self._ledger, self._decisions = allocations.ledger, decisions
+        self._rated_s = inventory.site.ratings.cap_settle_s
+        self._names = [kind.name for kind in inventory.site.server_types]
         self._changed_at = np.full(inventory.count, LONG_AGO)
         self._heeded = np.zeros(inventory.count, bool)
         """It was answering at the last look."""
         self._due = np.zeros(inventory.count, bool)
-        """Its cap was lowered after a rest, and that fall has not been sampled."""
+        """Its cap was lowered from a known point, and that fall has not been sampled."""
         self._falls = np.zeros((3, inventory.count))
         """When that was, from where, and to where."""
+        self._free_w = np.zeros(inventory.count, np.float32)
+        """Its last reading before a probe capped it."""
         self._samples_s: defaultdict[int, deque[float]] = defaultdict(
             lambda: deque(maxlen=KEPT_SAMPLES)
         )
-        for name, seen_s in settle_s.items():
+        self._settle_s = self._logged()
+        for kind, seen_s in self._settle_s.items():
             # An earlier leader's finding is not overturned by the first few falls of this one's.
-            if name in inventory.type_index and self._is_slow(seen_s):
-                self._samples_s[inventory.type_index[name]].extend([seen_s] * KEPT_SAMPLES)
+            if self._is_slow(seen_s):
+                self._samples_s[kind].extend([seen_s] * KEPT_SAMPLES)
         self._rate()
 
-    def watch(self, snapshot: FleetSnapshot) -> None:
+    @property
+    def logging(self) -> bool:
+        """Whether offers await a finding that is on its way to the log."""
+        return bool(self._inventory.untimed[np.isin(self._inventory.type, [*self._settle_s])].any())
+
+    def in_doubt(self) -> Mask:
+        """By type: it has no finding, or a slow one that a few ignored caps could explain."""
+        in_doubt = np.full(len(self._names), self._loggable)
+        for kind, seen_s in self._settle_s.items():
+            in_doubt[kind] &= self._is_slow(seen_s) and len(self._samples_s[kind]) < LEAST_SAMPLES
+        return in_doubt
+
+    def is_as_rated(self, kind: int) -> bool:
+        return bool(self._samples_s[kind]) and not self._is_slow(self._finding_s(kind))
+
+    def conclude(self, kind: int) -> None:
+        """A finding stands until one is plainly different, so that the log has few."""
+        if not self._samples_s[kind]:
+            return
+        seen_s, was_s = self._finding_s(kind), self._settle_s.get(kind)
+        same = was_s is not None and self._is_slow(seen_s) == self._is_slow(was_s)
+        if not same or (was_s and self._is_slow(seen_s) and abs(seen_s / was_s - 1) > NEWS):
+            self._settle_s[kind] = seen_s
+
+    def watch(self, snapshot: FleetSnapshot, probed: Mask) -> Mask:
+        """Returns the servers whose falls it has just timed, or given up on."""
+        self._follow(snapshot, probed)
+        due = self._due.copy()
         servers, settle_s = self._sample(snapshot)
         kinds = self._inventory.type[servers]
         for kind in np.unique(kinds).tolist():
-            (samples_s := self._samples_s[kind]).extend(settle_s[kinds == kind].tolist())
-            if len(samples_s) >= LEAST_SAMPLES:
-                name = self._inventory.site.server_types[kind].name
-                quick_s, usual_s = np.quantile(samples_s, (QUICKER, 0.5)).tolist()
-                self._settle_s[name] = usual_s if self._is_slow(quick_s) else quick_s
-                self._rate()
+            self._samples_s[kind].extend(settle_s[kinds == kind].tolist())
+            if len(self._samples_s[kind]) >= LEAST_SAMPLES:
+                self.conclude(kind)
+        self._log()
+        self._rate()
+        return due & ~self._due
+
+    def _finding_s(self, kind: int) -> float:
+        quick_s, usual_s = np.quantile(self._samples_s[kind], (QUICKER, 0.5)).tolist()
+        return float(usual_s if self._is_slow(quick_s) else quick_s)
 
     def _sample(self, snapshot: FleetSnapshot) -> tuple[Ints, Floats]:
         """By the first reading from past the middle of a rated fall that shows it under way."""
-        envelope, ratings = snapshot.envelope, self._inventory.site.ratings
-        self._follow(snapshot)
+        envelope, site = snapshot.envelope, self._inventory.site
         if not len(at := np.flatnonzero(self._due)):
             return at, np.zeros(0)
         began_at, from_w, cap_w = self._falls[:, at]
-        draw_w, elapsed_s = (
-            envelope.fleet.readings["draw_w"][at],
-            envelope.standing.heard[at] - began_at,
+        draw_w = envelope.fleet.readings["draw_w"][at]
+        elapsed_s = envelope.standing.heard[at] - began_at - site.ratings.meter_lag_s
+        stray = snapshot.allocations.unregistered[at]
+        was_w = np.minimum(from_w, np.where(stray, self._free_w[at], snapshot.likely.low_w[at]))
+        from_w = np.minimum(
+            from_w, np.where(stray, was_w + self._inventory.checkpoint_w[at], from_w)
         )
-        elapsed_s -= ratings.meter_lag_s
-        was_w = np.minimum(from_w, snapshot.likely.low_w[at])
         telling = (cap_w < was_w * (1 - LEAST_FALL)) & (elapsed_s < RESTED_S)
-        ripe = telling & (elapsed_s > ratings.cap_settle_s / 2) & (draw_w < was_w * (1 - MOVED))
+        ripe = telling & (elapsed_s > self._rated_s / 2) & (draw_w < was_w * (1 - MOVED))
         self._due[at] = telling & ~ripe
-        left = (draw_w - cap_w)[ripe] / (from_w - cap_w)[ripe]
-        return at[ripe], elapsed_s[ripe] / (1 - left) * (left > SETTLED)
+        left, elapsed_s = (draw_w - cap_w)[ripe] / (from_w - cap_w)[ripe], elapsed_s[ripe]
+        # One that is over already took at least until the reading before, as when a cap is late.
+        at_least_s = np.maximum(elapsed_s - site.timing.renew_s, 0)
+        return at[ripe], np.where(left > SETTLED, elapsed_s / (1 - left), at_least_s)
 
-    def _follow(self, snapshot: FleetSnapshot) -> None:
+    def _follow(self, snapshot: FleetSnapshot, probed: Mask) -> None:
         """A fall is timed from its first order, through any trims.
 
         One that this leader did not see begin, as when a lease lapses, would look too quick.
         """
         envelope = snapshot.envelope
         changes, cap_w, fleet = envelope.changes, envelope.standing.cap_w, envelope.fleet
-        new = np.flatnonzero(changes.at > np.maximum(self._changed_at, fleet.since) + RESTED_S)
+        rest_s = np.where(probed & ~self._due, 0, RESTED_S)
+        new = np.flatnonzero(changes.at > np.maximum(self._changed_at, fleet.since) + rest_s)
         self._due[new] = self._heeded[new] & (fleet.cap_w[new] <= cap_w[new] + 1)
         self._changed_at, self._heeded = changes.at.copy(), snapshot.responsive
         self._falls[:, new] = changes.at[new], changes.from_w[new], cap_w[new]
-        at_work = snapshot.running & (snapshot.phase == Phase.RUNNING)
-        self._due &= snapshot.controlled & snapshot.measured & at_work
+        np.copyto(self._free_w, fleet.readings["draw_w"], where=~probed)
+        at_work = probed | (snapshot.measured & (snapshot.phase == Phase.RUNNING))
+        self._due &= snapshot.controlled & snapshot.running & at_work
         self._due &= cap_w < self._falls[2] * (1 + MOVED)
 
     def _is_slow(self, settle_s: float) -> bool:
-        return settle_s > SLOW * self._inventory.site.ratings.cap_settle_s
+        return settle_s > SLOW * self._rated_s
+
+    @property
+    def _loggable(self) -> bool:
+        return self._ledger.state.format >= FIRST_FORMAT
+
+    def _logged(self) -> dict[int, float]:
+        """By type. Under another rating the readings would have been taken at other moments."""
+        return {
+            self._inventory.type_index[name]: speed.settle_s
+            for name, speed in self._ledger.state.cap_speeds.items()
+            if name in self._inventory.type_index and speed.rated_s == self._rated_s
+        }
+
+    def _log(self) -> None:
+        if self._loggable and self._settle_s != self._logged():
+            speeds = {
+                self._names[kind]: CapSpeed(seen_s, self._rated_s)
+                for kind, seen_s in self._settle_s.items()
+            }
+            self._decisions.decide(self, CapsTimed(speeds))
 
     def _rate(self) -> None:
-        site = self._inventory.site
-        seen_s = max((self._settle_s.get(kind.name, 0.0) for kind in site.server_types), default=0)
-        slow = self._is_slow(seen_s)
-        self._inventory.ratings = (
-            replace(site.ratings, cap_settle_s=seen_s) if slow else site.ratings
-        )
+        inventory, seen_s = self._inventory, max(self._settle_s.values(), default=0.0)
+        rated = inventory.site.ratings
+        inventory.ratings = replace(rated, cap_settle_s=seen_s) if self._is_slow(seen_s) else rated
+        untimed = np.full(len(self._names), self._loggable)
+        untimed[list(self._logged())] = False
+        inventory.untimed = untimed[inventory.type]

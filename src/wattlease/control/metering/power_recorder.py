@@ -11,7 +11,6 @@ from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
-from wattlease.control.metering.cap_speeds import CapSpeeds
 from wattlease.control.metering.history import History
 from wattlease.control.metering.leavers import Leavers
 from wattlease.control.metering.sampling import Sampler
@@ -66,7 +65,6 @@ class PowerRecorder:
         self.throughput = Throughput(self.inventory, self.ledger, self.allocations, self.fleet)
         self._worked_at = self._demanded_at = LONG_AGO
         self._leavers = Leavers(self.allocations, self.history)
-        self._cap_speeds = CapSpeeds(self.inventory, self.history.cap_settle_s)
         self._turnover = Turnover(self.inventory.count, self.history)
         self.recorder = TraceRecorder(
             self.inventory,
@@ -156,7 +154,6 @@ class PowerRecorder:
             progress = self.throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now
             self.recorder.note(progress, now)
-        self._cap_speeds.watch(snapshot)
         whole = history.add(self._sampler.take(snapshot, self.work_share))
         self._untraced |= whole
         return whole

@@ -120,7 +120,7 @@ class Arrivals:
             known = min(servers) >= 0 and job.spec.workload in site.workload_named
             if known and taken.isdisjoint(servers):
                 taken.update(servers)
-                arrivals.append(Arrival(job.spec, servers))
+                arrivals.append(Arrival(job.spec, servers, stop=job.stop))
         return arrivals
 
 

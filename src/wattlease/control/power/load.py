@@ -13,6 +13,7 @@ from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.fleet.traits import Traits, traits_of
 from wattlease.model.jobs import JobSpec
+from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.timing import LeaseTime
 
 ENDING_S = 90.0
@@ -31,6 +32,8 @@ class Arrival(NamedTuple):
     ends_at: LeaseTime = NEVER
     phase_s: float = np.nan
     """Where its slices will begin, if that has been chosen."""
+    stop: StopMeasure | None = None
+    """What its stop gave, if it has run before and was measured."""
 
 
 @dataclass(frozen=True)
@@ -119,12 +122,10 @@ class Load:
         servers: list[int] = []
         rows: list[tuple[float, ...]] = []
         stops: list[tuple[float, ...]] = []
-        for spec, its_servers, ends_at, phase_s in arrivals:
+        for spec, its_servers, ends_at, phase_s, measure in arrivals:
             workload = inventory.workload_index[spec.workload]
             span_w = snapshot.profiles.new_span_w(workload)
-            stop = snapshot.allocations.stops.for_new(
-                workload, spec.pause == "slice", len(its_servers)
-            )
+            stop = snapshot.allocations.stops.of(measure, spec.pause == "slice")
             stops += [stop.values] * len(its_servers)
             servers += its_servers
             rows += [

@@ -1,0 +1,88 @@
+"""Timing each server type's caps, by capping a few of its busy servers for some seconds."""
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Mask, enough
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.metering.cap_speeds import (
+    LEAST_FALL,
+    LEAST_SAMPLES,
+    MOVED,
+    RESTED_S,
+    CapSpeeds,
+)
+from wattlease.control.metering.tries import Tries
+from wattlease.model.leases import Phase
+
+
+class CapProber:
+    def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
+        self._inventory = inventory = allocations.inventory
+        self._speeds = CapSpeeds(allocations, decisions)
+        self.capped: Mask = np.zeros(inventory.count, bool)
+        """The servers to hold at their lowest caps now, whatever the plan says."""
+        self._chosen, self._answered, self._used = np.zeros((3, inventory.count), bool)
+        """Those of this try, those of them that are timed or cannot be, and those of any try."""
+        self._until = LONG_AGO
+        self._tries = Tries(len(inventory.site.server_types))
+        self._due = False
+
+    @property
+    def in_hand(self) -> bool:
+        return bool(self.capped.any())
+
+    @property
+    def busy(self) -> bool:
+        return self._due or self.in_hand or self._speeds.logging
+
+    def tick(self, snapshot: FleetSnapshot, free: bool, starting: bool) -> None:
+        """`starting`: jobs that have yet to show their draws are worth waiting for."""
+        self._answered |= self._speeds.watch(snapshot, self.capped)
+        self._due = False
+        if self.in_hand:
+            self._follow(snapshot, free)
+        if free and not self.in_hand:
+            self._choose(snapshot, starting)
+
+    def _follow(self, snapshot: FleetSnapshot, free: bool) -> None:
+        """A stuck cap never answers, so it is enough that most have shown their rating true."""
+        types = self._inventory.type
+        self._answered |= ~(snapshot.controlled & snapshot.run)
+        for kind in np.unique(types[self.capped]).tolist():
+            its = self._chosen & (types == kind)
+            share = self._answered[its].mean()
+            proved = share > 0.5 and self._speeds.is_as_rated(kind)
+            if proved or share == 1 or snapshot.now > self._until or not free:
+                self._speeds.conclude(kind)
+                self.capped &= ~its
+
+    def _choose(self, snapshot: FleetSnapshot, starting: bool) -> None:
+        inventory, allocations, gangs = self._inventory, snapshot.allocations, snapshot.gangs
+        wanted = self._speeds.in_doubt() & self._tries.allowed(snapshot.now)
+        if not wanted.any():
+            return
+        types, stray = inventory.type[gangs.heads], allocations.unregistered
+        draw_w = snapshot.envelope.fleet.readings["draw_w"]
+        low_w = np.where(stray, draw_w, snapshot.likely.low_w)
+        telling = snapshot.least_cap_w < low_w * (1 - LEAST_FALL - MOVED)
+        telling &= snapshot.controlled & snapshot.staying & ~snapshot.draws.capless
+        ready = stray | (snapshot.unhindered & (snapshot.phase == Phase.RUNNING))
+        ready &= snapshot.run & snapshot.verified & (draw_w > low_w * (1 - MOVED))
+        ready &= snapshot.cap_w >= snapshot.draws.high_w - 1
+        soon = wanted[types] & (gangs.tally(~telling) == 0)
+        able = soon & (gangs.tally(~ready) == 0)
+        self._due = starting and bool(soon.any())
+        # Unknown load may fall by itself, and a server that showed nothing may have a stuck cap.
+        value = allocations.weight[gangs.heads] * gangs.size
+        order = np.lexsort((value, gangs.tally(self._used) > 0, stray[gangs.heads]))
+        jobs = np.zeros(gangs.count, bool)
+        for kind in np.unique(types[able]).tolist():
+            rows = order[(able & (types == kind))[order]]
+            jobs[rows[: enough(gangs.size[rows], LEAST_SAMPLES)]] = True
+            self._tries.note(kind, snapshot.now)
+        self.capped = gangs.servers(jobs)
+        self._chosen, self._answered = self.capped.copy(), np.zeros(inventory.count, bool)
+        self._used |= self.capped
+        self._until = snapshot.now + RESTED_S

@@ -1,0 +1,61 @@
+"""When the leader may try its levers on running jobs, and in what order."""
+
+from random import Random
+
+from wattlease.control.arrays import LONG_AGO
+from wattlease.control.decisions import Decisions
+from wattlease.control.fleet.allocations import Allocations
+from wattlease.control.fleet.grants import Grants
+from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.metering.cap_probes import CapProber
+from wattlease.control.metering.history import History
+from wattlease.control.metering.stop_probes import StopProber
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.governor import Governor
+from wattlease.model.timing import LeaseTime
+
+CLEAR_S = 60.0
+"""No probe begins within this time before an event's start."""
+STARTING_S = 14.0
+"""A job shows its own draw within this time of being placed or raised, unless something ails it."""
+
+
+class Probes:
+    """Caps are timed first, since a stop's measure is the same under any cap."""
+
+    def __init__(
+        self,
+        allocations: Allocations,
+        grants: Grants,
+        commitments: Commitments,
+        history: History,
+        governor: Governor,
+        decisions: Decisions,
+        rng: Random,
+    ) -> None:
+        self._ledger, self._governor = allocations.ledger, governor
+        self._commitments, self._history = commitments, history
+        self.caps = CapProber(allocations, decisions)
+        self.stops = StopProber(allocations, grants, governor, decisions, rng)
+        self._seen_token = 0
+        """Later instances have been placed since the last round."""
+        self._placed_at = LONG_AGO
+
+    @property
+    def busy(self) -> bool:
+        """Whether jobs are slowed for this, or may be about to be, or offers await the result."""
+        return self.caps.busy or self.stops.busy or self._seen_token < self._ledger.state.last_token
+
+    def tick(self, snapshot: FleetSnapshot) -> None:
+        now, last_token = snapshot.now, self._ledger.state.last_token
+        if last_token != self._seen_token:
+            self._seen_token, self._placed_at = last_token, now
+        starting = now < max(self._placed_at, self._governor.raised_at) + STARTING_S
+        free = self._is_free(now)
+        self.caps.tick(snapshot, free, starting)
+        self.stops.tick(snapshot, free, starting, wait=self.caps.in_hand)
+
+    def _is_free(self, now: LeaseTime) -> bool:
+        """An event has the ramp and the jobs to itself, unless it takes no power from them."""
+        near = any(x.start < now + CLEAR_S and now < x.due for x in self._commitments.near)
+        return not (near or self._history.held.any() or self._ledger.state.maintenance)
