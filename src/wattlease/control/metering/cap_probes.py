@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Mask, enough
+from wattlease.control.arrays import LONG_AGO, Mask, enough, fitting
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.snapshot import FleetSnapshot
@@ -37,14 +37,17 @@ class CapProber:
     def busy(self) -> bool:
         return self._due or self.in_hand or self._speeds.logging
 
-    def tick(self, snapshot: FleetSnapshot, free: bool, starting: bool) -> None:
-        """`starting`: jobs that have yet to show their draws are worth waiting for."""
+    def tick(self, snapshot: FleetSnapshot, free: bool, starting: bool, spare_w: float) -> None:
+        """`starting`: jobs that have yet to show their draws are worth waiting for.
+
+        `spare_w` is the most that the load may dip by.
+        """
         self._answered |= self._speeds.watch(snapshot, self.capped)
         self._due = False
         if self.in_hand:
             self._follow(snapshot, free)
         if free and not self.in_hand:
-            self._choose(snapshot, starting)
+            self._choose(snapshot, starting, spare_w)
 
     def _follow(self, snapshot: FleetSnapshot, free: bool) -> None:
         """A stuck cap never answers, so it is enough that most have shown their rating true."""
@@ -58,7 +61,7 @@ class CapProber:
                 self._speeds.conclude(kind)
                 self.capped &= ~its
 
-    def _choose(self, snapshot: FleetSnapshot, starting: bool) -> None:
+    def _choose(self, snapshot: FleetSnapshot, starting: bool, spare_w: float) -> None:
         inventory, allocations, gangs = self._inventory, snapshot.allocations, snapshot.gangs
         wanted = self._speeds.in_doubt() & self._tries.allowed(snapshot.now)
         if not wanted.any():
@@ -68,10 +71,11 @@ class CapProber:
         low_w = np.where(stray, draw_w, snapshot.likely.low_w)
         telling = snapshot.least_cap_w < low_w * (1 - LEAST_FALL - MOVED)
         telling &= snapshot.controlled & snapshot.staying & ~snapshot.draws.capless
-        ready = stray | (snapshot.unhindered & (snapshot.phase == Phase.RUNNING))
+        ready = stray | (snapshot.measured & (snapshot.phase == Phase.RUNNING))
         ready &= snapshot.run & snapshot.verified & (draw_w > low_w * (1 - MOVED))
-        ready &= snapshot.cap_w >= snapshot.draws.high_w - 1
-        soon = wanted[types] & (gangs.tally(~telling) == 0)
+        ready &= snapshot.cap_w >= snapshot.draws.high_w
+        falls_w = gangs.sum(np.maximum(snapshot.estimate_w - snapshot.least_cap_w, 0))
+        soon = wanted[types] & (gangs.tally(~telling) == 0) & (falls_w <= spare_w)
         able = soon & (gangs.tally(~ready) == 0)
         self._due = starting and bool(soon.any())
         # Unknown load may fall by itself, and a server that showed nothing may have a stuck cap.
@@ -80,8 +84,10 @@ class CapProber:
         jobs = np.zeros(gangs.count, bool)
         for kind in np.unique(types[able]).tolist():
             rows = order[(able & (types == kind))[order]]
-            jobs[rows[: enough(gangs.size[rows], LEAST_SAMPLES)]] = True
-            self._tries.note(kind, snapshot.now)
+            rows = rows[: enough(gangs.size[rows], LEAST_SAMPLES)]
+            if count := fitting(falls_w[rows], spare_w - float(falls_w[jobs].sum())):
+                jobs[rows[:count]] = True
+                self._tries.note(kind, snapshot.now)
         self.capped = gangs.servers(jobs)
         self._chosen, self._answered = self.capped.copy(), np.zeros(inventory.count, bool)
         self._used |= self.capped

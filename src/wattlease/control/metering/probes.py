@@ -2,7 +2,7 @@
 
 from random import Random
 
-from wattlease.control.arrays import LONG_AGO
+from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.grants import Grants
@@ -52,8 +52,10 @@ class Probes:
             self._seen_token, self._placed_at = last_token, now
         starting = now < max(self._placed_at, self._governor.raised_at) + STARTING_S
         free = self._is_free(now)
-        self.caps.tick(snapshot, free, starting)
-        self.stops.tick(snapshot, free, starting, wait=self.caps.in_hand)
+        # A reserve that is short already can only gain by more being measured.
+        spare_w = NEVER if (spare_w := self._commitments.spare_load_w) < 0 else spare_w
+        self.caps.tick(snapshot, free, starting, spare_w)
+        self.stops.tick(snapshot, free, starting, spare_w, wait=self.caps.in_hand)
 
     def _is_free(self, now: LeaseTime) -> bool:
         """An event has the ramp and the jobs to itself, unless it takes no power from them."""

@@ -5,7 +5,7 @@ from random import Random
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, enough
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, enough, fitting
 from wattlease.control.decisions import Decisions
 from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.grants import Grants
@@ -101,8 +101,13 @@ class StopProber:
                 paused[question.paused] = True
         return paused
 
-    def tick(self, snapshot: FleetSnapshot, free: bool, starting: bool, wait: bool) -> None:
-        """`starting`: jobs that have yet to show their draws are worth waiting for."""
+    def tick(
+        self, snapshot: FleetSnapshot, free: bool, starting: bool, spare_w: float, wait: bool
+    ) -> None:
+        """`starting`: jobs that have yet to show their draws are worth waiting for.
+
+        `spare_w` is the most that the load may dip by.
+        """
         now, allocations = snapshot.now, self._allocations
         if allocations.ledger.state.format < FIRST_FORMAT:
             return
@@ -121,7 +126,7 @@ class StopProber:
             self._log()
         if looks and not free and not self._open:
             self._watch(snapshot)
-        self._due = free and self._choose(snapshot, starting, wait or self._logging)
+        self._due = free and self._choose(snapshot, starting, spare_w, wait or self._logging)
 
     def answered(self, server: int, reply: StopMeasured) -> None:
         question = self._open.get(server)
@@ -168,7 +173,7 @@ class StopProber:
                 self._ask(snapshot, row, pause=False)
                 self._tries.note(heads[row], snapshot.now)
 
-    def _choose(self, snapshot: FleetSnapshot, starting: bool, wait: bool) -> bool:
+    def _choose(self, snapshot: FleetSnapshot, starting: bool, spare_w: float, wait: bool) -> bool:
         """Ask about as many jobs as there is room for. True if others are about to be ready."""
         allocations, gangs, now = self._allocations, snapshot.gangs, snapshot.now
         heads = gangs.heads
@@ -180,35 +185,37 @@ class StopProber:
         steps_w = gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
         room_w = self._governor.sure_ramp_w(snapshot) / SUSTAINED
         owed &= _within_ramp(snapshot, steps_w, room_w) & ~_lone(snapshot, steps_w)
-        owed &= _readable(snapshot)
+        owed &= _readable(snapshot) & (steps_w <= spare_w)
         able = owed & _at_work(snapshot) & (gangs.tally(~(snapshot.run & snapshot.running)) == 0)
         # While most of the ramp is taken, jobs are still coming up, and a pause would last long.
         if able.any() and not wait and self._governor.free_ramp_w(now) > room_w / 2:
-            self._try(snapshot, able, steps_w, room_w)
+            # The largest go first, since offers wait most for them.
+            order = np.flatnonzero(able)[np.argsort(-steps_w[able], kind="stable")]
+            if spare_w < NEVER:
+                order = order[: 0 if asked else fitting(steps_w[order], spare_w)]
+            self._try(snapshot, order, steps_w, room_w)
         return bool(able.any() or (starting and owed.any()))
 
-    def _try(self, snapshot: FleetSnapshot, jobs: Mask, steps_w: Floats, room_w: float) -> None:
-        """The largest go first, since offers wait most for them."""
+    def _try(self, snapshot: FleetSnapshot, order: Ints, steps_w: Floats, room_w: float) -> None:
         allocations, gangs = self._allocations, snapshot.gangs
         sliced = allocations.duty[gangs.heads] > 0
         slow = allocations.pause_s[gangs.heads] > RETURN_S
         stopped = gangs.tally(snapshot.controlled & ~snapshot.run) > 0
         stopped &= snapshot.phase[gangs.heads] == Phase.RUNNING
         stopped[gangs.row[[x for x in self._open if allocations.head[x] >= 0]]] = True
-        spare_w = RETURN_S * room_w - float(steps_w[stopped & ~slow].sum())
-        order = np.flatnonzero(jobs)[np.argsort(-steps_w[jobs], kind="stable")]
+        left_w = RETURN_S * room_w - float(steps_w[stopped & ~slow].sum())
         rows = order[slow[order]].tolist()
-        if spare_w > RETURN_S * room_w / 2:
+        if left_w > RETURN_S * room_w / 2:
             frozen = order[~(sliced | slow)[order]]
-            frozen = frozen[: enough(steps_w[frozen], spare_w)]
-            rows, spare_w = [*rows, *frozen.tolist()], spare_w - float(steps_w[frozen].sum())
+            frozen = frozen[: enough(steps_w[frozen], left_w)]
+            rows, left_w = [*rows, *frozen.tolist()], left_w - float(steps_w[frozen].sum())
         for row in rows[: max(AT_ONCE - len(self._open), 0)]:
             self._tries.note(self._ask(snapshot, row, pause=True).paused, snapshot.now)
         # Slices that have yet to end have the room that new ones would need.
-        if (jobs & sliced).any() and spare_w > 0 and not (self._batch or (stopped & sliced).any()):
+        if sliced[order].any() and left_w > 0 and not (self._batch or (stopped & sliced).any()):
             order = order[sliced[order]]
             free_w = self._governor.room_for_slices_w(float(steps_w[order[0]]), snapshot.now)
-            rows, self._ripple_w = _even(snapshot, order, spare_w, min(free_w, room_w))
+            rows, self._ripple_w = _even(snapshot, order, left_w, min(free_w, room_w))
             for row in rows:
                 self._ask(snapshot, row, pause=True)
 
