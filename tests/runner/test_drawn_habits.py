@@ -160,7 +160,8 @@ def test_no_checkpoint_is_torn_and_only_a_crash_takes_a_job_back(yard, hasten, s
     hasten(f"{DEADLINE}; {MATURE * only_dumps}")
     leader = StandInLeader(yard, spec)
     print(spec.command, spec.env["HABITS"])
-    for what in [*random.choices(ORDERS[:-1], k=2), *random.choices(ORDERS, k=2), "checkpoint"]:
+    orders = *random.choices(ORDERS[:-1], k=2), *random.choices(ORDERS, k=2)
+    for what in [*orders, "crash", "checkpoint"]:
         time.sleep(random.choice([0, 0.3, 2]))
         assert scan(leader.runner).exit_code != 0, "it is done, with work left"
         leader.order(what, random)

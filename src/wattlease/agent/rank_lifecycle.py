@@ -272,8 +272,8 @@ class RankLifecycle:
             self._runner.release()
 
     def _end_save(self, saved: Saved) -> None:
-        if self.rank is not None:
-            saved = replace(saved, rehearsal=self.rank.rehearsal)
+        if rank := self._runner.scan():  # The last look was before the rank's answer.
+            saved = replace(saved, rehearsal=rank.rehearsal)
         self._saved, self._save = saved, None
         self.replies.append(saved)
         self._drop_upload()

@@ -12,7 +12,7 @@ from typing import Self, get_args
 import msgspec
 from msgspec import Struct
 
-from wattlease.model.jobs import StopReason
+from wattlease.model.jobs import Rehearsal, StopReason
 from wattlease.model.slices import Pattern
 from wattlease_lab.plant.hardware import Shape
 
@@ -33,7 +33,13 @@ STEPS = 24
 """A launch sets it for a rank that pauses only at a safe point."""
 STOPPED = 25
 """The plant sets it while a pause has taken effect."""
-WORDS = 26
+ANSWER = 26
+"""A launch sets it for an unmodified program: the place in `ANSWERS` of what it does when told."""
+REHEARSAL = 27
+"""The place in `REHEARSALS` of what its keeper has seen of that."""
+WORDS = 28
+ANSWERS = ("", "saves", "stalls", "tears")
+REHEARSALS: tuple[Rehearsal, ...] = get_args(Rehearsal)
 
 LAUNCH_PROGRESS, ACKNOWLEDGED_AT, WATCHDOG, SAVED_PROGRESS = range(4)
 # Readings, as lines from the last step on. Steps write the two sets in turn.
@@ -79,6 +85,8 @@ class SimLaunch(Struct, frozen=True, array_like=True):
     steps: bool = False
     """It pauses only at a safe point."""
     pattern: Pattern | None = None
+    told: str = ""
+    """For an unmodified program: what it does when it is told to save."""
 
 
 class Ending(Struct, frozen=True):

@@ -11,6 +11,8 @@ from wattlease.model.slices import Pattern
 
 WORK_VARIABLE = "WATTLEASE_WORK_S"
 """In a job's environment: the progress at which it is done. Without it the job is endless."""
+TOLD_VARIABLE = "WATTLEASE_TOLD"
+"""In an unmodified job's environment: what its program does when it is told to save."""
 STEP_VARIABLE = "WATTLEASE_STEP_S"
 """In a job's environment: the time between its safe points. Without it every moment is one."""
 FIRST_CHECKPOINT = 1

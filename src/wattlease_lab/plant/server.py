@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable
 from random import Random
 
+from msgspec.structs import replace
+
 from wattlease.model.jobs import JobSpec, StopReason
 from wattlease.model.ports import DeviceError, LocalCheckpoint, Rank, SaveError
 from wattlease.model.slices import Pattern
@@ -12,7 +14,7 @@ from wattlease_lab.plant import board as at
 from wattlease_lab.plant.ailments import STOP_LAUNCHES, STOP_SAVES
 from wattlease_lab.plant.board import Board, Ending, SimLaunch
 from wattlease_lab.plant.files import CheckpointFiles, progress_in, shard_bytes, shard_content
-from wattlease_lab.plant.hardware import STEP_VARIABLE, WORK_VARIABLE
+from wattlease_lab.plant.hardware import STEP_VARIABLE, TOLD_VARIABLE, WORK_VARIABLE
 
 RESTORE_FOLDER = "restore"
 SAVE_FOLDER = "save"
@@ -37,6 +39,7 @@ def launch_of(
 ) -> SimLaunch:
     """`job` is its number and its id."""
     step_s = max(0.0, _number(spec.env, STEP_VARIABLE, 0.0))
+    told = spec.env.get(TOLD_VARIABLE, "saves") if spec.on_exit else ""
     return SimLaunch(
         now,
         *job,
@@ -51,6 +54,7 @@ def launch_of(
         step_s=step_s,
         steps=spec.pause == "step" and step_s > 0,
         pattern=pattern,
+        told=told if told in at.ANSWERS else "saves",
     )
 
 
@@ -63,6 +67,7 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
     words[at.PAUSABLE][column] = launch.pausable
     words[at.STEPS][column] = launch.steps
     words[at.SHARD_BYTES][column] = size
+    words[at.ANSWER][column], words[at.REHEARSAL][column] = at.ANSWERS.index(launch.told), 0
     words[at.PAUSE][column] = words[at.SAVE][column] = words[at.ACKNOWLEDGED][column] = 0
     board.reals[at.LAUNCH_PROGRESS][column] = launch.progress_s or 0.0
     pattern = launch.pattern or Pattern(0.0, 0.0, 0.0)
@@ -178,6 +183,7 @@ class PlantServer:
             progress_s,
             ended - 1 if ended else None,
             self._pattern(),
+            rehearsal=at.REHEARSALS[words[at.REHEARSAL][column]],
             shift_s=self._board.reals[at.SHIFT][column],
         )
 
@@ -214,8 +220,11 @@ class PlantServer:
         launch = launch_of(
             spec, job, start.token, start.rank, progress_s, self._clock(), start.pattern
         )
+        if launch.told == "tears":  # Only once, or the job would rightly be given up.
+            launch = replace(launch, told="saves")
         number = self._get(at.LAUNCHES) + 1
         describe(self._board, self._column, launch, shard_bytes(spec, self._board.byte_scale))
+        self._set(at.REHEARSAL, at.REHEARSALS.index(start.rehearsal))
         self._board.put_launch(self._column, number, launch)
         self._set(at.LAUNCHES, number)
         self._start = start
@@ -253,11 +262,21 @@ class PlantServer:
                 return None
             if self._files.ails(STOP_SAVES):
                 raise SaveError("OSError: No space left on device")
+            self._rehearse()
             progress_s = self._board.reals[at.SAVED_PROGRESS][self._column]
             job, rank, size = self._get(at.JOB), self._get(at.RANK), self._get(at.SHARD_BYTES)
             folder = self._files.write(SAVE_FOLDER, shard_content(job, rank, progress_s, size))
             self._written = occupant, number, LocalCheckpoint(folder, progress_s)
         return self._written[2]
+
+    def _rehearse(self) -> None:
+        """A program that stalls still has dumps of its own to copy, but cannot be held at one."""
+        if answer := at.ANSWERS[self._get(at.ANSWER)]:
+            self._set(
+                at.REHEARSAL, at.REHEARSALS.index("failed" if answer == "stalls" else "passed")
+            )
+        if answer == "stalls" and self._get(at.SAVE) & 1:
+            raise SaveError("no order to save has brought new progress, so it cannot move")
 
     def release(self) -> None:
         self._set(at.SAVE, 0)

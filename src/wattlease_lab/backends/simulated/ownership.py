@@ -47,7 +47,7 @@ def _unowned(store: StoreProcess, leader: Leader) -> list[ShardKey]:
 
     def owned(key: ShardKey) -> bool:
         job = jobs.get(key.job)
-        owners = job and job.checkpoint, attempts.get(key.job)
+        owners = job and job.checkpoint, job and job.previous, attempts.get(key.job)
         return any(owner and owner.number == key.number for owner in owners)
 
     return [key for key, _ in store.disk.blobs if not owned(key)]

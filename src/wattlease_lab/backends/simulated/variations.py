@@ -329,6 +329,19 @@ def far_booking(rng: Random, plan: SimPlan) -> SimPlan:
     return replace(plan, scenario=replace(plan.scenario, events=(*events, far)))
 
 
+def told_programs(rng: Random, plan: SimPlan) -> SimPlan:
+    """Jobs are told to save and exit. Some bring no new progress, and some fail their check."""
+    share = rng.choice((0.2, 0.5, 1.0))
+
+    def told(job: JobGroup) -> JobGroup:
+        if job.pause_s or rng.random() >= share:
+            return job
+        tears = job.pausable and rng.random() < 0.15
+        return replace(job, told="tears" if tears else rng.choice(("saves", "saves", "stalls")))
+
+    return _with_jobs(plan, map(told, plan.scenario.jobs))
+
+
 VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     queues: 0.15,
     worse_hardware: 0.2,
@@ -349,5 +362,6 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     site_meter: 0.12,
     flood: 0.08,
     far_booking: 0.08,
+    told_programs: 0.15,
 }
 """In the order in which they apply, each with the share of runs that has it."""
