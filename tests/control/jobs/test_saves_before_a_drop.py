@@ -1,8 +1,9 @@
-"""A job that idles for a routine checkpoint lowers the load, and not what a booked drop owes."""
+"""A job that idles for a routine checkpoint lowers the load, and so what a reserve has."""
 
 import pytest
 from msgspec.structs import replace
 
+from tests.control.events.test_reserves import take_offer
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease_lab.scenario.schema import JobGroup
@@ -39,3 +40,14 @@ def test_a_save_just_before_a_booked_drop_does_not_move_its_target(every_s, noti
             draw(live, 5, WORK.busy_w)
     assert saves
     live.assert_kept(event)
+
+
+@pytest.mark.parametrize(("share", "periods"), [(0.3, 1), (1.0, 2)])
+def test_a_routine_save_waits_a_period_only_if_a_reserve_cannot_spare_its_load(share, periods):
+    every_s, others = 30, JobGroup("work", 10, checkpoint_every_s=1e6)
+    saving = JobGroup("work", 1, nodes=2, checkpoint_every_s=every_s, checkpoint_gb=1)
+    live = LiveSite(12, jobs=(saving, others))
+    saved_s = until_it_saves(live)
+    live.wait(12)
+    take_offer(live, "r", share)
+    assert until_it_saves(live) - saved_s == pytest.approx(periods * every_s, abs=every_s / 2)

@@ -61,11 +61,11 @@ def test_a_real_program_is_counted_on_to_park_only_if_it_says_how_soon_it_can():
     assert parking.work_s[1] > 2 * 20, "a failover makes it wait for a second safe point"
 
 
-def test_a_job_that_must_not_be_slowed_counts_at_its_full_draw():
+def test_a_job_that_must_not_be_slowed_counts_at_its_servers_peak():
     live = LiveSite(physics=EXACT, jobs=(JobGroup("work", 19),))
     live.submit("urgent", full_speed=True, pause="freeze")
     live.wait(15)
-    expected = 18 * GPU.idle_w + GPU.min_cap_w + WORK.busy_w
+    expected = 18 * GPU.idle_w + GPU.min_cap_w + GPU.peak_w
     assert floor(live).power_w == pytest.approx(expected, abs=1)
 
 
@@ -128,3 +128,13 @@ def test_a_small_sites_whole_offer_is_kept_though_a_cap_or_two_are_stuck(jobs, s
     event = live.take_offer("e", 10)
     live.wait(15)
     assert live.power_mw() <= event.target_mw
+
+
+@pytest.mark.parametrize("servers", [1, 140])
+def test_a_drop_that_one_stuck_cap_would_sink_is_refused(servers):
+    """The only job may not be paused, and its lowest cap is 1.45 kW under its draw."""
+    exact_meters = PhysicsSettings(meter_noise=0, meter_bias=0)
+    live = LiveSite(servers, physics=exact_meters, jobs=(JobGroup("work", 1, pausable=False),))
+    live.cluster.plant.physics.stuck[:] = True
+    refusal = live.event("e", 10, notice_s=20, drop_mw=0.0003)
+    assert (refusal.result, refusal.feasible_mw) == ("refused", 0)

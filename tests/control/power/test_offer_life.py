@@ -32,3 +32,30 @@ def test_asking_again_and_again_does_not_keep_an_old_offer_standing():
         live.event(f"again{number}", 10, drop_mw=99)
         live.wait(0.5)
     assert live.event("e", 10, drop_mw=offer_mw).result == "refused"
+
+
+def offer_taken_as_caps_fail(mended_after_s):
+    """An earlier event has just capped every server, and a quarter have not obeyed."""
+    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
+    stuck = live.cluster.plant.physics.stuck
+    stuck[:5] = True
+    offer_mw = live.event("?", 10, drop_mw=99).feasible_mw
+    assert live.event("first", 5, drop_mw=0.8 * offer_mw).result == "accepted"
+    for _ in range(100):
+        live.wait(0.05)
+        if live.snapshot().draws.capless[:5].all():
+            break
+    if mended_after_s is not None:
+        live.world.after(mended_after_s, stuck.fill, False)
+    return live, live.event("e", 10, drop_mw=offer_mw)
+
+
+def test_an_offer_waits_for_caps_that_were_ignored_to_be_tried_again():
+    live, event = offer_taken_as_caps_fail(mended_after_s=0.5)
+    live.assert_kept(event)
+
+
+def test_an_offer_is_refused_once_more_caps_are_stuck_than_the_budget_allows():
+    _, event = offer_taken_as_caps_fail(mended_after_s=None)
+    assert event.result == "refused"
+    assert event.feasible_mw < event.request.drop_mw

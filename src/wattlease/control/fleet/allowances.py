@@ -60,15 +60,12 @@ class Risks(NamedTuple):
         return float(_failures_w(*(each.sum() for each in self.among(inside)._moments())))
 
     def promised_margin_w(self, inside: Mask) -> float:
-        """The same in whole servers, since past a floor nothing is left to make up for one more.
-
-        It never takes every cap to fail, or a single server could offer nothing.
-        """
+        """The same in whole servers, since past a floor nothing is left to make up for one more."""
         beyond_w, variance = self.among(inside)._moments()
         if not (total := float(variance.sum())):
             return 0.0
         one_w, plain_w = float((variance * beyond_w).sum()) / total, float(beyond_w.sum())
-        whole_w = min(_most_failures(total / one_w**2) * one_w, plain_w - one_w)
+        whole_w = min(_most_failures(total / one_w**2) * one_w, plain_w)
         return max(self.margin_w(inside), whole_w)
 
     def one_common_w(self, inside: Mask, in_slice_w: Floats) -> float:

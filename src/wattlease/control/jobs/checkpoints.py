@@ -128,7 +128,7 @@ class Checkpoints:
         """The servers whose job's last attempt failed a moment ago."""
         return self._not_before > now
 
-    def tick(self, snapshot: FleetSnapshot, limited: bool, parking: bool, needed: Needed) -> None:
+    def tick(self, snapshot: FleetSnapshot, limited: Mask, parking: bool, needed: Needed) -> None:
         """While `parking`, the storage belongs to the jobs that are leaving.
 
         No save is begun in order to park a job, unless that is still `needed`.
@@ -148,7 +148,7 @@ class Checkpoints:
         awaiting_room = self._release_forgotten(snapshot)
         if not (parking or awaiting_room or self.urgent(now)):
             restoring = bool((snapshot.phase == Phase.FETCHING).any())
-            self._begin_routine(snapshot, unfit, limited or restoring)
+            self._begin_routine(snapshot, unfit, limited | restoring)
         self._ask(snapshot)
         self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
 
@@ -221,13 +221,13 @@ class Checkpoints:
                 self._not_before[servers] = now + RETRY_S
                 self.decisions.decide(job.number, JobStaying(job.number, job.token))
 
-    def _begin_routine(self, snapshot: FleetSnapshot, unfit: Mask, limited: bool) -> None:
+    def _begin_routine(self, snapshot: FleetSnapshot, unfit: Mask, limited: Mask) -> None:
         now = snapshot.now
         allocations = self.allocations
         overdue_s = self.clock.seconds(now) - allocations.checkpoint_due
         requested = self._requested_token == allocations.token
-        # Under a limit, or while jobs wait for their restores, it waits one more period.
-        wanted = requested | (overdue_s > (allocations.checkpoint_every_s if limited else 0))
+        # Under a limit, beside a tight reserve, or during restores, it waits one more period.
+        wanted = requested | (overdue_s > np.where(limited, allocations.checkpoint_every_s, 0))
         # A rehearsal does not, since a program that fails it loses all that it has not saved.
         rehearsing = allocations.unrehearsed & (overdue_s > 0)
         wanted |= rehearsing

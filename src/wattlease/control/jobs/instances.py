@@ -25,7 +25,7 @@ from wattlease.control.power.load import SLIP_S
 from wattlease.ledger.entries import FREED_FROM_FORMAT, JobStopped, JobStopping, ServersFreed
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
-from wattlease.model.slices import pattern_of
+from wattlease.model.slices import LATE_THAW_FROM_FORMAT, LATE_THAW_S, pattern_of
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
 
@@ -245,7 +245,9 @@ class InstanceReconciler:
             return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
-        pattern = pattern_of(job.spec, job.phase_s, site.ratings)
+        # A leader of an earlier release would count on the shorter slices.
+        late_s = LATE_THAW_S * (self.allocations.ledger.state.format >= LATE_THAW_FROM_FORMAT)
+        pattern = pattern_of(job.spec, job.phase_s, site.ratings, late_s)
         if (saved := job.checkpoint) is None:
             return Start(*place, pattern=pattern, rehearsal=job.rehearsal, secret=job.secret)
         if not self.copy_manager.fenced(job, now):
