@@ -16,8 +16,12 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [slurm-grants-and-loans](slurm-grants-and-loans.md): a grant is a bound, and time is lent at booking.
 - [openadr-mending](openadr-mending.md): each pass reads the log, and mends the difference.
 - [openadr-answer-first](openadr-answer-first.md): terms that had optIn are held until the next answer is taken.
-- [jobs-that-end](jobs-that-end.md): how much of a booked drop's offer to keep back for jobs that end first.
-- [load-of-a-held-scope](load-of-a-held-scope.md): following a drop's load while no reading is free.
+- [fixed-target](fixed-target.md): a drop's target is fixed at acceptance, and no longer follows the load.
+- [full-speed](full-speed.md): such a job counts at its servers' peak; room for a late thaw.
+- [back-to-back](back-to-back.md): parked jobs serve the windows that follow.
+- [short-reserves](short-reserves.md): what a reserve owes when jobs end, and why none is quicker than 0.5 s.
+- [jobs-that-end](jobs-that-end.md): how much of a booked drop's offer to keep back for jobs that end first. **Superseded** by fixed-target.
+- [load-of-a-held-scope](load-of-a-held-scope.md): following a drop's load while no reading is free. Since fixed-target, only until its acceptance.
 - [cost-at-full-size](cost-at-full-size.md): what the fixes cost at 12,000 servers.
 - [testers-scripts-rerun](testers-scripts-rerun.md): what became of the scripts that first showed the bugs.
 - [caveats](caveats.md): each caveat of 0.3.0's manual, and whether it is gone, a known issue or a limit.

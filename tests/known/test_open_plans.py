@@ -10,7 +10,6 @@ from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 
 OPEN = {
-    2003417: "an offer is refused 70 ms later, by 5%",
     2002107: "after a restore, a paused job that the log lacks counts as idle for one round",
 }
 

@@ -410,3 +410,15 @@ def test_a_new_leader_has_the_baseline_of_a_start_that_is_past():
     live.wait(5)
     event = live.event("e", 60, notice_s=start_s - live.world.t_s, drop_mw=0.02)
     assert event.baseline_mw == pytest.approx(load_mw, rel=0.01)
+
+
+@pytest.mark.parametrize("notice_s", [0, 0.5, 0.9, 1.1, 5])
+def test_a_drop_counts_from_the_mean_of_ten_seconds_though_jobs_have_just_ended(notice_s):
+    live = LiveSite()
+    live.end_jobs(5)
+    live.wait(3)
+    true_mw = live.window_mw(live.world.calendar(-10), live.world.calendar(0)).mean()
+    event = live.event("e", 10, hold_s=10, notice_s=notice_s, drop_mw=0.04)
+    assert live.power_mw() < true_mw - 3 * JOB_MW
+    assert event.target_mw - event.fallen_mw == pytest.approx(true_mw - 0.04, abs=JOB_MW)
+    live.assert_kept(event)

@@ -32,7 +32,7 @@ def test_a_job_that_was_reading_its_input_is_not_held_below_its_declared_draw():
     live.submit("urgent", servers=2, full_speed=True)
     live.submit("timed", servers=2, pause="never", time_limit_s=30)
     live.wait(15)
-    assert live.event("e", 10, hold_s=60, limit_mw=0.0235).result == "accepted"
+    assert live.event("e", 10, hold_s=60, limit_mw=0.0261).result == "accepted"
     begin_to_compute(live)
     live.wait(30)
     assert live.power_mw() > 2 * (WORK.busy_w + 4650) / 1e6
