@@ -9,9 +9,12 @@ from wattlease.cli.terminal import Exit, fail
 def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) -> None:
     """Register Slurm's jobs and hold the starts that could meet an event, until SIGTERM.
 
-    Run one for a site, as a Slurm administrator, with an operator token.
+    Run it on two or more hosts, as a Slurm administrator, with an operator token. One is active,
+    and the others stand by.
     """
+    import os
     import signal
+    import socket
     import threading
     import time
 
@@ -28,7 +31,7 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
         fail(f"{site_file} has no [slurm] table, without which events switch idle servers off")
     slurm, log, stop = SlurmCommands(), Log("slurm"), threading.Event()
     try:
-        nodes = {node.name for node in slurm.nodes()}
+        policy, nodes = slurm.policy(), {node.name for node in slurm.nodes()}
     except SlurmError as error:
         fail(str(error), Exit.UNAVAILABLE)
     if nodes.isdisjoint(site.index_of):
@@ -36,10 +39,14 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: stop.set())
     log("started", nodes=len(nodes), nodes_outside_the_site=len(nodes - site.index_of.keys()))
+    if not policy.has_our_prolog:
+        log("no_prolog", why="without wattlease-slurm-prolog, a few starts can pass the holds")
     with connect(config) as client:
-        adapter = SlurmAdapter(site, settings, slurm, client, log)
+        name = f"{socket.gethostname()}:{os.getpid()}"
+        adapter = SlurmAdapter(name, site, settings, slurm, client, log)
         while not stop.is_set():
             next_at = time.monotonic() + settings.poll_s
             adapter.step(time.time())
             stop.wait(next_at - time.monotonic())
+        adapter.stop(time.time())
     log("stopped")

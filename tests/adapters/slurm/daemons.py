@@ -26,21 +26,27 @@ TaskPlugin=task/none
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
-SchedulerParameters=batch_sched_delay=0,sched_interval=1
+SchedulerParameters=batch_sched_delay=0,sched_interval=1,bf_interval=2
 MinJobAge=3600
+OverTimeLimit=5
+ResvOverRun=5
 """
 
 
 class RealSlurm:
-    def __init__(self, folder: Path, nodes: list[str], *settings: str) -> None:
+    def __init__(
+        self, folder: Path, nodes: list[str], *settings: str, asleep: tuple[str, ...] = ()
+    ) -> None:
         if {name for _, name in socket.if_nameindex()} & {"near", "far"} != {"near", "far"}:
             raise RuntimeError("start Slurm only in the namespaces that test_real_slurm.py makes")
         self.folder = folder
-        lines = [CONFIGURATION.format(folder=folder)]
-        for index, node in enumerate(nodes):
+        named = tuple(line.partition("=")[0] + "=" for line in settings)
+        usual = CONFIGURATION.format(folder=folder).splitlines()
+        lines = [line for line in usual if not line.startswith(named)]
+        for index, node in enumerate([*nodes, *asleep]):
             (folder / node).mkdir()
             address = f"NodeHostname=localhost NodeAddr=127.0.0.1 Port={17_000 + index}"
-            lines.append(f"NodeName={node} {address} CPUs=2")
+            lines.append(f"NodeName={node} {address} CPUs=2" + " State=CLOUD" * (node in asleep))
         lines.append("PartitionName=batch Nodes=ALL Default=YES State=UP")
         lines += [*settings, ""]
         (folder / "state").mkdir()
@@ -55,9 +61,8 @@ class RealSlurm:
         self.run("slurmctld")
         for node in nodes:
             self.run("slurmd", "-N", node)
-        eventually(
-            lambda: self.run("sinfo", "-hN", "-pbatch", "-o%t").split() == ["idle"] * len(nodes)
-        )
+        states = "sinfo", "-hN", "-pbatch", "-o%t"
+        eventually(lambda: self.run(*states).split().count("idle") == len(nodes), 60)
 
     def run(self, *command: str) -> str:
         return subprocess.check_output(command, cwd=self.folder, text=True)

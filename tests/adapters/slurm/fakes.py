@@ -1,15 +1,15 @@
 """A Slurm and a cluster in memory, on a clock that the test moves."""
 
 import math
+import re
 from collections import Counter
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 from msgspec.structs import asdict, replace
 
-from wattlease.adapters.slurm import deputy
 from wattlease.adapters.slurm.adapter import SlurmAdapter
-from wattlease.adapters.slurm.holds import HoldSpan, is_hold
+from wattlease.adapters.slurm.holds import is_hold
 from wattlease.adapters.slurm.ports import (
     JobStep,
     Policy,
@@ -19,16 +19,22 @@ from wattlease.adapters.slurm.ports import (
     SlurmReservation,
 )
 from wattlease.adapters.slurm.rules import slurm_settings
-from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError
 from wattlease.model.site import Server, ServerType, Site, Workload
 from wattlease.model.views import Hold, Holds, Page, Reservation
 
 DAY_S = 86_400
 EPOCH = 1_800_000_000.0
+OVERTIME_S = 300
 
 
-def site_with(table: dict) -> Site:
+def policy(**settings) -> Policy:
+    """With the least `OverTimeLimit` and `ResvOverRun` that the adapter asks for."""
+    least = dict.fromkeys(("overtime_s", "reservation_overrun_s", "overrun_s"), OVERTIME_S)
+    return Policy(**least | settings)
+
+
+def site_with(table: dict, ramp_mw_per_s: float = 1.0) -> Site:
     """g1 to g4 in hall a, g5 in hall b, and c1, of another type, in hall a."""
     servers = [Server(f"g{n}", "gpu", "a" if n < 5 else "b", "r", "h") for n in range(1, 6)]
     workloads = (("train", "gpu", 6000), ("infer", "gpu", 3000), ("solve", "cpu", 1000))
@@ -41,6 +47,7 @@ def site_with(table: dict) -> Site:
         relays=(),
         stores=(),
         sections={"slurm": table},
+        ramp_mw_per_s=ramp_mw_per_s,
     )
 
 
@@ -54,16 +61,25 @@ class FakeSlurm:
         self.features: frozenset[str] = frozenset()
         self.step_list: list[JobStep] = []
         self.reserved: dict[str, SlurmReservation] = {}
-        self.settings = Policy()
+        self.settings = policy()
+        self.comments = dict.fromkeys(("g1", "g2", "g3", "g4", "g5"), "")
         self.timed_out: list[str] = []
+        """A job whose step times out ends with it."""
+        self.own_prolog_s = 0.0
+        self.finished: list[str] = []
+        self.finishes_after_s: dict[str, float] = {}
+        self._later_s: Counter[str] = Counter()
+        """Slurm moves an end that a change leaves in the past up to the present."""
         self.unstartable: set[str] = set()
         self.needs_nodes: dict[str, int] = {}
         """Jobs that gave no `--nodes`, and that take more than Slurm's estimate says."""
         self.unchangeable: set[str] = set()
+        self.unraisable: set[str] = set()
         self.failure = SlurmError("Access/permission denied")
         self.down = False
 
-    def add(self, id: int, *nodes: str, **fields) -> None:
+    def add(self, id: int, *nodes: str, runs_s: float = math.inf, **fields) -> None:
+        self.finishes_after_s[str(id)] = runs_s
         entry = QueueEntry(str(id), str(id), "RUNNING" if nodes else "PENDING", nodes=nodes)
         usual = {"started_at": self.now, "partitions": ("batch",), "exclusive": True}
         self.jobs[entry.id] = replace(entry, **usual | fields)
@@ -79,7 +95,13 @@ class FakeSlurm:
 
     def schedule(self) -> None:
         for job in list(self.jobs.values()):
-            if job.state != "PENDING" and self._is_overdue(job):
+            if job.state in ("PENDING", "COMPLETING") or job.id not in self.jobs:
+                continue
+            if job.state == "CONFIGURING":
+                self._run_prolog(job)
+            elif self.now > job.started_at + self.finishes_after_s[job.id]:
+                self.finished.append(self.jobs.pop(job.id).id)
+            elif self._is_overdue(job):
                 doomed = [each.id for each in self.jobs.values() if each.whole == job.whole]
                 self.timed_out += [self.jobs.pop(id).id for id in doomed]
         for job in sorted(
@@ -89,25 +111,46 @@ class FakeSlurm:
             ready = job.reason == "None" and job.id not in self.unstartable
             if ready and len(nodes) >= (count := self.most_nodes(job)):
                 nodes = nodes[:count]
-                self.change(job.id, state="RUNNING", nodes=nodes, started_at=self.now)
+                state = "CONFIGURING" if self.settings.has_our_prolog else "RUNNING"
+                self.change(job.id, state=state, nodes=nodes, started_at=self.now)
+
+    def _run_prolog(self, job: QueueEntry) -> None:
+        """As `deploy/wattlease-slurm-prolog` does, for a job that cannot be requeued."""
+        note = re.search(rf"wattlease-start={job.started_at:.0f}:(\d+)", job.admin_comment)
+        begins_at = job.started_at + self.own_prolog_s
+        if self.now >= max(int(note[1]) if note else begins_at + 30, begins_at):
+            self._later_s[job.id] = self.now - job.started_at
+            self.change(job.id, state="RUNNING")
 
     def _is_overdue(self, job: QueueEntry) -> bool:
-        ends = [job.started_at + job.limit_s]
+        ends = [self._ends_at(job) + self.settings.overtime_of(job)]
         ends += [it.started_at + 60 * it.limit_min for it in self.step_list if it.job == job.id]
         own = self.reserved.get(job.reservation)
-        return self.now > min(*ends, own.ends_at if own and "FLEX" not in own.flags else math.inf)
+        if own and "FLEX" not in own.flags:
+            ends.append(own.ends_at + self.settings.reservation_overrun_s)
+        return self.now > min(ends)
+
+    def _ends_at(self, job: QueueEntry) -> float:
+        return job.started_at + job.limit_s + self._later_s[job.id]
 
     def _may_use(self, job: QueueEntry, node: SlurmNode) -> bool:
-        if node.idle_cpus < (node.cpus if job.exclusive else 1) or node.name in job.excluded:
+        here = [each for each in self.jobs.values() if node.name in each.nodes]
+        most = node.cpus * self.settings.sharing(job, node.partition)
+        if len(here) >= (1 if job.exclusive else most) or node.name in job.excluded:
             return False
-        own = self.reserved.get(job.reservation)
-        if own and "OVERLAP" in own.flags:
+        if any(each.exclusive or each.ending for each in here):
+            return False
+        drawing = (
+            x for x in self.reserved.values() if "MAGNETIC" in x.flags and node.name in x.nodes
+        )
+        own = self.reserved.get(job.reservation) or next(drawing, None)
+        if own and own.flags & {"OVERLAP", "MAINT"}:
             return True
         others = (
             each for each in self.reserved.values() if each != own and node.name in each.nodes
         )
         crossed = any(each.overlaps(self.now, self.now + job.limit_s) for each in others)
-        return not crossed and (own is None or node.name in own.nodes)
+        return not crossed and (own is None or node.name in own.nodes or "ANY_NODES" in own.flags)
 
     @property
     def holds(self) -> list[SlurmReservation]:
@@ -122,7 +165,7 @@ class FakeSlurm:
         for job in self.jobs.values():
             used.update(dict.fromkeys(job.nodes, 2 if job.exclusive else 1))
         nodes = [SlurmNode(f"g{n}", "batch", True, 2, 2, self.features) for n in range(1, 6)]
-        return [replace(it, idle_cpus=2 - used[it.name]) for it in nodes + self.more_nodes]
+        return [replace(it, idle_cpus=max(2 - used[it.name], 0)) for it in nodes + self.more_nodes]
 
     def _answer(self, value):
         if self.down:
@@ -130,13 +173,8 @@ class FakeSlurm:
         return value
 
     def placed(self):
-        jobs = [job for job in self.jobs.values() if job.state not in ("PENDING", "COMPLETING")]
-        return self._answer([replace(job, ends_at=job.started_at + job.limit_s) for job in jobs])
-
-    def whole_job(self, id):
-        return [
-            job for job in self.placed() if id in self.jobs and job.whole == self.jobs[id].whole
-        ]
+        jobs = [job for job in self.jobs.values() if job.state != "PENDING"]
+        return self._answer([replace(job, ends_at=self._ends_at(job)) for job in jobs])
 
     def pending(self, asked=True):
         jobs = [job for job in self.jobs.values() if job.state == "PENDING"]
@@ -148,11 +186,14 @@ class FakeSlurm:
     def steps(self):
         return self._answer([step for step in self.step_list if step.job in self.jobs])
 
-    def steps_of(self, job):
-        return [step for step in self.steps() if step.job == job.id]
-
     def nodes(self):
         return self._answer(self._nodes())
+
+    def node_comments(self):
+        return self._answer(dict(self.comments))
+
+    def comment_node(self, node, comment):
+        self.comments[node] = comment
 
     def reservations(self):
         return self._answer(list(self.reserved.values()))
@@ -165,18 +206,34 @@ class FakeSlurm:
         self.reserved[name] = SlurmReservation(name, frozenset(nodes), starts_at, ends_at, flags)
 
     def move_end(self, reservation, ends_at):
-        self.reserved[reservation.name] = replace(reservation, ends_at=ends_at)
+        self.reserved[reservation.name] = replace(self.reserved[reservation.name], ends_at=ends_at)
+
+    def set_nodes(self, reservation, nodes):
+        self.reserved[reservation.name] = replace(reservation, nodes=frozenset(nodes))
 
     def lift(self, reservation):
         del self.reserved[reservation.name]
 
     def change_job(self, job, change):
-        if job.id in self.unchangeable:
+        raised = 60 * (change.limit_min or 0) > self.jobs[job.id].limit_s
+        if job.id in self.unchangeable or (raised and job.id in self.unraisable):
             raise self.failure
         self.change(job.id, **{key: new for key, new in asdict(change).items() if new is not None})
+        if change.limit_min and job.nodes:
+            self._later_s[job.id] += max(self.now - self._ends_at(self.jobs[job.id]), 0)
 
     def limit_step(self, step, limit_min):
-        self.step_list[self.step_list.index(step)] = replace(step, limit_min=limit_min)
+        first = replace(
+            step, name=step.name.replace(f"+{step.component}", "+0"), limit_min=limit_min
+        )
+        others = [it for it in self.step_list if (it.job, it.name) != (first.job, first.name)]
+        self.step_list = sorted([*others, first], key=lambda it: (it.job, it.name))
+
+    def unlimit_steps(self, job):
+        self.step_list = [step for step in self.step_list if step.job != job.id]
+
+    def end_step(self, step, limit_min):
+        self.limit_step(step, limit_min)
 
 
 class FakeCluster:
@@ -187,6 +244,8 @@ class FakeCluster:
         self.views: dict[str, SimpleNamespace] = {}
         self.windows: list[tuple[float, float]] = []
         self.cut_short: list[tuple[float, float]] = []
+        self.armed: list[tuple[float, float]] = []
+        """The periods of reserves."""
         self.deadline_s = 0.0
         self.capped: set[str] = set()
         self.grants = 0
@@ -259,7 +318,9 @@ class FakeCluster:
         self.occupied += (
             [] if fault else [{name: each.left_s for each in occupied for name in each.servers}]
         )
-        return Holds(at, [Hold(*span) for span in spans])
+        armed = [tuple(map(_date, span)) for span in self.armed if span[1] > self._slurm.now]
+        holds = [Hold(*span) for span in spans] + [Hold(*span, standing=True) for span in armed]
+        return Holds(at, holds)
 
     def jobs(self, *, state=None, affected=False, offset=0, limit=100):
         self._reach()
@@ -303,33 +364,34 @@ def _date(unix_s: float) -> datetime:
 
 
 class World:
-    def __init__(self, slurm=None, **table) -> None:
-        self.site = site_with(table)
+    def __init__(self, slurm=None, ramp_mw_per_s=1.0, **table) -> None:
+        self.site = site_with(table, ramp_mw_per_s)
         self.slurm = slurm or FakeSlurm()
         self.cluster = FakeCluster(self.slurm)
         self.logged: list[str] = []
+        self.standby: SlurmAdapter | None = None
         self.restart()
 
     def restart(self) -> None:
-        settings = slurm_settings(self.site)
-        self.adapter = SlurmAdapter(self.site, settings, self.slurm, self.cluster, self._log)
+        """Under the same name, so that it need not wait for its seat."""
+        self.adapter = self.new_adapter("first")
+
+    def new_adapter(self, name: str, cluster=None) -> SlurmAdapter:
+        settings, cluster = slurm_settings(self.site), cluster or self.cluster
+        return SlurmAdapter(name, self.site, settings, self.slurm, cluster, self._log)
+
+    def add_standby(self) -> None:
+        self.standby = self.new_adapter("second")
 
     def _log(self, event: str, /, **fields: object) -> None:
+        assert "traceback" not in fields, fields["traceback"]
         self.logged.append(event)
 
-    def deputise(self) -> None:
-        slurm, spans = self.slurm, [HoldSpan(*window) for window in self.cluster.logged]
-        found = slurm.placed(), slurm.steps(), slurm.reservations(), slurm.policy()
-        deputy.lend(
-            slurm, SlurmView(slurm.now, *found), self.site.index_of.keys(), spans, self._log
-        )
-
-    def run(self, seconds: int = 1, adapter: bool = True, deputies: bool = False) -> None:
+    def run(self, seconds: int = 1, adapter: bool = True) -> None:
+        """Without `adapter` the first is dead, and only a standby can act."""
         for _ in range(seconds):
-            if adapter:
-                self.adapter.step(self.slurm.now)
-            if deputies:
-                self.deputise()
+            for each in filter(None, (adapter and self.adapter, self.standby)):
+                each.step(self.slurm.now)
             self.slurm.schedule()
             self.slurm.now += 1
 

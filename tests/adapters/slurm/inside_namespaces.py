@@ -1,5 +1,6 @@
 """Tests with real Slurm daemons. `test_real_slurm.py` runs them."""
 
+import os
 import shlex
 import subprocess
 import time
@@ -11,39 +12,35 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tests.adapters.slurm.daemons import RealSlurm
-from tests.adapters.slurm.fakes import DAY_S, World
+from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, World
+from tests.ports import gang_ports
 from tests.runner import examples
 from tests.runner.harness import eventually, pause, scan, stop
-from tests.runner.sites import BASELINE_S, command_line, real_cluster, shed, wattlease
+from tests.runner.sites import BASELINE_S, SCENARIO, command_line, wattlease
 from wattlease.adapters.slurm.commands import SlurmCommands
 from wattlease.adapters.slurm.holds import is_hold
-from wattlease.adapters.slurm.parsing import NEXT_TASKS
+from wattlease.adapters.slurm.notes import note_of
+from wattlease.adapters.slurm.parsing import LIMIT_CHECK_S, NEXT_TASKS
 from wattlease.adapters.slurm.ports import JobChange, SlurmReservation
+from wattlease.adapters.slurm.steps import own_min
 from wattlease.config import sitefile
 from wattlease.config.sitefile.hosts import expand
-from wattlease.daemons.deputy import Deputy
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S, pattern_of
-from wattlease.model.tasks import LendTime
 from wattlease.model.views import EventView
 from wattlease.runner import procfs
-from wattlease.runner.slurm import step_daemons
+from wattlease_lab.backends.local.cluster import Options
 from wattlease_lab.backends.local.sandbox import Sandbox
+from wattlease_lab.scenario.schema import parse
 
-SITE_FILE = """
-name = "one"
-servers = [{ names = "g1", type = "gpu", hall = "a", hosts = "127.0.0.1" }]
-server_types = [{ name = "gpu", idle_w = 1000, min_cap_w = 4000, peak_w = 7000 }]
-workloads = [{ name = "w", server_type = "gpu", busy_w = 6000, slowdown = 0.5 }]
-controllers = [{ name = "c", address = "127.0.0.1:1", api = "127.0.0.1:2" }]
-relays = [{ name = "r1", address = "127.0.0.1:3" }, { name = "r2", address = "127.0.0.1:4" }]
-stores = [
-  { name = "s1", address = "127.0.0.1:5", hall = "a" },
-  { name = "s2", address = "127.0.0.1:6", hall = "a" },
-]
-[slurm]
-"""
+NEVER = "--comment=wattlease:pause=never"
+CHEAP = "--comment=wattlease:weight=1"
+SLICES_SAVE_MW = 0.0036
+"""For each server."""
+LAMMPS_STEPS = 20_000
+CHECK_S = LIMIT_CHECK_S + 30
+"""Slurm has ended a job this long after its time ran out, with room for a busy machine."""
 
 
 def counter(name: str, to: int) -> str:
@@ -82,8 +79,11 @@ def holds() -> list[SlurmReservation]:
 
 
 def test_a_hold_stops_later_jobs_too_and_ends_by_itself_without_killing_any(yard):
-    slurm, commands = RealSlurm(yard.results, ["n1", "n2", "n3"]), SlurmCommands()
-    commands.reserve("wattlease-test", ["n1", "n2", "n3"], time.time() - 1, time.time() + 15)
+    slurm = RealSlurm(yard.results, ["n1", "n2", "n3", "n4"], "ResvOverRun=0")
+    commands = SlurmCommands()
+    commands.reserve("wattlease-test", ["n1", "n2", "n3"], time.time() - 1, time.time() + 25)
+    booking = ("ReservationName=plain", "StartTime=now", "EndTime=now+30", "Users=root")
+    slurm.run("scontrol", "create", "reservation", *booking, "Nodes=n4")
     comment = "two\nlines | wattlease:pause=freeze"
     slurm.submit("sleep 300", "--array=1-2", "--time=1-02:03", f"--comment={comment}")
     time.sleep(3)
@@ -98,9 +98,11 @@ def test_a_hold_stops_later_jobs_too_and_ends_by_itself_without_killing_any(yard
     commands.change_job(admitted, JobChange("a note", 2000))
     assert [(job.limit_min, job.admin_comment) for job in commands.placed()] == [(2000, "a note")]
 
-    eventually(lambda: len(commands.placed()) == 2)
-    time.sleep(65)  # Slurm looks for jobs past their reservation's end every 30 s.
-    assert holds() == [] and len(commands.placed()) == 2
+    # This job's death shows that Slurm has looked for jobs past their reservations' ends.
+    witness = slurm.submit("sleep 300", "--reservation=plain")
+    slurm.wait_for("TIMEOUT", witness, timeout_s=30 + CHECK_S)
+    slurm.wait_for("RUNNING", first.handle, second.handle)
+    assert holds() == []
 
 
 class LiveSlurm(SlurmCommands):
@@ -110,20 +112,22 @@ class LiveSlurm(SlurmCommands):
 
 
 class OnRealSlurm(World):
-    """The fake cluster, which only says that it freezes jobs."""
+    """The fake cluster, which only says that it pauses jobs."""
 
     def __init__(self, **table) -> None:
         super().__init__(LiveSlurm(), **table)
 
-    def run(self, seconds: int = 1) -> None:
+    def run(self, seconds: int = 1, adapter: bool = True) -> None:
         for _ in range(seconds):
-            self.adapter.step(time.time())
+            for each in filter(None, (adapter and self.adapter, self.standby)):
+                each.step(time.time())
             time.sleep(1)
 
 
-def test_every_kind_of_limit_is_moved_and_outlasts_a_dead_adapter(yard):
-    nodes = ["g1", "g2", "g3", "g4", "g5", "login1"]
-    slurm = RealSlurm(yard.results, nodes, "PartitionName=short Nodes=g5 MaxTime=1")
+def test_every_kind_of_limit_outlasts_dead_adapters_and_is_then_moved(yard):
+    nodes = ["g1", "g2", "g3", "g4", "g5", "login1", "login2"]
+    short, strict = "short Nodes=g5 MaxTime=1", "strict Nodes=login2 OverTimeLimit=0"
+    slurm = RealSlurm(yard.results, nodes, f"PartitionName={short}", f"PartitionName={strict}")
     booking = ("ReservationName=class", "StartTime=now", "EndTime=now+40", "Users=root")
     slurm.run("scontrol", "create", "reservation", *booking, "Nodes=g1")
     booked = slurm.submit("sleep 900", "--reservation=class")
@@ -136,60 +140,212 @@ def test_every_kind_of_limit_is_moved_and_outlasts_a_dead_adapter(yard):
     jobs = [booked, stepped, het, str(int(het) + 1), *others]
     commands = SlurmCommands()
     eventually(lambda: len(commands.placed()) == 6 and commands.steps())
+    before = {job.id: job.limit_min for job in commands.placed()}
 
-    world = OnRealSlurm(default={"pause": "freeze"})
-    world.cluster.begin_event(110)
-    world.run(4)
-    time.sleep(107)
+    world = OnRealSlurm()
+    world.run(2)
+    assert {job.id: job.limit_min for job in commands.placed()} == before
+    # No adapter sees this event begin. The witness has no overtime, and started last.
+    world.cluster.begin_event(600)
+    witness = slurm.submit("sleep 900", "--partition=strict", "--time=1")
+    slurm.wait_for("TIMEOUT", witness, timeout_s=60 + CHECK_S)
+    slurm.wait_for("RUNNING", *jobs, timeout_s=0)
+    world.cluster.cancel(0)
     world.restart()
     world.run(3)
-    assert sorted(job.id for job in commands.placed()) == sorted(jobs)
-    assert [step.limit_min for step in commands.steps()] == [3]
-    limits = {job.id: (job.limit_min, job.admin_comment) for job in commands.placed()}
-    assert [limits[job] for job in jobs[:4]] == [(3, ""), (None, ""), (11, ""), (3, "")]
+    after = {job.id: job for job in commands.placed()}
+    lent_min = note_of(after[het]).lent_min
+    assert 2 <= lent_min <= 3 and list(map(own_min, commands.steps())) == [1 + lent_min]
+    assert [after[job].limit_min for job in jobs] == [
+        1 + lent_min,
+        None,
+        *(before[job] + lent_min for job in jobs[2:]),
+    ]
+    assert all(after[job].ends_at > time.time() for job in jobs) and not after[booked].reservation
     assert "limit_not_set" not in world.logged and "step_failed" not in world.logged
 
 
-def test_an_agent_lends_time_for_an_adapter_that_is_dead(yard, tmp_path):
+def test_a_standby_lends_time_for_an_adapter_that_is_dead(yard):
     slurm, commands = RealSlurm(yard.results, ["g1", "login1"]), SlurmCommands()
+    slurm.run("scontrol", "update", "NodeName=g1", "Comment=new fans")
     ours = slurm.submit("srun --time=8 sleep 900", "--time=9", "--nodelist=g1")
     other = slurm.submit("sleep 900", "--time=9", "--nodelist=login1")
     eventually(lambda: len(commands.placed()) == 2 and commands.steps())
-    (tmp_path / "site.toml").write_text(SITE_FILE, "ascii")
-    deputy, task = Deputy(tmp_path / "site.toml", "g1"), LendTime(((0, 1800),))
-    eventually(lambda: deputy.lend(task) or commands.steps()[0].limit_min > 8 + 30, 60)
+    world = OnRealSlurm()
+    world.add_standby()
+    world.run(2)
+    world.cluster.begin_event(1800)
+    eventually(lambda: world.run(adapter=False) or own_min(commands.steps()[0]) >= 8 + 5, 60)
     limits = {job.id: job.limit_min for job in commands.placed()}
-    assert limits[ours] >= 9 + 30 and limits[other] == 9
+    assert limits[ours] >= 9 + 5 and limits[other] == 9 and holds()
+    assert commands.node_comments()["g1"].startswith("new fans wattlease-adapter=second,")
 
 
-def test_a_server_with_no_leader_lends_time_to_its_own_jobs(yard, tmp_path):
-    soon = "SchedulerParameters=batch_sched_delay=0,sched_interval=1,bf_interval=1"
-    slurm, commands = RealSlurm(yard.results, ["g1", "g2", "g3"], soon), SlurmCommands()
-    assert commands.whole_job("999") == []
+def test_with_no_leader_a_standby_lends_time_to_every_job(yard):
+    slurm, commands = RealSlurm(yard.results, ["g1", "login1", "g3"]), SlurmCommands()
     (slurm.folder / "sleep.sh").write_text("#!/bin/sh\nsrun --het-group=1 sleep 900\n", "ascii")
-    components = ("--time=9", "--nodelist=g2", ":", "--time=9", "--nodelist=g1")
+    components = ("--time=9", "--nodelist=login1", ":", "--time=9", "--nodelist=g1")
     slurm.run("sbatch", "--parsable", *components, "sleep.sh")
     tasks = ("sbatch", "--time=9", "--wrap=srun --time=8 sleep 900")
     slurm.run(*tasks, "--array=1-2", "--nodelist=g3")
     eventually(lambda: len(commands.placed()) == 4 and len(commands.steps()) == 2, 90)
-    running = {("g1", "2"), ("g3", "3"), ("g3", "4")}
-    eventually(lambda: running <= {(it.node, it.job) for it in step_daemons(procfs.everything())})
-    (tmp_path / "site.toml").write_text(SITE_FILE, "ascii")
+    world = OnRealSlurm()
+    world.add_standby()
+    world.run(2)
+    world.cluster.down = True
 
-    def lent():
-        return sorted(job.nodes[0] for job in commands.placed() if job.limit_min > 9)
+    def lent() -> list[bool]:
+        steps = [own_min(step) > 8 for step in commands.steps()]
+        return [job.limit_min > 9 for job in commands.placed()] + steps
 
-    for server, nodes in (("g1", ["g1", "g2"]), ("g3", ["g1", "g2", "g3", "g3"])):
-        deputy = Deputy(tmp_path / "site.toml", server)
-        deputy.cover(True, True, 0)
-        deputy.cover(True, True, 10)
-        eventually(lambda nodes=nodes: lent() == nodes, 90)
-    eventually(lambda: all(step.limit_min > 8 for step in commands.steps()), 90)
-    deputy.cover(False, False, 11)
-    noted = ["g1", "g2"]
-    eventually(
-        lambda: sorted(x.nodes[0] for x in commands.placed() if x.admin_comment) == noted, 90
+    eventually(lambda: world.run(adapter=False) or lent() == [True] * 6, 90)
+
+
+def test_a_heterogeneous_step_outlasts_its_limit_until_an_adapter_sees_that_it_had_its_time(yard):
+    slurm, commands = RealSlurm(yard.results, ["g1", "g2", "login1"]), SlurmCommands()
+    part = "--time=1 --nodes=1 --ntasks=1 sleep 900"
+    job = slurm.submit(f"srun {part} : {part}; echo ended; sleep 900", "--nodelist=g1,g2")
+    eventually(lambda: len(commands.steps()) == 2)
+    witness = slurm.submit(f"srun {part}", "--nodelist=login1")
+    world = OnRealSlurm()
+    world.run(2)
+    assert world.registered() == [(f"slurm:{job}", "g1", "g2", "slice")]
+    slurm.wait_for("FAILED", witness, timeout_s=60 + CHECK_S)
+    assert slurm.run("squeue", "--steps", "-ho%i").count(f"{job}.0+") == 2
+    # The step is given the time that no adapter watched, so the wait for its end is cut short.
+    [step] = commands.steps()
+    commands.end_step(step, 1)
+    eventually(lambda: "ended" in slurm.output(job), CHECK_S)
+    assert slurm.show(job, "JobState") == "RUNNING"
+
+
+def test_a_limit_that_is_raised_into_a_booking_is_put_back_unless_it_is_granted(yard):
+    slurm = RealSlurm(yard.results, ["g1"])
+    job = slurm.submit("sleep 900", "--time=10")
+    slurm.wait_for("RUNNING", job)
+    world = OnRealSlurm()
+    world.cluster.book(DAY_S, 60)
+    world.run()
+    for world.cluster.grants, limit in ((0, "00:10:00"), (1, "2-00:00:00")):
+        slurm.run("scontrol", "update", f"JobId={job}", "TimeLimit=2-0")
+        world.run(2)
+        assert slurm.show(job, "TimeLimit") == limit
+    assert len(world.cluster.asked) == 2
+
+
+def test_a_job_that_is_cancelled_is_sliced_while_it_saves(yard):
+    slurm = RealSlurm(yard.results, ["g1"], "KillWait=150")
+    handler = f"{counter('saving', 40)}; echo saved; exit"
+    job = slurm.submit(f"trap {shlex.quote(handler)} TERM; {counter('count', 9000)}")
+    eventually(lambda: slurm.output(job))
+    world = OnRealSlurm(default={"pause": "freeze"})
+    world.run()
+    [view] = world.cluster.live
+    runner = yard.runner("g1")
+    runner.launch(replace(yard.start(view.spec), pattern=pattern_of(view.spec)))
+    pause(runner)
+    began = time.monotonic()
+    slurm.run("scancel", job)
+    world.run(3)
+    assert slurm.show(job, "JobState") == "COMPLETING" and world.cluster.live == [view]
+    eventually(lambda: "saved" in slurm.output(job), 90)
+    assert time.monotonic() - began > 2 * 4
+    eventually(lambda: world.run() or not world.cluster.live)
+
+
+def with_prolog(folder: Path) -> str:
+    """The line of slurm.conf. Slurm gives a prolog no environment in which to find the cluster."""
+    ours, wrapper = (
+        Path(__file__).parents[3] / "deploy/wattlease-slurm-prolog",
+        folder / "wattlease",
     )
+    variables = f"SLURM_CONF={folder}/slurm.conf PATH={shlex.quote(os.environ['PATH'])}"
+    wrapper.write_text(f"#!/bin/sh\n{variables} exec {ours}\n", "utf-8")
+    wrapper.chmod(0o755)
+    return f"PrologSlurmctld={wrapper}"
+
+
+def test_the_prolog_stops_the_starts_that_get_past_a_hold(yard):
+    slurm = RealSlurm(yard.results, ["g1", "g2", "g3", "g4", "g5"], with_prolog(yard.results))
+    booking = ("ReservationName=repairs", "StartTime=now", "Duration=9-0", "Users=root")
+    slurm.run("scontrol", "create", "reservation", *booking, "Nodes=g1", "Flags=MAINT")
+    world, script = OnRealSlurm(), "echo begun; sleep 900"
+    free = slurm.submit(script, "--array=1")
+    eventually(lambda: world.run() or slurm.output(f"{free}_1"), 20)
+
+    early = slurm.submit(script, "--no-requeue")
+    slurm.wait_for("CONFIGURING", early)
+    world.cluster.begin_event(1800)
+    world.run()
+    maintaining = slurm.submit(script, "--no-requeue", "--reservation=repairs")
+    naming = slurm.submit(script, f"--reservation={holds()[0].name}", "--exclude=g1")
+    slurm.wait_for("CONFIGURING", maintaining, naming)
+    world.run(2)
+    # The last can be requeued, and frees its node once the prolog's patience is over.
+    slurm.wait_for("PENDING", naming, timeout_s=90)
+    slurm.wait_for("CONFIGURING", early, maintaining, timeout_s=0)
+    assert not any(map(slurm.output, (early, maintaining, naming)))
+    world.cluster.grants = 2
+    eventually(lambda: world.run() or all(map(slurm.output, (early, maintaining))))
+
+
+def test_with_no_adapter_the_prolog_lets_a_job_start(yard):
+    slurm = RealSlurm(yard.results, ["g1"], with_prolog(yard.results))
+    slurm.wait_for("COMPLETED", slurm.submit("true"), timeout_s=90)
+
+
+def test_with_no_adapter_a_hold_ends_in_steps(yard, monkeypatch):
+    monkeypatch.setattr("wattlease.adapters.slurm.holds.LINGER_S", 5.0)
+    monkeypatch.setattr("wattlease.adapters.slurm.stairs.STAIR_S", 15.0)
+    slurm = RealSlurm(yard.results, ["g1", "g2", "g3", "g4", "g5"])
+    world = OnRealSlurm(ramp_mw_per_s=0.012)
+    world.cluster.begin_event(20)
+    world.run()
+    ends_at = sorted(each.ends_at for each in world.slurm.reservations())
+    jobs = [slurm.submit("sleep 900") for _ in range(5)]
+    slurm.wait_for("RUNNING", *jobs, timeout_s=120)
+    starts = sorted(job.started_at for job in world.slurm.placed())
+    assert all(at >= ends_at[n // 2] for n, at in enumerate(starts)) and len(set(ends_at)) == 3
+
+
+def test_a_hold_covers_sleeping_nodes_and_a_granted_job_wakes_them(yard):
+    waking = "ResumeProgram=/bin/true", "SuspendProgram=/bin/true", "SuspendTime=3600"
+    slurm = RealSlurm(yard.results, ["g1"], *waking, asleep=("g2", "g3"))
+    world = OnRealSlurm()
+    world.cluster.book(DAY_S, 60)
+    world.run()
+    assert [hold.nodes for hold in holds()] == [{"g1", "g2", "g3"}]
+    job = slurm.submit("sleep 900", "--nodes=3")
+    world.run(4)
+    assert slurm.show(job, "JobState") == "PENDING" and world.cluster.asked
+    world.cluster.grants = 9
+    eventually(lambda: world.run() or slurm.show(job, "JobState") == "CONFIGURING", 60)
+
+
+def test_granted_jobs_start_as_they_would_with_no_hold(yard):
+    """One needs its reservation's licence, one is drawn into a reservation, and four share."""
+    sharing = "PartitionName=shared Nodes=g3 OverSubscribe=FORCE:4"
+    slurm = RealSlurm(yard.results, ["g1", "g2", "g3"], "Licenses=solver:1", sharing)
+    booking = ("scontrol", "create", "reservation", "StartTime=now", "Duration=9-0", "Users=root")
+    slurm.run(*booking, "ReservationName=paid", "Licenses=solver:1", "Flags=ANY_NODES")
+    slurm.run(*booking, "ReservationName=magnet", "Nodes=g2", "Flags=MAGNETIC")
+    world = OnRealSlurm()
+    world.cluster.book(DAY_S, 60)
+    world.run()
+    long = "sleep 900", "--time=2-0"
+    jobs = [
+        slurm.submit(*long, "--reservation=paid", "--licenses=solver", "--exclude=g3"),
+        slurm.submit(*long, "--nodelist=g2"),
+    ]
+    share = ("sbatch", "--parsable", "--partition=shared", "--ntasks=2", "--wrap=sleep 900")
+    jobs += [slurm.run(*share).strip() for _ in range(4)]
+    world.run(4)
+    assert world.slurm.placed() == []
+    world.cluster.grants = 100
+    eventually(lambda: world.run() or len(world.slurm.placed()) == 6, 120)
+    world.run(2)
+    assert [slurm.show(job, "Reservation") for job in jobs[:2]] == ["paid", "magnet"]
+    assert [hold.nodes for hold in holds()] == [{"g1", "g2", "g3"}]
 
 
 def test_under_a_hold_the_queue_keeps_its_order_its_preemption_and_its_users(yard):
@@ -225,7 +381,7 @@ def test_no_start_suspends_a_job_into_a_booking(yard):
     late, early = (slurm.submit("sleep 900", f"--time={minutes}") for minutes in (100, 30))
     slurm.wait_for("RUNNING", late, early)
     world = OnRealSlurm()
-    world.cluster.book(150 * 60, 60)
+    world.cluster.book(150 * 60 + 2 * OVERTIME_S, 60)
     world.run()
     world.cluster.grants, world.cluster.most_servers = 100, 0
     first = slurm.submit("sleep 900", "--partition=urgent", "--time=80")
@@ -262,7 +418,7 @@ def test_granted_jobs_keep_to_their_own_reservations_and_out_of_others(yard):
     jobs = {job.id: job for job in SlurmCommands().placed()}
     assert (jobs[member].nodes, jobs[member].reservation) == (("g2",), "class")
     assert {jobs[id].nodes[0] for id in (outsider, het, str(int(het) + 1))} == {"g3", "g4", "g5"}
-    assert jobs.pop(member).admin_comment == "wattlease-excluded=g1"
+    assert "wattlease-excluded=g1" in jobs.pop(member).admin_comment.split()
     assert {job.admin_comment for job in jobs.values()} == {"wattlease-excluded="}
 
 
@@ -270,7 +426,10 @@ def test_granted_jobs_keep_to_their_own_reservations_and_out_of_others(yard):
 def adapted_site(yard, logs: Path) -> Iterator[tuple[Sandbox, RealSlurm, list[str]]]:
     """A real cluster, a real Slurm on its servers, and the command that starts the adapter."""
     rules = {"default": {"pause": "freeze", "weight": 1000}}
-    with real_cluster(logs, slurm=rules, jobs={"cgroups": False}) as box:
+    sections = {"slurm": rules, "jobs": gang_ports() | {"cgroups": False}}
+    # A gang is sliced only if its pulse is a small part of the ramp limit.
+    scenario = parse(SCENARIO.replace("ramp_mw_per_s = 0.02", "ramp_mw_per_s = 0.05"))
+    with Sandbox(scenario, logs, Options(real_jobs=True, sections=sections)) as box:
         site_file = logs / "site.toml"
         site_file.write_text(sitefile.dumps(box.cluster.site), "utf-8")
         slurm = RealSlurm(yard.results, [server.name for server in box.cluster.site.servers])
@@ -287,13 +446,12 @@ def test_a_far_booking_holds_only_the_jobs_that_could_break_it(yard, tmp_path):
         subprocess.Popen(start_adapter)
         eventually(lambda: not box.client.status().scheduler_silent)
         time.sleep(BASELINE_S)
-        # Eight servers can meet this if no more than three of them cannot be frozen.
+        # Eight servers can meet this if no more than three of them cannot be sliced.
         assert book(box, 20 * DAY_S, limit_mw=0.031).result == "accepted"
         eventually(holds)
         slurm.wait_for("COMPLETED", slurm.submit("true", "--time=2"), timeout_s=10)
 
-        whole = "--comment=wattlease:pause=never"
-        share = ("sbatch", "--parsable", "--time=30-0", whole, "--wrap=sleep 900")
+        share = ("sbatch", "--parsable", "--time=30-0", NEVER, "--wrap=sleep 900")
         shared = [slurm.run(*share).strip() for _ in range(16)]
         slurm.wait_for("RUNNING", shared[0])
         time.sleep(20)
@@ -334,7 +492,7 @@ def test_with_the_adapter_down_status_says_so_and_holds_stay(yard, tmp_path):
         assert book(box, 15, limit_mw=0.015).result == "refused"
 
         subprocess.Popen(start_adapter)
-        eventually(lambda: not box.client.status().scheduler_silent)
+        eventually(lambda: not box.client.status().scheduler_silent, 60)
         slurm.wait_for("RUNNING", long)
         assert eventually(lambda: box.client.jobs(state="running").total == 5)
 
@@ -359,48 +517,96 @@ def test_jobs_that_say_nothing_are_sliced_together_on_a_shared_node(yard):
     assert all(growing(slurm, job) for job in jobs)
 
 
-def test_an_event_pauses_jobs_and_holds_the_queue_and_all_finish(yard, tmp_path):
-    lammps = examples.lammps(yard, "slurm.dump", steps=50_000)
+def shed(box: Sandbox, servers: int, hold_s: float) -> None:
+    """An event that only slicing this many servers can meet."""
+    eventually(lambda: box.client.status().steady, 60)
+    time.sleep(BASELINE_S)
+    request = EventRequest("event", 10, hold_s, drop_mw=(servers - 0.5) * SLICES_SAVE_MW)
+    eventually(lambda: box.client.preview_event(request).accepted, 60)
+    event = box.client.submit_event(request)
+    assert event.result == "accepted", event
+
+
+def stopped_share(pids: list[int], for_s: float) -> float:
+    seen, until = [], time.monotonic() + for_s
+    while time.monotonic() < until:
+        seen += [each.state == "T" for each in procfs.everything() if each.pid in pids]
+        time.sleep(0.1)
+    return sum(seen) / len(seen)
+
+
+def test_an_event_slices_jobs_and_holds_the_queue_through_a_failover(yard, tmp_path):
+    with adapted_site(yard, tmp_path) as (box, slurm, start_adapter):
+        active = subprocess.Popen(start_adapter)
+        eventually(lambda: not box.client.status().scheduler_silent)
+        standby = subprocess.Popen(start_adapter)
+        finish = slurm.folder / "finish"
+        script = f"i=0; until [ -e {finish} ]; do i=$((i+1)); echo count $i; sleep 0.1; done"
+        cheap = [slurm.submit(script, "--time=1", CHEAP) for _ in range(3)]
+        spares = [slurm.submit("sleep 900") for _ in range(2)]
+        eventually(lambda: box.client.jobs(state="running").total == 5)
+        shed(box, servers=3, hold_s=50)
+        ends_at = time.monotonic() + 60
+        eventually(lambda: all(slurm.show(job, "TimeLimit") > "00:01:00" for job in cheap))
+        eventually(holds)
+        queued = [slurm.submit(counter("queued", 50)) for _ in range(3)]
+
+        # Neither the hold nor the slices need an adapter to stay alive.
+        active.kill()
+        active.wait()
+        began, before = time.monotonic(), [slurm.output(job).count("count") for job in cheap]
+        while time.monotonic() < ends_at - 10:
+            assert [slurm.show(job, "JobState") for job in queued] == ["PENDING"] * 3
+            time.sleep(1)
+        for job, count in zip(cheap, before, strict=True):
+            assert (slurm.output(job).count("count") - count) * 0.1 < (time.monotonic() - began) / 2
+        assert box.client.jobs().total == 5 and not box.client.status().scheduler_silent
+
+        slurm.wait_for("COMPLETED", *queued, timeout_s=120)
+        finish.touch()
+        slurm.wait_for("COMPLETED", *cheap)
+        for job in cheap:
+            counts = slurm.output(job).split()[1::2]
+            assert counts == [str(n + 1) for n in range(len(counts))]
+            assert slurm.show(job, "TimeLimit") in ("00:02:00", "00:03:00", "00:04:00")
+        assert box.client.event("event").verdict == "kept"
+        assert eventually(lambda: not holds(), 90)
+        slurm.run("scancel", *spares)
+        assert eventually(lambda: box.client.jobs(state="running").total == 0)
+        standby.terminate()
+        assert standby.wait() == 0
+        box.cluster.check()
+
+
+def test_an_event_slices_an_mpi_job_which_gives_the_right_result(yard, tmp_path):
+    lammps = examples.lammps(yard, "slurm.dump", steps=LAMMPS_STEPS)
     mpi = "mpirun --allow-run-as-root --map-by node --bind-to none --mca btl self,tcp"
     mpi += " --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo "
     mpi += shlex.join(lammps.command[3:])
     with adapted_site(yard, tmp_path) as (box, slurm, start_adapter):
         adapter = subprocess.Popen(start_adapter)
-
-        cheap = "--comment=wattlease:weight=1"
-        gang = slurm.submit(mpi, "--nodes=2", "--ntasks=2", cheap)
-        short = slurm.submit(counter("count", 450), "--time=1", cheap)
-        spares = [slurm.submit("sleep 900") for _ in range(2)]
+        # Power is simulated, so the job draws it while it waits, and cannot end before the event.
+        wait = f"until [ -e {slurm.folder}/go ]; do sleep 0.1; done"
+        waits = f"srun sh -c {shlex.quote(wait)}; {mpi}; srun sleep 900"
+        gang = slurm.submit(waits, "--nodes=2", "--ntasks=2", CHEAP)
+        slurm.submit("sleep 900", CHEAP)
+        slurm.submit("sleep 900", "--array=1-2")
         eventually(lambda: box.client.jobs(state="running").total == 4)
-        shed(box, servers=3, hold_s=100)
-        eventually(lambda: "wattlease-lent" in slurm.show(short, "AdminComment"))
-        eventually(holds)
-        queued = [slurm.submit(counter("queued", 50)) for _ in range(3)]
-        time.sleep(10)
-        ranks = [process for process in procfs.everything() if process.name == "lmp"]
-        assert [rank.state for rank in ranks] == ["T", "T"]
-        for node in expand(slurm.show(gang, "NodeList")):
-            assert any(procfs.has_variable(rank.pid, "SLURMD_NODENAME", node) for rank in ranks)
-        legs = (yard.results / "melt.restart").stat().st_mtime_ns
-
-        # Neither the hold nor the longer limit needs the adapter to stay alive.
+        shed(box, servers=3, hold_s=30)
+        eventually(lambda: box.client.event("event").state == "holding")
         adapter.kill()
-        adapter.wait()
-        assert not growing(slurm, short, for_s=40)
-        adapter = subprocess.Popen(start_adapter)
-        assert not growing(slurm, short, for_s=40)
-        assert (yard.results / "melt.restart").stat().st_mtime_ns == legs
-        assert [slurm.show(job, "JobState") for job in queued] == ["PENDING"] * 3
-        assert box.client.jobs().total == 4
+        (slurm.folder / "go").touch()
 
-        slurm.wait_for("COMPLETED", *queued, short, gang, timeout_s=240)
-        assert slurm.output(short).split()[1::2] == [str(n) for n in range(1, 451)]
-        assert slurm.show(short, "TimeLimit") in ("00:03:00", "00:04:00")
+        def ranks() -> list[int]:
+            return [each.pid for each in procfs.everything() if each.name == "lmp"]
+
+        eventually(lambda: len(ranks()) == 2)
+        for node in expand(slurm.show(gang, "NodeList")):
+            assert any(procfs.has_variable(pid, "SLURMD_NODENAME", node) for pid in ranks())
+        assert stopped_share(ranks(), 3 * PERIOD_S) > 0.5
+        eventually(lambda: box.client.event("event").verdict != "pending", 60)
         assert box.client.event("event").verdict == "kept"
-        assert eventually(lambda: not holds())
-        slurm.run("scancel", *spares)
-        assert eventually(lambda: box.client.jobs(state="running").total == 0)
-        adapter.terminate()
-        assert adapter.wait() == 0
+        eventually(lambda: not ranks(), 150)
         box.cluster.check()
-    assert (yard.results / "slurm.dump").read_bytes() == examples.undisturbed_lammps(yard, 50_000)
+    undisturbed = examples.undisturbed_lammps(yard, LAMMPS_STEPS)
+    assert (yard.results / "slurm.dump").read_bytes() == undisturbed

@@ -43,7 +43,7 @@ def test_nothing_is_let_go_because_slurm_is_silent(world):
     world.run()
     world.slurm.down = True
     world.run(20)
-    assert len(world.registered()) == 1 and world.logged.count("step_failed") == 1
+    assert len(world.registered()) == 1 and world.logged.count("step_failed") == 2
     assert len(world.cluster.occupied) == 1
 
 
@@ -54,7 +54,7 @@ def test_a_job_is_split_by_hall_and_type_and_foreign_nodes_are_left_out(world):
     assert {view.spec.workload for view in world.cluster.live} == {"train", "solve"}
 
 
-def test_jobs_that_share_a_node_are_sliced_and_not_frozen_until_one_is_alone(world):
+def test_jobs_that_share_a_node_are_sliced_as_one_until_one_is_alone(world):
     world.slurm.add(1, "g1")
     world.run()
     world.slurm.add(2, "g1", "g2")
@@ -62,7 +62,7 @@ def test_jobs_that_share_a_node_are_sliced_and_not_frozen_until_one_is_alone(wor
     assert world.registered() == [("slurm:1,2", "g1", "g2", "slice")]
     del world.slurm.jobs["1"]
     world.run()
-    assert world.registered() == [("slurm:2", "g1", "g2", "freeze")]
+    assert world.registered() == [("slurm:2", "g1", "g2", "slice")]
 
 
 def test_a_changed_comment_cannot_thaw_a_job_during_an_event(world):
@@ -71,7 +71,7 @@ def test_a_changed_comment_cannot_thaw_a_job_during_an_event(world):
     world.run()
     world.slurm.change("1", comment="wattlease:pause=never")
     world.run(5)
-    assert world.registered() == [("slurm:1", "g1", "freeze")]
+    assert world.registered() == [("slurm:1", "g1", "slice")]
     world.run(10)
     assert world.registered() == [("slurm:1", "g1", "never")]
 
@@ -80,13 +80,13 @@ def test_a_changed_comment_cannot_thaw_a_job_during_an_event(world):
     ("fields", "wanted"),
     [
         ({"partitions": ("other",)}, ("train", 1, "slice")),
-        ({}, ("infer", 5, "freeze")),
+        ({}, ("infer", 5, "slice")),
         ({"qos": "urgent"}, ("infer", 50, "never")),
         ({"comment": "mine wattlease:weight=2,workload=train,pause=never"}, ("train", 2, "never")),
-        ({"comment": "wattlease:weight=1000"}, ("infer", 8, "freeze")),
-        ({"comment": "wattlease:workload=solve"}, ("train", 5, "freeze")),
+        ({"comment": "wattlease:weight=1000"}, ("infer", 8, "slice")),
+        ({"comment": "wattlease:workload=solve"}, ("train", 5, "slice")),
         *(
-            ({"comment": f"wattlease:{bad}"}, ("infer", 5, "freeze"))
+            ({"comment": f"wattlease:{bad}"}, ("infer", 5, "slice"))
             for bad in (
                 "weight=nan",
                 "weight=-1",
@@ -168,19 +168,20 @@ def test_a_cancelled_event_does_not_leave_its_long_hold(world):
     assert world.running() == ["1"]
 
 
-def test_a_frozen_job_keeps_the_time_it_lost_and_no_more(world):
+def test_a_paused_job_keeps_the_time_it_lost_and_no_more(world):
     world.slurm.add(1, "g1", limit_min=2, admin_comment="the site's own")
     world.slurm.add(2, "g2", limit_min=2, comment="wattlease:pause=never")
     world.slurm.add(3, "g3")
     world.run(60)
     world.cluster.begin_event(1800)
     world.run(2)
+    world.add_standby()
     world.run(1700, adapter=False)
     world.restart()
     world.run(105)
     job = world.slurm.jobs["1"]
-    assert (job.limit_min, job.admin_comment) == (32, "the site's own")
-    assert world.slurm.timed_out == ["2"] and world.logged.count("limit_set") == 2
+    assert job.limit_min == 32 and job.admin_comment.startswith("the site's own wattlease-lent=30")
+    assert world.slurm.timed_out == ["2"] and world.logged.count("limit_set") == 6
 
 
 def test_an_adapter_that_starts_late_counts_from_the_events_start(world):

@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.adapters.slurm.fakes import DAY_S
+from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, policy
 from wattlease.adapters.slurm.holds import LINGER_S, MAX_HOLDS
-from wattlease.adapters.slurm.ports import Policy
+from wattlease.adapters.slurm.lost_time import AHEAD_S
 
 MONTH_MIN = 30 * 24 * 60
 
@@ -17,12 +17,12 @@ def booked(world):
 
 
 def test_every_busy_server_is_reported_with_its_last_limit(world):
-    world.slurm.settings = Policy(overrun_s=60)
+    world.slurm.settings = policy(overrun_s=60)
     world.slurm.add(1, "g1", "g2", "login1", limit_min=1)
     world.slurm.add(2, "g2", limit_min=MONTH_MIN)
     world.slurm.add(3, "g3")
     world.run()
-    [report] = world.cluster.occupied
+    report = world.cluster.occupied[0]
     assert report == {"g1": 120, "g2": pytest.approx(30.2 * DAY_S, abs=0.2 * DAY_S), "g3": None}
 
 
@@ -31,7 +31,7 @@ def test_lent_time_is_reported_as_soon_as_it_is_lent(world):
     world.run()
     world.cluster.begin_event(1800)
     world.run(2)
-    assert world.cluster.occupied[-1]["g1"] > 1860
+    assert world.cluster.occupied[-1]["g1"] >= 58 + AHEAD_S + OVERTIME_S
 
 
 def test_only_a_job_that_could_reach_a_far_event_needs_a_grant(booked):
@@ -40,19 +40,20 @@ def test_only_a_job_that_could_reach_a_far_event_needs_a_grant(booked):
     booked.slurm.add(3, exclusive=False)
     booked.run(2)
     assert booked.running() == ["1"]
-    assert booked.cluster.asked == [(1, "freeze", 30 * DAY_S, False), (1, "never", None, False)]
+    for_s = 30 * DAY_S + OVERTIME_S
+    assert booked.cluster.asked == [(1, "slice", for_s, False), (1, "never", None, False)]
     booked.cluster.grants = 2
     booked.run(6)
     assert booked.running() == ["1", "2", "3"]
 
 
 def test_a_job_that_could_overrun_its_limit_into_an_event_needs_one_too(world):
-    world.slurm.settings = Policy(overrun_s=600)
+    world.slurm.settings = policy(overrun_s=600)
     world.cluster.book(7200, 60)
     world.slurm.add(1, limit_min=115)
     world.slurm.add(2, limit_min=105)
     world.run(2)
-    assert world.running() == ["2"] and world.cluster.asked == [(1, "freeze", 7500, False)]
+    assert world.running() == ["2"] and world.cluster.asked == [(1, "slice", 7500, False)]
 
 
 def test_hundreds_of_bookings_take_few_reservations_and_all_are_covered(world):
@@ -85,18 +86,18 @@ def test_a_booked_hold_outlives_the_adapter_and_ends_by_itself(world):
 def test_small_jobs_do_not_pass_a_queued_gang_for_ever(booked, gang_min, small_min):
     booked.cluster.grants = 100
     for n in range(1, 6):
-        booked.slurm.add(n, f"g{n}", limit_min=n)
+        booked.slurm.add(n, f"g{n}", limit_min=n, runs_s=60 * n)
     booked.slurm.add(9, node_count=5, limit_min=gang_min, priority=9)
     if MONTH_MIN in (gang_min, small_min):  # Otherwise it is all up to Slurm's own backfill.
         for id in range(10, 40):
-            booked.slurm.add(id, limit_min=small_min)
+            booked.slurm.add(id, limit_min=small_min, runs_s=60 * small_min)
     booked.run(305)
     assert booked.running() == ["9"]
-    assert (len(booked.slurm.timed_out) > 5) == ((gang_min, small_min) == (MONTH_MIN, 2))
+    assert (len(booked.slurm.finished) > 5) == ((gang_min, small_min) == (MONTH_MIN, 2))
 
 
 def test_nodes_do_not_stay_idle_for_a_gang_that_is_refused(booked):
-    booked.slurm.add(1, "g1", limit_min=1)
+    booked.slurm.add(1, "g1", limit_min=1, runs_s=60)
     booked.slurm.add(9, node_count=5, priority=9)
     booked.slurm.add(2, limit_min=5)
     booked.run(65)
@@ -113,7 +114,7 @@ def test_a_refused_gang_does_not_stop_a_job_that_would_be_granted(booked):
     assert booked.running() == ["2"]
 
 
-def test_a_job_that_may_share_keeps_off_the_nodes_of_jobs_that_can_be_frozen(booked):
+def test_a_job_that_may_share_keeps_off_the_nodes_of_jobs_that_can_be_sliced(booked):
     booked.slurm.add(1, "g1", "g2", exclusive=False)
     booked.run()
     booked.cluster.grants = 1
@@ -123,7 +124,7 @@ def test_a_job_that_may_share_keeps_off_the_nodes_of_jobs_that_can_be_frozen(boo
     assert (job.nodes, job.admin_comment) == (("g3",), "wattlease-excluded=")
 
 
-def test_joining_a_job_that_can_be_frozen_is_asked_for_as_such(booked):
+def test_joining_a_job_that_can_be_sliced_is_asked_for_as_such(booked):
     booked.slurm.add(1, "g1", "g2", "g3", "g4", "g5", exclusive=False)
     booked.slurm.add(2, exclusive=False)
     booked.run(2)
@@ -132,7 +133,7 @@ def test_joining_a_job_that_can_be_frozen_is_asked_for_as_such(booked):
 
 def test_a_job_that_will_not_be_capped_is_asked_for_at_its_peak(world):
     world.cluster.format = 3
-    world.slurm.settings = Policy(budgeted_accounts=frozenset({"grant"}))
+    world.slurm.settings = policy(budgeted_accounts=frozenset({"grant"}))
     world.cluster.book(DAY_S, 60)
     world.slurm.add(1, account="grant")
     world.run(2)
@@ -157,7 +158,8 @@ def test_a_job_of_another_reservation_is_admitted_and_then_is_its_own_again(book
     booked.restart()
     booked.run(2)
     job, note = booked.slurm.jobs["1"], " wattlease-excluded=g2" * starts
-    assert (job.reservation, job.admin_comment) == ("a class", "ours" + note)
+    comment = job.admin_comment.partition(" wattlease-lent")[0]
+    assert (job.reservation, comment) == ("a class", "ours" + note)
     assert job.nodes == ("g4",) if starts else job.excluded == {"g2"}
 
 

@@ -3,8 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.adapters.slurm.fakes import DAY_S
-from wattlease.adapters.slurm.ports import Policy
+from tests.adapters.slurm.fakes import DAY_S, policy
 from wattlease.adapters.slurm.starts import IDLE_S
 from wattlease.api.errors import ApiError
 
@@ -67,7 +66,7 @@ def test_a_granted_job_that_is_requeued_has_its_own_exclusions_again(booked, res
 )
 def test_no_job_preempts_one_whose_grace_time_would_run_into_an_event(world, grace_s, in_s, asked):
     graces = {"batch": grace_s} if grace_s else {}
-    world.slurm.settings = Policy(**PREEMPTING, partition_grace_s=graces)
+    world.slurm.settings = policy(**PREEMPTING, partition_grace_s=graces)
     nodes = world.slurm.nodes
     world.slurm.nodes = lambda: [replace(node, partition="urgent") for node in nodes()]
     world.slurm.add(9, "g1", "g2", "g3", "g4", "g5")
@@ -85,7 +84,7 @@ def test_no_job_is_granted_servers_that_an_ended_job_still_holds(booked):
     booked.slurm.add(1)
     booked.slurm.add(2)
     booked.run(3)
-    assert booked.registered() == [("slurm:1", "g5", "freeze")] and booked.running() == ["1"]
+    assert booked.registered() == [("slurm:1", "g5", "slice")] and booked.running() == ["1"]
     booked.cluster.silent.clear()
     booked.run(3)
     assert len(booked.registered()) == 2
@@ -118,7 +117,7 @@ def test_a_question_that_is_invalid_stops_no_other(booked):
 
 @pytest.mark.parametrize("why", ["budget", "purge"])
 def test_a_job_that_can_be_lent_no_time_is_asked_for_at_full_speed(booked, why):
-    booked.slurm.settings = Policy(budgeted_qos=frozenset(["trial"] * (why == "budget")))
+    booked.slurm.settings = policy(budgeted_qos=frozenset(["trial"] * (why == "budget")))
     booked.slurm.book("class", "g1", 0, 2 * DAY_S, *["PURGE_COMP"] * (why == "purge"))
     booked.slurm.add(1, qos="trial", reservation="class")
     booked.restart()

@@ -2,16 +2,18 @@
 
 import pytest
 
-from tests.adapters.slurm.fakes import DAY_S, EPOCH
-from wattlease.adapters.slurm.ports import JobStep, Policy, SlurmSilentError
+from tests.adapters.slurm.fakes import DAY_S, EPOCH, OVERTIME_S, World, policy
+from wattlease.adapters.slurm.lost_time import AHEAD_S
+from wattlease.adapters.slurm.ports import JobStep, SlurmSilentError
+from wattlease.adapters.slurm.steps import STEP_OVERTIME_S, own_min
 from wattlease.api.errors import ApiError
-from wattlease.model.api import LOAN_SLACK_S
 
 NEVER = "wattlease:pause=never"
 
 
 def through_an_event(world, for_s: int = 600) -> None:
-    """The adapter sees it begin, dies, and is back for the end."""
+    """The active adapter sees it begin, dies, and is back for the end."""
+    world.add_standby()
     world.run()
     world.cluster.begin_event(for_s)
     world.run(3)
@@ -20,21 +22,57 @@ def through_an_event(world, for_s: int = 600) -> None:
     world.run(10)
 
 
+def limits(world) -> list[int | None]:
+    return [job.limit_min for job in world.slurm.placed()]
+
+
 def test_a_steps_own_limit_is_moved_by_the_time_lost(world):
     world.slurm.add(1, "g1")
-    world.slurm.step_list = [
-        JobStep("1", "0", 1, world.slurm.now),
-        JobStep("1", "4", 7, world.slurm.now),
-    ]
+    world.slurm.step_list = [JobStep("1", "0", 1, EPOCH), JobStep("1", "4", 7, EPOCH)]
     through_an_event(world, 590)
-    assert [step.limit_min for step in world.slurm.steps()] == [11, 17]
-    assert (world.slurm.jobs["1"].limit_min, world.slurm.jobs["1"].admin_comment) == (None, "")
+    assert list(map(own_min, world.slurm.steps())) == [11, 17] and limits(world) == [None]
+    while world.running():
+        world.run()
+    assert world.slurm.now - EPOCH == pytest.approx(11 * 60 + STEP_OVERTIME_S, abs=2)
+
+
+def test_a_step_that_begins_in_time_that_was_lent_ahead_gets_that_time_too(world):
+    world.slurm.add(1, "g1", limit_min=60)
+    world.cluster.begin_event(290)
+    world.run(50)
+    world.slurm.step_list = [JobStep("1", "0", 1, world.slurm.now)]
+    world.run(240 + 60)
+    assert world.running() == ["1"]
+
+
+def test_a_step_is_left_alone_until_its_limit_is_near(world):
+    world.slurm.add(1, "g1")
+    world.slurm.step_list = [JobStep("1", "0", 10, EPOCH)]
+    world.run(600 - OVERTIME_S)
+    assert world.slurm.steps()[0].limit_min == 10
+    world.run(2)
+    world.run(3600, adapter=False)
+    assert world.running() == ["1"]
+
+
+def test_a_booking_can_still_slow_a_job_that_begins_a_heterogeneous_step_with_a_limit(world):
+    world.slurm.add(1, "g1", "g2")
+    world.cluster.book(600, 1800)
+    world.run()
+    counted = world.registered()
+    world.slurm.step_list = [JobStep("1", name, 30, EPOCH) for name in ("0+0", "0+1", "1")]
+    world.run(3)
+    assert world.registered() == counted == [("slurm:1", "g1", "g2", "slice")]
+    while world.running():
+        world.run()
+    assert world.slurm.now - EPOCH == pytest.approx(60 * 60 + STEP_OVERTIME_S, abs=2)
 
 
 def test_every_component_is_lent_time_when_one_is_slowed(world):
     world.slurm.add(1, "g1", het_id="1", limit_min=60)
     world.slurm.add(2, "g2", het_id="1", limit_min=2, comment=NEVER)
     world.slurm.add(3, "login1", het_id="1", limit_min=2)
+    world.cluster.capped = {"g1"}
     through_an_event(world)
     assert world.running() == ["1", "2", "3"]
 
@@ -72,125 +110,136 @@ def test_a_job_stays_in_a_reservation_that_is_long_enough(world):
     assert world.slurm.jobs["1"].reservation == "class"
 
 
-def test_a_booked_event_kills_no_job_although_the_adapter_is_dead_throughout(world):
+def test_a_booked_event_kills_no_job_although_the_active_adapter_is_dead_throughout(world):
     world.slurm.add(1, "g1", limit_min=3)
     world.slurm.step_list = [JobStep("1", "0", 3, world.slurm.now)]
     world.cluster.book(120, 1790)
+    world.add_standby()
     world.run(3)
     world.run(1910, adapter=False)
     world.restart()
     world.run(2)
-    assert (world.slurm.jobs["1"].limit_min, world.slurm.steps()[0].limit_min) == (35, 33)
+    assert (*limits(world), own_min(world.slurm.steps()[0])) == (33, 33)
 
 
-def test_time_lent_early_is_taken_back_from_a_job_that_is_not_slowed(world):
+def test_nothing_is_lent_to_a_job_that_is_not_slowed(world):
     world.slurm.add(1, "g1", limit_min=3, comment=NEVER)
     world.slurm.add(2, "g2", limit_min=70, comment=NEVER)
     world.slurm.add(3, "g3", limit_min=70, comment=NEVER)
     world.slurm.step_list = [JobStep("3", "0", 4, world.slurm.now)]
     world.cluster.book(120, 300)
-    world.run(245)
-    assert world.slurm.timed_out == ["3"] and world.slurm.jobs["2"].limit_min > 75
-    assert world.slurm.jobs["1"].limit_min == 3 + 3  # Time for any warning that it asked for.
+    world.run(305)
+    assert world.slurm.timed_out == ["3"] and limits(world) == [3, 70]
     world.run(180)
-    assert world.slurm.timed_out == ["3", "1"]
-    assert (world.slurm.jobs["2"].limit_min, world.slurm.jobs["2"].admin_comment) == (70, "")
+    assert world.slurm.timed_out == ["3", "1"] and limits(world) == [70]
 
 
 @pytest.mark.parametrize("slowed", [False, True])
-@pytest.mark.parametrize(("limit_min", "warning_s"), [(2, 60), (3, 170), (8, 300), (70, 3600)])
-def test_an_early_loan_takes_nothing_from_a_jobs_warning(world, limit_min, warning_s, slowed):
+@pytest.mark.parametrize(
+    ("limit_min", "warning_s"), [(2, 60), (3, 170), (8, 300), (70, 3600), (90, 5000)]
+)
+def test_a_loan_takes_nothing_from_a_jobs_warning(world, limit_min, warning_s, slowed):
     """Slurm warns a job once, when its end is near, and tells nobody how near."""
     world.slurm.add(1, "g1", limit_min=limit_min, comment="" if slowed else NEVER)
     world.cluster.book(75 if limit_min < 70 else 900, 300)
     warned_s = 0
-    while world.run() or world.running():
-        [job] = world.slurm.placed()
-        frozen = slowed and any(a <= world.slurm.now < b for a, b in world.cluster.windows)
-        warned_s += (warned_s > 0 or job.ends_at - world.slurm.now <= warning_s) and not frozen
-    assert warned_s >= warning_s
-    assert world.slurm.now - job.started_at <= 2 * 60 * limit_min + 300 + 120
+    while world.run() or (job := world.slurm.placed()[0]).ends_at >= world.slurm.now - 1:
+        paused = slowed and any(a <= world.slurm.now < b for a, b in world.cluster.windows)
+        warned_s += (warned_s > 0 or job.ends_at - world.slurm.now <= warning_s) and not paused
+    assert warned_s >= warning_s and job.limit_min == limit_min + 5 * slowed
 
 
 def test_nothing_is_taken_off_a_limit_that_somebody_set_during_the_loan(world):
     world.slurm.add(1, "g1", limit_min=3)
-    world.cluster.begin_event(50)
+    world.cluster.begin_event(350)
     world.run(5)
     world.slurm.change("1", limit_min=100)
-    world.run(60)
-    assert world.slurm.jobs["1"].limit_min == 101
+    world.run(360)
+    assert limits(world) == [101]
 
 
-def test_a_loan_noted_in_the_first_format_is_settled(world):
-    note = f"wattlease-lent=40min@{world.slurm.now - 600:.0f}"
-    world.slurm.add(1, "g1", limit_min=45, admin_comment=note, started_at=world.slurm.now - 700)
+def test_a_loan_that_an_earlier_release_noted_is_kept(world):
+    note = f"ours wattlease-lent=40min@{world.slurm.now - 600:.0f},early,to=45"
+    world.slurm.add(1, "g1", limit_min=45, admin_comment=note)
     world.run()
-    assert (world.slurm.jobs["1"].limit_min, world.slurm.jobs["1"].admin_comment) == (15, "")
+    job = world.slurm.jobs["1"]
+    assert job.limit_min == 45 and job.admin_comment.count("wattlease-lent") == 1
 
 
-@pytest.mark.parametrize("cause", ["preempted", "budget", "split step", "purge", "refusal"])
-def test_a_job_that_can_be_lent_no_time_is_neither_frozen_nor_capped(world, cause):
+@pytest.mark.parametrize(
+    "cause", ["preempted", "budget", "purge", "refusal", "partition", "overrun", "unreadable"]
+)
+def test_a_job_that_can_be_lent_no_time_is_neither_paused_nor_capped(world, cause):
     slurm = world.slurm
     slurm.book("class", "g1", 0, 60, *["PURGE_COMP"] * (cause == "purge"))
     slurm.add(1, "g1", het_id="1", qos="trial", reservation="class", preempted=cause == "preempted")
     slurm.add(2, "g2", het_id="1")
     slurm.add(3, "g3")
-    slurm.settings = Policy(budgeted_qos=frozenset(["trial"] * (cause == "budget")))
-    slurm.step_list = [JobStep("1", "0+1", 5, slurm.now)] * (cause == "split step")
+    slurm.change("1", partitions=("strict",), unreadable="what?" * (cause == "unreadable"))
+    slurm.settings = policy(
+        budgeted_qos=frozenset(["trial"] * (cause == "budget")),
+        partition_overtime_s={"strict": 240} if cause == "partition" else {},
+        reservation_overrun_s=0 if cause == "overrun" else OVERTIME_S,
+    )
     slurm.unchangeable = {"1"} if cause == "refusal" else set()
     world.cluster.begin_event(600)
     world.run(6)
     specs = {it.spec.external: (it.spec.pause, it.spec.full_speed) for it in world.cluster.live}
     spared = ("never", True)
-    assert specs == {"slurm:1": spared, "slurm:2": spared, "slurm:3": ("freeze", False)}
+    assert specs == {"slurm:1": spared, "slurm:2": spared, "slurm:3": ("slice", False)}
 
 
 def test_a_change_that_times_out_is_no_refusal_and_thaws_nothing(world):
     world.slurm.add(1, "g1", limit_min=2)
+    world.run()
     world.slurm.unchangeable, world.slurm.failure = {"1"}, SlurmSilentError("timed out")
     world.cluster.begin_event(600)
     world.run(10)
-    assert world.registered() == [("slurm:1", "g1", "freeze")]
+    assert world.registered() == [("slurm:1", "g1", "slice")]
 
 
-def test_a_booking_is_lent_at_once_and_kills_no_job_if_the_adapter_never_returns(world):
-    world.slurm.add(1, "g1", limit_min=125)
-    world.slurm.add(2, "g2", limit_min=100)
-    world.slurm.step_list = [JobStep("1", "0", 124, EPOCH), JobStep("1", "1", 60, EPOCH)]
-    world.cluster.book(7200, 1800)
-    world.run(3)
-    assert [job.limit_min for job in world.slurm.placed()] == [125 + 40, 100]
-    assert [step.limit_min > 124 + 30 for step in world.slurm.steps()] == [True, False]
+def test_without_overtime_only_a_job_with_no_limit_is_counted_on(world):
+    world.slurm.settings = policy(overtime_s=0)
+    world.slurm.add(1, "g1", limit_min=60)
+    world.slurm.add(2, "g2")
+    world.run()
+    assert [view.spec.full_speed for view in world.cluster.live] == [True, False]
+    assert "cannot_lend" in world.logged
 
 
-def test_bookings_are_lent_their_lengths_and_not_the_days_between(world):
+@pytest.mark.parametrize("refused", ["unchangeable", "unraisable"])
+def test_a_job_whose_limit_slurm_will_not_move_is_spared_before_an_event_counts_on_it(
+    world, refused
+):
+    world.slurm.add(1, "g1", limit_min=60)
+    setattr(world.slurm, refused, {"1"})
+    world.run(5)
+    world.cluster.begin_event(60)
+    world.run(10)
+    assert [view.spec.full_speed for view in world.cluster.views.values()] == [True]
+
+
+def test_bookings_are_lent_their_lengths_as_they_come_and_not_the_days_between(world):
     world.slurm.add(1, "g1", limit_min=4000)
-    for day in (1, 2, 3):
+    world.slurm.step_list = [JobStep("1", "0", 3900, EPOCH)]
+    for day in (1, 2):
         world.cluster.book(day * DAY_S, 1800)
     world.run(2)
-    assert 2 * 30 < world.slurm.jobs["1"].limit_min - 4000 <= 2 * (30 + LOAN_SLACK_S / 60)
+    assert limits(world) == [4000]
     assert world.cluster.occupied[-1]["g1"] == pytest.approx(60 * 4000, rel=0.01)
-    del world.cluster.windows[0]
-    world.run()
-    assert world.slurm.jobs["1"].limit_min == 4000 + 40
-    world.cluster.windows.clear()
-    world.run()
-    assert (world.slurm.jobs["1"].limit_min, world.slurm.jobs["1"].admin_comment) == (4000, "")
-
-
-def test_the_next_booking_stays_lent_through_an_event_and_its_settling(world):
-    world.slurm.add(1, "g1", limit_min=600)
-    world.slurm.step_list = [JobStep("1", "0", 500, EPOCH)]
-    world.cluster.begin_event(110)
-    world.cluster.book(5 * 3600, 3600)
-    world.run(2)
-    for _ in range(120):
+    while world.slurm.now < EPOCH + 2 * DAY_S + 1900:
         world.run()
-        assert world.slurm.jobs["1"].limit_min >= 600 + 2 + 60
-    assert world.slurm.jobs["1"].limit_min == 600 + 2 + 70
-    world.cluster.windows.clear()
-    world.run(3)
-    assert (world.slurm.jobs["1"].limit_min, world.slurm.steps()[0].limit_min) == (602, 502)
+        world.slurm.now += 29
+    assert (*limits(world), own_min(world.slurm.steps()[0])) == (4060, 3960)
+
+
+def test_an_event_that_is_cancelled_leaves_a_job_only_what_was_lent_ahead(world):
+    world.slurm.add(1, "g1", limit_min=60)
+    world.cluster.begin_event(DAY_S)
+    world.run(10)
+    world.cluster.cancel(0)
+    world.run(600)
+    assert limits(world) == [60 + AHEAD_S / 60]
 
 
 def test_limits_keep_ahead_while_the_list_of_slowed_jobs_cannot_be_read(world):
@@ -205,20 +254,51 @@ def test_limits_keep_ahead_while_the_list_of_slowed_jobs_cannot_be_read(world):
     assert world.running() == ["1"]
 
 
-def test_a_job_that_ends_within_a_long_deadline_is_lent_nothing(world):
+def test_nothing_is_lent_for_a_long_deadline(world):
     world.slurm.add(1, "g1", limit_min=8)
     world.slurm.add(2, "g2", limit_min=20)
     world.cluster.deadline_s = 600
     world.cluster.book(700, 60)
-    world.run(200)
-    assert [job.limit_min for job in world.slurm.placed()] == [8, 20 + 12]
+    world.run(770)
+    assert limits(world) == [8 + 2, 20 + 2]
 
 
-def test_a_report_has_the_minutes_that_a_job_would_keep_for_its_warning(world):
-    world.slurm.add(1, "g1", limit_min=5, comment=NEVER)
-    world.cluster.book(265, 10)
-    world.run(274)
-    reported_end = world.slurm.now + world.cluster.occupied[-1]["g1"]
+@pytest.mark.parametrize("limit_min", [600, None])
+@pytest.mark.parametrize("granted", [False, True])
+def test_a_limit_that_is_raised_into_a_booking_is_asked_for_and_put_back_if_refused(
+    granted, limit_min
+):
+    world = World(default={"pause": "never"})
+    world.cluster.book(7200, 60)
+    world.slurm.add(1, limit_min=10)
     world.run(5)
-    [job] = world.slurm.placed()
-    assert EPOCH + 300 < job.ends_at <= reported_end
+    assert world.running() and not world.cluster.asked
+    world.slurm.change("1", limit_min=limit_min)
+    world.restart()
+    world.cluster.grants = int(granted)
+    world.run(5)
+    assert len(world.cluster.asked) == 1 and limits(world) == [limit_min if granted else 10]
+    reported = [report["g1"] for report in world.cluster.occupied if report]
+    assert all((left_s or DAY_S) < 7200 for left_s in reported) != granted
+
+
+def test_a_limit_that_is_raised_short_of_any_booking_stands(world):
+    world.cluster.book(7200, 60)
+    world.slurm.add(1, "g1", limit_min=10)
+    world.run(2)
+    world.slurm.change("1", limit_min=100)
+    world.run(2)
+    assert limits(world) == [100] and not world.cluster.asked
+    assert world.cluster.occupied[-1]["g1"] > 6000
+
+
+def test_a_raise_waits_for_a_leader_and_loans_go_on_meanwhile(world):
+    world.cluster.book(7200, 60)
+    world.slurm.add(1, "g1", limit_min=10)
+    world.run(2)
+    world.slurm.change("1", limit_min=600)
+    world.cluster.down = True
+    world.run(110)
+    world.cluster.down = False
+    world.run(2)
+    assert limits(world) == [12]

@@ -176,3 +176,28 @@ def test_a_job_is_taken_to_end_later_by_all_that_its_start_can_take(more, delay_
 def test_a_jobs_cgroup_is_the_one_above_its_steps(job, step):
     others = ["1:cpu:/", "0::/system.slice/slurmd.service", "3:cpuset:/slurm/uid_0/job_70"]
     assert job_cgroups("7", [(job + step).rstrip("/"), *others]) == (job,)
+
+
+def test_overtime_and_sharing_are_read_for_each_partition():
+    sharing = "PartitionName=c x OverSubscribe=FORCE:4\nPartitionName=d x OverSubscribe=YES:2\n"
+    policy = parsing.policy(CONFIG.replace("0 min", "10 min"), f"{PARTITIONS}\n{sharing}", "")
+    assert (policy.overtime_s, policy.partition_overtime_s) == (600, {"b": 300})
+    assert (policy.jobs_per_cpu, policy.jobs_per_cpu_if_asked) == ({"c": 4}, {"d": 2})
+
+
+def test_a_partition_names_the_nodes_that_sinfo_hides():
+    shown = (
+        "PartitionName=a AllocNodes=ALL MinNodes=0 Nodes=n[1-2] State=UP TotalCPUs=8 TotalNodes=2"
+    )
+    empty = "PartitionName=b AllocNodes=ALL Nodes=(null) State=UP TotalCPUs=0 TotalNodes=0"
+    nodes = parsing.named_nodes(f"{shown}\n{empty}\n")
+    assert [(node.name, node.cpus, node.hidden) for node in nodes] == [
+        ("n1", 4, True),
+        ("n2", 4, True),
+    ]
+
+
+def test_one_odd_record_hides_no_other():
+    odd = parsing.any_job(ROW | {"TimeLimit": "2h", "NodeList": "g[1-2]", "State": "RUNNING"})
+    assert (odd.id, odd.nodes) == ("7", ("g1", "g2")) and "2h" in odd.unreadable
+    assert parsing.any_job(ROW | {"NumNodes": "0"}).node_count == 1

@@ -4,12 +4,12 @@ import threading
 
 import pytest
 
-from tests.adapters.slurm.fakes import DAY_S
+from tests.adapters.slurm.fakes import DAY_S, policy
 from wattlease.adapters.slurm import starts
-from wattlease.adapters.slurm.ports import Policy, SlurmError, SlurmNode
+from wattlease.adapters.slurm.ports import SlurmError, SlurmNode
 
-BY_TIER = Policy(tiers={"batch": 1, "urgent": 9}, preemptible_partitions=frozenset({"batch"}))
-BY_QOS = Policy(preempts_qos={"owner": frozenset({"guest"})})
+BY_TIER = policy(tiers={"batch": 1, "urgent": 9}, preemptible_partitions=frozenset({"batch"}))
+BY_QOS = policy(preempts_qos={"owner": frozenset({"guest"})})
 
 
 @pytest.fixture
@@ -38,7 +38,7 @@ def let_in(world):
     ],
 )
 def test_jobs_are_let_in_in_slurms_own_order(full, first, others):
-    full.slurm.settings = Policy(tiers=BY_TIER.tiers)
+    full.slurm.settings = policy(tiers=BY_TIER.tiers)
     full.restart()
     for number in (13, 12, 11):
         full.slurm.add(number, **first if number == 12 else others)
@@ -57,7 +57,7 @@ def test_a_job_that_may_preempt_is_asked_for_and_let_in_on_a_full_site(full, pol
     full.slurm.add(10, priority=9, qos="guest")
     full.slurm.add(11, **urgent)
     full.run()
-    assert let_in(full) == ["11"] and full.cluster.asked == [(1, "freeze", None, True)]
+    assert let_in(full) == ["11"] and full.cluster.asked == [(1, "slice", None, True)]
     full.cluster.grants = 9
     full.run(45)
     assert len(full.cluster.reserved) >= 4  # Its victim may take half a minute to end.
@@ -91,7 +91,7 @@ def test_reports_and_registrations_go_on_while_a_long_queue_is_read(full, monkey
         reports = len(full.cluster.occupied)
         full.run(5)
     assert len(full.cluster.occupied) >= reports + 5 and let_in(full) == []
-    assert ("slurm:10", "g1", "freeze") in full.registered()
+    assert ("slurm:10", "g1", "slice") in full.registered()
     read.set()
     full.run()
     assert let_in(full) == ["11"]

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from tests.adapters.slurm.fakes import DAY_S
+from tests.adapters.slurm.fakes import DAY_S, World
 from wattlease.adapters.slurm.registry import slurm_jobs
 from wattlease.model.jobs import JobSpec
 
@@ -24,7 +24,7 @@ def test_a_job_that_ends_in_an_event_frees_none_that_was_tied_to_it(tied):
     tied.run(20)
     assert tied.cluster.live == [before]
     tied.run(12)
-    assert tied.registered() == [("slurm:1", "g1", "g2", "freeze")]
+    assert tied.registered() == [("slurm:1", "g1", "g2", "slice")]
 
 
 @pytest.mark.parametrize("format", [3, 4])
@@ -34,7 +34,7 @@ def test_the_server_that_it_leaves_gets_a_job_only_if_that_can_be_registered(tie
     tied.slurm.add(3, excluded=frozenset({"g4", "g5"}))
     tied.run(3)
     assert tied.running() == ["1", "3"][: format - 2]
-    assert (("slurm:3", "g3", "freeze") in tied.registered()) == (format == 4)
+    assert (("slurm:3", "g3", "slice") in tied.registered()) == (format == 4)
 
 
 def test_a_tied_job_that_is_preempted_is_not_kept_sliced(tied):
@@ -52,7 +52,7 @@ def test_a_job_is_registered_as_soon_as_the_last_on_its_server_has_gone(world):
     world.run()
     world.cluster.silent.clear()
     world.run()
-    assert world.registered() == [("slurm:2", "g1", "freeze")]
+    assert world.registered() == [("slurm:2", "g1", "slice")]
 
 
 @pytest.mark.parametrize("tied", [False, True])
@@ -79,7 +79,7 @@ def test_a_job_that_ends_between_two_pages_hides_no_other(world):
     assert len(slurm_jobs(world.cluster, "running")) == 5
 
 
-@pytest.mark.parametrize(("limit_min", "pause"), [(10, "never"), (2000, "freeze")])
+@pytest.mark.parametrize(("limit_min", "pause"), [(10, "never"), (2000, "slice")])
 def test_a_comment_takes_no_job_out_of_a_booking_that_counts_on_it(world, limit_min, pause):
     world.slurm.add(1, "g1", limit_min=limit_min)
     world.cluster.book(DAY_S, 60)
@@ -104,9 +104,9 @@ def test_nor_does_it_once_another_job_has_come_and_gone(world, visitor, restart)
     if restart:
         world.restart()
     world.run(2)
-    world.slurm.add(2, "g1", limit_min=1, comment=visitor)
+    world.slurm.add(2, "g1", limit_min=1, runs_s=60, comment=visitor)
     world.run(65)
-    assert world.registered() == [("slurm:1", "g1", "freeze")]
+    assert world.registered() == [("slurm:1", "g1", "slice")]
 
 
 @pytest.mark.parametrize("started", [True, False])
@@ -120,10 +120,10 @@ def test_a_job_is_registered_as_it_was_granted_unless_it_changed_while_it_waited
     world.run(15)
     world.slurm.unstartable = set()
     world.run(5)
-    assert world.registered() == [("slurm:1", "g1", "freeze" if started else "never")]
+    assert world.registered() == [("slurm:1", "g1", "slice" if started else "never")]
 
 
-def test_a_component_is_not_granted_as_frozen_since_another_may_have_it_sliced(world):
+def test_a_component_is_not_granted_as_sliced_since_another_may_forbid_that(world):
     world.cluster.book(DAY_S, 60)
     world.slurm.add(1, het_id="1")
     world.run()
@@ -139,11 +139,33 @@ def test_a_job_that_is_joined_before_a_booking_is_registered_as_it_now_is(world)
     assert world.registered() == [("slurm:1", "g1", "never")]
 
 
-def test_a_job_that_slurm_has_told_to_end_is_thawed_to_save_in_an_event(world):
-    world.slurm.add(1, "g1")
-    world.cluster.begin_event(60)
+@pytest.mark.parametrize("in_s", [0, 30])
+@pytest.mark.parametrize("preempted", [False, True])
+@pytest.mark.parametrize("pause", ["slice", "freeze"])
+def test_a_job_that_is_told_to_end_stays_sliced_until_it_has_gone(pause, preempted, in_s):
+    """Slices let it save before Slurm kills it, and the event has counted on no more."""
+    world = World(default={"pause": pause})
+    world.slurm.add(1, "g1", "g2")
+    world.cluster.book(in_s, 60)
     world.run(3)
-    assert world.registered()
-    world.slurm.change("1", state="COMPLETING")
+    [view] = world.cluster.live
+    world.slurm.change("1", state="COMPLETING", preempted=preempted)
+    world.run(2)
+    assert world.registered() == [("slurm:1", "g1", "g2", "slice")]
+    world.slurm.change("1", nodes=("g2",))
+    world.restart()
+    world.run(2)
+    assert world.cluster.live == [view] and view.servers == ("g2",)
+    assert world.cluster.occupied[-1].keys() == {"g2"}
+    del world.slurm.jobs["1"]
     world.run()
     assert world.registered() == []
+
+
+def test_a_job_that_is_told_to_end_before_an_event_thaws_none_that_is_tied_to_it(world):
+    world.slurm.add(1, "g1", "g2", exclusive=False)
+    world.slurm.add(2, "g2", exclusive=False)
+    world.run()
+    world.slurm.change("2", state="COMPLETING")
+    world.run(2)
+    assert world.registered() == [("slurm:1,2", "g1", "g2", "slice")]

@@ -82,7 +82,7 @@ def test_nothing_is_sliced_until_an_upgrade_is_finished(world):
         ({"comment": "wattlease:least_run=0.1"}, "slice"),
         ({"comment": "wattlease:least_run=0.6"}, "never"),
         ({"comment": "wattlease:longest_stall_s=0.5"}, "never"),
-        ({"comment": "wattlease:pause=freeze"}, "freeze"),
+        ({"comment": "wattlease:pause=freeze"}, "slice"),
         ({"exclusive": False}, "never"),
     ],
 )

@@ -2,15 +2,16 @@
 
 import pytest
 
-from tests.adapters.slurm.fakes import DAY_S, World
-from wattlease.adapters.slurm.ports import Policy
+from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, World, policy
 
 ALL = "g1", "g2", "g3", "g4", "g5"
+BOOKED_S = 15 * 60 + 2 * OVERTIME_S
+"""The victim and the job that suspends it may both take their overtime."""
 
 
 def suspending(suspends=True):
     world = World(default={"pause": "never"})
-    world.slurm.settings = Policy(
+    world.slurm.settings = policy(
         tiers={"urgent": 9}, preemptible_partitions=frozenset({"batch"}), suspends=suspends
     )
     return world
@@ -31,7 +32,7 @@ def test_a_start_is_held_if_the_job_that_it_suspends_would_then_run_into_a_booki
     """The victim's clock stops for 8 minutes, so its 10 would end after the booking's 15."""
     world = suspending(suspends)
     world.slurm.add(1, *ALL, limit_min=10)
-    world.cluster.book(15 * 60, 60)
+    world.cluster.book(BOOKED_S, 60)
     for _ in range(400):
         world.run()
         assert is_held(world, 5 * 60) == suspends and not is_held(world, 2 * 60)
@@ -40,20 +41,22 @@ def test_a_start_is_held_if_the_job_that_it_suspends_would_then_run_into_a_booki
 def test_it_is_asked_for_with_its_victims_servers_and_the_time_that_they_have_left():
     world = suspending()
     world.slurm.add(1, *ALL, limit_min=10)
-    world.cluster.book(15 * 60, 60)
+    world.cluster.book(BOOKED_S, 60)
     assert urgent(world, 8).reservation == ""
-    assert world.cluster.asked == [(5, "never", 18 * 60, True)]
+    assert world.cluster.asked == [(5, "never", 18 * 60 + OVERTIME_S, True)]
     world.cluster.grants = 1
     world.run(6)
     job = world.slurm.jobs["9"]
     assert (job.reservation, job.excluded) == (world.slurm.holds[-1].name, set(ALL[1:]))
 
 
-@pytest.mark.parametrize(("limit_min", "servers"), [(8, 1), (20, 5)])
-def test_a_victim_that_the_booking_can_freeze_by_then_is_not_asked_for(limit_min, servers):
+@pytest.mark.parametrize(("limit_min", "servers"), [(8, 5), (20, 5)])
+def test_a_victim_that_allows_freezing_is_asked_for_too_since_it_would_only_be_sliced(
+    limit_min, servers
+):
     world = suspending()
     world.slurm.add(1, *ALL, limit_min=10, comment="wattlease:pause=freeze")
-    world.cluster.book(15 * 60, 60)
+    world.cluster.book(BOOKED_S, 60)
     urgent(world, limit_min)
     assert [asked[0] for asked in world.cluster.asked] == [servers]
 
@@ -62,10 +65,10 @@ def test_it_is_kept_to_the_nodes_whose_jobs_have_the_time():
     world = suspending()
     world.slurm.add(1, *ALL[:4], limit_min=10)
     world.slurm.add(2, "g5", limit_min=3)
-    world.cluster.book(15 * 60, 60)
+    world.cluster.book(BOOKED_S, 60)
     world.cluster.grants = 1
     assert urgent(world, 8).excluded == set(ALL[:4])
-    assert world.cluster.asked == [(1, "never", 8 * 60, True)]
+    assert world.cluster.asked == [(1, "never", 8 * 60 + OVERTIME_S, True)]
 
 
 def test_it_is_not_confined_to_a_node_that_another_urgent_job_has_taken():
@@ -73,7 +76,7 @@ def test_it_is_not_confined_to_a_node_that_another_urgent_job_has_taken():
     world.slurm.add(1, "g1", limit_min=10, state="SUSPENDED")
     world.slurm.add(2, "g1", limit_min=10, partitions=("urgent",))
     world.slurm.add(3, *ALL[1:], limit_min=10)
-    world.cluster.book(15 * 60, 60)
+    world.cluster.book(BOOKED_S, 60)
     world.cluster.grants = 1
     assert "g1" in urgent(world, 8).excluded
 
@@ -81,7 +84,7 @@ def test_it_is_not_confined_to_a_node_that_another_urgent_job_has_taken():
 def test_no_second_start_adds_unseen_to_a_suspension():
     world = suspending()
     world.slurm.add(1, *ALL, limit_min=10, state="SUSPENDED")
-    world.cluster.book(15 * 60, 60)
+    world.cluster.book(BOOKED_S, 60)
     world.run()
     assert is_held(world, 60)
 

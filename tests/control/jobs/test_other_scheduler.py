@@ -1,18 +1,19 @@
 """A site whose jobs another scheduler starts."""
 
 from dataclasses import replace
-from functools import partial
-from types import SimpleNamespace
+from datetime import timedelta
 
 import pytest
 from msgspec import structs
 
 from tests.control.live import DAY_S, LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
+from tests.runner.sites import SCENARIO
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
-from wattlease_lab.scenario.schema import JobGroup
+from wattlease.model.reserves import ReserveRequest
+from wattlease_lab.scenario.schema import JobGroup, parse
 
 SLURM = {"slurm": {}}
 
@@ -221,29 +222,93 @@ def test_grants_that_are_counted_twice_make_no_room_for_another():
     assert not live.ask(api.ReserveStart("work", 3)).granted
 
 
-def lending(live):
-    """Fills with each server whose agent is asked to lend time, and the spans that it is given."""
-    asked = []
-    for index, server in enumerate(live.cluster.servers):
-        agent = server.agent._core
-        lend = partial(lambda index, task: asked.append((index, task.spans)), index)
-        lender = SimpleNamespace(lend=lend, cover=lambda *_: None)
-        agent._ports = structs.replace(agent._ports, lender=lender)
-    return asked
+def reserve(live, mw, notice_s=0):
+    start = live.world.calendar(notice_s)
+    request = ReserveRequest(f"r{mw}", mw, start, start + timedelta(hours=1), 10, 30)
+    return live.ask(api.BookReserve(request))
 
 
-def test_agents_take_turns_to_lend_time_only_in_an_event_with_the_adapter_silent(live):
-    asked = lending(live)
+@pytest.mark.parametrize("notice_s", [0, 600])
+def test_an_armed_reserve_holds_starts_through_its_period_and_a_call_at_its_end(live, notice_s):
     report(live)
-    live.take_offer("e", 10, hold_s=40)
-    for _ in range(10):
+    start = live.world.calendar(notice_s)
+    assert reserve(live, 0.02, notice_s).result == "accepted"
+    answer = report(live)
+    [hold] = answer.holds
+    assert hold.standing and hold.since <= max(start, answer.at)
+    assert hold.until >= start + timedelta(hours=1, seconds=30)
+
+
+def test_a_reserve_is_refused_while_the_adapter_is_silent(live):
+    assert "adapter is silent" in reserve(live, 0.01).reason
+    report(live)
+    assert reserve(live, 0.011).result == "accepted"
+
+
+def test_the_adapter_is_told_that_the_job_of_a_server_that_is_cut_off_is_slowed():
+    live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 10),))
+    assert live.ask(api.ListJobs(affected=True)).total == 0
+    server = int(live.snapshot().gangs.heads[0])
+    live.cluster.servers[server].agent.kill()
+    live.wait(15)
+    [job] = live.ask(api.ListJobs(affected=True)).items
+    assert list(job.servers) == [live.cluster.site.servers[server].name]
+
+
+def paused_site(seed):
+    """Caps save so little there that an event of 13.5 kW pauses the three cheap servers."""
+    real = parse(SCENARIO)
+    jobs = [JobGroup("w", 1, nodes=nodes, pause="freeze") for nodes in (2, 1)]
+    live = LiveSite(
+        8,
+        sections=SLURM,
+        seed=seed,
+        layout={"ramp_mw_per_s": 0.02},
+        server_types=real.server_types,
+        workloads=real.workloads,
+        physics=real.physics,
+        jobs=(*jobs, JobGroup("w", 2, weight=1000, pause="freeze")),
+    )
+    for _ in range(13):
         report(live)
         live.wait(1)
-    assert asked == []
-    live.wait(15)
-    assert len({server for server, _ in asked}) == len(asked) >= 3
-    assert all(since < 0 and until - since == pytest.approx(50) for _, [(since, until)] in asked)
-    live.wait(26)
-    asked.clear()
-    live.wait(10)
-    assert asked == []
+    live.wait(seed * 0.037)
+    return live
+
+
+def any_start_is_granted(live):
+    for tenth in range(60):
+        if tenth % 10 == 0:
+            report(live)
+        if live.ask(api.ReserveStart("w", 1, pause="freeze")).granted:
+            return True
+        live.wait(0.1)
+    return False
+
+
+EVENT = api.SubmitEvent(api.EventRequest("event", 10, 100, drop_mw=0.0135))
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_no_start_is_granted_the_room_of_a_job_that_is_paused_as_cover(seed):
+    live = paused_site(seed)
+    snapshot = live.snapshot()
+    cheap = min(snapshot.gangs.heads, key=lambda head: snapshot.allocations.weight[head])
+    agent = live.cluster.servers[int(cheap)].agent
+    agent.freeze()
+    live.world.after(0.6 + 0.5 * (seed % 4), agent.thaw)
+    assert live.ask(EVENT).result == "accepted"
+    live.wait(1)
+    assert not any_start_is_granted(live)
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_an_event_that_starts_now_does_not_wait_for_a_start_that_rounding_put_ahead(seed):
+    live = paused_site(seed)
+    assert live.ask(EVENT).result == "accepted"
+    [limit] = live.leader.commitments.of("event")
+    snapshot = live.snapshot()
+    limit.start = snapshot.now + 1e-6
+    live.leader.events.time_shedding(snapshot)
+    assert limit.waits_until <= snapshot.now
+    assert not any_start_is_granted(live)

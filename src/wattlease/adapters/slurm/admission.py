@@ -8,11 +8,13 @@ import re
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from wattlease.adapters.slurm.availability import NodeAvailability
 from wattlease.adapters.slurm.gate import ReservationGate, is_let_in
 from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import NodeHold, is_place
-from wattlease.adapters.slurm.ports import QueueEntry, Slurm, SlurmReservation
+from wattlease.adapters.slurm.ports import LogPort, QueueEntry, Slurm, SlurmReservation
 from wattlease.adapters.slurm.registry import Registered
 from wattlease.adapters.slurm.suspension import Suspensions
 from wattlease.adapters.slurm.turns import TURN_S, Turn, Turns
@@ -38,6 +40,7 @@ def _nodes_of(jobs: list[QueueEntry]) -> set[str]:
 class QueueAdmission:
     view: SlurmView
     holds: list[SlurmReservation]
+    servers: frozenset[str]
     slurm: Slurm
     registered: Registered
     holding: bool
@@ -47,6 +50,7 @@ class QueueAdmission:
     turns: Turns
     grants: StartGrants
     gate: ReservationGate
+    log: LogPort
     places: list[NodeHold] = field(default_factory=list)
     """Those that Slurm has to be told of."""
     refused: bool = False
@@ -62,7 +66,14 @@ class QueueAdmission:
                 break
             if job.shape in stuck or self.turns.sits_out(job):
                 continue
-            if not self._start(job):
+            try:
+                started = self._start(job)
+            except (ArithmeticError, LookupError, ValueError) as error:
+                # Users choose a job's figures, and one that we did not foresee must stop no other.
+                self.turns.pass_over(job, self.view.now)
+                self.log("job_passed_over", slurm_job=job.handle, why=repr(error))
+                continue
+            if not started:
                 stuck.add(job.shape)
 
     def _rank(self, job: QueueEntry) -> tuple[float, ...]:
@@ -80,36 +91,74 @@ class QueueAdmission:
                 return False
         if job.priority <= 0 or not _WAITS_FOR_NODES.match(job.reason):
             return False
-        return self.availability.may_use_any(job, self.holds[0].nodes)
+        return self.availability.may_use_any(job, self.servers)
 
     def _start(self, job: QueueEntry) -> bool:
         """False if the next job of its shape would come away with nothing."""
-        now, freezable = self.view.now, self.registered.freezable
+        now, sliceable = self.view.now, self.registered.sliceable
         held = self._is_held(job, now)
         barred = self.availability.barred(job, now) | (self._forbidden(job) if held else set())
         pushed = self.suspensions.pushed_by(job) if held else []
-        if pushed and self.suspensions.is_over_in_time(job):
-            pushed = [it for it in pushed if not self.registered.frozen.issuperset(it.nodes)]
-        if pushed and self._start_by_pushing(job, pushed, barred):
+        if pushed and self._is_movable(job) and self._start_by_pushing(job, pushed, barred):
             return True
         barred |= _nodes_of(pushed)
         nodes = self.availability.open_to(job, barred)
-        if held and not job.exclusive and not freezable.isdisjoint(nodes):
-            # A job that it joins can no longer be frozen, so it joins none unless it has to.
-            others = self.availability.open_to(job, barred | freezable)
+        if held and not job.exclusive and not sliceable.isdisjoint(nodes):
+            # A job that it joins may no longer be sliced, so it joins none unless it has to.
+            others = self.availability.open_to(job, barred | sliceable)
             if others or self.holding:
-                barred, nodes = barred | freezable, others
+                barred, nodes = barred | sliceable, others
         preempts = not nodes
         if preempts and not (nodes := self.availability.preemptible(job, barred)):
-            return self._keep_place(job)
+            return (held and self._start_in_magnet(job, _nodes_of(pushed))) or self._keep_place(job)
+        if held and not self._is_movable(job):
+            return self._open_nodes(job, nodes, preempts) or self._wait(job, nodes)
         if held:
             bounds = self._granted_bounds(job, nodes, barred, preempts)
             if bounds is None:
-                return (self.holding or self._has_place(nodes)) and self._keep_place(job)
-            self.gate.let_in(job, self.holds[-1].name, bounds & self.availability.within_reach(job))
+                return self._wait(job, nodes)
+            if not self._let_in(job, bounds & self.availability.within_reach(job)):
+                return True
             nodes = [node for node in nodes if node not in bounds]
         self.turns.give(Turn(job, nodes[: job.node_count], now, held, preempts))
         self.availability.take(job, nodes[: job.node_count])
+        return True
+
+    def _wait(self, job: QueueEntry, nodes: list[str]) -> bool:
+        return (self.holding or self._has_place(nodes)) and self._keep_place(job)
+
+    def _let_in(self, job: QueueEntry, barred: set[str]) -> bool:
+        if not (moved := self.gate.let_in(job, self.holds[-1].name, barred)):
+            self.turns.immovable.add(job.handle)
+            self.refused = True
+        return moved
+
+    def _is_movable(self, job: QueueEntry) -> bool:
+        """A job can be in only one reservation, and may need more of its own than whole nodes."""
+        own = self.view.reservation_named.get(job.reservation)
+        needs_own = own and (own.licences or "ANY_NODES" in own.flags or not own.whole_nodes)
+        return not needs_own and job.handle not in self.turns.immovable
+
+    def _start_in_magnet(self, job: QueueEntry, barred: set[str]) -> bool:
+        """Slurm draws a job that names no reservation into a `MAGNETIC` one that it may use."""
+        now = self.view.now
+        for each in () if job.reservation else self.view.reservations:
+            if "MAGNETIC" in each.flags and each.in_force(now):
+                drawn = replace(job, reservation=each.name)
+                closed = barred | self.availability.barred(drawn, now) | self._forbidden(job)
+                if nodes := self.availability.open_to(job, closed):
+                    return self._open_nodes(job, nodes, False)
+        return False
+
+    def _open_nodes(self, job: QueueEntry, nodes: list[str], preempts: bool) -> bool:
+        """Take nodes out of the holds for one turn, and leave the job as it is."""
+        few = nodes[: job.node_count] if preempts else self.availability.fewest(job, nodes)
+        if not self.grants.granted_nodes(job, few, self.view):
+            self.turns.refuse(job, self.view.now)
+            self.refused = True
+            return False
+        self.turns.give(Turn(job, few, self.view.now, True, preempts, opened=True))
+        self.availability.take(job, few)
         return True
 
     def _start_by_pushing(
@@ -133,9 +182,9 @@ class QueueAdmission:
             job, question._replace(pause="never", for_s=question.for_s + left_s), now
         ):
             return False
-        self.gate.let_in(job, self.holds[-1].name, availability.within_reach(job) - chosen)
-        self.turns.give(Turn(job, sorted(chosen), now, True, True))
-        availability.take(job, chosen)
+        if self._let_in(job, availability.within_reach(job) - chosen):
+            self.turns.give(Turn(job, sorted(chosen), now, True, True))
+            availability.take(job, chosen)
         return True
 
     def _is_held(self, job: QueueEntry, starts_by: float) -> bool:
@@ -152,7 +201,7 @@ class QueueAdmission:
     ) -> set[str] | None:
         """The nodes that it must keep off for its grant to be true. None if it is refused."""
         now, grants = self.view.now, self.grants
-        shares = preempts or not self.registered.freezable.isdisjoint(nodes)
+        shares = preempts or not self.registered.sliceable.isdisjoint(nodes)
 
         def granted(servers: int) -> bool:
             question = grants.question(job, nodes, servers, shares, self.view)
@@ -188,7 +237,7 @@ class QueueAdmission:
         if place is None:
             return False
         self._place_count += 1
-        ours = place.nodes & self.holds[0].nodes
+        ours = place.nodes & self.servers
         if ours and not self.holding and self._is_held(job, place.span.since):
             self.places.append(place._replace(nodes=ours))
         return True

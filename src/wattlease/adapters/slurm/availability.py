@@ -23,9 +23,14 @@ class NodeAvailability:
         self._in_partition: dict[str, list[SlurmNode]] = defaultdict(list)
         self._with_idle_cpus: dict[str, list[SlurmNode]] = defaultdict(list)
         self._ever_free: dict[str, list[SlurmNode]] = defaultdict(list)
+        shared = view.policy.jobs_per_cpu.keys() | view.policy.jobs_per_cpu_if_asked.keys()
+        self._asked_cpus: dict[str, float] = defaultdict(float)
+        """By node: what its jobs have between them, which sinfo gives only up to the node's own."""
+        for job in view.jobs if shared else ():
+            self._count(job, job.nodes)
         for node in nodes:
             self._in_partition[node.partition].append(node)
-            if node.idle_cpus:
+            if node.idle_cpus or node.partition in shared:
                 self._with_idle_cpus[node.partition].append(node)
             if math.isfinite(view.free_at.get(node.name, 0.0)):
                 self._ever_free[node.partition].append(node)
@@ -99,6 +104,7 @@ class NodeAvailability:
     def take(self, job: QueueEntry, nodes: Collection[str]) -> None:
         ends_at = self._view.now + job.limit_s
         self._taken.update(nodes)
+        self._count(job, nodes)
         for name in nodes:
             left = 0 if job.exclusive else self._idle_cpus.get(name, 0) - _cpus_per_node(job)
             self._idle_cpus[name] = left
@@ -132,7 +138,13 @@ class NodeAvailability:
 
     def _has_cpus(self, node: SlurmNode, job: QueueEntry) -> bool:
         needed = node.cpus if job.exclusive else min(_cpus_per_node(job), node.cpus)
-        return self._idle_cpus[node.name] >= needed
+        times = self._view.policy.sharing(job, node.partition)
+        room = times * node.cpus - self._asked_cpus[node.name] if times > 1 else 0
+        return max(self._idle_cpus[node.name], room) >= needed
+
+    def _count(self, job: QueueEntry, nodes: Collection[str]) -> None:
+        for name in nodes:
+            self._asked_cpus[name] += math.inf if job.exclusive else _cpus_per_node(job)
 
 
 def _cpus_per_node(job: QueueEntry) -> int:
@@ -147,8 +159,10 @@ def _suitable(job: QueueEntry, nodes: list[SlurmNode], barred: Collection[str]) 
 
 
 def _suits(job: QueueEntry, node: SlurmNode) -> bool:
-    if not node.up or node.name in job.excluded or not job.gres <= node.gres:
+    if not node.up or node.name in job.excluded:
         return False
+    if node.hidden or not job.gres <= node.gres:
+        return node.hidden
     if not job.features or "*" in job.features:  # With a count, only some nodes need the feature.
         return True
     has = [name in node.features for name in _FEATURE.findall(job.features)]

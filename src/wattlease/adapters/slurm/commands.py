@@ -28,15 +28,18 @@ TIMEOUT_S = 20.0
 # FLEX is what keeps Slurm from killing the jobs that we admitted when the reservation ends.
 OUR_FLAGS = "IGNORE_JOBS,OVERLAP,FLEX,NO_HOLD_JOBS_AFTER_END"
 # squeue does not count a job as RUNNING while it has one of the last three flags.
-PLACED = "RUNNING,SUSPENDED,STOPPED,CONFIGURING,SIGNALING,RESIZING"
+PLACED = "RUNNING,SUSPENDED,STOPPED,COMPLETING,CONFIGURING,SIGNALING,RESIZING"
 EVERYBODY = ("-nobody", "-root")
 """A job can be admitted only if its owner may use the reservation, and the only way to say
 "everybody" is to leave one user out. Slurm refuses `nobody` from 25.11, and wherever users need an
 association. From 23.11 root may use any reservation, so leaving root out then costs nothing."""
 TASK_LIST_CHARS = 1024
+STALE_S = 60.0
+"""An adapter that was stalled for this long would undo what another has done meanwhile."""
 
 _UNANSWERED = re.compile("Unable to contact|timed out|Zero Bytes|Communication|standby|unavailable")
 _SQUEUE = ("squeue", "--all", "--noheader")
+_SINFO = ("sinfo", "--all", "--noheader")
 
 
 class SlurmCommands:
@@ -44,19 +47,12 @@ class SlurmCommands:
         self._columns: Sequence[str] = ()
         self._preempts_qos: dict[str, frozenset[str]] = {}
         self._qos_grace_s: dict[str, float] = {}
+        self._named_nodes: list[SlurmNode] | None = None
+        self._read_at = math.inf
 
     def placed(self) -> list[QueueEntry]:
+        self._read_at = time.monotonic()
         return self._queue(PLACED)
-
-    def whole_job(self, id: str) -> list[QueueEntry]:
-        try:
-            # An array's own id selects all its tasks. Only a first component's selects the others.
-            jobs = [job for job in self._queue(PLACED, f"--jobs={id}") if job.id == id]
-        except SlurmError as error:
-            if "Invalid job id" in str(error):  # A step daemon can outlive its job's record.
-                return []
-            raise
-        return self._queue(PLACED, f"--jobs={jobs[0].het_id}") if jobs and jobs[0].het_id else jobs
 
     def pending(self) -> list[QueueEntry]:
         jobs = self._queue("PENDING")
@@ -82,15 +78,29 @@ class SlurmCommands:
             return math.inf
 
     def steps(self) -> list[JobStep]:
-        return _steps()
-
-    def steps_of(self, job: QueueEntry) -> list[JobStep]:
-        return [step for step in _steps(f"--jobs={job.handle}") if step.job == job.id]
+        with _reading("squeue"):
+            rows = _table(_SQUEUE, parsing.STEP_COLUMNS, "--steps")
+            return list(filter(None, map(parsing.step, rows)))
 
     def nodes(self) -> list[SlurmNode]:
-        output = _run("sinfo", "--all", "--noheader", "--Node", f"--format={parsing.NODE_FORMAT}")
+        if self._named_nodes is None:
+            self.policy()
+        output = _run(*_SINFO, "--Node", f"--format={parsing.NODE_FORMAT}")
         with _reading("sinfo"):
-            return list(map(parsing.node, output.splitlines()))
+            listed = list(map(parsing.node, output.splitlines()))
+        # Before 23.02 sinfo leaves out cloud nodes that sleep, though Slurm wakes them for a job.
+        names = {node.name for node in listed}
+        return listed + [node for node in self._named_nodes or () if node.name not in names]
+
+    def node_comments(self) -> dict[str, str]:
+        with _reading("sinfo"):
+            rows = _table(_SINFO, ("NodeList", "Comment"))
+            return {
+                x: row["Comment"] for row in rows for x in parsing.node_set(row["NodeList"].strip())
+            }
+
+    def comment_node(self, node: str, comment: str) -> None:
+        _run("scontrol", "update", f"NodeName={node}", f"Comment={comment}")
 
     def reservations(self) -> list[SlurmReservation]:
         with _reading("scontrol"):
@@ -102,7 +112,9 @@ class SlurmCommands:
         with _reading("scontrol"):
             enforced = parsing.enforces_budgets(config)
             associations = _show("assoc_mgr", "flags=assoc,qos") if enforced else ""
-            policy = parsing.policy(config, _show("partition"), associations)
+            partitions = _show("partition")
+            policy = parsing.policy(config, partitions, associations)
+            self._named_nodes = parsing.named_nodes(partitions)
         if parsing.preempts_by(config) != "qos":
             return policy
         # slurmctld goes on from its cache while the database is down, and so do we.
@@ -126,17 +138,20 @@ class SlurmCommands:
             _run(*create, f"Users={EVERYBODY[1]}")
 
     def move_end(self, reservation: SlurmReservation, ends_at: float) -> None:
-        _update(ReservationName=reservation.name, EndTime=f"uts{ends_at:.0f}")
+        self._update(ReservationName=reservation.name, EndTime=f"uts{ends_at:.0f}")
+
+    def set_nodes(self, reservation: SlurmReservation, nodes: Collection[str]) -> None:
+        self._update(ReservationName=reservation.name, Nodes=_ranges(nodes))
 
     def lift(self, reservation: SlurmReservation) -> None:
         try:
             _run("scontrol", "delete", f"ReservationName={reservation.name}")
         except SlurmError:  # Slurm does not delete one in which a job runs, but lets it end.
             start = None if reservation.starts_at <= time.time() else f"uts{time.time() - 2:.0f}"
-            _update(ReservationName=reservation.name, StartTime=start, EndTime="now")
+            self._update(ReservationName=reservation.name, StartTime=start, EndTime="now")
 
     def change_job(self, job: QueueEntry, change: JobChange) -> None:
-        _update(
+        self._update(
             JobId=job.handle,
             TimeLimit=change.limit_min,
             Reservation=change.reservation,
@@ -145,33 +160,38 @@ class SlurmCommands:
         )
 
     def limit_step(self, step: JobStep, limit_min: int) -> None:
-        _update(StepId=f"{step.job}.{step.name}", TimeLimit=limit_min)
+        self._update(StepId=f"{step.job}.{step.number}", TimeLimit=limit_min)
 
-    def _queue(self, states: str, *only: str) -> list[QueueEntry]:
+    def unlimit_steps(self, job: QueueEntry) -> None:
+        self._update(StepId=job.id, TimeLimit="UNLIMITED")
+
+    def end_step(self, step: JobStep, limit_min: int) -> None:
+        self.limit_step(step, limit_min)
+        if step.name != step.number:  # Its other components cannot be given their limits back.
+            _run("scancel", "--ctld", "--signal=TERM", f"{step.job}.{step.number}")
+
+    def _update(self, **fields: str | int | None) -> None:
+        if time.monotonic() - self._read_at > STALE_S:
+            raise SlurmSilentError(f"what was read of Slurm is over {STALE_S:g} s old")
+        _run("scontrol", "update", *(f"{key}={x}" for key, x in fields.items() if x is not None))
+
+    def _queue(self, states: str) -> list[QueueEntry]:
         with _reading("squeue"):
             columns = self._columns = self._columns or parsing.job_columns(_run("squeue", "-V"))
-            return list(map(parsing.job, _table(columns, f"--states={states}", *only)))
+            return list(map(parsing.any_job, _table(_SQUEUE, columns, f"--states={states}")))
 
 
-def _steps(*only: str) -> list[JobStep]:
-    with _reading("squeue"):
-        rows = _table(parsing.STEP_COLUMNS, "--steps", *only)
-        return list(filter(None, map(parsing.step, rows)))
-
-
-def _table(columns: Sequence[str], *selection: str) -> Iterator[dict[str, str]]:
+def _table(
+    command: Sequence[str], columns: Sequence[str], *selection: str
+) -> Iterator[dict[str, str]]:
     # A user's comment may hold any fixed separator, and newlines.
     separator = f"|{secrets.token_hex(8)}|"
     layout = ",".join(f"{column}:{separator}" for column in columns)
-    return parsing.rows(_run(*_SQUEUE, *selection, f"--Format={layout}"), columns, separator)
+    return parsing.rows(_run(*command, *selection, f"--Format={layout}"), columns, separator)
 
 
 def _show(*what: str) -> str:
     return _run("scontrol", "--all", "--oneliner", "show", *what)
-
-
-def _update(**fields: str | int | None) -> None:
-    _run("scontrol", "update", *(f"{key}={new}" for key, new in fields.items() if new is not None))
 
 
 def _ranges(nodes: Collection[str]) -> str:
@@ -193,7 +213,7 @@ def _reading(command: str) -> Iterator[None]:
 
 def _run(*command: str) -> str:
     # A shell's SQUEUE_USERS or SINFO_PARTITION would hide part of the cluster from us.
-    hiding = ("SQUEUE_", "SINFO_", "SCONTROL_")
+    hiding = ("SQUEUE_", "SINFO_", "SCONTROL_", "SCANCEL_")
     environment = {name: value for name, value in os.environ.items() if not name.startswith(hiding)}
     try:
         done = subprocess.run(

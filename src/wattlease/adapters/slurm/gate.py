@@ -33,13 +33,14 @@ class ReservationGate:
         self._slurm = slurm
         self._log = log
 
-    def let_in(self, job: QueueEntry, hold: str, barred: set[str]) -> None:
+    def let_in(self, job: QueueEntry, hold: str, barred: set[str]) -> bool:
+        """False if Slurm refuses, as it does every change to a job of `scrontab`."""
         change = JobChange(reservation=hold)
         if barred or job.reservation:
             note = f"wattlease-was={quote(job.reservation)};{','.join(sorted(job.excluded))}"
             comment = f"{job.admin_comment} {note}".lstrip()
             change = JobChange(comment, reservation=hold, excluded=job.excluded | barred)
-        self._change(job, change, "admitted")
+        return self._change(job, change, "admitted")
 
     def take_back(self, job: QueueEntry, view: SlurmView) -> None:
         change = JobChange(reservation="")
@@ -50,23 +51,27 @@ class ReservationGate:
             change = JobChange(_without_note(job), None, reservation, _names(started[1]))
         self._change(job, change, "admission_withdrawn")
 
-    def send_home(self, view: SlurmView) -> None:
-        """Put jobs that have started back into their own reservations."""
+    def send_home(self, view: SlurmView) -> dict[str, JobChange]:
+        """Put jobs that have started back into their own reservations. Gives the changes."""
+        changes = {}
         for job in view.jobs:
             if not job.suspended and (asked := _ASKED.search(job.admin_comment)):
                 comment = f"{_without_note(job)} wattlease-excluded={asked[2]}".lstrip()
                 change = JobChange(comment, reservation=_home(asked, view) or None)
-                self._change(job, change, "admitted_job_started")
+                if self._change(job, change, "admitted_job_started"):
+                    changes[job.id] = change
+        return changes
 
-    def _change(self, job: QueueEntry, change: JobChange, event: str) -> None:
+    def _change(self, job: QueueEntry, change: JobChange, event: str) -> bool:
         try:
             self._slurm.change_job(job, change)
         except SlurmSilentError:
             raise
         except SlurmError as error:  # It may have just started, or been cancelled.
             self._log("admission_not_set", slurm_job=job.handle, why=str(error))
-        else:
-            self._log(event, slurm_job=job.handle)
+            return False
+        self._log(event, slurm_job=job.handle)
+        return True
 
 
 def _without_note(job: QueueEntry) -> str:

@@ -9,7 +9,7 @@ from wattlease.adapters.slurm.ports import ClusterApi, LogPort, QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError
-from wattlease.model.api import ExternalPause
+from wattlease.model.api import GRANT_LIFE_S, ExternalPause
 from wattlease.model.site import Site
 
 REFUSALS_PER_PASS = 5
@@ -37,6 +37,8 @@ class StartGrants:
         self._cluster = cluster
         self._log = log
         self._refused_at: dict[Question, float] = {}
+        self._granted_at: dict[str, float] = {}
+        """By handle, until the job must have been seen to start."""
         self._registering = False
         self.may_spare = True
         """False during an upgrade from a release whose questions lack `full_speed`."""
@@ -47,6 +49,9 @@ class StartGrants:
         Room under the ramp comes back within seconds, and room under a booking slowly.
         """
         self._registering = registering
+        self._granted_at = {
+            x: at for x, at in self._granted_at.items() if now - at < 2 * GRANT_LIFE_S
+        }
         recent = {each: at for each, at in self._refused_at.items() if 0 <= now - at < ASK_AGAIN_S}
         self._refused_at = {} if holding else recent
 
@@ -65,7 +70,7 @@ class StartGrants:
         pause = self._rules.surest_pause(job) if pausable else "never"
         if full_speed and not self.may_spare:  # It counts as more jobs that can be capped.
             servers = min(math.ceil(servers * self._uncapped_ratio(kinds)), len(site.servers))
-        for_s = job.limit_s + view.policy.overrun_s
+        for_s = view.policy.longest_run_s(job)
         return Question(spec.workload, servers, pause, for_s, shares, full_speed and self.may_spare)
 
     def is_worth_asking(self, question: Question, now: float) -> bool:
@@ -75,7 +80,48 @@ class StartGrants:
     def granted(self, job: QueueEntry, question: Question, now: float) -> bool:
         if granted := self.is_worth_asking(question, now) and self._ask(question, now):
             self._rules.granted(job, question.pause)
+            self._granted_at[job.handle] = now
         return granted
+
+    def was_granted(self, job: QueueEntry) -> bool:
+        return (
+            0 <= job.started_at + 1 - self._granted_at.get(job.handle, math.inf) <= GRANT_LIFE_S + 2
+        )
+
+    def may_start(self, job: QueueEntry, view: SlurmView) -> bool:
+        """For one that Slurm has given nodes, though it had no grant."""
+        shares = any(x.id != job.id and not set(x.nodes).isdisjoint(job.nodes) for x in view.jobs)
+        servers = sum(node in self._site.index_of for node in job.nodes)
+        question = self.question(job, job.nodes, servers, shares, view)
+        return question is None or self.granted(job, question, view.now)
+
+    def granted_nodes(self, job: QueueEntry, nodes: Collection[str], view: SlurmView) -> bool:
+        """Whether these nodes may be opened to this job, and to any other that Slurm puts there."""
+        shares = not view.free_at.keys().isdisjoint(nodes)
+        question = self._at_worst(nodes, math.inf, shares, True)
+        if question is None:
+            return True
+        if granted := self.is_worth_asking(question, view.now) and self._ask(question, view.now):
+            self._granted_at[job.handle] = view.now
+        return granted
+
+    def may_run_on(self, job: QueueEntry, for_s: float, view: SlurmView) -> bool:
+        """Whether a job that is running may do so for this long from now."""
+        question = self._at_worst(job.nodes, for_s, True, bool(why_unlendable(job, view)))
+        return question is None or self._ask(question, view.now)
+
+    def _at_worst(
+        self, nodes: Collection[str], for_s: float, shares: bool, full_speed: bool
+    ) -> Question | None:
+        site = self._site
+        kinds = [site.servers[site.index_of[name]].type for name in nodes if name in site.index_of]
+        workloads = [each for each in site.workloads if each.server_type in kinds]
+        if not workloads:
+            return None
+        hungriest = max(workloads, key=lambda workload: workload.busy_w).name
+        return Question(
+            hungriest, len(kinds), "never", for_s, shares, full_speed and self.may_spare
+        )
 
     def _ask(self, question: Question, now: float) -> bool:
         workload, servers, pause, for_s, shares, full_speed = question

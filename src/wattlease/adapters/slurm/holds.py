@@ -5,12 +5,13 @@ ends by itself. So with the adapter dead, jobs are held for each booked event an
 """
 
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from typing import NamedTuple
 
 from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, Slurm, SlurmReservation
 
 PLACE_PREFIX = f"{OUR_PREFIX}place-"
+STAIR_PREFIX = f"{OUR_PREFIX}stair-"
 LINGER_S = 120.0
 """How long a reservation outlasts its reason if nobody lifts it."""
 EARLY_S = 10.0
@@ -24,6 +25,18 @@ class HoldSpan(NamedTuple):
     until: float
 
 
+class Needed(NamedTuple):
+    """When the leader needs starts to be held."""
+
+    events: list[HoldSpan]
+    reserves: list[HoldSpan]
+    """In these an event may begin at any moment, but none has built up a backlog."""
+
+    @property
+    def spans(self) -> list[HoldSpan]:
+        return self.events + self.reserves
+
+
 class NodeHold(NamedTuple):
     """Nodes on which nothing may start by itself, if it could be running in the span."""
 
@@ -32,11 +45,15 @@ class NodeHold(NamedTuple):
 
 
 def is_hold(reservation: SlurmReservation) -> bool:
-    return reservation.ours and not is_place(reservation)
+    return reservation.ours and not (is_place(reservation) or is_stair(reservation))
 
 
 def is_place(reservation: SlurmReservation) -> bool:
     return reservation.name.startswith(PLACE_PREFIX)
+
+
+def is_stair(reservation: SlurmReservation) -> bool:
+    return reservation.name.startswith(STAIR_PREFIX)
 
 
 def bounded(spans: Iterable[HoldSpan]) -> list[HoldSpan]:
@@ -60,16 +77,26 @@ class Reserver:
         self._prefix = prefix
 
     def keep(
-        self, claims: list[NodeHold], made: list[SlurmReservation], now: float
+        self,
+        claims: list[NodeHold],
+        made: list[SlurmReservation],
+        now: float,
+        opened: Set[str] = frozenset(),
     ) -> list[SlurmReservation]:
-        """A reservation for each claim, and no other. New ones come before old ones go."""
+        """A reservation for each claim, and no other. New ones come before old ones go.
+
+        They leave out the nodes that are `opened`.
+        """
         spare = [reservation for reservation in made if reservation.ends_at > now]
         kept = []
         for claim in claims:
             found = next((each for each in spare if _begins(each, claim, now)), None)
+            claim = claim._replace(nodes=claim.nodes - opened)
+            if not claim.nodes:
+                continue
             if found is not None:
                 spare.remove(found)
-            kept.append(self._move_end(found, claim) if found else self._make(claim, now))
+            kept.append(self._mend(found, claim) if found else self._make(claim, now))
         for reservation in spare:
             self._slurm.lift(reservation)
             self._log("reservation_lifted", name=reservation.name)
@@ -83,7 +110,9 @@ class Reserver:
         self._log("reserved", name=name, nodes=len(claim.nodes), in_s=round(starts_at - now))
         return SlurmReservation(name, claim.nodes, starts_at, ends_at)
 
-    def _move_end(self, reservation: SlurmReservation, claim: NodeHold) -> SlurmReservation:
+    def _mend(self, reservation: SlurmReservation, claim: NodeHold) -> SlurmReservation:
+        if reservation.nodes != claim.nodes:
+            self._slurm.set_nodes(reservation, claim.nodes)
         ends_at = claim.span.until + LINGER_S
         if abs(ends_at - reservation.ends_at) > LINGER_S / 2:
             self._slurm.move_end(reservation, ends_at)
@@ -92,4 +121,4 @@ class Reserver:
 
 def _begins(reservation: SlurmReservation, claim: NodeHold, now: float) -> bool:
     early_s = max(claim.span.since, now) - max(reservation.starts_at, now)
-    return 0 <= early_s <= 2 * EARLY_S and reservation.nodes == claim.nodes
+    return 0 <= early_s <= 2 * EARLY_S and reservation.nodes <= claim.nodes

@@ -8,7 +8,14 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from wattlease.adapters.slurm.ports import JobStep, Policy, QueueEntry, SlurmNode, SlurmReservation
+from wattlease.adapters.slurm.ports import (
+    YEAR_MIN,
+    JobStep,
+    Policy,
+    QueueEntry,
+    SlurmNode,
+    SlurmReservation,
+)
 from wattlease.config.sitefile.hosts import expand
 
 JOB_COLUMNS = (
@@ -72,7 +79,7 @@ def job(row: dict[str, str]) -> QueueEntry:
         state=row["State"],
         reason=row["Reason"],
         nodes=tuple(expand(row["NodeList"])) if row["NodeList"] else (),
-        node_count=int(row["NumNodes"].partition("-")[0]),
+        node_count=max(int(row["NumNodes"].partition("-")[0]), 1),  # `--nodelist=` gives 0.
         most_nodes=_number(row["MaxNodes"]),
         cpus=_number(row["NumCPUs"]),
         exclusive=_is_exclusive(row),
@@ -94,7 +101,17 @@ def job(row: dict[str, str]) -> QueueEntry:
         comment=row["Comment"],
         admin_comment=row["admin_comment"],
         submitted_at=_time(row["SubmitTime"]),
+        oversubscribes=row["OverSubscribe"] == "YES",
     )
+
+
+def any_job(row: dict[str, str]) -> QueueEntry:
+    """One odd record must not hide the others."""
+    try:
+        return job(row)
+    except ValueError as error:
+        id, nodes = str(int(row["JobID"])), tuple(sorted(node_set(row["NodeList"])))
+        return QueueEntry(id, id, row["State"], "Unreadable", nodes, unreadable=str(error))
 
 
 def next_tasks(job: QueueEntry) -> list[QueueEntry]:
@@ -121,6 +138,17 @@ def node(line: str) -> SlurmNode:
     return SlurmNode(
         name, partition, up, cpus, idle_cpus, frozenset(features.split(",")), _gres(gres)
     )
+
+
+def named_nodes(partitions: str) -> list[SlurmNode]:
+    """All that `scontrol show partition` names, each idle and of its partition's mean size."""
+    nodes = []
+    found = re.findall(r"PartitionName=(\S+) .* Nodes=(\S+) .* TotalCPUs=(\d+)", partitions)
+    for partition, ranges, total in found:
+        names = sorted(node_set(ranges))
+        cpus = math.ceil(int(total) / max(len(names), 1))
+        nodes += [SlurmNode(name, partition, True, cpus, cpus, hidden=True) for name in names]
+    return nodes
 
 
 def reservations(output: str) -> list[SlurmReservation]:
@@ -174,7 +202,10 @@ def enforces_budgets(config: str) -> bool:
 
 def policy(config: str, partitions: str, associations: str) -> Policy:
     """From `scontrol show`. Give `assoc_mgr`'s records only if budgets are enforced."""
-    over = [_setting(config, "OverTimeLimit"), *re.findall(r"\bOverTimeLimit=(\w+)", partitions)]
+    overtime_s = _overrun_s(_setting(config, "OverTimeLimit"))
+    own = re.findall(r"PartitionName=(\S+) .*\bOverTimeLimit=(\d+|UNLIMITED)", partitions)
+    own_overtime_s = {name: _overrun_s(minutes) for name, minutes in own}
+    sharing = re.findall(r"PartitionName=(\S+) .*\bOverSubscribe=(FORCE|YES):(\d+)", partitions)
     dying_s = LIMIT_CHECK_S + _number(_setting(config, "KillWait"))
     budgets = "\n".join(filter(_BUDGET.search, associations.splitlines()))
     qos = frozenset(re.findall(r"^QOS=(\S+)\(\d+\)", budgets, re.MULTILINE))
@@ -189,7 +220,16 @@ def policy(config: str, partitions: str, associations: str) -> Policy:
         suspends=bool(re.search(r"^PreemptMode\s*= \S*GANG", config, re.MULTILINE)),
         tiers={name: int(tier) for name, tier in tiers},
         preemptible_partitions=frozenset(giving_way * (preempts_by(config) == "partition_prio")),
-        overrun_s=max(map(_overrun_s, over)) + dying_s + _start_delay_s(config, partitions),
+        overrun_s=max([overtime_s, *own_overtime_s.values()])
+        + dying_s
+        + _start_delay_s(config, partitions),
+        has_our_prolog=bool(
+            re.search(r"^PrologSlurmctld\S*\s*= .*wattlease", config, re.MULTILINE)
+        ),
+        overtime_s=overtime_s,
+        partition_overtime_s=own_overtime_s,
+        jobs_per_cpu={name: int(count) for name, how, count in sharing if how == "FORCE"},
+        jobs_per_cpu_if_asked={name: int(count) for name, how, count in sharing if how == "YES"},
         reservation_overrun_s=_overrun_s(_setting(config, "ResvOverRun")),
         budgeted_qos=qos,
         budgeted_partitions=frozenset(name for name, its in partition_qos if its in qos),
@@ -230,6 +270,7 @@ def _reservation(line: str) -> SlurmReservation:
         ends_at=float(found[3]),
         flags=frozenset(flag.partition("=")[0] for flag in found[5].split(",")),
         whole_nodes="CoreIDs=" not in line,
+        licences=bool(re.search(r" Licenses=(?!\(null\))\S", line)),
     )
 
 
@@ -281,4 +322,5 @@ def _minutes(limit: str) -> int | None:
     if found is None:
         raise ValueError(f"{limit!r} is no time limit")
     days, hours, minutes = (int(part or 0) for part in found.groups())
-    return (days * 24 + hours) * 60 + minutes
+    total_min = (days * 24 + hours) * 60 + minutes
+    return total_min if total_min < YEAR_MIN else None

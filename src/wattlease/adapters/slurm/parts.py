@@ -1,6 +1,6 @@
 """Slurm's running jobs, as the cluster is told of them: one job for each server."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
@@ -28,17 +28,14 @@ def parts_of(
     jobs: list[QueueEntry], spared: Collection[str], site: Site, rules: JobRules
 ) -> Iterator[JobPart]:
     """`spared` has the ids of the jobs that must not be slowed."""
-    tenants = Counter(node for job in jobs for node in job.nodes)
     for unit in _tied(jobs):
         pauses = {
             "never" if job.suspended or job.id in spared else rules.pause(job) for job in unit
         }
-        shared = any(tenants[node] > 1 for job in unit for node in job.nodes)
-        allowed = rules.may_slice and "never" not in pauses and len(unit) <= MOST_TIED
-        if allowed and (shared or "slice" in pauses):
+        if "never" not in pauses and len(unit) <= MOST_TIED:
             yield from _sliced_together(unit, site, rules)
         else:
-            yield from _one_by_one(unit, tenants, spared, site, rules)
+            yield from _one_by_one(unit, spared, site, rules)
 
 
 def _tied(jobs: list[QueueEntry]) -> Iterator[list[QueueEntry]]:
@@ -76,22 +73,17 @@ def _groups(nodes: Iterable[str], site: Site) -> Iterator[tuple[str, tuple[str, 
 
 
 def _one_by_one(
-    unit: list[QueueEntry],
-    tenants: Counter[str],
-    spared: Collection[str],
-    site: Site,
-    rules: JobRules,
+    unit: list[QueueEntry], spared: Collection[str], site: Site, rules: JobRules
 ) -> Iterator[JobPart]:
-    """A shared server goes to the job that came first, and is only capped: a freeze of that job
-    would not idle it. Nor is any job sliced, since those that it is tied to would wait for it."""
+    """A shared server goes to the job that came first.
+
+    No job is sliced, since those that it is tied to would wait for it.
+    """
     taken: set[str] = set()
     for job in unit:
-        alone = all(tenants[node] == 1 for node in job.nodes)
-        freezes = rules.pause(job) == "freeze" and alone and not (job.suspended or job.id in spared)
         for server_type, servers in _groups((x for x in job.nodes if x not in taken), site):
             if spec := rules.spec(job, server_type, len(servers)):
-                spec = replace(spec, least_run=None, longest_stall_s=None)
-                spec = replace(spec, pause="freeze" if freezes else "never")
+                spec = replace(spec, pause="never", least_run=None, longest_stall_s=None)
                 yield JobPart(servers, replace(spec, full_speed=job.id in spared))
         taken.update(job.nodes)
 

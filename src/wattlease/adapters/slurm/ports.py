@@ -12,6 +12,10 @@ from wattlease.model.jobs import JobSpec
 from wattlease.model.views import Holds, JobView, Page, Reservation, Status
 
 OUR_PREFIX = "wattlease-"
+YEAR_MIN = 365 * 24 * 60
+"""Slurm gives this limit to some jobs that have none, and squeue prints no higher one."""
+LEAST_OVERTIME_S = 300.0
+"""What Slurm must let a job run past its limit, if we are to slow it. A takeover needs seconds."""
 
 
 class SlurmError(Exception):
@@ -57,6 +61,10 @@ class QueueEntry(Struct, frozen=True):
     comment: str = ""
     admin_comment: str = ""
     submitted_at: float = 0.0
+    oversubscribes: bool = False
+    """It was submitted with `--oversubscribe`."""
+    unreadable: str = ""
+    """What was not understood of its record. It then has only its ids, state and nodes."""
 
     @property
     def whole(self) -> str:
@@ -77,12 +85,17 @@ class QueueEntry(Struct, frozen=True):
         return self.state in ("SUSPENDED", "STOPPED")
 
     @property
+    def ending(self) -> bool:
+        """It has ended or been told to, and `nodes` are those that it has yet to leave."""
+        return self.state == "COMPLETING"
+
+    @property
     def shape(self) -> Hashable:
         """Waiting jobs of one shape fare alike."""
         size = self.node_count, self.most_nodes, self.cpus, self.memory, self.limit_min
         where = self.partitions, self.reservation, self.required, self.excluded
         whose = self.user, self.qos, self.comment, self.het_id
-        return size, where, whose, self.exclusive, self.features, self.gres
+        return size, where, whose, self.exclusive, self.oversubscribes, self.features, self.gres
 
 
 class JobStep(Struct, frozen=True):
@@ -90,8 +103,17 @@ class JobStep(Struct, frozen=True):
 
     job: str
     name: str
+    """Such as `3`, or `3+1` for a component of a heterogeneous step."""
     limit_min: int
     started_at: float
+
+    @property
+    def number(self) -> str:
+        return self.name.partition("+")[0]
+
+    @property
+    def component(self) -> int:
+        return int(self.name.partition("+")[2] or 0)
 
 
 class SlurmNode(Struct, frozen=True):
@@ -104,6 +126,8 @@ class SlurmNode(Struct, frozen=True):
     idle_cpus: int = 1
     features: frozenset[str] = frozenset()
     gres: frozenset[str] = frozenset()
+    hidden: bool = False
+    """Only its partition names it, as with a sleeping cloud node. It may have any feature."""
 
 
 class SlurmReservation(Struct, frozen=True):
@@ -113,6 +137,7 @@ class SlurmReservation(Struct, frozen=True):
     ends_at: float
     flags: frozenset[str] = frozenset()
     whole_nodes: bool = True
+    licences: bool = False
 
     @property
     def ours(self) -> bool:
@@ -131,6 +156,14 @@ class Policy(Struct, frozen=True):
     overrun_s: float = 0.0
     """How long a job's processes can outlast its limit, counted from when it gets its nodes."""
     reservation_overrun_s: float = 0.0
+    overtime_s: float = 0.0
+    partition_overtime_s: dict[str, float] = field(default_factory=dict)
+    """`OverTimeLimit`: the cluster's, and that of each partition which has its own."""
+    has_our_prolog: bool = False
+    jobs_per_cpu: dict[str, int] = field(default_factory=dict)
+    """For the partitions that have `OverSubscribe=FORCE`."""
+    jobs_per_cpu_if_asked: dict[str, int] = field(default_factory=dict)
+    """For those that have `OverSubscribe=YES`."""
     budgeted_qos: frozenset[str] = frozenset()
     budgeted_partitions: frozenset[str] = frozenset()
     budgeted_accounts: frozenset[str] = frozenset()
@@ -149,6 +182,23 @@ class Policy(Struct, frozen=True):
     @property
     def longest_grace_s(self) -> float:
         return max([0.0, *self.partition_grace_s.values(), *self.qos_grace_s.values()])
+
+    def overtime_of(self, job: QueueEntry) -> float:
+        own = (self.partition_overtime_s.get(name, self.overtime_s) for name in job.partitions)
+        return min(own, default=self.overtime_s)
+
+    def sharing(self, job: QueueEntry, partition: str) -> int:
+        """How many jobs Slurm would put on one CPU there, this one among them."""
+        asked = self.jobs_per_cpu_if_asked.get(partition, 1) if job.oversubscribes else 1
+        return 1 if job.exclusive else self.jobs_per_cpu.get(partition, asked)
+
+    def stretch(self, job: QueueEntry) -> int:
+        """With `GANG`, jobs that share a CPU take turns, and only a job's own turns count."""
+        return max(self.sharing(job, x) for x in job.partitions or ("",)) if self.suspends else 1
+
+    def longest_run_s(self, job: QueueEntry) -> float:
+        """From its start until its processes have gone, unless we slow it."""
+        return job.limit_s * self.stretch(job) + self.overrun_s
 
     def has_grace(self, job: QueueEntry) -> bool:
         return job.qos in self.qos_grace_s or any(
@@ -187,9 +237,6 @@ class Slurm(Protocol):
 
     def placed(self) -> list[QueueEntry]: ...
 
-    def whole_job(self, id: str) -> list[QueueEntry]:
-        """Its part of `placed`, with its other components, for far less of slurmctld's time."""
-
     def pending(self) -> list[QueueEntry]:
         """Of an array, only the tasks that are next."""
 
@@ -198,9 +245,11 @@ class Slurm(Protocol):
 
     def steps(self) -> list[JobStep]: ...
 
-    def steps_of(self, job: QueueEntry) -> list[JobStep]: ...
-
     def nodes(self) -> list[SlurmNode]: ...
+
+    def node_comments(self) -> dict[str, str]: ...
+
+    def comment_node(self, node: str, comment: str) -> None: ...
 
     def reservations(self) -> list[SlurmReservation]: ...
 
@@ -211,11 +260,20 @@ class Slurm(Protocol):
 
     def move_end(self, reservation: SlurmReservation, ends_at: float) -> None: ...
 
+    def set_nodes(self, reservation: SlurmReservation, nodes: Collection[str]) -> None: ...
+
     def lift(self, reservation: SlurmReservation) -> None: ...
 
     def change_job(self, job: QueueEntry, change: JobChange) -> None: ...
 
-    def limit_step(self, step: JobStep, limit_min: int) -> None: ...
+    def limit_step(self, step: JobStep, limit_min: int) -> None:
+        """Of a heterogeneous step, this reaches only the first component."""
+
+    def unlimit_steps(self, job: QueueEntry) -> None:
+        """Take the limit off every step of the job, and off each of their components."""
+
+    def end_step(self, step: JobStep, limit_min: int) -> None:
+        """Give it back a limit that it has reached."""
 
 
 class ClusterApi(Protocol):

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from wattlease.adapters.slurm.parts import JobPart, parts_of
 from wattlease.adapters.slurm.ports import ClusterApi, LogPort, QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
+from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError
 from wattlease.client.paging import collect
 from wattlease.model.jobs import JobSpec
@@ -24,14 +25,12 @@ CHANGES_PER_PASS = 200
 class Registered(NamedTuple):
     """What a grant has to know of the cluster's list."""
 
-    freezable: set[str]
-    """The servers of the jobs that the cluster counts on being able to freeze or slice."""
+    sliceable: set[str]
+    """The servers of the jobs that the cluster counts on being able to slice."""
     blocked: set[str]
     """Servers that an old registration still holds, so that a new job could not be registered."""
     sound: bool
     """The last pass was not turned away."""
-    frozen: set[str]
-    """Those of `freezable` that a pause leaves idle."""
 
 
 def slurm_jobs(
@@ -68,10 +67,9 @@ class Registry:
 
     def registered(self) -> Registered:
         parts = [part for part in self._registered.values() if part.spec.pause != "never"]
-        frozen = {x for part in parts if part.spec.pause == "freeze" for x in part.servers}
-        freezable = {server for part in parts for server in part.servers}
+        sliceable = {server for part in parts for server in part.servers}
         sound = bool(self._reread_at) and "invalid" not in self._refused.values()
-        return Registered(freezable, self._emptied.union(self._stopping or ()), sound, frozen)
+        return Registered(sliceable, self._emptied.union(self._stopping or ()), sound)
 
     def unregistered(self, busy: Iterable[str]) -> set[str]:
         """Empty until the cluster's list has been read."""
@@ -81,25 +79,26 @@ class Registry:
 
     def update(
         self,
-        jobs: list[QueueEntry],
+        view: SlurmView,
+        untried: Collection[str],
         spared: Collection[str],
         starting: Collection[str],
         holding: bool,
         hold_at: float,
-        now: float,
     ) -> None:
-        """`spared` has the ids of the jobs that must not be slowed.
+        """`spared` has the ids of the jobs that must not be slowed, and `untried` must wait.
 
         An event counts on those that are still running at `hold_at`, and on the grants of those
         whose handles are in `starting`.
         """
+        now, jobs = view.now, [job for job in view.jobs if job.id not in untried]
         try:
             if not 0 < self._reread_at - now <= REREAD_S:
                 self._reread(self._wanted(jobs, spared), now)
-            reaching = [job for job in jobs if job.ends_at > hold_at]
+            reaching = [job for job in view.jobs if job.ends_at > hold_at]
             self._rules.count_on(reaching, self._specs(), starting)
             wanted, by_id = self._wanted(jobs, spared), {job.id: job for job in jobs}
-            unchanging = jobs if holding else []
+            unchanging = view.ending + (view.jobs if holding else self._tied_to_ending(view))
             self._let_go(wanted, {job.id: job.nodes for job in unchanging}, spared)
             if self._stopping != set():
                 stopping = slurm_jobs(self._cluster, "stopping")
@@ -108,6 +107,13 @@ class Registry:
         except ApiError:
             self._reread_at = 0.0  # A change may have been made although it got no answer.
             raise
+
+    def _tied_to_ending(self, view: SlurmView) -> list[QueueEntry]:
+        """A job that is told to end draws power until it has gone, so its part stays as it is."""
+        ending = {job.id for job in view.ending}
+        named = (job_ids(part.spec.external or "") for part in self._registered.values())
+        tied = {id for ids in named if not ending.isdisjoint(ids) for id in ids}
+        return [job for job in view.jobs if job.id in tied]
 
     def _wanted(
         self, jobs: list[QueueEntry], spared: Collection[str]

@@ -115,16 +115,13 @@ class JobRules:
         )
 
     def pause(self, job: QueueEntry) -> ExternalPause:
-        pause = self._rule(job).pause or DEFAULT_PAUSE
-        return "never" if pause == "slice" and not self.may_slice else pause
+        return (self._rule(job).pause or DEFAULT_PAUSE) if self.may_slice else "never"
 
     def surest_pause(self, job: QueueEntry) -> ExternalPause:
         """What it will allow at least, in whichever of its partitions it starts."""
         if job.het_id:  # Another component may forbid slices, or have this one sliced with it.
             return "never"
         options = [msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions]
-        if all(self.pause(option) == "freeze" for option in options):
-            return "freeze"
         return "slice" if all(map(self._takes_slices, options)) else "never"
 
     def granted(self, job: QueueEntry, pause: ExternalPause) -> None:
@@ -178,11 +175,12 @@ class JobRules:
         for partition in job.partitions[:1]:
             rule = rule.under(settings.partitions.get(partition, Rule()))
         rule = rule.under(settings.qos.get(job.qos, Rule()))
-        if self.complaint(job):
-            return rule
-        most = max(rule.weight or 1.0, settings.max_comment_weight or 0.0)
-        rule = rule.under(self._comment(job))
-        return rule.under(Rule(weight=min(rule.weight or 1.0, most)))
+        if not self.complaint(job):
+            most = max(rule.weight or 1.0, settings.max_comment_weight or 0.0)
+            rule = rule.under(self._comment(job))
+            rule = rule.under(Rule(weight=min(rule.weight or 1.0, most)))
+        # Slurm may tell any job to end, and a frozen one could not save before it was killed.
+        return rule.under(Rule(pause="slice")) if rule.pause == "freeze" else rule
 
     def _comment(self, job: QueueEntry) -> Rule:
         rule = read_comment(job.comment) if self._settings.comments else Rule()

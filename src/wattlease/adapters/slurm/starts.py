@@ -11,15 +11,19 @@ from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import (
     LINGER_S,
     PLACE_PREFIX,
+    STAIR_PREFIX,
     HoldSpan,
+    Needed,
     NodeHold,
     Reserver,
     bounded,
     is_hold,
     is_place,
+    is_stair,
 )
 from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, QueueEntry, Slurm, SlurmReservation
 from wattlease.adapters.slurm.registry import Registered
+from wattlease.adapters.slurm.stairs import stairs
 from wattlease.adapters.slurm.suspension import Suspensions
 from wattlease.adapters.slurm.turns import Turns
 from wattlease.adapters.slurm.view import SlurmView
@@ -46,7 +50,7 @@ class BacklogRelease:
         self._until, self._let_in = now + LINGER_S, 0
 
     def resume(self, holds: list[SlurmReservation], now: float) -> None:
-        """A restarted adapter takes over a hold that is in force."""
+        """A new adapter takes over a hold that is in force, or is ending in steps."""
         if self._until is None:
             self._until = now + LINGER_S * any(hold.in_force(now) for hold in holds)
 
@@ -68,8 +72,13 @@ class Starts:
     ) -> None:
         self._site = site
         self._slurm = slurm
+        self._log = log
         self._holds = Reserver(slurm, log, OUR_PREFIX)
         self._places = Reserver(slurm, log, PLACE_PREFIX)
+        self._stairs = Reserver(slurm, log, STAIR_PREFIX)
+        self._needed = Needed([], [])
+        self._servers: frozenset[str] = frozenset()
+        self._opened: set[str] = set()
         self._gate = gate
         self._grants = grants
         self._turns = Turns()
@@ -77,6 +86,8 @@ class Starts:
         self._reader = ThreadPoolExecutor(1, thread_name_prefix="queue")
         self._reading: Future[list[QueueEntry]] | None = None
         self.in_event = False
+        """An event is near or in force, or a reserve is armed."""
+        self._shedding = False
         self.next_at = math.inf
         """When the first span that an event needs begins."""
         self._suspensions: Suspensions
@@ -88,15 +99,26 @@ class Starts:
         """The handles of the jobs that have been given nodes."""
         return self._turns.open.keys()
 
-    def hold(self, spans: list[HoldSpan], view: SlurmView) -> list[SlurmReservation]:
-        now, made = view.now, list(filter(is_hold, view.reservations))
+    def close_nodes(self, view: SlurmView) -> None:
+        """With no answer from the leader the holds stay as they are, but no node stays open."""
+        if self._opened:
+            self._hold(self._needed, set(), view)
+
+    def hold(self, needed: Needed, view: SlurmView) -> list[SlurmReservation]:
+        started = {job.handle for job in view.jobs}
+        return self._hold(needed, self._turns.opened_nodes(started, view.now), view)
+
+    def _hold(self, needed: Needed, opened: set[str], view: SlurmView) -> list[SlurmReservation]:
+        now, made, spans = view.now, list(filter(is_hold, view.reservations)), needed.spans
+        steps, self._needed = list(filter(is_stair, view.reservations)), needed
         in_event = any(span.since <= now for span in spans)
+        self._shedding = any(span.since <= now for span in needed.events)
         self.next_at = min(spans).since - view.policy.overrun_s if spans else math.inf
         if in_event != self.in_event:
             self.in_event = in_event
             self._turns.forget_refusals()
-        self._backlog.resume(made, now)
-        if in_event:
+        self._backlog.resume(made + steps, now)
+        if self._shedding:
             self._backlog.begin(now)
         # A job outlasts its limit, and one that is preempted runs on for its grace time.
         early_s = view.policy.overrun_s + view.policy.longest_grace_s
@@ -104,8 +126,13 @@ class Starts:
         padded += [HoldSpan(now, now)] * self._backlog.waits(now)
         self._suspensions = Suspensions(view, spans)
         padded += self._suspensions.holds()
-        nodes = self._servers() if padded else frozenset()
-        return self._holds.keep([NodeHold(nodes, span) for span in bounded(padded)], made, now)
+        nodes = self._servers = self._read_servers() if padded else frozenset()
+        claims = [NodeHold(nodes, span) for span in bounded(padded)]
+        self._opened |= opened
+        holds = self._holds.keep(claims, made, now, opened)
+        self._stairs.keep(stairs(claims, self._site), steps, now, opened)
+        self._opened = opened
+        return holds
 
     def admit(self, holds: list[SlurmReservation], registered: Registered, view: SlurmView) -> None:
         if 0 <= view.now - self._idle_at < IDLE_S and not holds and self._reading is None:
@@ -124,6 +151,7 @@ class Starts:
         admission = QueueAdmission(
             view,
             holds,
+            self._servers,
             self._slurm,
             registered,
             holding,
@@ -132,10 +160,11 @@ class Starts:
             self._turns,
             self._grants,
             self._gate,
+            self._log,
         )
         admission.walk(pending if holds else [])
         self._places.keep(admission.places, list(filter(is_place, view.reservations)), now)
-        if not (self.in_event or let_in or self._turns.open or admission.refused):
+        if not (self._shedding or let_in or self._turns.open or admission.refused):
             self._backlog.end()
         self._idle_at = -math.inf if holds or let_in else now
 
@@ -145,9 +174,9 @@ class Starts:
         if not wait([reading], QUEUE_WAIT_S).done:
             return None
         self._reading = None
-        started = {job.handle for job in view.jobs}
+        started = {job.handle for job in view.jobs + view.waiting}
         return [job for job in reading.result() if job.handle not in started]
 
-    def _servers(self) -> frozenset[str]:
+    def _read_servers(self) -> frozenset[str]:
         names = (node.name for node in self._slurm.nodes())
         return frozenset(name for name in names if name in self._site.index_of)

@@ -7,6 +7,7 @@ import math
 from bisect import bisect_left
 
 from wattlease.adapters.slurm.holds import HoldSpan
+from wattlease.adapters.slurm.notes import allowed_end
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.view import SlurmView
 
@@ -17,7 +18,6 @@ class Suspensions:
     def __init__(self, view: SlurmView, spans: list[HoldSpan]) -> None:
         self._view = view
         begins = sorted(span.since for span in spans if span.since > view.now)
-        self._first_at = min(spans).since if spans else math.inf
         self._spare_s = [
             (job, spare_s)
             for job in filter(view.policy.may_be_suspended, view.jobs if begins else ())
@@ -45,16 +45,11 @@ class Suspensions:
             if job.limit_s >= spare_s and policy.may_preempt(job, victim)
         ]
 
-    def is_over_in_time(self, job: QueueEntry) -> bool:
-        """Whether, if it starts now, its victims have their nodes back before any event."""
-        view = self._view
-        return view.now + job.limit_s + view.policy.overrun_s < self._first_at
-
     def _spare(self, job: QueueEntry, begins: list[float]) -> float:
         """The longest limit of a job that may suspend it. Slurm shows no end for one that is so."""
         if job.suspended:
             return 0.0 if job.limit_min else math.inf
         overrun_s = self._view.policy.overrun_s
-        end = self._view.end_unless_slowed(job) + overrun_s
+        end = allowed_end(job) + overrun_s
         following = bisect_left(begins, end)
         return max(begins[following] - end - overrun_s, 0) if following < len(begins) else math.inf

@@ -2,13 +2,14 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Container, Set
-from dataclasses import dataclass
+from collections.abc import Callable, Container, Mapping, Set
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 
-from wattlease.adapters.slurm import loans
-from wattlease.adapters.slurm.holds import HoldSpan
-from wattlease.adapters.slurm.ports import JobStep, Policy, QueueEntry, SlurmReservation
+from msgspec import structs
+
+from wattlease.adapters.slurm.notes import allowed_end
+from wattlease.adapters.slurm.ports import JobChange, JobStep, Policy, QueueEntry, SlurmReservation
 from wattlease.model.api import Occupied
 
 LEFT_BITS = 7
@@ -22,6 +23,17 @@ class SlurmView:
     steps: list[JobStep]
     reservations: list[SlurmReservation]
     policy: Policy
+    ending: list[QueueEntry] = field(default_factory=list)
+    """Those that are on their way out. They are not in `jobs`."""
+    waiting: list[QueueEntry] = field(default_factory=list)
+    """Nor are those that have their nodes, and that our prolog keeps from starting."""
+
+    def after(self, changes: Mapping[str, JobChange]) -> "SlurmView":
+        """So that a later change in this pass keeps the notes that these have written."""
+        if not changes:
+            return self
+        jobs = [_after(job, changes[job.id]) if job.id in changes else job for job in self.jobs]
+        return replace(self, jobs=jobs)
 
     @cached_property
     def reservation_named(self) -> dict[str, SlurmReservation]:
@@ -34,18 +46,14 @@ class SlurmView:
 
     def occupancy(self, servers: Container[str]) -> list[Occupied]:
         groups: dict[float | None, list[str]] = defaultdict(list)
-        for node, free_at in _last_by_node(self.jobs, self.end_unless_slowed).items():
+        leaving = _last_by_node(self.ending, lambda _: self.now)
+        for node, free_at in (leaving | _last_by_node(self.jobs, self._last_end)).items():
             if node in servers:
                 groups[_rounded(max(free_at - self.now, 0) + self.policy.overrun_s)].append(node)
         return [Occupied(tuple(nodes), left_s) for left_s, nodes in groups.items()]
 
-    def end_unless_slowed(self, job: QueueEntry) -> float:
-        """If a loan for events to come were taken back now. The leader allows for those itself."""
-        loan, lent_min = loans.loan_of(job), loans.lent_min(job)
-        if loan is None or not loan.early:
-            return job.ends_at
-        own = HoldSpan(job.started_at, job.ends_at - 60 * lent_min)
-        return min(max(own.until, loan.warned_end(own, self.now)), job.ends_at)
+    def _last_end(self, job: QueueEntry) -> float:
+        return self.now + max(allowed_end(job) - self.now, 0) * self.policy.stretch(job)
 
     def evicted_at(self, job: QueueEntry) -> float:
         """When the end of its reservation kills it."""
@@ -63,6 +71,12 @@ class SlurmView:
         """Their ids, and those of the other components of any heterogeneous job among them."""
         wholes = {job.whole for job in jobs}
         return {job.id for job in self.jobs if job.whole in wholes}
+
+
+def _after(job: QueueEntry, change: JobChange) -> QueueEntry:
+    comment = job.admin_comment if change.admin_comment is None else change.admin_comment
+    reservation = job.reservation if change.reservation is None else change.reservation
+    return structs.replace(job, admin_comment=comment, reservation=reservation)
 
 
 def _last_by_node(jobs: list[QueueEntry], end: Callable[[QueueEntry], float]) -> dict[str, float]:

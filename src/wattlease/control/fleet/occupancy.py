@@ -60,12 +60,6 @@ class Occupancy:
         poll_s = self._inventory.scheduler_poll_s
         return poll_s is not None and now - self._reported_at > MISSED_POLLS * poll_s + POLL_SLACK_S
 
-    def scheduler_lost(self, now: LeaseTime) -> bool:
-        """Silent, and not only because this leader is new."""
-        poll_s = self._inventory.scheduler_poll_s or 0.0
-        led_s = now - self._fleet.since
-        return self.scheduler_silent(now) and led_s > MISSED_POLLS * poll_s + POLL_SLACK_S
-
     def unlent_until(self, now: LeaseTime) -> LeaseTime:
         """Until when a job may run whose time limit nobody could move, were we to slow it."""
         if not self.scheduler_silent(now):

@@ -1,0 +1,149 @@
+"""The active adapter's pass over both sides."""
+
+import math
+from contextlib import suppress
+
+from wattlease.adapters.slurm.faults import Faults
+from wattlease.adapters.slurm.gate import ReservationGate
+from wattlease.adapters.slurm.grants import StartGrants
+from wattlease.adapters.slurm.holds import HoldSpan, Needed
+from wattlease.adapters.slurm.limits import TimeLimits
+from wattlease.adapters.slurm.lost_time import LostTime, event_in_force, event_spans
+from wattlease.adapters.slurm.permits import Permits, is_kept_waiting
+from wattlease.adapters.slurm.ports import ClusterApi, Policy, QueueEntry, Slurm, SlurmError
+from wattlease.adapters.slurm.raises import judge_raises
+from wattlease.adapters.slurm.registry import Registry, slurm_jobs
+from wattlease.adapters.slurm.rules import JobRules, SlurmSettings
+from wattlease.adapters.slurm.starts import Starts
+from wattlease.adapters.slurm.view import SlurmView
+from wattlease.model.site import Site
+from wattlease.model.views import Status
+
+POLICY_S = 60.0
+SLICES_FROM_FORMAT = 3
+BOUNDS_FROM_FORMAT = 4
+
+
+class ActiveAdapter:
+    def __init__(
+        self,
+        site: Site,
+        settings: SlurmSettings,
+        slurm: Slurm,
+        cluster: ClusterApi,
+        faults: Faults,
+        settled_at: float,
+        now: float,
+    ) -> None:
+        """Earlier adapters have lent all the time that was lost before `settled_at`."""
+        rules = self._rules = JobRules(site, settings)
+        log = self._log = faults.log
+        self._site = site
+        self._slurm = slurm
+        self._cluster = cluster
+        self._faults = faults
+        self._registry = Registry(site, rules, cluster, log)
+        self._gate = ReservationGate(slurm, log)
+        self._grants = StartGrants(site, rules, cluster, log)
+        self._starts = Starts(site, slurm, self._gate, self._grants, log)
+        self._permits = Permits(slurm, self._grants, log)
+        self._lost = LostTime(settled_at, settings.poll_s)
+        self._limits = TimeLimits(slurm, self._lost, log)
+        self._policy: tuple[float, Policy] | None = None
+        self.heard_at = now
+        """When a leader last took a report."""
+
+    @property
+    def settled_at(self) -> float:
+        return self._lost.settled_at
+
+    def step(self, now: float) -> None:
+        view = None
+        with self._faults.trying("read_slurm", now):
+            view = self._look(now)
+        if view is None:
+            self._faults.report(self._cluster, self._site, now)
+        else:
+            self._follow(view)
+
+    def _look(self, now: float) -> SlurmView:
+        slurm = self._slurm
+        if self._policy is None or not 0 <= now - self._policy[0] < POLICY_S:
+            self._policy = now, slurm.policy()
+        placed = slurm.placed()
+        ending = [job for job in placed if job.ending]
+        waiting = [job for job in placed if is_kept_waiting(job, now)]
+        jobs = [job for job in placed if not (job.ending or is_kept_waiting(job, now))]
+        steps, reservations = slurm.steps(), slurm.reservations()
+        return SlurmView(now, jobs, steps, reservations, self._policy[1], ending, waiting)
+
+    def _follow(self, view: SlurmView) -> None:
+        now, trying, ours = view.now, self._faults.trying, view.on(self._site.index_of.keys())
+        needed = holds = status = None
+        raises: dict[str, bool] = {}
+        with trying("read_jobs", now):
+            if odd := next((job for job in ours if job.unreadable), None):
+                raise SlurmError(f"cannot read job {odd.id}: {odd.unreadable}")
+        with trying("send_home", now):
+            view = view.after(self._gate.send_home(view))
+        with trying("report", now):
+            needed = self._report(view)
+        if needed is None:
+            with suppress(SlurmError):  # The next pass tries again.
+                self._starts.close_nodes(view)
+        else:
+            with trying("hold_starts", now):
+                holds = self._starts.hold(needed, view)
+            with trying("permit_starts", now):
+                view = view.after(self._permits.give(view, ours, needed.spans))
+            with trying("judge_raises", now):
+                raises = judge_raises(view, ours, needed.spans, self._grants, self._log)
+        ours = view.on(self._site.index_of.keys())
+        with trying("read_status", now):
+            status = self._watch(view, ours)
+        with trying("extend_limits", now):
+            if status is None:
+                self._lost.guess(view, ours)
+            if self._limits.update(view, ours, raises, status is not None) and needed:
+                self._report(view)  # A hundred loans take long enough to be taken for silence.
+        if status is None:
+            return
+        in_use = status.versions.format if status.versions else math.inf
+        self._rules.may_slice = in_use >= SLICES_FROM_FORMAT
+        self._registry.may_shrink = self._grants.may_spare = in_use >= BOUNDS_FROM_FORMAT
+        with trying("register_jobs", now):
+            self._register(view, ours)
+        if holds is not None:
+            with trying("admit_jobs", now):
+                self._starts.admit(holds, self._registry.registered(), view)
+
+    def _report(self, view: SlurmView) -> Needed:
+        occupied = view.occupancy(self._site.index_of)
+        answer = self._cluster.report_occupancy(occupied, self._faults.text)
+        self.heard_at, needed = view.now, Needed([], [])
+        for hold in answer.holds:
+            times = (view.now + (at - answer.at).total_seconds() for at in (hold.since, hold.until))
+            (needed.reserves if hold.standing else needed.events).append(HoldSpan(*times))
+        return needed
+
+    def _watch(self, view: SlurmView, ours: list[QueueEntry]) -> Status:
+        status, affected = self._cluster.status(), slurm_jobs(self._cluster, affected=True)
+        events = event_spans(status, view.now)
+        # An event caps the servers of jobs that the cluster has not been told of.
+        in_event = event_in_force(events, view.now)
+        unknown = self._registry.unregistered(view.free_at) if in_event else set()
+        self._lost.watch(view, ours, events, affected, unknown)
+        return status
+
+    def _register(self, view: SlurmView, ours: list[QueueEntry]) -> None:
+        """No promise may count on slowing a job until Slurm has been seen to take a loan for it."""
+        starts, untried = self._starts, self._limits.untried(view, ours)
+        untried |= {job.id for job in ours if is_kept_waiting(job, view.now)}
+        self._registry.update(
+            view,
+            untried,
+            self._limits.spared(view),
+            starts.starting,
+            starts.in_event,
+            starts.next_at,
+        )

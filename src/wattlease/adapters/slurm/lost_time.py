@@ -1,0 +1,133 @@
+"""The time that Slurm's jobs have lost to us, and have yet to be given."""
+
+import math
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+from wattlease.adapters.slurm.holds import HoldSpan
+from wattlease.adapters.slurm.ports import LEAST_OVERTIME_S, QueueEntry
+from wattlease.adapters.slurm.view import SlurmView
+from wattlease.model.api import LOAN_LEAD_S, lent_from
+from wattlease.model.views import JobView, Status
+
+PASSING_S = 30.0
+"""Outside an event, less is a job's ordinary ramp up or the measuring of its stop: no loan."""
+GAP_POLLS = 5
+"""A takeover leaves a gap of these and some seconds. After one that is `PASSING_S` longer, every
+job counts as slowed in it. Overtime covers what a shorter one hides."""
+AHEAD_S = 300.0
+"""An event is lent this far ahead, so that slurmctld gets few requests. Nothing is taken back."""
+RAMP_BACK_S = 60.0
+"""Jobs that nobody watched are taken to have been slowed for this long after an event."""
+
+
+class Debt(NamedTuple):
+    minutes: int
+    until: int
+    """What the job has been paid up to once it has those minutes."""
+
+
+def event_spans(status: Status, now: float) -> list[HoldSpan]:
+    """Of the events that have begun to slow jobs, on our own clock."""
+    spans = []
+    for event in status.events:
+        due = min((target.since for target in event.targets), default=event.due)
+        times = lent_from(event.start, due), event.end
+        since, until = (now + (at - status.at).total_seconds() for at in times)
+        if event.state == "shedding" and since - LOAN_LEAD_S <= now:
+            since = min(since, now)
+        if event.targets and since <= now:
+            spans.append(HoldSpan(since, until))
+    return spans
+
+
+def event_in_force(events: list[HoldSpan], now: float) -> HoldSpan | None:
+    live = [span for span in events if now < span.until]
+    return HoldSpan(min(live).since, max(span.until for span in live)) if live else None
+
+
+class LostTime:
+    def __init__(self, watched_at: float, poll_s: float) -> None:
+        self._watched_at = watched_at
+        """Up to then, all that was lost has been paid or is in `_spans`."""
+        self._gap_s = GAP_POLLS * poll_s + PASSING_S
+        self._spans: dict[str, list[HoldSpan]] = {}
+        self._slowed_since: dict[str, float] = {}
+
+    @property
+    def settled_at(self) -> float:
+        """Another adapter need not look further back than this."""
+        return min([self._watched_at, *(min(spans).since for spans in self._spans.values())])
+
+    def watch(
+        self,
+        view: SlurmView,
+        jobs: list[QueueEntry],
+        events: list[HoldSpan],
+        affected: list[JobView],
+        capped: set[str],
+    ) -> None:
+        """`affected` are the jobs that the leader slows, and `capped` more servers that it caps."""
+        now, last = view.now, self._watched_at
+        if now - last > self._gap_s:
+            during = (HoldSpan(since, min(until + RAMP_BACK_S, now)) for since, until in events)
+            unseen = [HoldSpan(max(since, last), until) for since, until in during if last < until]
+            self._add((job.id for job in jobs), *unseen, self._unwatched(now))
+            last = now
+        event = event_in_force(events, now)
+        until = min(event.until, last + AHEAD_S) if event else now + 1
+        for id, since in self._slowed(view, affected, capped, event is not None, last).items():
+            self._add([id], HoldSpan(max(since, event.since) if event else since, until))
+        self._watched_at = now
+
+    def guess(self, view: SlurmView, jobs: list[QueueEntry]) -> None:
+        """With no leader, leases lapse and pauses last, so any job may be losing time."""
+        if view.now - self._watched_at > self._gap_s:
+            self._add((job.id for job in jobs), self._unwatched(view.now))
+            self._watched_at = view.now
+
+    def debt(self, id: str, paid_until: float, now: float) -> Debt | None:
+        """What is due now to a job or step that has been paid up to that moment."""
+        lost_s, until = 0.0, paid_until
+        for span in sorted(self._spans.get(id, ())):
+            lost_s += max(span.until - max(span.since, until), 0)
+            until = max(until, span.until)
+        if paid_until > now or lost_s < 1:  # Notes hold whole seconds.
+            return None
+        minutes = math.ceil(math.floor(lost_s) / 60)
+        return Debt(minutes, math.ceil(until + 60 * minutes - lost_s))
+
+    def keep_only(self, paid_until: dict[str, float], now: float) -> None:
+        """Forget all but what these jobs have lost since they were last paid."""
+        self._spans = {
+            id: [HoldSpan(max(since, at), until) for since, until in spans if until > at]
+            for id, spans in self._spans.items()
+            if self.debt(id, at := paid_until.get(id, math.inf), now)
+        }
+
+    def _unwatched(self, now: float) -> HoldSpan:
+        """A longer gap is past what overtime covers, and a day's would take jobs into bookings."""
+        return HoldSpan(max(self._watched_at, now - LEAST_OVERTIME_S), now)
+
+    def _add(self, ids: Iterable[str], *spans: HoldSpan) -> None:
+        for id in ids:
+            self._spans.setdefault(id, []).extend(spans)
+
+    def _slowed(
+        self,
+        view: SlurmView,
+        affected: list[JobView],
+        capped: Collection[str],
+        in_event: bool,
+        last: float,
+    ) -> dict[str, float]:
+        """Since when, by job id. A job waits for its slowest node, and so do its components."""
+        now, known = view.now, self._slowed_since
+        nodes = {*capped, *(node for job in affected for node in job.servers)}
+        self._slowed_since = {node: known.get(node, last) for node in nodes}
+        since = {x: at for x, at in self._slowed_since.items() if in_event or now - at >= PASSING_S}
+        began: dict[str, float] = {}
+        for job in view.jobs:
+            for node in since.keys() & job.nodes:
+                began[job.whole] = min(began.get(job.whole, now), since[node])
+        return {job.id: began[job.whole] for job in view.jobs if job.whole in began}
