@@ -4,7 +4,7 @@ from wattlease.adapters.slurm.active import ActiveAdapter
 from wattlease.adapters.slurm.faults import Faults
 from wattlease.adapters.slurm.ports import ClusterApi, LogPort, Slurm
 from wattlease.adapters.slurm.rules import SlurmSettings
-from wattlease.adapters.slurm.seat import Seat
+from wattlease.adapters.slurm.seat import AdapterSeat
 from wattlease.api.errors import ApiError
 from wattlease.model.site import Site
 
@@ -25,7 +25,7 @@ class SlurmAdapter:
         self._slurm = slurm
         self._cluster = cluster
         self._log = log
-        self._seat = Seat(name, slurm, site.index_of, settings.poll_s)
+        self._seat = AdapterSeat(name, slurm, site.index_of, settings.poll_s)
         self._faults = Faults(log)
         self._active: ActiveAdapter | None = None
         self._standing_by = False

@@ -28,7 +28,7 @@ class SeatNote(NamedTuple):
     name: str
 
 
-class Seat:
+class AdapterSeat:
     def __init__(self, name: str, slurm: Slurm, servers: Container[str], poll_s: float) -> None:
         self._name = name
         self._slurm = slurm
