@@ -8,7 +8,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 [bugs/](bugs/) has one file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [calls](calls.md): every change is decided once, and late copies expire.
-- [told-programs](told-programs.md): judging an unmodified program's answer to an order.
+- [told-programs](told-programs.md): judging an unmodified program's answer to an order. **Superseded** by [owners-check](owners-check.md).
+- [owners-check](owners-check.md): only the owner's check says that a program has saved or is done; one path for a working folder.
 - [previous-checkpoint](previous-checkpoint.md): the second generation, and its room.
 - [papers](papers.md): after a restore, the world outranks the log.
 - [bounds-and-guesses](bounds-and-guesses.md): what may back a promise, and what is only a guess.

@@ -1,5 +1,7 @@
 # A guess may fail a save, but must not destroy work
 
+**Superseded** by [owners-check](owners-check.md).
+
 We know an unmodified program only from outside. Fifteen bugs came from guessing about it late, one case at a time. Now `runner/telling.py` sorts its processes once,
 as it is told, and `runner/outcomes.py` makes the one judgement that cannot be certain.
 

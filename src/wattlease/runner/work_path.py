@@ -7,6 +7,7 @@ another folder for some other run's, and never replaces it.
 from contextlib import suppress
 from pathlib import Path
 
+from wattlease.job.mailbox import say
 from wattlease.runner.shared_memory import CLONE_NEWNS, MS_BIND, mount, own_mounts
 
 WORK_PATH = Path("/run/wattlease-work")
@@ -19,4 +20,5 @@ def mount_at_fixed_path(work: Path) -> Path:
         WORK_PATH.mkdir(0o755, exist_ok=True)
         if own_mounts(CLONE_NEWNS) and mount(str(work), str(WORK_PATH), MS_BIND):
             return WORK_PATH
+    say(f"its working folder cannot be mounted at {WORK_PATH}, so its path changes if it moves")
     return work
