@@ -3,6 +3,7 @@
 import json
 
 import msgspec
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -64,3 +65,29 @@ def test_any_path_and_query(route, data):
     path = {name: data.draw(texts) for name in route.path_fields}
     keys = st.sampled_from([*rest_type(route).__struct_fields__, "other"])
     check(route, path, data.draw(st.lists(st.tuples(keys, texts | numerals), max_size=2)))
+
+
+@pytest.mark.parametrize(
+    ("kind", "path", "body", "sentence"),
+    [
+        (
+            api.SubmitJob,
+            {},
+            {"id": "j", "spec": SPEC | {"servers": 1024}},
+            "a job can have at most 512 servers",
+        ),
+        (
+            api.AmendEvent,
+            {"id": "e"},
+            {"revision": 1001},
+            "an event can be amended at most 1,000 times",
+        ),
+        (api.SubmitEvent, {}, EVENT | {"hold_s": 1e6}, "`hold_s` must be at most 604,800"),
+        (api.SubmitEvent, {}, EVENT | {"drop_mw": 0}, "`drop_mw` must be more than 0"),
+        (api.SubmitEvent, {}, EVENT | {"id": "e" * 201}, "the length of `id` must be at most 200"),
+    ],
+)
+def test_a_value_out_of_bounds_gets_a_sentence_that_names_the_limit(kind, path, body, sentence):
+    with pytest.raises(ApiError) as refusal:
+        parse(ROUTE_OF[kind], path, (), json.dumps(body).encode())
+    assert refusal.value.message.startswith(sentence)

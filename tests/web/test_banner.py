@@ -199,3 +199,21 @@ def test_an_events_times_gain_their_date_once_the_day_is_over(page, cluster):
     assert str(NOON.year) not in wait_for(page, "#events", "kept")
     page.clock.set_fixed_time(NOON + timedelta(days=2))
     wait_for(page, "#events", str(NOON.year))
+
+
+def test_an_event_that_has_just_ended_is_not_given_an_earlier_ones_verdict(page, cluster):
+    earlier = event("earlier", state="ended", verdict="unknown", end=NOON - MINUTE)
+    show(page, cluster, status_with(earlier, replace(PEAK, state="ended", verdict="pending")))
+    said = wait_for(page, "#verdict", "No event in force")
+    assert "The last event, “peak”, is being judged" in said and "earlier" not in said
+
+
+def test_an_event_that_another_cut_back_is_never_plainly_kept(page, cluster):
+    eased = replace(PEAK, eased_by=["alice"])
+    show(page, cluster, status_with(eased))
+    wait_for(page, "#headline", "less than was asked for")
+    assert tone(page) == "warn"
+    script(cluster, GetStatus=status_with(replace(eased, state="ended", verdict="kept")))
+    assert "“alice” cut it back" in wait_for(page, "#verdict", "No event in force")
+    assert "cut back by alice" in wait_for(page, "#events", "less than asked")
+    assert tone(page, "#events .chip") == "warn"

@@ -87,7 +87,7 @@ def test_slices_and_their_cost_are_called_by_their_names(page, cluster):
     script(cluster, ListJobs=views.Page([job], 1), PreviewEvent=preview)
     visit(page, cluster)
     assert "24%" in wait_for(page, "#jobs", "sliced")
-    page.fill("[name=mw]", "6")
+    page.fill("[name=mw]", "6 MW")
     page.click("#preview")
     wait_for(page, "#submit-outcome", "1 capped, 7 sliced. Throughput lost: 4.0%")
 
@@ -114,7 +114,7 @@ def test_a_preview_while_jobs_are_coming_back_has_a_cost(page, cluster):
     live.wait(131)
     serve(cluster, live, api.PreviewEvent)
     visit(page, cluster)
-    page.fill("[name=mw]", "0.02")
+    page.fill("[name=mw]", "0.02 MW")
     page.fill("[name=within]", "600")
     page.click("#preview")
     cost = re.search(r"Throughput lost: (.*)%", wait_for(page, "#submit-outcome", "Would be"))

@@ -53,7 +53,7 @@ def open_form(page, cluster, zone="Europe/Oslo"):
     page.clock.set_fixed_time(NOON)
     visit(page, cluster)
     wait_for(page, "#served-by", "the leader is")
-    page.fill("[name=mw]", "6")
+    page.fill("[name=mw]", "6 MW")
 
 
 def preview(page, expected="Would be accepted", **fields):
@@ -134,8 +134,9 @@ def test_a_start_that_the_clocks_skip_or_repeat_is_refused(page, cluster, zone, 
 def test_bad_input_is_explained_in_the_forms_own_words(page, cluster):
     open_form(page, cluster)
     for name, value, complaint in [
-        ("mw", "", "MW is missing"),
-        ("mw", "-1", "MW must be more than 0 and at most 100,000"),
+        ("mw", "", "The power is missing"),
+        ("mw", "106.5", "The power needs its unit: write 106.5 kW or 106.5 MW"),
+        ("mw", "-1 kW", "The power must be more than 0 and at most 100,000 MW"),
         ("within", "86401", "Within (seconds) must be more than 0 and at most 86,400"),
         ("hold", "20000", "Hold (minutes) must be more than 0 and at most 10,080"),
         ("baseline", "0", "The grid's baseline must be more than 0"),
@@ -147,7 +148,7 @@ def test_bad_input_is_explained_in_the_forms_own_words(page, cluster):
         preview(page, complaint, **{name: value})
         page.fill(f"[name={name}]", before)
     assert asked(cluster, api.PreviewEvent) == []
-    script(cluster, PreviewEvent=api.Problem("invalid", "Expected `float` <= 9 - at `$.hold_s`"))
+    script(cluster, PreviewEvent=api.Problem("invalid", "`hold_s` must be at most 9"))
     assert "`" not in preview(page, "Hold (minutes) has a value that the cluster does not take")
 
 
@@ -170,7 +171,7 @@ def test_a_refused_limit_is_answered_with_a_limit(page, cluster):
 def test_an_old_preview_cannot_be_submitted(page, cluster):
     page.clock.install()
     visit(page, cluster)
-    preview(page, mw="6")
+    preview(page, mw="6 MW")
     page.clock.fast_forward("02:00")
     wait_for(page, OUTCOME, "out of date")
     assert page.is_disabled("#send")
@@ -195,7 +196,7 @@ def test_a_lost_answer_makes_one_event_whatever_is_done_next(page, cluster, inte
     send(page, "may have been accepted")
     if interruption:
         interruption(page, cluster)
-    preview(page, mw="7")
+    preview(page, mw="7 MW")
     assert "drop by 6.00 MW" in wait_for(page, "#unanswered", "may have been accepted")
     assert not page.is_visible("#dismiss")
     send(page, "exists already")
@@ -230,7 +231,7 @@ def test_an_open_event_is_extended_shortened_and_deepened(page, cluster):
     amend(page)
     wait_for(page, "#amend-outcome", "Nothing has been changed")
     assert not page.is_visible("[name=new-start]")
-    for fields in ({"hold": "45"}, {"hold": "5"}, {"mw": "8", "within": "20"}):
+    for fields in ({"hold": "45"}, {"hold": "5"}, {"mw": "8 MW", "within": "20"}):
         amend(page, **fields)
         page.wait_for_selector("#amend", state="hidden")
     assert "Amended “peak”" in text_of(page, "#events-outcome")
@@ -254,13 +255,13 @@ def test_an_amendment_that_is_refused_lost_or_overtaken_says_so(page, cluster):
     status = status_with(PEAK)
     script(cluster, GetStatus=status, AmendEvent=views.Amendment(False, 25.0, "caps", PEAK))
     open_form(page, cluster)
-    amend(page, mw="30")
+    amend(page, mw="30 MW")
     assert "a drop of 25.00 MW" in wait_for(page, "#amend-outcome", "stays as it was")
     page.select_option("[name=new-kind]", "limit_mw")
-    amend(page, mw="5")
+    amend(page, mw="5 MW")
     wait_for(page, "#amend-outcome", "a limit of 13.00 MW")
     script(cluster, GetStatus=status, AmendEvent=NO_LEADER)
-    amend(page, mw="20")
+    amend(page, mw="20 MW")
     wait_for(page, "#amend-outcome", "may have been amended")
     theirs = replace(PEAK, revision=1, request=replace(PEAK.request, drop_mw=9))
     script(cluster, GetStatus=status_with(theirs), AmendEvent=api.Problem("conflict", "overtaken"))
@@ -325,7 +326,7 @@ def test_after_a_lost_answer_an_old_preview_cannot_be_submitted_either(page, clu
     page.clock.install()
     visit(page, cluster)
     script(cluster, SubmitEvent=NO_LEADER)
-    preview(page, mw="6")
+    preview(page, mw="6 MW")
     send(page, "No answer")
     assert page.is_enabled("#send")
     page.clock.fast_forward("02:00")
@@ -336,7 +337,7 @@ def test_the_word_of_an_amendment_goes_when_another_cancels_the_event(page, clus
     amended = replace(PEAK, revision=1)
     script(cluster, GetStatus=status_with(PEAK), AmendEvent=views.Amendment(True, 0, "", amended))
     open_form(page, cluster)
-    amend(page, mw="7")
+    amend(page, mw="7 MW")
     wait_for(page, "#events-outcome", "Amended")
     script(cluster, GetStatus=status_with(replace(amended, state="cancelled")))
     wait_for(page, "#events", "cancelled")
@@ -360,5 +361,5 @@ def test_a_refused_limit_counts_from_the_load_that_is_left(page, cluster):
     open_form(page, cluster)
     amend(page)
     page.select_option("[name=new-kind]", "limit_mw")
-    amend(page, mw="5")
+    amend(page, mw="5 MW")
     wait_for(page, "#amend-outcome", "a limit of 11.00 MW")

@@ -90,10 +90,10 @@ def test_signing_in_and_what_each_role_sees(page, cluster):
 def test_only_what_was_previewed_is_submitted_and_a_retry_keeps_its_id(page, cluster):
     script(cluster, SubmitEvent=NO_LEADER)
     visit(page, cluster)
-    page.fill("[name=mw]", "5")
+    page.fill("[name=mw]", "5 MW")
     page.click("#preview")
     assert "10 capped, 2 paused" in wait_for(page, "#submit-outcome", "Would be accepted")
-    page.fill("[name=mw]", "6")
+    page.fill("[name=mw]", "6 MW")
     assert page.is_disabled("#send")
     page.click("#preview")
     page.click("#send")

@@ -14,6 +14,7 @@ from wattlease.api.errors import ApiError
 from wattlease.api.limits import BODY_TIMEOUT_S
 from wattlease.api.routes import Route
 from wattlease.model import api
+from wattlease.model.bounds import in_words
 from wattlease.model.jobs import MAX_GANG, Name, default_pause
 from wattlease.model.views import JobState, ServerState
 
@@ -135,6 +136,8 @@ def _from_text(pairs: Iterable[tuple[str, str]], kind: type[Struct]) -> Struct:
 def _explain(error: Exception, route: Route) -> str:
     if isinstance(error, UnicodeError):
         return "the request is not valid UTF-8"
+    if sentence := in_words(error):
+        return sentence[:MAX_MESSAGE]
     what, at, where = str(error).partition(" - at ")
     if what.startswith("Expected `str` matching regex"):
         what = _PATTERNS.get((route.request, where), "Expected text without control characters")

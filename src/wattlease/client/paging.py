@@ -34,7 +34,7 @@ class PagedList(Generic[Item]):
         if self.offset >= page.total or 0 < self._count <= len(self._items):
             self.whole = Page(list(self._items.values())[: self._count or None], page.total)
         else:
-            self.offset -= min(OVERLAP, len(page.items) - 1)
+            self.offset -= min(OVERLAP, len(page.items) - 1, max(len(page.items) // 10, 1))
 
 
 def collect(

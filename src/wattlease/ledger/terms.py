@@ -1,9 +1,7 @@
 """Every set of terms that an event has had, and the part of its window that each ruled."""
 
+from collections.abc import Iterable
 from datetime import datetime, timedelta
-from itertools import accumulate
-
-from msgspec.structs import replace
 
 from wattlease.ledger.records import EventRecord, Terms
 from wattlease.model import views
@@ -29,35 +27,80 @@ def newest_terms(
     return Terms(event.revision, event.request, event.start, target_w, by, at, since, within_s)
 
 
-def terms_views(event: EventRecord) -> list[views.TermsView]:
+class TermsHistory:
+    """An event can have a thousand sets, so only those that are asked for are made into views."""
+
+    def __init__(self, event: EventRecord) -> None:
+        self._event = event
+        self._every = [] if event.target_w is None else all_terms(event)
+        self._until = _ends(self._every, event)
+        self._within_s = _deadlines(self._every, event.due)
+
+    def __len__(self) -> int:
+        return len(self._every)
+
+    def views(self, indexes: Iterable[int]) -> list[views.TermsView]:
+        event, every = self._event, self._every
+        return [_view(every[at], event, self._until[at], self._within_s[at]) for at in indexes]
+
+    def eased_by(self) -> list[str]:
+        """Only others' sets can ease, so it looks at those, the ones before them, and the last."""
+        event, every = self._event, self._every
+        others = [at for at, terms in enumerate(every) if terms.changed_by != event.submitted_by]
+        telling = {*others, *(at - 1 for at in others if at), len(every) - 1} if others else ()
+        return eased_by(event, self.views(sorted(telling)))
+
+
+def eased_by(event: EventRecord | views.EventView, every: list[views.TermsView]) -> list[str]:
+    """Those who made the event give less than its submitter had last asked for."""
+    names, asked = [], next(iter(every), None)
+    for terms in () if event.reserve else every[1:]:  # A firing's follow the frequency.
+        if terms.changed_by == event.submitted_by:
+            asked = terms
+        elif asked and _gives_less(terms, asked) and (terms.since or terms is every[-1]):
+            names.append(terms.changed_by or "someone unrecorded")
+    if event.cancelled_by not in (None, "", event.submitted_by):
+        names.append(str(event.cancelled_by))
+    return list(dict.fromkeys(names))
+
+
+def _gives_less(terms: views.TermsView, asked: views.TermsView) -> bool:
+    (due, end), (asked_due, asked_end) = _window(terms), _window(asked)
+    return terms.owed_mw > asked.owed_mw or due > asked_due or end < asked_end
+
+
+def _window(terms: views.TermsView) -> tuple[datetime, datetime]:
+    due = terms.start + timedelta(seconds=terms.request.deadline_s)
+    return due, due + timedelta(seconds=terms.request.hold_s)
+
+
+def _ends(every: list[Terms], event: EventRecord) -> list[datetime]:
     """A set rules until a later one does, and never if it was replaced before its window opened."""
-    if event.target_w is None:
-        return []
-    shown, until = [], event.end
-    for terms in reversed(_with_deadlines(event)):
-        shown.append(_view(terms, event, until))
-        until = min(until, terms.since)
-        if terms.changed_at is not None and terms.changed_at < event.due:
-            until = event.due
-    return shown[::-1]
+    ends, due, until = [], event.due, event.end
+    for terms in reversed(every):
+        ends.append(until)
+        replaces_all = terms.changed_at is not None and terms.changed_at < due
+        until = due if replaces_all else min(until, terms.since)
+    return ends[::-1]
 
 
-def _with_deadlines(event: EventRecord) -> list[Terms]:
+def _deadlines(every: list[Terms], due: datetime) -> list[float | None]:
     """An amendment that leaves the target as it was also leaves the time by which it applies."""
+    deadlines: list[float | None] = []
+    within_s = target_w = None
+    for terms in every:
+        if terms.changed_at is None or terms.changed_at < due:
+            within_s = None
+        elif terms.within_s is not None or terms.target_w != target_w:
+            within_s = terms.within_s
+        target_w = terms.target_w
+        deadlines.append(within_s)
+    return deadlines
 
-    def inherit(earlier: Terms, terms: Terms) -> Terms:
-        same = terms.within_s is None and terms.target_w == earlier.target_w
-        inherits = same and _amended_open(earlier, event)
-        return replace(terms, within_s=earlier.within_s) if inherits else terms
 
-    return list(accumulate(all_terms(event), inherit))
-
-
-def _amended_open(terms: Terms, event: EventRecord) -> bool:
-    return terms.changed_at is not None and terms.changed_at >= event.due
-
-
-def _view(terms: Terms, event: EventRecord, until: datetime) -> views.TermsView:
+def _view(
+    terms: Terms, event: EventRecord, until: datetime, within_s: float | None
+) -> views.TermsView:
     ruled = max(terms.since, event.due) < until
     follows_load = terms.request.drop_mw and terms.start == event.start
     fallen_w = (event.fallen_w or 0.0) if follows_load else 0.0
@@ -71,6 +114,6 @@ def _view(terms: Terms, event: EventRecord, until: datetime) -> views.TermsView:
         changed_at=terms.changed_at,
         since=max(terms.since, event.due) if ruled else None,
         until=until if ruled else None,
-        within_s=terms.within_s if _amended_open(terms, event) else None,
+        within_s=within_s,
         attempt=terms.attempt,
     )

@@ -4,7 +4,7 @@ import { byId, setOutcome, setText } from "./dom.js";
 import { say as sayInList, sayOfTerms } from "./events.js";
 import { FieldError, explain, isEmpty, offerZones, readNumber, readStart } from "./fields.js";
 import { answerAbout, eventTerms, isLimit, isLive, quoted, refusal } from "./terms.js";
-import { power } from "./units.js";
+import { exactPower, power } from "./units.js";
 
 const say = (...outcome) => setOutcome("amend-outcome", ...outcome);
 
@@ -43,7 +43,7 @@ export class AmendDialog {
     const { kind, mw, hold, within, start } = this.#fields;
     const { drop_mw, limit_mw, hold_s, deadline_s } = event.request;
     kind.value = isLimit(event.request) ? "limit_mw" : "drop_mw";
-    mw.defaultValue = limit_mw ?? drop_mw;
+    mw.defaultValue = exactPower(limit_mw ?? drop_mw);
     hold.defaultValue = Number((hold_s / 60).toPrecision(6));
     within.defaultValue = event.terms.at(-1)?.within_s ?? deadline_s;
     for (const input of [mw, hold, within, start]) input.value = input.defaultValue;

@@ -47,8 +47,8 @@ class Book:
     def live(self):
         return [id for id in self.records if self.view(id).state in ("booked", "holding")]
 
-    def view(self, id):
-        return event_view_at(self.records[id], self.calendar(), acting=False)
+    def view(self, id, listed=False):
+        return event_view_at(self.records[id], self.calendar(), acting=False, listed=listed)
 
     def backup(self):
         return deepcopy(self.records)
@@ -69,8 +69,10 @@ class Book:
                 return self._amend(request)
             case api.CancelEvent(id):
                 return self.cancel(id, by=self.caller)
+            case api.GetEvent(id) if id in self.records:
+                return self.view(id)
             case api.ListEvents(prefix=prefix):
-                found = [self.view(id) for id in self.records if id.startswith(prefix)]
+                found = [self.view(id, listed=True) for id in self.records if id.startswith(prefix)]
                 return views.Page(found[::-1], len(found))
             case api.GetStatus():
                 return replace(canned(request), at=now())
@@ -132,6 +134,9 @@ class Book:
 
     async def cancel_event(self, id):
         return self._call(api.CancelEvent(id))
+
+    async def event(self, id):
+        return self._call(api.GetEvent(id))
 
     async def events(self, **query):
         return self._call(api.ListEvents(**query))

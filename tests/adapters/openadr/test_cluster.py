@@ -90,7 +90,7 @@ def test_an_event_is_taken_kept_reported_changed_and_cancelled(box, tmp_path, ki
                 assert await grid.change(deeper, 2) == "optIn"
                 second = box.client.event(first.id)
                 assert (second.revision, second.target_mw) == (1, pytest.approx(limit_kw / 1e3))
-                assert box.client.event("openadr/e/0/2of2").state == "cancelled"
+                await until(lambda: box.client.event("openadr/e/0/2of2").state == "cancelled")
                 await reach(second)
                 held = [w for at, w in grid.readings["power"] if at > first.due + seconds(1)]
                 assert max(held) <= first.target_mw * 1e6 * SLACK

@@ -345,3 +345,13 @@ def test_an_event_that_the_cluster_never_decides_holds_up_no_other():
     admit = ven.book._admit
     ven.book._admit = lambda request: NO_LEADER if "first" in request.id else admit(request)
     assert ven.hears(version(0, 1, id="first"), version(0, 1, begin_s=50)) == IN
+
+
+def test_a_part_is_read_whole_though_a_list_leaves_out_some_of_its_terms():
+    ven = holding(version(0, 6))
+    for number in range(1, 60):
+        assert ven.hears(version(number, 6 + number / 100)) == IN
+    [listed], [whole] = (
+        asyncio.run(read(ven.book, parts.PREFIX)) for read in (parts.read, parts.read_whole)
+    )
+    assert (len(listed.terms), len(whole.terms)) == (51, 60)

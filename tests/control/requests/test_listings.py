@@ -3,10 +3,15 @@
 from datetime import timedelta
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import LiveSite
+from wattlease.client.paging import collect
+from wattlease.control.events.amending import amended
+from wattlease.control.events.views import TERMS_A_PAGE
 from wattlease.control.requests.status import LISTED_EVENTS, RECENT_EVENTS
 from wattlease.ledger import state
+from wattlease.ledger.records import EventRecord
 from wattlease.model import api
 
 
@@ -91,3 +96,44 @@ def test_status_is_never_behind_an_earlier_read_of_an_event(edge, state):
     while live.ask(api.GetEvent("e")).state != state:
         pass
     assert live.status().events[0].state == state
+
+
+def test_lists_and_status_stay_small_however_often_events_were_amended():
+    live = LiveSite(4)
+    start, ledger = calendar(live) - timedelta(days=5), live.leader.ledger
+    event = EventRecord(api.EventRequest("x", 10, 1810, 0.01), start, 78e3, "grid", 68e3)
+    for number in range(1, 901):
+        change = api.AmendEvent("x", number, drop_mw=0.005 + number % 7 / 1e3, within_s=1)
+        event = amended(event, change, "grid", start + timedelta(seconds=10 + 2 * number))
+    event.closed = event.judged = True
+    names = [f"old{number}" for number in range(200)]
+    ledger.state.events |= {x: replace(event, request=replace(event.request, id=x)) for x in names}
+    pages = []
+
+    def fetch(**place):
+        pages.append(live.ask(api.ListEvents(**place)))
+        return pages[-1]
+
+    listed = collect(fetch, lambda view: view.id).items
+    assert [view.id for view in listed] == names[::-1]
+    assert len(pages) < 10 and max(len(page.items) for page in pages) <= TERMS_A_PAGE / 900
+    whole = live.ask(api.GetEvent("old199"))
+    assert (whole.abridged, len(whole.terms)) == (False, 901)
+    ends = {key: [(all := getattr(whole, key))[0], *all[-5:]] for key in ("terms", "targets")}
+    assert listed[0] == replace(whole, abridged=True, **ends)
+    assert {(x.abridged, len(x.terms)) for x in live.status().events} == {(True, 6)}
+
+
+@pytest.mark.parametrize(("by", "eased_by"), [("grid", []), ("alice", ["alice"])])
+def test_a_list_says_who_cut_an_event_back_though_it_leaves_those_terms_out(by, eased_by):
+    live = LiveSite(4)
+    start = calendar(live) - timedelta(days=5)
+    event = EventRecord(api.EventRequest("x", 10, 1800, 0.01), start, 78e3, "grid", 68e3)
+    for number in range(1, 30):
+        drop_mw, actor = (0.002, by) if number == 3 else (0.01 + number / 1e4, "grid")
+        at = start + timedelta(seconds=10 + 20 * number)
+        event = amended(event, api.AmendEvent("x", number, drop_mw=drop_mw), actor, at)
+    event.closed = True
+    live.leader.ledger.state.events["x"] = event
+    [listed] = live.ask(api.ListEvents()).items
+    assert (listed.abridged, listed.eased_by) == (True, eased_by)

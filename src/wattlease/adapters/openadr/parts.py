@@ -18,7 +18,7 @@ from urllib.parse import quote, unquote
 from wattlease.client.asynchronous import AsyncClient
 from wattlease.client.paging import PagedList
 from wattlease.model.api import MAX_PAGE
-from wattlease.model.views import EventView, TermsView
+from wattlease.model.views import LIVE_STATES, EventView, TermsView
 
 PREFIX = "openadr/"
 
@@ -79,6 +79,14 @@ async def read(client: AsyncClient, prefix: str) -> list[EventView]:
     while reading.whole is None:
         reading.take(await client.events(prefix=prefix, offset=reading.offset, limit=MAX_PAGE))
     return [part for part in reading.whole.items if _PART.fullmatch(part.id)]
+
+
+async def read_whole(client: AsyncClient, prefix: str) -> list[EventView]:
+    """With every set of terms of those that can still be changed, which a list leaves out."""
+    return [
+        await client.event(part.id) if part.abridged and part.state in LIVE_STATES else part
+        for part in await read(client, prefix)
+    ]
 
 
 def live(parts: Iterable[EventView], now: datetime) -> list[EventView]:

@@ -145,7 +145,7 @@ class EventTracker:
         earlier: list[Promise] = []
         with self._or_next_round("cluster_not_answering"):
             for case in sorted((it for it in self._cases.values() if not it.finished), key=_turn):
-                logged = await parts.read(self._client, parts.stem(case.dispatch.id))
+                logged = await parts.read_whole(self._client, parts.stem(case.dispatch.id))
                 with self._or_next_round("trying_again", id=case.dispatch.id):
                     await case.promise.tighten(case.dispatch, logged, earlier, calendar)
                     ready.append(case)
