@@ -258,3 +258,33 @@ def test_an_empty_disk_is_refilled_over_a_slow_link_with_few_repeats(compacted: 
     cluster.delays = queued
     cluster.start(emptied, Stored())
     assert cluster.run(3 * size / bytes_per_s, until=lambda: cluster[emptied].role == "follower")
+
+
+def power_loss_with_old_disks(count: int) -> Cluster:
+    """Three of five hold an entry. The leader stays down, and `count` of the others forget it."""
+    cluster = Cluster("abcde")
+    leader, *holders, one_behind, other_behind = cast(cluster)
+    old_disks = {name: cluster.machines[name].disk.copy() for name in holders[:count]}
+    cluster.isolate(one_behind, other_behind)
+    cluster.propose(leader, b"acknowledged")
+    cluster.run(0.1)
+    assert b"acknowledged" in cluster.committed
+    cluster.crash(*"abcde")
+    cluster.cut.clear()
+    for name in (*holders, one_behind, other_behind):
+        cluster.start(name, old_disks.get(name))
+    return cluster
+
+
+def test_an_entry_outlives_one_old_disk_while_another_holder_is_down():
+    cluster = power_loss_with_old_disks(1)
+    cluster.propose(cluster.elect().name, b"next")
+    cluster.run(3)
+    assert cluster.committed[-2:] == [b"acknowledged", b"next"]
+
+
+def test_two_old_disks_at_once_are_a_limit_and_forget_what_no_running_member_holds():
+    """The four look like those that have survived a power loss, which must be able to go on."""
+    cluster = power_loss_with_old_disks(2)
+    with pytest.raises(Violation, match=r"committed entry \d+ was lost"):
+        cluster.run(3)

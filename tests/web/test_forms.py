@@ -105,7 +105,10 @@ def test_both_answers_state_the_start_the_hall_and_the_grids_baseline(page, clus
     Book(cluster)
     open_form(page, cluster)
     page.select_option("[name=hall]", "hall0")
-    for answer in (preview(page, start="2030-07-02T18:00", baseline="40"), send(page, "Accepted")):
+    for answer in (
+        preview(page, start="2030-07-02T18:00", baseline="40 MW"),
+        send(page, "Accepted"),
+    ):
         assert "For hall hall0: drop by 6.00 MW, with the grid's baseline of 40.00 MW" in answer
         assert "2 Jul 2030, 18:00:00 CEST" in answer
     (request,) = submitted(cluster)
@@ -139,7 +142,7 @@ def test_bad_input_is_explained_in_the_forms_own_words(page, cluster):
         ("mw", "-1 kW", "The power must be more than 0 and at most 100,000 MW"),
         ("within", "86401", "Within (seconds) must be more than 0 and at most 86,400"),
         ("hold", "20000", "Hold (minutes) must be more than 0 and at most 10,080"),
-        ("baseline", "0", "The grid's baseline must be more than 0"),
+        ("baseline", "0 MW", "The grid's baseline must be more than 0"),
         ("name", "a\tb", "The id may not hold tabs"),
         ("name", "..", "The id needs more than dots"),
         ("start", "0030-07-01T12:00", "The start is more than a year from now"),

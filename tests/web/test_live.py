@@ -82,7 +82,7 @@ def test_an_event_is_followed_through_the_death_of_the_leader_and_of_the_pages_o
     wait_until(lambda: all(client.job(name).speed > 0.5 for name in NAMES))
     own, leader = visit_a_follower(page, sandbox)
 
-    page.fill("[name=mw]", "0.04")
+    page.fill("[name=mw]", "0.04 MW")
     page.fill("[name=name]", "evening")
     page.click("#preview")
     assert "Throughput lost" in wait_for(page, "#submit-outcome", "Would be accepted")
@@ -162,10 +162,10 @@ def test_an_event_is_amended_and_its_id_is_not_accepted_again(page, sandbox):
     request = EventRequest("evening", 3, 600, drop_mw=0.03)
     baseline_mw = sandbox.client.submit_event(request).baseline_mw
     wait_for(page, "#headline", "Promise being kept")
-    browsing.amend(page, mw="0.29", hold="20")
+    browsing.amend(page, mw="0.29 MW", hold="20")
     wait_for(page, "#amend-outcome", "stays as it was")
     assert sandbox.client.event("evening").request == request
-    browsing.amend(page, mw="0.06", within="5")
+    browsing.amend(page, mw="0.06 MW", within="5")
     wait_for(page, "#events", "amended 1 time")
     amended = sandbox.client.event("evening")
     assert amended.target_mw == pytest.approx(baseline_mw - 0.06)
@@ -175,7 +175,7 @@ def test_an_event_is_amended_and_its_id_is_not_accepted_again(page, sandbox):
 
     sandbox.client.cancel_event("evening")
     wait_for(page, "#headline", "No event in force")
-    page.fill("[name=mw]", "0.03")
+    page.fill("[name=mw]", "0.03 MW")
     page.fill("[name=name]", "evening")
     page.click("#preview")
     wait_for(page, "#submit-outcome", "That event is over")
