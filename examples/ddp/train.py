@@ -76,6 +76,8 @@ def main() -> None:
 
     weights = b"".join(tensor.numpy().tobytes() for tensor in model.state_dict().values())
     print(f"weights {hashlib.sha256(weights).hexdigest()}", flush=True)
+    # It holds the group, whose threads can abort or hang the exit if they outlive the next call.
+    del parallel
     dist.destroy_process_group()
 
 

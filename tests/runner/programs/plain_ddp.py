@@ -30,4 +30,6 @@ for step in range(1, steps + 1):
             break
 weights = b"".join(tensor.numpy().tobytes() for tensor in model.state_dict().values())
 print(f"weights {hashlib.sha256(weights).hexdigest()}", flush=True)
+# It holds the group, whose threads can abort or hang the exit if they outlive the next call.
+del parallel
 dist.destroy_process_group()
