@@ -1,4 +1,7 @@
+import pytest
+
 from tests.control.live import LiveSite
+from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -59,3 +62,11 @@ def test_an_offer_is_refused_once_more_caps_are_stuck_than_the_budget_allows():
     _, event = offer_taken_as_caps_fail(mended_after_s=None)
     assert event.result == "refused"
     assert event.feasible_mw < event.request.drop_mw
+
+
+@pytest.mark.parametrize("after_s", [0, 0.1, 0.2, 0.4, 0.8])
+def test_a_one_second_offer_stands_while_meters_still_show_jobs_that_have_left(after_s):
+    live = LiveSite()
+    live.ask_together([api.CancelJob(job.id) for job in live.cluster.genesis.running[:10]])
+    live.wait(after_s)
+    live.assert_kept(live.take_offer("e", 1, hold_s=5))

@@ -9,7 +9,7 @@ from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
 from wattlease.control.fleet.descent import Descent
 from wattlease.control.fleet.envelope import Outlook
 from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.power.limits import Levels, quick_s
+from wattlease.control.power.limits import Levels, quick_s, reread_s
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan, Planner
 
 LEAST_REACH_S = 0.05
@@ -155,6 +155,9 @@ class Shed:
         inventory, envelope = snapshot.inventory, snapshot.envelope
         held_w, risks = envelope.high(snapshot.now + descent.left_s)
         ordered = snapshot.responsive & inventory.within(scope)
+        if 0 < levels.limit.due - snapshot.now <= reread_s(inventory.site.timing, snapshot.ratings):
+            # No order lowers the last reading of a job that has left, so others make up for it.
+            ordered &= snapshot.has_job
         drop_w = np.maximum(
             snapshot.top_w - snapshot.draws.level_w(self.cap_w, snapshot.top_run), 0
         )
