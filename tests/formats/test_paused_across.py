@@ -1,0 +1,90 @@
+"""A paused job passes between the runner of 0.4.0 and this one, with its keeper and its slicers."""
+
+import shutil
+import subprocess
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.formats.installs import NO_HISTORY, RELEASE_0_4, Install, in_history
+from tests.runner.conftest import yard  # noqa: F401
+from tests.runner.harness import advances, eventually, pause, scan, snapshot, stands_still
+from tests.runner.slices import slicers
+from wattlease.model.slices import Pattern
+from wattlease.runner.runner import ProcessRunner
+from wattlease.runner.slicing import SLICING, WAITING
+
+pytestmark = [pytest.mark.full, pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)]
+each_pause = pytest.mark.parametrize("how", ["step", "freeze", "slice"])
+
+OLD_RUNNER = """
+import sys, msgspec, pathlib
+from wattlease.model.tasks import Start
+from wattlease.runner.runner import ProcessRunner
+runner = ProcessRunner(sys.argv[1], "a", launched=pathlib.Path(sys.argv[2]))
+start = msgspec.json.decode(sys.argv[3], type=Start)
+"""
+
+
+class Server:
+    def __init__(self, yard, folder, how):  # noqa: F811
+        self.yard, self.how, self.release = yard, how, Install(folder).put_commit(RELEASE_0_4)
+        self.places = yard.folder / "a", yard.folder / "launched"
+        pattern = Pattern(1.0, 0.4, 0.3) if how == "slice" else None
+        self.start = replace(yard.start(yard.stepper(pause=how)), pattern=pattern, format=4)
+
+    def old(self, code):
+        start = msgspec.json.encode(self.start)
+        subprocess.run(
+            [self.release.python, "-c", OLD_RUNNER + code, *self.places, start], check=True
+        )
+
+    def new(self):
+        self.yard.runners[:] = [ProcessRunner(self.places[0], "a", launched=self.places[1])]
+        return self.yard.runners[0]
+
+    def slicers(self):
+        return {each.pid: each.name for each in slicers(self.yard.folder)}
+
+    def is_held(self, runner):
+        if self.how == "slice":
+            return list(self.slicers().values()) == [SLICING] * 2
+        return stands_still(runner)
+
+    def runs(self, runner):
+        return eventually(lambda: set(self.slicers().values()) <= {WAITING}) and advances(runner)
+
+
+@each_pause
+def test_a_job_that_0_4_0_paused_is_adopted_and_moved_to_memory(yard, tmp_path, how):  # noqa: F811
+    server = Server(yard, tmp_path, how)
+    library = yard.folder / "lib/wattlease/job"
+    shutil.copytree(server.release.source / "wattlease/job", library, dirs_exist_ok=True)
+    server.old("runner.launch(start); runner.scan()")
+    assert server.runs(server.new())
+    server.old("runner.pause()")
+    (runner := server.new()).follow_format(5)
+    assert scan(runner).paused and eventually(lambda: server.is_held(runner))
+    old_slicers = server.slicers().keys()
+    runner.resume()
+    eventually(lambda: scan(runner) and not old_slicers & server.slicers().keys())
+    assert (yard.folder / "a/ranks/1-1/paused").is_symlink() and server.runs(runner)
+    pause(runner)
+    assert eventually(lambda: server.is_held(runner))
+    runner.resume()
+    runner.save(1, hold=True)
+    assert snapshot(runner, 1).progress_s > 0
+    runner.release()
+    assert server.runs(runner)
+
+
+@each_pause
+def test_0_4_0_pauses_and_resumes_a_job_that_began_here_in_its_format(yard, tmp_path, how):  # noqa: F811
+    server = Server(yard, tmp_path, how)
+    (runner := server.new()).launch(server.start)
+    assert scan(runner) and server.runs(runner)
+    server.old("runner.pause()")
+    assert eventually(lambda: server.is_held(runner))
+    server.old("assert runner.scan().paused; runner.resume()")
+    assert server.runs(runner)
