@@ -14,6 +14,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [papers](papers.md): after a restore, the world outranks the log.
 - [bounds-and-guesses](bounds-and-guesses.md): what may back a promise, and what is only a guess.
 - [failing-safe](failing-safe.md): capping needs no disk, and no evidence is never good evidence.
+- [power-in-memory](power-in-memory.md): a pause has one home, on tmpfs; agents that keep restarting; devices that are slow, or dropped.
+- [own-identities](own-identities.md): a new authority at each rotation, a secret for each gang, and what the grid may read.
 - [slurm-grants-and-loans](slurm-grants-and-loans.md): a grant is a bound, and how time was once lent at booking.
 - [slurm-fails-safe](slurm-fails-safe.md): Slurm gives the grace, adapters stand by, and a prolog is the last gate.
 - [openadr-mending](openadr-mending.md): each pass reads the log, and mends the difference.

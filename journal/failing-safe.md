@@ -17,4 +17,4 @@ scan would never have led to a pause. The agent caps before it opens or pauses a
 With one count, each fix undid another: counting silence made a restarted BMC stuck for good, and clearing on any low reading hid
 a stuck cap under a swing.
 
-A pause is a file in the job's folder, with [a spare in memory](bugs/no-pause-on-a-bad-disk.md) for when that takes no change.
+A pause is a file in the job's folder, with [a spare in memory](bugs/no-pause-on-a-bad-disk.md) for when that takes no change. That is **superseded** by [power-in-memory](power-in-memory.md).
