@@ -70,14 +70,15 @@ def crowding(
 
 def is_well_timed(one: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> bool:
     """Whether this raise, given now, fits beside the ripple, or would fit no better later on."""
-    if not ripple_w.any():
+    ripples_w = ripple_w, ripple_w + _unconfirmed_ripple_w(snapshot)
+    if not np.any(ripples_w):
         return True
     resumed = np.zeros(snapshot.inventory.count, bool)
     resumed[one.servers] = ~snapshot.run[one.servers]
     ended_w = snapshot.draws.pulses(snapshot.gangs, snapshot.cap_w, resumed).ripple_w()
     ended_w += unmeasured_ripple_w(snapshot, resumed)
-    after_w = ripple_w - ended_w + float(one.quick_w[0] + one.slow_w[0])
-    rises_w = _steepest_w(ripple_w, after_w, snapshot)
+    added_w = float(one.quick_w[0] + one.slow_w[0]) - ended_w
+    rises_w = np.max([_steepest_w(x, x + added_w, snapshot) for x in ripples_w], axis=0)
     slot = int(snapshot.calendar_s / SLOT_S) % SLOTS
     return bool(rises_w[slot] <= max(_room_w(snapshot), _best_w(rises_w)))
 
@@ -97,6 +98,15 @@ def never_well_timed(
     too_large = np.zeros(snapshot.inventory.count, bool)
     too_large[at] = waits & (raises.quick_w > room_w)
     return snapshot.gangs.servers(snapshot.gangs.tally(too_large) > 0)[at] & waits
+
+
+def _unconfirmed_ripple_w(snapshot: FleetSnapshot) -> Floats | float:
+    """Of silent servers that count as running, and yet may have been told to slice."""
+    told = ~snapshot.run | snapshot.envelope.standing.doubted
+    unsure = snapshot.silent & snapshot.top_run & told & snapshot.allocations.pausable
+    if not unsure.any():
+        return 0.0
+    return snapshot.draws.pulses(snapshot.gangs, snapshot.inventory.min_cap_w, unsure).ripple_w()
 
 
 def _room_w(snapshot: FleetSnapshot) -> float:
