@@ -61,6 +61,8 @@ def wanted_raises(
     below &= launched | (snapshot.allocations.unregistered & (snapshot.phase == Phase.EMPTY))
     # Raising a cap that does not work would only hide that it does not.
     below &= ~(draws.capless & snapshot.run & (plan.hall_price[inventory.hall] > 0))
+    # Ranks that wait for another rise with it, and must do so under the caps that they have now.
+    below &= ~(snapshot.run & gangs.servers(gangs.tally(launched & ~snapshot.run) > 0))
     # A job resumed or launched under a cap that is still falling would overshoot its charge.
     settled = snapshot.changed_at + snapshot.ratings.cap_check_s < snapshot.now
     settled &= snapshot.top_cap_w <= snapshot.cap_w + 1
@@ -133,9 +135,12 @@ def _with_waiting_ranks(raises: Raises, snapshot: FleetSnapshot, first: Mask) ->
 
 
 def in_balance(
-    raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats, split: bool = False
+    raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats, needed: bool, split: bool = False
 ) -> Raises:
-    """The first of these raises, in an order that keeps the slices that are left even."""
+    """The first of these raises, in an order that keeps the slices that are left even.
+
+    If none can go evenly, one goes all the same, but past the ripple's room only if it is `needed`.
+    """
     if (released := _released(raises, snapshot)) is None:
         return raises
     pulses, job = released
@@ -143,7 +148,13 @@ def in_balance(
     if not len(order):
         # The same share of every gang takes the same share off the ripple.
         rank = np.arange(len(job)) - np.searchsorted(job, job)
-        return in_balance(raises[rank < SPLIT * np.bincount(job)[job]], snapshot, ripple_w, True)
+        return in_balance(
+            raises[rank < SPLIT * np.bincount(job)[job]], snapshot, ripple_w, needed, True
+        )
+    if split and not needed:
+        sizes_w = np.ptp(ripple_w - np.cumsum(pulses[order].each_w(), axis=0), axis=1)
+        if sizes_w.max() > max(snapshot.slices_room_w, np.ptp(ripple_w)):
+            return raises[:0]
     turn = np.full(len(pulses.height_w), -1)
     turn[order] = np.arange(len(order))
     chosen = np.flatnonzero(turn[job] >= 0)
@@ -158,7 +169,9 @@ def mending(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Raises
     """
     site = snapshot.inventory.site
     allowed_w = max(most_w(site), snapshot.slices_room_w)
-    if np.ptp(ripple_w) <= allowed_w or (released := _released(raises, snapshot)) is None:
+    if np.ptp(ripple_w) <= allowed_w or np.any(snapshot.former_slices_w(WHOLE_SITE)):
+        return raises[:0]
+    if (released := _released(raises, snapshot)) is None:
         return raises[:0]
     pulses, job = released
     duty = snapshot.draws.duty[raises.servers[np.diff(job, prepend=-1) > 0]]

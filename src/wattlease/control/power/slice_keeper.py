@@ -118,7 +118,7 @@ class SliceKeeper:
         rows, slots = shifts(pulses, lone, aim_w, enough_w, [*ceilings.values()])
         if len(rows):
             grown_w = spare_w[WHOLE_SITE] - ceilings[WHOLE_SITE].room_w.min()
-            self._ramp.charge(max(float(grown_w), 0.0), now)
+            self._ramp.charge(min(max(float(grown_w), 0.0), spare_w[WHOLE_SITE]), now)
             self._order(snapshot, gangs.heads[rows], slots * SLOT_S)
         else:
             self._fruitless_at = now
@@ -136,7 +136,7 @@ class SliceKeeper:
 
 
 def _ceiling(snapshot: FleetSnapshot, pulses: Pulses, scope: int, spare_w: float) -> Ceiling:
-    """New slices may fill a scope up to its present peak, and by `spare_w` more."""
-    jobs = snapshot.jobs_within(scope)
-    ripple_w = pulses.ripple_w(jobs) + snapshot.former_slices_w(scope)
-    return Ceiling(jobs, ripple_w.max() + spare_w - ripple_w)
+    """New slices may fill a scope up to the peak that it has anyway, and by `spare_w` more."""
+    ripple_w = pulses.ripple_w(jobs := snapshot.jobs_within(scope))
+    room_w = ripple_w.max() + spare_w - ripple_w - snapshot.former_slices_w(scope)
+    return Ceiling(jobs, room_w.clip(0))
