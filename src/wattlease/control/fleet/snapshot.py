@@ -14,6 +14,7 @@ from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.profiles import Profiles
 from wattlease.control.fleet.ripple import Pulses
 from wattlease.model.jobs import JobSpec
+from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease.model.timing import LeaseTime, Ratings
 
@@ -169,6 +170,14 @@ class FleetSnapshot:
         """The same under these orders, which silent servers do not get."""
         paused = ~np.where(self.silent, self.top_run, run)
         return self.draws.pulses(self.gangs, self._pulse_cap_w, paused)
+
+    def lasting_pulses(self, run: Mask) -> Pulses:
+        """The same once every cap has taken hold that is not known to be stuck.
+
+        A pulse that is counted too high hides the gap that it would leave, so neither bounds both.
+        """
+        draws = replace(self.draws, capless=self.draws.capless & (self.flags & STUCK != 0))
+        return draws.pulses(self.gangs, self.cap_w, ~np.where(self.silent, self.top_run, run))
 
     @cached_property
     def _pulse_cap_w(self) -> Floats:

@@ -9,19 +9,21 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.ripple import SLOTS
 from wattlease.control.fleet.snapshot import USABLE, FleetSnapshot
 from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.power.balance import most_w
 from wattlease.control.power.raising import Raises, rippling
-from wattlease.model.slices import SLOT_S
+from wattlease.model.slices import PERIOD_S, SLOT_S
 
+BLUR_SIGMAS = 2.0
 SECOND = round(1 / SLOT_S)
 A_ROUND = round(0.25 / SLOT_S)
 """In slots. The best stretch of a period is this long, so that a round falls within it."""
 
 
-def unmeasured_ripple_w(snapshot: FleetSnapshot, paused: Mask) -> Floats | float:
+def _unmeasured_ripple_w(snapshot: FleetSnapshot, paused: Mask) -> Floats | float:
     """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
     draws = snapshot.draws
     unknown = paused & (draws.duty > 0)
@@ -31,7 +33,27 @@ def unmeasured_ripple_w(snapshot: FleetSnapshot, paused: Mask) -> Floats | float
     return rated.pulses(snapshot.gangs, snapshot.loosest_cap_w, unknown).ripple_w()
 
 
-def with_unheard_w(ripple_w: Floats, snapshot: FleetSnapshot) -> Floats:
+def possible_ripples_w(snapshot: FleetSnapshot, run: Mask, ripple_w: Floats) -> Floats:
+    """A row for each shape that this ripple may truly have, beside slices that it leaves out."""
+    paused = ~np.where(snapshot.silent, snapshot.top_run, run)
+    all_w = _with_unheard_w(ripple_w + _unmeasured_ripple_w(snapshot, paused), snapshot)
+    if not all_w.any():
+        return all_w[None]
+    lasting_w = all_w - ripple_w + snapshot.lasting_pulses(run).ripple_w()
+    former_w = snapshot.former_slices_w(WHOLE_SITE)
+    return np.array([all_w, lasting_w, all_w + former_w, lasting_w + former_w])
+
+
+def blur_w(snapshot: FleetSnapshot) -> float:
+    """What the errors of servers' clocks may add to a rise, by moving the edges of their slices."""
+    pulses, error_s = snapshot.pulses, snapshot.ratings.clock_error_s
+    edge_s = np.maximum(pulses.edge_s, error_s + 1e-9)
+    # Each of a rise's two ends can lie on either edge of each server's pulse.
+    squares = (pulses.height_w * error_s / edge_s) ** 2 / 3 / snapshot.gangs.size
+    return BLUR_SIGMAS * float(np.sqrt((squares * 4 * edge_s / PERIOD_S).sum()))
+
+
+def _with_unheard_w(ripple_w: Floats, snapshot: FleetSnapshot) -> Floats:
     """The ripple, or what it is if the last leader sliced the servers that this one has not heard.
 
     That counts where it would outgrow its room: their bounds take them to be running.
@@ -68,23 +90,26 @@ def crowding(
     return crowds
 
 
-def is_well_timed(one: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> bool:
-    """Whether this raise, given now, fits beside the ripple, or would fit no better later on."""
-    ripples_w = ripple_w, ripple_w + _unconfirmed_ripple_w(snapshot)
-    if not np.any(ripples_w):
+def is_well_timed(one: Raises, snapshot: FleetSnapshot, ripples_w: Floats, needed: bool) -> bool:
+    """Whether this raise, given now, fits beside each of the possible ripples.
+
+    One that is `needed` goes at the best moment of the period, though it fits at none.
+    """
+    ripples_w = np.vstack([ripples_w, ripples_w + _unconfirmed_ripple_w(snapshot)])
+    if not ripples_w.any():
         return True
     resumed = np.zeros(snapshot.inventory.count, bool)
     resumed[one.servers] = ~snapshot.run[one.servers]
     ended_w = snapshot.draws.pulses(snapshot.gangs, snapshot.cap_w, resumed).ripple_w()
-    ended_w += unmeasured_ripple_w(snapshot, resumed)
+    ended_w += _unmeasured_ripple_w(snapshot, resumed)
     added_w = float(one.quick_w[0] + one.slow_w[0]) - ended_w
     rises_w = np.max([_steepest_w(x, x + added_w, snapshot) for x in ripples_w], axis=0)
     slot = int(snapshot.calendar_s / SLOT_S) % SLOTS
-    return bool(rises_w[slot] <= max(_room_w(snapshot), _best_w(rises_w)))
+    return bool(rises_w[slot] <= max(_room_w(snapshot), needed * _best_w(rises_w)))
 
 
 def never_well_timed(
-    raises: Raises, snapshot: FleetSnapshot, run: Mask, ripple_w: Floats, first: Mask
+    raises: Raises, snapshot: FleetSnapshot, run: Mask, ripples_w: Floats, first: Mask
 ) -> Mask:
     """The launches and resumes that fit at no moment of the period, and so wait for slices to end.
 
@@ -94,7 +119,8 @@ def never_well_timed(
     waits = ~(snapshot.run | sliced | first)[at]
     if not (waits.any() and (sliced & ~run & snapshot.responsive).any()):
         return np.zeros(len(at), bool)
-    room_w = _room_w(snapshot) - _best_w(_steepest_w(ripple_w, ripple_w, snapshot))
+    rises_w = np.max([_steepest_w(x, x, snapshot) for x in ripples_w], axis=0)
+    room_w = _room_w(snapshot) - _best_w(rises_w)
     too_large = np.zeros(snapshot.inventory.count, bool)
     too_large[at] = waits & (raises.quick_w > room_w)
     return snapshot.gangs.servers(snapshot.gangs.tally(too_large) > 0)[at] & waits
@@ -111,9 +137,8 @@ def _unconfirmed_ripple_w(snapshot: FleetSnapshot) -> Floats | float:
 
 def _room_w(snapshot: FleetSnapshot) -> float:
     steps_w, stray_w = snapshot.gangs.sum(snapshot.step_w), snapshot.envelope.fleet.stray_step_w
-    return USABLE * snapshot.inventory.site.ramp_mw_per_s * 1e6 - float(
-        steps_w.max(initial=stray_w)
-    )
+    usable_w = USABLE * snapshot.inventory.site.ramp_mw_per_s * 1e6
+    return usable_w - float(steps_w.max(initial=stray_w)) - blur_w(snapshot)
 
 
 def _best_w(rises_w: Floats) -> float:

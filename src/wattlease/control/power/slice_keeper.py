@@ -56,8 +56,7 @@ class SliceKeeper:
             return True
         if not (slicing := draws.sliced & ~run).any():
             return False
-        changed = (run != snapshot.run).any()
-        pulses = snapshot.pulses_under(run) if changed else snapshot.pulses
+        pulses = snapshot.lasting_pulses(run)
         size_w, room_w = float(np.ptp(pulses.ripple_w())), snapshot.slices_room_w
         stopping = snapshot.allocations.stopping
         able = slicing & ~snapshot.top_run & snapshot.controlled & ~spared & ~stopping
@@ -70,10 +69,14 @@ class SliceKeeper:
         if not len(rows := np.flatnonzero(snapshot.gangs.tally(waiting))):
             return False
         ripple_w, site = pulses.ripple_w(), snapshot.inventory.site
+        if np.any(snapshot.former_slices_w(WHOLE_SITE)):
+            return False
         if len(order := release_order(pulses[rows], ripple_w, site, room_w=room_w)):
             return self._let_stop(snapshot, rows[order])
         sizes_w = np.ptp(ripple_w - pulses[rows].each_w(), axis=1)
-        row, most = rows[np.argmin(sizes_w, keepdims=True)], max(room_w, size_w)
+        # Rises that have been ordered have the rest of the ramp.
+        most = max(min(room_w, size_w + self._ramp.room_w(now)), size_w)
+        row = rows[np.argmin(sizes_w, keepdims=True)]
         left = replace(pulses, height_w=pulses.height_w.copy())
         left.height_w[row] = 0
         # With no other job left to release, waiting would not help.
