@@ -19,6 +19,8 @@ class PromisedParking:
         self._commitments = commitments
         self._governor = governor
         self.sleepy, self.spared, self.next_up = np.zeros((3, servers), bool)
+        self.owed = np.zeros(servers, bool)
+        """Those of the sleepy for which an event's deadline or target cannot wait."""
 
     def spare(self, schedule: Schedule) -> None:
         """Keep running the jobs that will have to be parked before they could all resume."""
@@ -35,7 +37,7 @@ class PromisedParking:
             self.spared &= snapshot.allocations.parkable
 
     def rest(self) -> None:
-        self.sleepy[:] = self.next_up[:] = False
+        self.sleepy[:] = self.owed[:] = self.next_up[:] = False
 
     def tick(self, schedule: Schedule, queue: DepartureQueue) -> None:
         snapshot, now = schedule.floor_cache.snapshot, schedule.now
@@ -48,6 +50,7 @@ class PromisedParking:
                 self._commitments.act_for(limit.id)
                 self.sleepy |= snapshot.inventory.within(limit.scope)
                 if now <= limit.due or limit.id in self._governor.over:
+                    self.owed |= snapshot.inventory.within(limit.scope)
                     self._ask(slot.need, snapshot, queue)
 
     def _ask(self, need: Need, snapshot: FleetSnapshot, queue: DepartureQueue) -> None:
