@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.runner.harness import eventually, job_python, pause, scan, stop
-from tests.runner.slices import slicers
+from tests.runner.slices import Servers, slicers
 from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S, Pattern
 from wattlease.runner import procfs
@@ -179,6 +179,20 @@ def test_a_pause_whose_agent_died_before_ringing_still_begins(yard):
     (folder / "unpaused").rename(folder / "paused")
     eventually((folder / "private/gripped").exists)
     assert job.keeps_its_pattern(time.time(), periods=2)
+
+
+@pytest.mark.full
+def test_a_job_that_is_sliced_for_want_of_a_lease_and_a_cap_is_told_so_in_its_log(
+    yard, tmp_path, capfd
+):
+    servers = Servers(yard, tmp_path, "a", cgroups=False)
+    servers.launch(JobSpec("w", ("sleep", "600")))
+    [runner] = servers.runners
+    with servers.agents():
+        eventually(lambda: "until this server has a lease again" in runner.log(1))
+        assert scan(runner).paused
+    assert runner.log(1).count("wattlease: ") == 1
+    assert '"event":"job paused"' in "".join(capfd.readouterr())
 
 
 def test_a_gang_is_sliced_only_where_the_clock_is_trusted(yard):
