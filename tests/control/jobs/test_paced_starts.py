@@ -15,7 +15,7 @@ def test_a_flood_of_jobs_leaves_most_of_the_offer_and_starts_at_the_ramps_pace()
     before_mw, offers_mw = offer_mw(), []
     spec = JobSpec("work", pause="freeze")
     live.ask_together([api.SubmitJob(f"new{number}", spec) for number in range(100)])
-    for _ in range(70):
+    for _ in range(75):
         live.wait(1)
         offers_mw.append(offer_mw())
     assert min(offers_mw) > 0.6 * before_mw
