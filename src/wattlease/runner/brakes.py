@@ -9,7 +9,7 @@ from queue import SimpleQueue
 from typing import Protocol
 
 from wattlease.runner import procfs, stop_signals
-from wattlease.runner.groups import Group, SignalledGroup
+from wattlease.runner.groups import Freezers, Group, SignalledGroup
 from wattlease.runner.procfs import Process
 
 LAUNCHERS = ("srun", "mpirun", "mpiexec", "orterun", "prterun")
@@ -48,7 +48,8 @@ class SignalBrake:
         self._stopped = self._paused = False
         self._handles: dict[Process, int] = {}
         """By the processes as the last search saw them."""
-        self._found: SimpleQueue[list[tuple[Process, int]]] = SimpleQueue()
+        self._freezers = Freezers()
+        self._found: SimpleQueue[tuple[dict[Process, int], Freezers]] = SimpleQueue()
         self._search = threading.Event()
         self._search.set()  # An earlier slicer may have left the job stopped.
         threading.Thread(target=self._keep_searching, daemon=True).start()
@@ -57,29 +58,37 @@ class SignalBrake:
         if stopped > self._stopped:
             self._stop()
         elif stopped < self._stopped:
-            stop_signals.resume(list(self._handles), self._send)
+            self._resume(self._handles)
         # One search a period is enough, and one at the end for what only the other slicer found.
         if stopped > self._stopped or paused != self._paused:
             self._search.set()
         self._stopped, self._paused = stopped, paused
         while not self._found.empty():
-            self._adopt(self._found.get())
+            self._adopt(*self._found.get())
         return bool(self._handles)
 
-    def _adopt(self, found: list[tuple[Process, int]]) -> None:
-        known, self._handles = self._handles, dict(found)
+    def _adopt(self, found: dict[Process, int], freezers: Freezers) -> None:
+        known, self._handles, self._freezers = self._handles, found, freezers
         for handle in known.values():
             os.close(handle)
         if self._stopped:
+            if not freezers.covered:  # A frozen parent would never take its signal.
+                freezers.thaw()
             self._stop()
             if _names(self._handles) - _names(known):  # They may have forked before they stopped.
                 self._search.set()
         else:
-            stop_signals.resume([each for each in self._handles if each.state == "T"], self._send)
+            self._resume(each for each in self._handles if each.state == "T")
 
     def _stop(self) -> None:
-        if not stop_signals.stop(list(self._handles), self._send):
+        self._freezers.freeze()
+        loose = [each for each in self._handles if each.pid not in self._freezers.covered]
+        if not stop_signals.stop(loose, self._send):
             self._search.set()  # Its result brings the next try.
+
+    def _resume(self, processes: Iterable[Process]) -> None:
+        stop_signals.resume(self._freezers.leave(processes), self._send)
+        self._freezers.thaw()
 
     def _send(self, process: Process, number: signal.Signals) -> None:
         procfs.send_to(self._handles[process], number)
@@ -88,9 +97,11 @@ class SignalBrake:
         while self._search.wait():
             self._search.clear()
             with suppress(OSError):  # The next edge searches again.
-                members = [each for each in self._group.members() if each.name not in LAUNCHERS]
-                opened = [(each, procfs.open_handle(each)) for each in members]
-                self._found.put([(each, held) for each, held in opened if held is not None])
+                members = self._group.members()
+                freezers = self._group.freezers(members)
+                wanted = (it for it in members if it.name not in LAUNCHERS)
+                opened = ((each, procfs.open_handle(each)) for each in wanted)
+                self._found.put(({it: held for it, held in opened if held is not None}, freezers))
                 os.write(self._bell, b"1")
 
 

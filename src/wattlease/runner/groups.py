@@ -5,9 +5,10 @@ import os
 import re
 import signal
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from wattlease.job.mailbox import FOLDER_VARIABLE
 from wattlease.runner import marks, procfs, stop_signals
@@ -32,6 +33,27 @@ class Group(ABC):
         """Be rid of the processes. True once none is left to us."""
 
 
+class Freezers(NamedTuple):
+    """Cgroups that another scheduler has made for a job's tasks."""
+
+    every: frozenset[Path] = frozenset()
+    """Any of them may have been frozen, if only by the other slicer."""
+    covered: frozenset[int] = frozenset()
+    """The pids that they stop. None, if they hold a process that must not be frozen."""
+
+    def freeze(self) -> None:
+        for path in self.every if self.covered else ():
+            set_frozen(path, "1")
+
+    def thaw(self) -> None:
+        for path in self.every:
+            set_frozen(path, "0")
+
+    def leave(self, processes: Iterable[Process]) -> list[Process]:
+        """Those that need SIGCONT: they are in no freezer, or have been sent SIGSTOP as well."""
+        return [it for it in processes if it.pid not in self.covered or procfs.is_stopping(it.pid)]
+
+
 class SignalledGroup(Group):
     """Frozen by SIGSTOP to each process, since launchers such as mpirun leave the process group."""
 
@@ -41,6 +63,10 @@ class SignalledGroup(Group):
     @abstractmethod
     def members(self) -> list[Process]:
         """It reads the whole process table."""
+
+    def freezers(self, members: list[Process]) -> Freezers:
+        """Slices use these where they can, since no program can see a freezer."""
+        return Freezers()
 
     def freeze(self) -> bool:
         # Stopped processes cannot fork, so a look at the known ones is enough.
@@ -63,7 +89,9 @@ class SignalledGroup(Group):
         return False
 
     def thaw(self) -> None:
-        stop_signals.resume(self.members())
+        freezers = self.freezers(members := self.members())
+        stop_signals.resume(freezers.leave(members))
+        freezers.thaw()
 
 
 class Family(SignalledGroup):
@@ -147,14 +175,18 @@ class Cgroup(Group):
                 path.rmdir()
 
     def _set_frozen(self, value: str) -> None:
-        with _unless_removed():
-            (self.job / "cgroup.freeze").write_text(value, "ascii")
+        set_frozen(self.job, value)
 
     @staticmethod
     def _read(path: Path) -> str:
         with _unless_removed():
             return path.read_text("ascii")
         return ""
+
+
+def set_frozen(cgroup: Path, value: str) -> None:
+    with _unless_removed():
+        (cgroup / "cgroup.freeze").write_text(value, "ascii")
 
 
 @contextmanager

@@ -110,6 +110,13 @@ def status(pid: int) -> dict[str, list[str]]:
     return {name: rest.split() for name, _, rest in (line.partition(":") for line in lines)}
 
 
+def is_stopping(pid: int) -> bool:
+    """Whether it is stopped by a signal, or will be when it next runs."""
+    found = status(pid)
+    pending = int(found.get("ShdPnd", ["0"])[0], 16) >> (signal.SIGSTOP - 1) & 1
+    return bool(pending) or found.get("State", [""])[0] == "T"
+
+
 def send(processes: Iterable[Process], number: signal.Signals) -> None:
     """Signal these very processes, and never one that has taken over a pid."""
     for process in processes:

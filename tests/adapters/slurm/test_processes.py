@@ -5,12 +5,14 @@ import secrets
 import signal
 import subprocess
 import sys
+import time
 
 import psutil
 import pytest
 
 from tests.runner.harness import eventually, pause, scan
 from wattlease.model.jobs import JobSpec
+from wattlease.runner.brakes import SignalBrake
 from wattlease.runner.groups import Cgroup
 from wattlease.runner.slurm import EXTERN_STEP, SlurmJob
 
@@ -126,3 +128,67 @@ def test_finding_no_process_is_an_error_and_no_pause(node, extern):
     assert node.runner.log(1).count("found no process") == 1
     task = node.step(WORK)
     assert eventually(lambda: not scan(node.runner).pausing) and node.stopped() == [task]
+
+
+class Sliced:
+    """A task in the cgroup that Slurm's v2 plugin would give it, with a slicer's brake on it."""
+
+    def __init__(self, node, cgroup):
+        self.node, self.cgroup = node, cgroup
+        self.group = SlurmJob(f"slurm:{node.job}", "n_1", print)
+
+    def task(self, script):
+        return self.node.step(f"echo $$ > {self.cgroup}/cgroup.procs; {script}")
+
+    def brake(self):
+        return SignalBrake(self.group, os.open(os.devnull, os.O_WRONLY))
+
+    def frozen(self):
+        return "frozen 1" in (self.cgroup / "cgroup.events").read_text("ascii")
+
+
+@pytest.fixture
+def sliced(node):
+    group = Cgroup.create(f"job_{node.job}")
+    if group is None:
+        pytest.skip("no cgroup v2 is writable")
+    (task := group.path / "step_0/user/task_0").mkdir(parents=True)
+    yield Sliced(node, task)
+    node.end()
+    eventually(lambda: not group.alive())
+    for path in (task, *task.parents[:2]):
+        path.rmdir()
+    group.remove()
+
+
+def test_slices_use_a_tasks_own_freezer_and_signal_only_what_is_outside_it(sliced, tmp_path):
+    heard = tmp_path / "heard"
+    task = sliced.task(f"trap 'echo > {heard}' CONT; echo $$; sleep 1000 & wait; wait")
+    by_ssh = sliced.node.start("/bin/sh", "-c", WORK, SLURM_JOB_ID=sliced.node.job)
+    brake = sliced.brake()
+    for _ in range(3):
+        eventually(lambda: brake.hold(True, True) and sliced.frozen() and sliced.node.stopped())
+        assert {each.pid for each in sliced.node.stopped()} == {by_ssh.pid}
+        eventually(lambda: brake.hold(False, True) and not sliced.frozen())
+        eventually(lambda: not sliced.node.stopped())
+    sliced.group.thaw()
+    time.sleep(0.2)
+    assert task.is_running() and not heard.exists()
+
+
+@pytest.mark.parametrize("by", ["a new slicer", "a daemon"])
+def test_a_freezer_that_a_dead_slicer_has_left_is_thawed(sliced, by):
+    sliced.task(WORK)
+    (sliced.cgroup / "cgroup.freeze").write_text("1", "ascii")
+    eventually(sliced.frozen)
+    brake = sliced.brake()
+    act = sliced.group.thaw if by == "a daemon" else lambda: brake.hold(False, False)
+    eventually(lambda: [act(), not sliced.frozen()][1])
+
+
+def test_a_task_that_runs_its_own_sshd_is_sliced_by_signals_which_leave_that_awake(sliced):
+    sshd = sliced.task("printf sshd >/proc/$$/comm; echo $$; sleep 1000; :")
+    [work] = eventually(sshd.children)
+    brake = sliced.brake()
+    eventually(lambda: brake.hold(True, True) and work.status() == psutil.STATUS_STOPPED)
+    assert not sliced.frozen() and sshd.status() != psutil.STATUS_STOPPED
