@@ -59,6 +59,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [hard-bound](hard-bound.md): feedback, against a hard bound on the sum of caps.
 - [early-cancel](early-cancel.md): a window's mean is kept from its first second.
 - [readback](readback.md): holding a target when many caps fail.
+- [paced-placement](paced-placement.md): new jobs wait in the queue, where they lower no offer.
 - [ramp-budget](ramp-budget.md): a forecast in place of a token bucket.
 - [calendar](calendar.md): windows that one stepped clock cannot move.
 - [slice-phases](slice-phases.md): phases for several groups at once, and repairing a subset's ripple.
