@@ -1,7 +1,7 @@
 """Quantities and times as the commands print them, in forms that they also read."""
 
 from datetime import date, datetime
-from decimal import ROUND_DOWN, ROUND_HALF_EVEN, Context, Decimal
+from decimal import ROUND_DOWN, ROUND_HALF_EVEN, ROUND_UP, Context, Decimal
 
 
 def power(value_mw: float | None, rounding: str = ROUND_HALF_EVEN) -> str | None:
@@ -12,6 +12,13 @@ def power(value_mw: float | None, rounding: str = ROUND_HALF_EVEN) -> str | None
         if abs(value.scaleb(shift)) >= 1:
             return f"{_digits(value.scaleb(shift))} {unit}"
     return f"{_digits(round(value.scaleb(6), 1))} W"
+
+
+def unsure_power(likeliest_mw: float, range_mw: tuple[float, float] | None) -> str:
+    if range_mw is None:
+        return f"{power(likeliest_mw)}"
+    least, most = power(range_mw[0], ROUND_DOWN), power(range_mw[1], ROUND_UP)
+    return f"{power(likeliest_mw)} ({least} to {most}, since some servers were unread)"
 
 
 def at_most(value_mw: float | None) -> str | None:

@@ -58,6 +58,8 @@ class Changes:
         self.trimmed = np.zeros(count, bool)
         self.frozen: Mask = np.zeros(count, bool)
         """Its meter has long repeated a value that is under what its job should draw."""
+        self.unmoved: Mask = np.zeros(count, bool)
+        """It has repeated such a value at all. So does a coarse meter under a job that waits."""
         self.proved_cap_w = inventory.peak_w.copy()
         """The highest cap that it has had since its meter last showed one holding it down."""
 
@@ -118,8 +120,9 @@ class Changes:
     def note_readings(self, standing: Standing, draw_w: Floats, least_w: Floats) -> None:
         moved = (draw_w != self._reading_w) | ~standing.running | (not self._ratings.meter_noise)
         self._moved_at[moved], self._reading_w = standing.now, draw_w.copy()
-        still = standing.heard > self._moved_at + FROZEN_S + self._ratings.meter_lag_s
-        self.frozen = still & (draw_w < np.minimum(least_w, standing.cap_w) * (1 - self._misread))
+        low = draw_w < np.minimum(least_w, standing.cap_w) * (1 - self._misread)
+        self.unmoved = low & (standing.heard > self._moved_at)
+        self.frozen = low & (standing.heard > self._moved_at + FROZEN_S + self._ratings.meter_lag_s)
 
     def likely_cap_w(self, standing: Standing, draws: Draws) -> Floats:
         """The cap in force, if none has failed. One that is silent caps itself in the end."""

@@ -76,7 +76,7 @@ class Estimator:
         self._changes.note(standing, draws, level_w, self._fleet.readings["draw_w"])
         self._changes.date_freezes(standing, draws, self._fleet.readings["stopped_s"])
         envelope = self._envelope(standing, draws, likely, level_w, overhead_w)
-        likely_w = self._changes.likely_w(standing, likely, envelope.metered)
+        likely_w = self._changes.likely_w(standing, self._as_rated(likely), envelope.metered)
         light = self._changes.light(standing, likely, envelope.metered, likely_w)
         likely_w[light] = envelope.mean_w[light]
         # Its bounds allow for any load, but a baseline may not count one that nobody has seen.
@@ -143,6 +143,13 @@ class Estimator:
         if (known := ~self._allocations.stops.unknown).all():
             return stop
         return stop._replace(left=stop.left * self._allocations.gangs.servers(known))
+
+    def _as_rated(self, draws: Draws) -> Draws:
+        """The same goes for unmeasured slices, until a reading shows what they give."""
+        if (known := ~self._allocations.stops.unknown).all():
+            return draws
+        servers = self._allocations.gangs.servers(known)
+        return replace(draws, stop=StopCurve(*(each * servers for each in draws.stop)))
 
     def _envelope(
         self, standing: Standing, draws: Draws, likely: Draws, level_w: Floats, overhead_w: float

@@ -5,12 +5,16 @@ import numpy as np
 from wattlease.control.arrays import NEVER
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.metering.doubts import explained_w, scope_doubts_w
 from wattlease.control.metering.history import History
+from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import BASELINE_S, Limit
 from wattlease.model.leases import Phase
 
 FRESH_S = BASELINE_S + 2.0
 """A baseline that reaches further back than this has an event in it."""
+EXACT = 0.001
+"""A doubt of under this share of a baseline is far less than the meters' own error."""
 
 
 def baseline_now_w(
@@ -31,6 +35,34 @@ def baseline_now_w(
     if history.held.any():
         now_w = snapshot.likely.occupied_w(inventory.peak_w, snapshot.has_job)
     return inventory.total(now_w, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)
+
+
+def baseline_range_w(
+    history: History,
+    snapshot: FleetSnapshot,
+    scope: int,
+    baseline_w: float,
+    before_s: float = NEVER,
+) -> tuple[float, float] | None:
+    """The least and the most that it can truly be. None if every server was read."""
+    under_w, over_w = (
+        history.doubt_w(scope, before_s) or scope_doubts_w(snapshot)[:, scope].tolist()
+    )
+    if under_w + over_w <= EXACT * baseline_w:
+        return None
+    return max(baseline_w - under_w, 0.0), baseline_w + over_w
+
+
+def too_unsure(
+    snapshot: FleetSnapshot, scope: int, baseline_w: float, range_w: tuple[float, float] | None
+) -> str | None:
+    """Why no drop can count from it. One that is too low only makes the site give more."""
+    if range_w is None or baseline_w - range_w[0] <= explained_w(snapshot, scope):
+        return None
+    return (
+        f"too many servers are unread, so the baseline may be anything from {watts(range_w[0])} to "
+        f"{watts(range_w[1])}: give baseline_mw or a limit, or ask again 10 s after they answer"
+    )
 
 
 def ended_since_w(history: History, snapshot: FleetSnapshot, scope: int, at_s: float) -> float:

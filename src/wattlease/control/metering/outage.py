@@ -11,7 +11,7 @@ from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.allowances import SIGMAS
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.state import Fleet
-from wattlease.control.metering.history import History, Second, with_site
+from wattlease.control.metering.history import History, Second
 from wattlease.control.power.limits import BASELINE_S, lead_s
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Tally
@@ -74,16 +74,20 @@ class OutageBackfill:
         longest = [max(each, key=lambda told: len(told.at)) for each in series]
         first_at = max(last_at + STEP_S, *(told.at[0] for told in longest))
         times = np.arange(first_at, min(told.at[-1] for told in longest), STEP_S)
-        power_w, low_w, high_w = np.zeros((3, len(times), inventory.halls + 1))
-        for (_, hall), told, both in zip(parts, longest, series, strict=True):
-            power_w[:, [hall, -1]] += np.interp(times, told.at, told.power_w)[:, None]
+        power_w, fresh_w, low_w, high_w = np.zeros((4, len(times), inventory.halls + 1))
+        for (group, hall), told, both in zip(parts, longest, series, strict=True):
+            its = (inventory.first_relay == group) & (inventory.hall == hall)
+            read_w, unread_w = self._split_w(times, told, its & self.allocations.confirmed_off)
+            fresh_w[:, [hall, -1]] += read_w[:, None]
+            power_w[:, [hall, -1]] += (read_w + unread_w)[:, None]
             low_w[:, [hall, -1]] += proved_w(times, told.at, told.fresh_w)[:, None]
             high_w[:, [hall, -1]] += bounded_w(times, both)[:, None]
+        most_w = np.minimum(high_w, inventory.by_scope(inventory.peak_w))
+        doubts_w = np.stack([power_w - fresh_w, np.maximum(most_w - power_w, 0)], axis=1)
         power_w[:, -1] += overhead_w
-        power_w -= self._switched_off_w()
         bounds_w = self._widened(times, low_w, high_w)
         held_from = self._held_from()
-        for at, *at_w in zip(times.tolist(), power_w, *bounds_w, strict=True):
+        for at, *at_w in zip(times.tolist(), power_w, *bounds_w, doubts_w, strict=True):
             history.held |= at >= held_from
             _add(history, clock.seconds(at), *at_w)
 
@@ -100,12 +104,17 @@ class OutageBackfill:
             high_w[:, WHOLE_SITE] = NEVER
         return np.maximum(low_w - SIGMAS * slices_w, 0), high_w
 
-    def _switched_off_w(self) -> Floats:
-        """A tally goes on counting the last draw of a server that has been switched off."""
-        inventory, readings = self.inventory, self.fleet.readings
-        tallied_w = np.minimum(readings["draw_w"], inventory.safe_cap_w)
-        above_off_w = np.maximum(tallied_w - inventory.off_w, 0)
-        return with_site(inventory.by_hall(above_off_w * self.allocations.confirmed_off))
+    def _split_w(self, times: Floats, told: Told, off: Mask) -> tuple[Floats, Floats]:
+        """What is known to have been drawn, and what is guessed of servers that were not heard.
+
+        A relay goes on counting the last draw of a server that has been switched off. If it has
+        restarted since then it has none, and so there is nothing to take away.
+        """
+        inventory = self.inventory
+        last_w = np.clip(self.fleet.readings["draw_w"], inventory.idle_w, inventory.safe_cap_w)
+        unread_w = np.maximum(told.power_w - told.fresh_w - last_w[off].sum(), 0)
+        read_w = told.fresh_w + inventory.off_w[off].sum()
+        return np.interp(times, told.at, read_w), np.interp(times, told.at, unread_w)
 
     def _held_from(self) -> Floats:
         """For each hall, when an open event first held it down."""
@@ -172,12 +181,19 @@ def run_down_w(
     overhead_w = np.append(np.zeros(inventory.halls), beyond_w)
     first_s = max(history.last_s, now_s - BASELINE_S) + STEP_S
     for at_s in np.arange(first_s, now_s, STEP_S).tolist():
-        _add(history, at_s, power_w(at_s) + overhead_w, np.zeros_like(capped_w), capped_w + NEVER)
+        guess_w, bounds_w = power_w(at_s), (np.zeros_like(capped_w), capped_w + NEVER)
+        doubts_w = np.array([guess_w, inventory.by_scope(inventory.peak_w) - guess_w]).clip(0)
+        _add(history, at_s, guess_w + overhead_w, *bounds_w, doubts_w)
     return power_w(now_s)
 
 
 def _add(
-    history: History, calendar_s: float, power_w: Floats, low_w: Floats, high_w: Floats
+    history: History,
+    calendar_s: float,
+    power_w: Floats,
+    low_w: Floats,
+    high_w: Floats,
+    doubts_w: Floats,
 ) -> None:
     watts, bounds_w = power_w.tolist(), (low_w.tolist(), high_w.tolist())
-    history.add(Second(calendar_s, watts, watts, history.work_share, *bounds_w))
+    history.add(Second(calendar_s, watts, watts, history.work_share, *bounds_w), doubts_w)

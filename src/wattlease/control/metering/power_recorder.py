@@ -11,6 +11,7 @@ from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
+from wattlease.control.metering.doubts import scope_doubts_w
 from wattlease.control.metering.history import History
 from wattlease.control.metering.leavers import Leavers
 from wattlease.control.metering.sampling import Sampler
@@ -154,7 +155,7 @@ class PowerRecorder:
             progress = self.throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now
             self.recorder.note(progress, now)
-        whole = history.add(self._sampler.take(snapshot, self.work_share))
+        whole = history.add(self._sampler.take(snapshot, self.work_share), scope_doubts_w(snapshot))
         self._untraced |= whole
         return whole
 

@@ -38,6 +38,7 @@ def rescoped(history: History, old: Allocations, site: Site) -> History:
             told,
             seconds=[second(each) for each in history.seconds],
             free=[[] if at is None else spans(at) for at in was_at],
+            doubts=[[] if at is None else told.doubts[at] for at in was_at],
             moved_w=moved(told.moved_w),
             inherited_w=moved(told.inherited_w),
             lighter_w=moved(told.lighter_w),

@@ -44,7 +44,7 @@ def check(
         ]
         problems = [_held_meanwhile(sent, spans, earlier), _stale(sent, spans, record, earlier)]
         if not (metered_wrongly and sent.hall is None):
-            problems.append(_off(plan, record, sent, spans, event.baseline_w))
+            problems.append(_off(plan, record, sent, spans, event))
         yield from (Finding("target", f"{sent.id}: its baseline {x}") for x in problems if x)
 
 
@@ -89,7 +89,7 @@ def _stale(
 
 
 def _off(
-    plan: SimPlan, record: DrillRecord, sent: EventSent, spans: list[Span], stated_w: float
+    plan: SimPlan, record: DrillRecord, sent: EventSent, spans: list[Span], event: EventRecord
 ) -> str | None:
     inside, around = (
         np.concatenate([record.meter.between(a - by_s, b).power_w(sent.hall) for a, b in spans])
@@ -101,19 +101,8 @@ def _off(
     servers = plan.scenario.servers // (1 if sent.hall is None else plan.scenario.site.halls)
     error = max(tolerance(servers), min(FEW_METERS_ERROR / sqrt(max(servers, 1)), 0.02))
     allowed_w = error * true_w + float(np.ptp(around)) * LAG_S / BASELINE_S
-    if abs(stated_w - true_w) > allowed_w + _unheard_w(plan, record, spans):
-        return f"is {stated_w / 1e6:.6g} MW, and the true one {true_w / 1e6:.6g} MW"
+    least_w, most_w = event.baseline_range_w or (event.baseline_w, event.baseline_w)
+    if not least_w - allowed_w <= true_w <= most_w + allowed_w:
+        stated = f"{event.baseline_w / 1e6:.6g} MW ({least_w / 1e6:.6g} to {most_w / 1e6:.6g})"
+        return f"is {stated}, and the true one {true_w / 1e6:.6g} MW"
     return None
-
-
-def _unheard_w(plan: SimPlan, record: DrillRecord, spans: list[Span]) -> float:
-    """A job on a silent server may have ended, or been paused, unseen."""
-    began_s: dict[str, float] = {}
-    silent: set[str] = set()
-    for fault in record.lines(FaultLine):
-        for name in fault.names if fault.target == "agent" and fault.t_s < spans[-1][1] else ():
-            if fault.phase == "begin":
-                began_s[name] = fault.t_s
-            elif began_s.pop(name, inf) < fault.t_s - UNSEEN_S and fault.t_s > spans[0][0]:
-                silent.add(name)
-    return len(silent | set(began_s)) * max(kind.peak_w for kind in plan.scenario.server_types)

@@ -1,0 +1,45 @@
+"""How far the true load can be from its estimate, on servers whose meters say nothing."""
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, largest_sum
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.narrowing import FRESH_RENEWALS
+from wattlease.control.fleet.snapshot import FleetSnapshot
+
+
+def server_doubts_w(snapshot: FleetSnapshot) -> tuple[Floats, Floats]:
+    """By server: how far under its estimate it may be, and how far over.
+
+    One that is not heard may have lost its job or its power, or its cap may have failed.
+    """
+    envelope, inventory = snapshot.envelope, snapshot.inventory
+    standing, timing = envelope.standing, inventory.site.timing
+    heard = standing.heard > snapshot.now - FRESH_RENEWALS * timing.renew_s - timing.relay_s
+    unseen = ~(heard & ~standing.off) | snapshot.draws.blind | envelope.changes.unmoved
+    at = np.flatnonzero(unseen & ~envelope.dark)
+    under_w, over_w = np.zeros((2, inventory.count), np.float32)
+    lit = (heard & ~standing.off)[at] | envelope.fleet.switches.lately_on(at, snapshot.now)
+    least_w = np.where(lit, inventory.idle_w[at], inventory.off_w[at])
+    under_w[at] = np.maximum(snapshot.estimate_w[at] - least_w, 0)
+    most_w = np.maximum(envelope.top_w[at], inventory.idle_w[at])
+    over_w[at] = np.maximum(most_w - snapshot.estimate_w[at], 0)
+    return under_w, over_w
+
+
+def scope_doubts_w(snapshot: FleetSnapshot) -> Floats:
+    """Those two as rows, with the halls and then the site. A site meter leaves the site none."""
+    doubts_w = np.array([snapshot.inventory.by_scope(x) for x in server_doubts_w(snapshot)])
+    if snapshot.inventory.site_metered and not snapshot.meter_fault:
+        doubts_w[:, WHOLE_SITE] = 0
+    return doubts_w
+
+
+def explained_w(snapshot: FleetSnapshot, scope: int) -> float:
+    """The doubt that the fault budget's silent servers can leave, and those out of service."""
+    inventory = snapshot.inventory
+    most_w = inventory.peak_w * inventory.within(scope)
+    withdrawn_w = server_doubts_w(snapshot)[0] * snapshot.allocations.withdrawn
+    return largest_sum(most_w, max(inventory.silent_budget, 1)) + inventory.total(
+        withdrawn_w, scope
+    )
