@@ -154,6 +154,15 @@ class FleetSnapshot:
             return "the scheduler's adapter is silent, so a slowed job could be lent no time"
         return self.unmetered(scope)
 
+    def boot_w(self, scope: int) -> float:
+        """What one server adds if it is turned on by hand, while the fault budget is not spent."""
+        inventory, off = self.inventory, self.envelope.standing.kept_off
+        if not off.any():
+            return 0.0
+        faults = int((self.silent | (self.allocations.confirmed_off & ~off)).sum())
+        boots_w = (inventory.idle_w - inventory.off_w)[off & inventory.within(scope)]
+        return float(boots_w.max(initial=0)) * (faults < max(inventory.silent_budget, 1))
+
     def offset_w(self, scope: int) -> float:
         return self.envelope.offset_w(scope)
 

@@ -63,7 +63,9 @@ class PowerRecorder:
             self.commitments,
             self.clock,
         )
-        self.throughput = Throughput(self.inventory, self.ledger, self.allocations, self.fleet)
+        self.throughput = Throughput(
+            self.inventory, self.ledger, self.allocations, self.fleet, self.history
+        )
         self._worked_at = self._demanded_at = LONG_AGO
         self._leavers = Leavers(self.allocations, self.history)
         self._turnover = Turnover(self.inventory.count, self.history)

@@ -10,6 +10,7 @@ from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.fleet.state import Fleet
+from wattlease.control.metering.history import History
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Phase
@@ -38,6 +39,7 @@ class Throughput:
     ledger: Ledger
     allocations: Allocations
     fleet: Fleet
+    history: History
 
     def __post_init__(self) -> None:
         self._placed = np.zeros(0, int)
@@ -87,13 +89,25 @@ class Throughput:
         over = envelope.changes.over_cap(envelope.standing, self.fleet.readings["draw_w"])
         uncapped = draws.blind | (draws.capless & over)
         slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~uncapped))
-        idle_w, cap_w = self.inventory.idle_w[slowed], cap_w[slowed]
-        slowdown = snapshot.profiles.slowdown[self.allocations.workload[slowed]]
-        low, high = (
-            np.clip((cap_w - idle_w) / np.maximum(want_w[slowed] - idle_w, 1), 0, 1) ** slowdown
-            for want_w in (draws.low_w, draws.high_w)
+        return slowed, self.capped_speeds(snapshot, slowed, cap_w[slowed]) * ~stalled[slowed]
+
+    def capped_speeds(self, snapshot: FleetSnapshot, servers: Ints, cap_w: Floats) -> Floats:
+        """The mean speeds of these servers under these caps. Reports and previews both ask here.
+
+        Unregistered load may want its server's peak, but is slowed only from what it has drawn.
+        """
+        idle_w, draws = self.inventory.idle_w[servers], snapshot.likely
+        stray_w = snapshot.estimate_w[servers] - idle_w
+        if (counted_w := self.history.counted_w) is not None:
+            stray_w = np.maximum(stray_w, counted_w[1][servers])
+        stray = self.allocations.unregistered[servers]
+        slowdown = snapshot.profiles.slowdown[self.allocations.workload[servers]]
+        spans_w = (
+            np.where(stray, stray_w, x[servers] - idle_w) for x in (draws.low_w, draws.high_w)
         )
-        return slowed, np.where(stalled[slowed], 0.0, (low + high) / 2)
+        low, high = (np.clip((cap_w - idle_w) / x.clip(1), 0, 1) ** slowdown for x in spans_w)
+        speeds: Floats = (low + high) / 2
+        return speeds
 
     def _not_at_work(self, snapshot: FleetSnapshot, numbers: Ints) -> Mask:
         """The placed jobs that have finished, or have yet to run for the first time."""

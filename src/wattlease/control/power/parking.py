@@ -100,7 +100,11 @@ class Parking:
 
         self.heads: Ints = heads[rows]
         levels_w = other_w - float(emptied_w.sum(dtype=float)) - _totals(self._gain_w[rows])
-        levels_w += self._cover_w(rows, able, usual_w)
+        # However small the site, one of the servers that are off may be turned on by hand.
+        boot_w = (inventory.idle_w - inventory.off_w) * inside
+        off = (emptied_w > 0) | (load.draws.rest_w < inventory.idle_w)
+        boots_w = np.append(boot_w[off].max(initial=0), boot_w[self.heads])
+        levels_w += np.maximum(self._cover_w(rows, able, usual_w), np.maximum.accumulate(boots_w))
         if ripple:
             levels_w += ripple.after_parking_w(rows, levels_w, gangs.size[rows], self._budget)
         self.power_w = np.minimum.accumulate(levels_w)
