@@ -8,7 +8,7 @@ from msgspec import Struct
 from wattlease.model.stop_curves import StopMeasure
 
 KEPT_STOPS = 64
-"""For each kind. Offers go by each job's own stop, but formats 3 and 4 have these in the state."""
+"""For each kind. They stand only for jobs from before format 5 that have yet to be measured."""
 
 
 class CapSpeed(Struct, frozen=True, array_like=True, gc=False):

@@ -140,3 +140,28 @@ def test_an_outage_takes_switched_off_servers_away_once_though_a_relay_has_resta
     said_mw = [x.power_mw for x in samples if 0 < (x.at - since).total_seconds() < 10]
     assert len(said_mw) >= 5
     assert np.mean(said_mw) == pytest.approx(true_mw(live, since_s, since_s + 10), rel=0.03)
+
+
+def test_servers_that_are_off_now_count_in_full_in_the_seconds_when_they_were_on():
+    live = LiveSite(24, jobs=(JobGroup("work", 4, pausable=False),))
+    since_s = live.world.t_s
+    assert live.event("e", 10, hold_s=600, limit_mw=0.046).result == "accepted"
+    while live.leader.allocations.confirmed_off.sum() < 10:
+        live.wait(0.5)
+    for controller in live.cluster.controllers:
+        controller.kill()
+    for controller in live.cluster.controllers:
+        controller.revive()
+    live.wait(5)
+    began_s = live.world.calendar(since_s - live.world.t_s).timestamp()
+    said_w = [x.power_w[-1] for x in live.leader.history.seconds if x.calendar_s < began_s - 1]
+    assert len(said_w) >= 2
+    assert np.mean(said_w) / 1e6 == pytest.approx(true_mw(live, since_s - 5, since_s), rel=0.02)
+
+
+def test_a_job_whose_slices_never_stop_is_not_paused_to_be_measured():
+    live = LiveSite(4, jobs=(JobGroup("work", 2, pause="slice"),))
+    live.submit("unbroken", pause="slice", least_run=1.0)
+    for _ in range(40):
+        live.wait(0.5)
+        assert not live.leader.governor.measuring.any()

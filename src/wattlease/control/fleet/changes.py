@@ -282,6 +282,9 @@ class Changes:
         ran = ran.copy()
         ran[at] |= standing.running[at] & (from_w > to_w + 1)
         was_w = draws.level_w(cap_w, ran)[at]
+        # Its meter may be ahead of what has been learned of its job.
+        outgrown = ran[at] & (self._reading_w[at] > draws.high_w[at] * (1 + self._misread))
+        was_w = np.maximum(was_w, np.minimum(self._reading_w[at], self._cap_w[at]) * outgrown)
         # A job that has gone is no longer in `draws`.
         was_w = np.where(draws.empty[at], self._last_w[at], was_w)
         left = pause_course(self._ratings, heard - self.at[at] - draws.stop.lag_s[at])

@@ -77,7 +77,8 @@ class Envelope:
         margin_w = outlook.risks.margin_w(inside)
         if outlook is self._outlooks.get(self.standing.now):  # Later, there is time to try again.
             in_slice_w = (self.draws.high_w - self.top_cap_w) * self.draws.sliced
-            margin_w = max(margin_w, outlook.risks.one_common_w(inside, in_slice_w))
+            one_w = outlook.risks.one_common_w(inside, in_slice_w)
+            margin_w = max(outlook.risks.promised_margin_w(inside), one_w)
         return inventory.total(outlook.level_w, scope) + margin_w + self.offset_w(scope)
 
     @cached_property
@@ -103,13 +104,15 @@ class Envelope:
         late_w[unsure] = np.minimum(above_w * left, fall_w * (1 - left))
         return late_w + self._first_slices_w
 
+    @cached_property
+    def newly_sliced(self) -> Mask:
+        """Until its cap has settled, a slice need not have the shape or the partners planned."""
+        young = self.changes.at > self.standing.now - self.inventory.ratings.cap_settle_s
+        return self.draws.sliced & ~self.standing.running & young
+
     @property
     def _first_slices_w(self) -> Floats:
-        """Until its cap has settled, a slice need not have the shape or the partners planned."""
-        standing, draws, ratings = self.standing, self.draws, self.inventory.ratings
-        young = draws.sliced & ~standing.running
-        young &= self.changes.at > standing.now - ratings.cap_settle_s
-        at = np.flatnonzero(young)
+        standing, draws, at = self.standing, self.draws, np.flatnonzero(self.newly_sliced)
         first_w = np.zeros(self.inventory.count, np.float32)
         top_w = np.minimum(draws.high_w[at], self.changes.falling_cap_w(at, standing.now))
         first_w[at] = np.maximum(top_w - self.high(standing.now).level_w[at], 0)
@@ -165,8 +168,8 @@ class Envelope:
         other = (readings["token"] != 0) & ~standing.current & standing.running
         warm = readings["draw_w"] > self.inventory.idle_w * (1 + WARM_SHARE)
         shown = standing.responsive & warm & (vacant | other)
-        unexplained_w: Floats = np.minimum(readings["draw_w"], self.top_cap_w) * shown
-        return unexplained_w
+        shown_w = np.minimum(readings["draw_w"], self.top_cap_w) * shown
+        return np.where(standing.unclaimed, self.top_cap_w, shown_w)
 
     def _may_copy(self) -> Mask:
         """It reads or writes a checkpoint, or may have been told to."""

@@ -183,6 +183,7 @@ class Estimator:
         """The servers whose readings tell their means, and those means."""
         allocations, readings = self._allocations, self._fleet.readings
         metered = verified | self._changes.trimmed | allocations.unregistered
+        metered &= ~standing.unclaimed | standing.running
         metered &= standing.responsive & ~draws.blind & (~allocations.asleep | allocations.waking)
         mean_w = readings["draw_w"].copy()
         if (slicing := draws.sliced & ~standing.running).any():

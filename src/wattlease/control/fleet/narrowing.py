@@ -52,7 +52,7 @@ class Narrowed:
         under_w, over_w = self._noise_w()
         high_w = read_w + over_w + self._unread_margins_w()
         for scope in limited:
-            ripple_w = snapshot.ripple_w(scope)
+            ripple_w = snapshot.ripple_now_w(scope)
             # What the orders allow stands, unless the readings show more than their noise explains.
             shown_w = read_w[scope] + max(ripple_w - over_w[scope], 0.0)
             high_w[scope] = max(min(high_w[scope] + ripple_w, self._ordered_w(scope)), shown_w)
@@ -87,7 +87,7 @@ class Narrowed:
             + self._inventory.total(envelope.late_w, scope)
             + snapshot.swing_margin_w(self._job_swing_w, scope)
             + snapshot.meter_margin_w(outlook.level_w, scope)
-            + snapshot.ripple_w(scope)
+            + snapshot.ripple_now_w(scope)
         )
 
     @cached_property

@@ -213,6 +213,14 @@ class FleetSnapshot:
         former = replace(self.pulses, start_s=start_s)[moved & self.jobs_within(scope)]
         return former.ripple_w() + float((former.height_w * former.length_s).sum()) / PERIOD_S
 
+    def ripple_now_w(self, scope: int) -> float:
+        """The same at this moment. Slices that are only beginning fill no gap for certain."""
+        settled, ordered = ~self.top_run & ~self.envelope.newly_sliced, ~self.run | self.silent
+        if not (self.draws.sliced & (ordered | ~self.top_run) & (settled != ordered)).any():
+            return self.ripple_w(scope)
+        pulses = self.draws.pulses(self.gangs, self._pulse_cap_w, settled)
+        return max(self.ripple_w(scope), float(pulses.ripple_w(self.jobs_within(scope)).max()))
+
     @cached_property
     def _ripples_w(self) -> dict[int, float]:
         return {}

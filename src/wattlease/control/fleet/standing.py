@@ -9,6 +9,7 @@ from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.fleet.occupancy import Occupancy
 from wattlease.control.fleet.state import Fleet
 from wattlease.model import leases
+from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime, Timing
 
 LATE_ANSWER = 1.2
@@ -39,6 +40,8 @@ class Standing:
     """Its pause has taken longer than its job declared, and has to be made up for elsewhere."""
     doubted: Mask
     """Anything may run there, under any cap that an earlier leader could have granted."""
+    unclaimed: Mask
+    """After a restore it has an instance that the log lacks, whose draw and pause are unknown."""
     rising: Mask
     """It has been sent a raise, and may have taken it."""
 
@@ -91,6 +94,7 @@ class Muster:
             paused_by=self._paused_by,
             overdue=self._paused_by + timing.renew_s < np.where(responsive, now, heard),
             doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known)),
+            unclaimed=self._unclaimed(current) & ~off,
             rising=(fleet.rise_cap_w > 0) & ~off,
         )
 
@@ -99,6 +103,14 @@ class Muster:
         stray = (self._fleet.readings["token"] != 0) & (self._allocations.head < 0)
         unaccounted: Mask = ~known | self._allocations.dead | stray
         return unaccounted
+
+    def _unclaimed(self, current: Mask) -> Mask:
+        readings = self._fleet.readings
+        if self._allocations.ledger.state.roll_call is None:
+            return np.zeros_like(current)
+        launched = (readings["phase"] > Phase.READY) & (readings["phase"] < Phase.DONE)
+        unclaimed: Mask = launched & (readings["token"] != 0) & ~current
+        return unclaimed
 
     def _kept_off(self, heard: Floats) -> Mask:
         kept_off, switches = self._allocations.confirmed_off.copy(), self._fleet.switches

@@ -2,11 +2,14 @@
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.ledger.records import State
+from wattlease.ledger.stops import stop_kind
 from wattlease.model.site import Site
 from wattlease.model.stop_curves import NO_FALL, StopMeasure
 
 FIRST_FORMAT = 3
+UNSAMPLED_FROM_FORMAT = 5
 NO_FREEZE = StopMeasure(left=1.0)
 """A freeze takes nothing from it."""
 
@@ -23,6 +26,22 @@ class StopProfiles:
         unmeasured = np.array([self.of(None, each).values for each in (False, True)]).T
         self.by_job: Floats = np.where(self.unknown, unmeasured[:, sliced.astype(int)], own)
         self.by_job[2] = self.by_job[2].clip(0)
+
+    def inherit(self, state: State, numbers: Ints, workload: Ints, sliced: Mask) -> None:
+        """Earlier releases promised events on a sample of each workload, and those promises stand.
+
+        So their jobs count by the sample until they have been measured themselves.
+        """
+        last = state.last_sampled if state.format >= UNSAMPLED_FROM_FORMAT else state.last_job
+        old, kinds = self.unknown & (numbers > 0) & (numbers <= last), 2 * workload + sliced
+        for kind in np.unique(kinds[old]).tolist():
+            its = self._site.workloads[kind // 2]
+            if samples := state.stops.get(stop_kind(its.server_type, its.name, bool(kind % 2))):
+                lag_s, left, overrun_s = np.array([x.measure.values for x in samples]).T
+                falls = overrun_s < NO_FALL.overrun_s
+                lag_s = lag_s[falls] if falls.any() else lag_s
+                usual = lag_s.max(), left.mean(), max(overrun_s.mean(), 0)
+                self.by_job[:, old & (kinds == kind)] = np.array(usual)[:, None]
 
     def of(self, measure: StopMeasure | None, sliced: bool) -> StopMeasure:
         """No slice is narrower than its length, though a slow meter can make it look so."""

@@ -17,6 +17,7 @@ def server_doubts_w(snapshot: FleetSnapshot) -> tuple[Floats, Floats]:
     standing, timing = envelope.standing, inventory.site.timing
     heard = standing.heard > snapshot.now - FRESH_RENEWALS * timing.renew_s - timing.relay_s
     unseen = ~(heard & ~standing.off) | snapshot.draws.blind | envelope.changes.unmoved
+    unseen |= envelope.verified & ~envelope.metered
     at = np.flatnonzero(unseen & ~envelope.dark)
     under_w, over_w = np.zeros((2, inventory.count), np.float32)
     lit = (heard & ~standing.off)[at] | envelope.fleet.switches.lately_on(at, snapshot.now)

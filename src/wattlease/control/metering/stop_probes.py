@@ -178,6 +178,7 @@ class StopProber:
         allocations, gangs, now = self._allocations, snapshot.gangs, snapshot.now
         heads = gangs.heads
         owed = allocations.stops.unknown & allocations.pausable[heads] & snapshot.staying[heads]
+        owed &= allocations.duty[heads] < 1  # Such slices have no stop between them.
         if not (owed := owed & self._tries.allowed(now)[heads]).any():
             return False
         asked = self._open | self._batch

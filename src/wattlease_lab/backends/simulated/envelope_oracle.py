@@ -49,6 +49,8 @@ class EnvelopeOracle:
         self._misdeclared = any(each.true_busy_w for each in scenario.workloads)
         self._draws_w = np.zeros((2 * KEPT_STEPS, scenario.servers))
         self._unreported = np.zeros(self._draws_w.shape, bool)
+        self._wanted_w = np.zeros((NEWS_STEPS, scenario.servers))
+        """By step. A job that has just ended is still winding down from what it truly wanted."""
         self._copied = np.zeros(scenario.servers, int)
         self._there_step = np.zeros(scenario.servers, int)
         self._steps = 0
@@ -63,6 +65,8 @@ class EnvelopeOracle:
         row = self._steps % len(self._draws_w)
         self._draws_w[row] = self._plant.draws()
         self._unreported[row] = (self._copied > 0) & (self._copied < NEWS_STEPS)
+        if self._misdeclared:
+            self._wanted_w[self._steps % NEWS_STEPS] = self._plant.span_w()[1]
         self._steps += 1
 
     def looked(self, term: int, snapshot: FleetSnapshot, t_s: float) -> None:
@@ -81,7 +85,7 @@ class EnvelopeOracle:
         """A job counts as declared until it has been watched, so a wrong profile is excused."""
         if not self._misdeclared:
             return np.zeros(snapshot.inventory.count)
-        unknown_w: Floats = np.maximum(self._plant.span_w()[1] - snapshot.draws.low_w, 0)
+        unknown_w: Floats = np.maximum(self._wanted_w.max(axis=0) - snapshot.draws.low_w, 0)
         return unknown_w
 
     def _ahead(self, snapshot: FleetSnapshot, unknown_w: Floats) -> tuple[Floats, Floats]:
@@ -108,7 +112,7 @@ class EnvelopeOracle:
                 + lent_w[scope]
                 + swing_margin_w(job_swing_w[snapshot.jobs_within(scope)])
                 + meter_margin_w(snapshot.ratings, outlook.level_w * inventory.within(scope))
-                + snapshot.ripple_w(scope)
+                + snapshot.ripple_now_w(scope)
             )
         return high_w, totals_w
 

@@ -1,0 +1,60 @@
+"""Moments at which the envelope is easily too narrow, held to the plant's true power."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.fleet.inventory import WHOLE_SITE
+from wattlease.control.fleet.narrowing import Narrowed
+from wattlease.ledger.records import RollCall
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
+
+SURE_CAPS = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0)
+
+
+def test_after_a_restore_a_sliced_job_that_the_log_lacks_counts_at_its_cap():
+    live = LiveSite(jobs=(JobGroup("work", 20, pause="slice"),))
+    live.take_offer("e", 10)
+    live.wait(15)
+    server = int(np.flatnonzero(~live.snapshot().running)[0])
+    live.leader.ledger.state.roll_call = RollCall(first_term=1, last_job=20)
+    live.leader.allocations.token[server] += 100
+    snapshot = live.snapshot()
+    assert snapshot.envelope.high(snapshot.now).level_w[server] >= GPU.min_cap_w
+    assert Narrowed(snapshot).servers.high_w[server] >= GPU.min_cap_w
+
+
+def test_two_ignored_caps_of_three_are_inside_it():
+    live = LiveSite(3, jobs=(JobGroup("work", 3, pausable=False),))
+    live.take_offer("e", 10)
+    live.wait(1.8)
+    snapshot = live.snapshot()
+    capped_w = snapshot.envelope.changes.falling_cap_w(np.arange(3), snapshot.now)
+    assert capped_w.max() < 5300
+    assert snapshot.bound_w(snapshot.now, WHOLE_SITE) >= capped_w.min() + 2 * WORK.busy_w * 0.99
+
+
+def test_a_cap_falls_from_what_the_meter_showed_though_the_job_has_yet_to_be_learned():
+    live = LiveSite(4, jobs=(JobGroup("work", 4, pausable=False),), physics=SURE_CAPS)
+    for column in range(4):
+        live.cluster.plant.physics.load(column, replace(WORK, busy_w=7200), 0.0)
+    while live.leader.fleet.readings["draw_w"].min() < 7000:
+        live.wait(0.05)
+    live.snapshot()
+    assert live.event("e", 10, limit_mw=0.0215).result == "accepted"
+    assert live.snapshot().envelope.changes.was_w.min() > 7000
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_slices_that_are_only_beginning_are_not_taken_to_fill_the_gaps_of_others(seed):
+    jobs = (JobGroup("work", 28, pause="slice"),)
+    live = LiveSite(28, seed=seed, layout={"ramp_mw_per_s": 0.2}, jobs=jobs, physics=SURE_CAPS)
+    assert live.event("first", 10, hold_s=60, drop_mw=0.06).result == "accepted"
+    live.wait(20)
+    before_w = live.snapshot().ripple_w(WHOLE_SITE)
+    live.take_offer("deeper", 1)
+    snapshot = live.snapshot()
+    assert snapshot.envelope.newly_sliced.any()
+    assert snapshot.ripple_now_w(WHOLE_SITE) >= 0.99 * before_w
