@@ -11,8 +11,9 @@ SERVERS = 40
 
 
 def site(pause):
-    jobs = (JobGroup("work", SERVERS, pause=pause),)
-    return LiveSite(SERVERS, layout={"ramp_mw_per_s": 0.1}, jobs=jobs)
+    """Its storage is too slow for parking to stand in for pauses."""
+    jobs = (JobGroup("work", SERVERS, pause=pause, checkpoint_gb=100),)
+    return LiveSite(SERVERS, layout={"ramp_mw_per_s": 0.1, "storage_gb_per_s": 1}, jobs=jobs)
 
 
 def upgrade_the_leader(live):
@@ -23,7 +24,8 @@ def upgrade_the_leader(live):
         for job in (job for job in state.jobs.values() if job.number % 10):
             job.stop = None
             allocations._own_stop[:, allocations.servers_of[job.number][0]] = np.nan
-    live.cluster.leader().kill()
+    (leader := live.cluster.leader()).kill()
+    return leader
 
 
 def most_mw(live, event):
@@ -46,7 +48,9 @@ def test_the_whole_one_second_offer_is_kept(pause, notice_s, deadline_s, after_s
 
 def test_those_jobs_are_then_measured_themselves():
     live = site("slice")
-    upgrade_the_leader(live)
+    killed = upgrade_the_leader(live)
+    live.wait(5)
+    killed.revive()
     live.wait(5)
     live.settle()
     assert live.leader.ledger.state.last_sampled == SERVERS
