@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from tests.control.settling import settle
 from tests.control.test_small_sites import SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
@@ -19,7 +20,7 @@ def site(servers, jobs, storage_gb_per_s):
         jobs=(jobs,),
     )
     run = Run(SimPlan(scenario))
-    run.world.run_for(10)
+    settle(run.world, run.cluster)
     return run.world, run.cluster, Clients(run.cluster, lambda _: None)
 
 

@@ -98,7 +98,7 @@ def test_slow_caps_are_still_known_once_every_controller_has_stopped():
 
 def test_until_a_type_is_timed_its_caps_back_no_short_deadline():
     live = LiveSite(jobs=(JobGroup("work", 0),))
-    assert live.event("keeps probes off", 1, notice_s=50, hold_s=1, limit_mw=1).result == "accepted"
+    assert live.event("keeps probes off", 1, notice_s=45, hold_s=1, limit_mw=1).result == "accepted"
     for number in range(20):
         live.submit(f"new{number}", pause="never")
     live.wait(25)

@@ -41,10 +41,12 @@ def excess(seed, physics, from_boot=False):
     run = Run(SimPlan(replace(SCENARIO, seed=seed, physics=physics)))
     stuck = run.cluster.plant.physics.stuck
     will_stick, stuck[:] = stuck.copy(), False
+    board, will_ignore = run.cluster.board, run.cluster.board.cap_fail_rate
 
     def stick_once_warm():
-        """Or the leader would have found them out as it first raised them."""
-        stuck[:] = will_stick & (from_boot or bool(run.world.zero))
+        """Or the leader would have found them out as it first raised them, or timed their caps."""
+        failing = from_boot or bool(run.world.zero)
+        stuck[:], board.cap_fail_rate = will_stick & failing, will_ignore * failing
         run.world.after(1, stick_once_warm)
 
     stick_once_warm()

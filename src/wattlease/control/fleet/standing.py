@@ -49,8 +49,12 @@ class Standing:
         return np.not_equal(self.flags & flags, 0)
 
     def likely_lapse_at(self, servers: Ints, timing: Timing) -> Floats:
-        """For estimates: when the lease of a silent server most likely ends."""
-        return self.heard[servers] + timing.lease_s - timing.spread_s / 2 - timing.relay_s / 2
+        """For estimates: when the lease of a silent server most likely ends.
+
+        If most are silent it is the relays that were lost, which renewed some leases unreported.
+        """
+        relayed_s = timing.relay_s * (float(self.silent.mean() > 0.5) - 0.5)
+        return self.heard[servers] + timing.lease_s - timing.spread_s / 2 + relayed_s
 
 
 class Muster:

@@ -14,8 +14,8 @@ from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.model.timing import LeaseTime
 
-CLEAR_S = 60.0
-"""No probe begins within this time before an event's start."""
+CLEAR_S = 45.0
+"""No probe begins this soon before an event: its jobs are back before shedding and its report."""
 STARTING_S = 14.0
 """A job shows its own draw within this time of being placed or raised, unless something ails it."""
 
