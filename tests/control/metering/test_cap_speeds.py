@@ -120,3 +120,16 @@ def test_only_a_few_servers_are_capped_for_this_and_none_at_full_speed():
         capped.update(live.leader.probes.caps.capped.nonzero()[0].tolist())
     assert 0 < len(capped) <= LEAST_SAMPLES
     assert not live.snapshot().allocations.full_speed[list(capped)].any()
+
+
+def test_an_offer_is_refused_if_more_caps_than_rated_are_seen_to_fail_before_it_is_taken():
+    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
+    live.cluster.plant.physics.stuck[:8] = True
+    assert live.event("shows them", 10, hold_s=60, drop_mw=0.015).result == "accepted"
+    offer_mw = live.event("?", 10, drop_mw=99).feasible_mw
+    while live.snapshot().draws.capless.sum() < 5:
+        offer_mw = live.event(f"{live.world.t_s}", 10, drop_mw=99).feasible_mw
+        live.wait(1)
+    refusal = live.event("taken", 10, drop_mw=offer_mw)
+    assert refusal.result == "refused"
+    assert refusal.feasible_mw < offer_mw
