@@ -61,7 +61,7 @@ gain no offer, and the change would thaw it for some seconds. So Slurm's jobs ar
 
 | part | cost |
 | --- | --- |
-| no freezes | With 200 simulated servers that all said `freeze`, the 10 s offer falls from 0.948 to 0.756 MW. The default was already `slice`. |
+| no freezes | With 200 simulated servers that all said `freeze`, the 10 s offer falls from 0.948 to 0.756 MW. The default was already `slice`. A gang that may not be sliced now gives only its caps: one of 20 servers, alone on its site, was offered 103 kW as a floor where 50 kW had been accepted. |
 | overtime and `KillWait` | Any job may run 10 minutes past its limit, and holds begin 12 minutes earlier. |
 | the prolog | One to two seconds a start. Holds begin 5 minutes earlier, as with any `PrologSlurmctld`. |
 | requests to slurmctld | Three changes for each start, one `sinfo` a poll from each adapter, and a change of a comment every 2 s. With no leader, one change a job a minute, at most 100 a pass. |

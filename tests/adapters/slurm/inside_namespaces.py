@@ -497,6 +497,19 @@ def test_with_the_adapter_down_status_says_so_and_holds_stay(yard, tmp_path):
         assert eventually(lambda: box.client.jobs(state="running").total == 5)
 
 
+def test_a_job_is_lent_time_though_the_active_adapter_and_every_controller_die(yard, tmp_path):
+    with adapted_site(yard, tmp_path) as (box, slurm, start_adapter):
+        active = subprocess.Popen(start_adapter)
+        eventually(lambda: not box.client.status().scheduler_silent)
+        subprocess.Popen(start_adapter)
+        job = slurm.submit("sleep 900", "--time=1")
+        eventually(lambda: box.client.jobs(state="running").total == 1)
+        active.kill()
+        box.begin_fault("kill", *(each.name for each in box.cluster.site.controllers))
+        eventually(lambda: slurm.show(job, "TimeLimit") >= "00:03:00", 180)
+        assert slurm.show(job, "JobState") == "RUNNING"
+
+
 def test_jobs_that_say_nothing_are_sliced_together_on_a_shared_node(yard):
     slurm = RealSlurm(yard.results, ["g1"])
     share = ("sbatch", "--parsable", f"--wrap={counter('count', 9000)}")

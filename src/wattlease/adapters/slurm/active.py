@@ -100,7 +100,9 @@ class ActiveAdapter:
                 raises = judge_raises(view, ours, needed.spans, self._grants, self._log)
         ours = view.on(self._site.index_of.keys())
         with trying("read_status", now):
-            status = self._watch(view, ours)
+            # A second wait for a cluster that does not answer would cost us the seat.
+            if needed or self._faults.refused("report"):
+                status = self._watch(view, ours)
         with trying("extend_limits", now):
             if status is None:
                 self._lost.guess(view, ours)

@@ -24,6 +24,9 @@ class Faults:
         """A report that has this tells the cluster to stop counting on us."""
         return "; ".join(dict.fromkeys(self._by_step.values()))[:MAX_FAULT_CHARS] or None
 
+    def refused(self, step: str) -> bool:
+        return step in self._by_step
+
     def clear(self) -> None:
         self._by_step.clear()
 
