@@ -119,6 +119,8 @@ class Plan:
                 yield from self.batch_tasks(lane, lane, self.quick, inside)
 
     def lowest_tasks(self, environment, tests):
+        # The slow simulations would add a minute to the run, and use the same few libraries.
+        tests = [test for test in tests if not (test["slow"] and test["lane"] == "virtual")]
         for lane in CORES:
             own = [test for test in tests if test["lane"] == lane and not test["full"]]
             yield from self.batch_tasks(f"lowest-{lane}", lane, environment, own)

@@ -1,0 +1,64 @@
+# CI: one pool of cores
+
+## The problem
+
+CI took over half an hour, in four stages that ran in turn on at most 16 cores, and it stopped at the first stage that failed. Three times a
+single real-time test held back a whole release. Two of those three had found real bugs, so retries were ruled out. No test owned its cores:
+a cluster of 200 processes with a 0.3 s election timeout ran beside simulations and Chromium. `make test` took 24 minutes on two shared cores.
+
+## What the tests cost
+
+Measured on a 32-core EPYC that other work kept busy. Real-time batches had two cores each, with work at idle priority beside them.
+
+| tests | time in tests | CPU used | cores reserved |
+| --- | --- | --- | --- |
+| full, virtual time (828) | 110 min | the same | 1 |
+| quick, virtual time (1,933) | 36 min | the same | 1 |
+| quick, real time (2,518) | 11 min | 0.45 of a core | 2 |
+| full, real time with no cluster (153) | 18 min | 0.57 of a core | 2 |
+| clusters, Slurm and the live page (152) | 83 min | 0.7 of a core | 2 |
+
+The quick tests run twice, on the newest and the lowest versions. With about 12 core-minutes for starting pytest and a minute of installs, that
+adds up to about 16.4 minutes on 32 cores, with the tests that 0.5.0 added meanwhile. Without the slow simulations on the lowest versions it is 15.3.
+Those are sums, and not timed runs.
+
+## Options
+
+| option | numbers | |
+| --- | --- | --- |
+| One xdist run with 32 workers | not run | It has no affinity and one network, and cannot start the longest first. |
+| A fixed set of cores for each lane | not built | The split must be tuned whenever tests are added, and a lane that ends leaves its cores idle. |
+| **Batches of 45 s from one pool, longest first** | about 2 s to start each | Chosen. A lane is only a number of cores, so there is no split to tune. |
+| Three cores for a cluster | 83 core-minutes more, or 2.6 minutes | The first choice. Clusters turned out to use 0.7 of a core, and pass on two. |
+| One core for quick tests in real time | would save about 22 core-minutes | Not tried. Some compare shares of CPU between processes. |
+| Simulations at idle priority on the real-time lane's cores | would save about 60 core-minutes | Not built. With autogroups, idle priority holds only within a session, and every job has a session of its own. |
+| **No slow simulations on the lowest versions** | saves 34 core-minutes | Chosen. 1,760 cheaper ones still run there, as does every quick test in real time. |
+
+A wide batch at the head of the queue blocks the narrow ones behind it. Otherwise cores come free one at a time, and simulations take them all.
+
+Each environment is a folder of its own. An install into one that is in use removes the package for a moment, under a running test.
+
+**Lanes follow from what a test imports.** A marker on every test would be forgotten, and folders alone were a wrong guess: `tests/control` has three
+tests of real clusters, and most of `tests/audit` starts one. A full test that fits no rule gets the cluster's lane, which costs only time.
+
+**`make test` is chosen by cost.** Of 4,380 quick tests and 2,991 s, those under 1 s took 393 s, under 1.5 s 674 s, under 2 s 896 s and under 3 s 1,274 s.
+Two cores have 1,200 s in ten minutes, less the install. The line is at 1.5 s, which leaves room for a slower machine and for new tests.
+
+**The longest tests stay whole.** The simulated month takes 513 s, and its point is that state lasts for a month. The searches for planted bugs took 12 to 140 s,
+and any change to the product draws them afresh. A test with a timeout of its own therefore starts first, whatever it took last time.
+
+## What the isolation found
+
+A DDP rank ended with SIGABRT after its last step, in a test of slices. The stall detector had seen nothing. The cause appears to be in the test's program: the DDP
+wrapper keeps the process group alive, so gloo's threads outlive `destroy_process_group()` and can ask for the interpreter as it shuts down.
+With no wattlease process, and gloo's workers at idle priority on one core:
+
+| the program | threads left | result |
+| --- | --- | --- |
+| keeps the wrapper | 4 or 5 | 1 of 25 runs aborted; none of 30 at normal priority |
+| drops it after the call, as the DDP example did by returning | | two trials both ran into their time limits |
+| **drops it before the call** | 1 | none of 25 failed |
+
+The live page's tests waited for the word "silent" to be absent before they killed another controller, and for the text "No fresh data for 8", which lasts
+a second. They now ask the cluster whether every controller follows, and accept 8 s or more. The test that wants no unsampled second through a failover
+is unchanged, since that is a promise of the product.
