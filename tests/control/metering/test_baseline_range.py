@@ -78,7 +78,7 @@ def test_a_report_gives_the_delivery_at_both_bounds():
     assert report.delivery_range == pytest.approx(at_bounds)
     assert report.delivery_range[0] < report.figures.delivery < report.delivery_range[1]
     assert "delivery_least" in report.figures_csv()
-    assert f"{report.delivery_range[0]:.1%} to" in report.html()
+    assert f"{report.delivery_range[0]:.1%} to" in report.page()
 
 
 def test_no_drop_counts_from_a_baseline_that_is_mostly_guessed_while_servers_boot():
