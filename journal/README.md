@@ -61,8 +61,10 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [readback](readback.md): holding a target when many caps fail.
 - [paced-placement](paced-placement.md): new jobs wait in the queue, where they lower no offer.
 - [ramp-budget](ramp-budget.md): a forecast in place of a token bucket.
+- [every-rise-asks](every-rise-asks.md): large gangs, dropped moves, boots, far relays, and the rise that is let through alone.
 - [calendar](calendar.md): windows that one stepped clock cannot move.
 - [slice-phases](slice-phases.md): phases for several groups at once, and repairing a subset's ripple.
+- [shifting-slices](shifting-slices.md): filling gaps by moving one-server jobs, and pacing the stops of sliced ones.
 - [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` gives 12 MW.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.

@@ -1,0 +1,49 @@
+# Filling the gaps in the slices
+
+**Problem.** Phases were chosen once, at placement. A server that is cut off as slices begin does not slice, and a job that ends takes its pulse with it.
+What is left beats. With real daemons, 18 of 375 servers chosen for their phases gave 2.2 times the ramp limit in every period of the window, and cancelling half of 96 jobs gave 1.9 times.
+The simulator did not show it, because most runs with slices drew a ramp limit that had room for a fifth or more of the site to pulse at once.
+
+## Options
+
+By the pulse model on `rated`, as the largest rise in a second. These figures were worked out before the change.
+
+| option | the worst 600 servers cut off | cost |
+| --- | --- | --- |
+| nothing | 2.16 MW | |
+| slice only so much that any subset is safe | under 1 MW | slices give 2.4 MW where they gave 13.7 |
+| release jobs of the other phases, as before | no help at the whole offer | it needs three released servers for each one that is cut off, and the target has no room for them |
+| **shift one-server jobs into the gap** | 0.29 MW, with 520 shifted | the first beats stay |
+
+Releases stay as the fallback, for sites that have only gangs and for format 4.
+
+## How a shift works
+
+- It is a task with a compare-and-set on the agent's version. It lasts until the resume, and each report tells of it until then. So the log needs no entry, a new leader learns of it
+  from its first readings, and the placed phases, which are even as a whole, are back for the next event. Logging shifts was rejected: a new leader could not tell which of them had arrived.
+- To the slicer, a later phase is an earlier calendar. It already ran in both the old and the new slices for a period after a step of the calendar, so no stall gets longer.
+- During that period the job draws twice. So new slices may fill a scope only up to the peak that it has anyway, plus what the target and the ramp have spare, and the envelope counts the former slices.
+- Admission counts gangs' slices only as far as one-server jobs could fill the worst cut.
+- The leader's own stops go in the order that it uses for releases. If no stop fits, it shifts another job into that one's place in the same round.
+
+## What failed
+
+- **Taking the jobs to shift in their first order of overlap.** They all sat on one peak, so moving them dug a new gap there: 30 kW fell to 11.7 on 100 servers, and no further for 3 s. The highest job is now found again after each move.
+- **Letting a second pass fill up to the peak of the first pass's doubled slices.** That kept a large beat alive: 1.02 times the limit.
+- **Letting stops skip their turn on any server that an event would like off.** In a deep event that is every server, and the rise was 3.1 times the limit. Narrowed to the servers of a promise, it still gave 2.1 times, because a floor that rises in mid-window claims the whole scope.
+  Only a deadline that is still ahead, or a target that is being missed, now skips the turn.
+- **Stopping while former slices still ran.** The final ripple fitted, and the true one did not: 1.004 times the limit, in one of 30 draws.
+- **Stops alone, with no shift to clear their way.** Of 15 cancelled jobs of one phase on 60 servers, 6 had gone after 30 s.
+
+## What it gives, and costs
+
+| | before | after |
+| --- | --- | --- |
+| real daemons, 18 of 375 servers cut off, as a share of the limit | 2.2 | 0.74 |
+| real daemons, 48 of 96 jobs cancelled | 1.9 | 0.76 |
+
+On a site where one pulse is over a quarter of the limit, cancels are slow: 15 of one phase on 60 servers took between 30 and 50 s.
+
+**What stays.** The first beats come before any report of the gap. A server that comes back takes the pause that it missed, and so makes the same beat again beside the jobs that filled its gap.
+Withdrawing that order would put the target at risk on a link that only flickers. The simulator excuses exactly these servers' pulses for 4.4 s, and counts the runs that need it.
+Its sites with slices now draw at most the lowest limit under which a gang of 1, 2 or 4 is sliced at all. Random drills, which have no excuse, still draw a wider limit.
