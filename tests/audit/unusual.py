@@ -216,7 +216,8 @@ CASES = {
     },
     "past-the-end": {"events": [event(at_s=60, hold_s=1800), event("f", 70, notice_s=600)]},
     "relays-dead": {
-        "events": [event(at_s=22)],
+        # The baseline is a guess, so only the limit can be accepted.
+        "events": [event(at_s=22), event("limit", 22.5, limit_mw=0.21)],
         "faults": [fault("kill", "relay", 11, share=1, for_s=9)],
     },
 }
