@@ -6,6 +6,6 @@
 
 **Cause.** By reading: switches are read every 2 s, and the floor of a dark hall has no cover for a boot.
 
-**Fix.** None yet. It is a known issue.
+**Fix.** Floors and running jobs leave room for one boot: see [only-measured-counts](../only-measured-counts.md).
 
-**Test.** `tests/known/test_boot_by_hand.py`, which is expected to fail, and passes with the boot left out.
+**Test.** `tests/control/power/test_boot_by_hand.py`.

@@ -9,6 +9,6 @@ twice as long as rated, which is the likely reason for five such reports at once
 
 **Fix.** None. To honour the offer would be to accept an event against what the leader has just learned, and a refusal is the lesser harm.
 
-**Test.** Plan 2003417 in `tests/known/test_open_plans.py`, an expected failure.
+**Test.** It is a stated limit, and the last test of `tests/control/metering/test_cap_speeds.py` holds the refusal. The plan no longer reaches it.
 
 **Cost.** None measured.
