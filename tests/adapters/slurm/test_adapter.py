@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from tests.adapters.slurm.fakes import World
 from wattlease.adapters.slurm.holds import LINGER_S
@@ -20,6 +21,15 @@ def test_jobs_are_registered_once_and_let_go_when_they_end(world):
         ("slurm:3", "g3"),
         ("slurm:4", "g1"),
     ]
+
+
+def test_a_comment_may_write_a_workloads_accent_the_other_way(world):
+    light = replace(world.site.workload_named["infer"], name="\u00fc")
+    world.site = replace(world.site, workloads=(*world.site.workloads, light))
+    world.restart()
+    world.slurm.add(1, "g1", comment="wattlease:workload=u\u0308")
+    world.run()
+    assert [view.spec.workload for view in world.cluster.live] == ["\u00fc"]
 
 
 def test_a_lost_answer_does_not_register_a_job_twice(world):
