@@ -2,8 +2,9 @@
 
 from random import Random
 
-from tests.adapters.slurm.fakes import EPOCH, World
+from tests.adapters.slurm.fakes import EPOCH, OVERTIME_S, World
 from wattlease.adapters.slurm.ports import JobStep
+from wattlease.adapters.slurm.steps import STEP_OVERTIME_S
 from wattlease.model.api import LOAN_SLACK_S
 
 TICK_S = 20
@@ -45,4 +46,4 @@ def play(seed, unseen=False):
             assert slurm.jobs["1"].limit_s <= 60 * own_min + allowed_s
         if slurm.now > EPOCH + 60 * own_min + allowed_s + 20_000:
             break
-    assert ran_s >= 60 * own_min - 6 * TICK_S
+    assert ran_s >= 60 * own_min + (STEP_OVERTIME_S if stepped else OVERTIME_S) - 6 * TICK_S

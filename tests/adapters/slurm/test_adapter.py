@@ -213,3 +213,11 @@ def test_limits_keep_ahead_while_no_controller_answers(world):
     world.cluster.down = False
     world.run()
     assert world.slurm.jobs["1"].limit_min == 62 and world.slurm.timed_out == ["2"]
+
+
+def test_a_partitions_pause_outranks_the_default():
+    world = World(default={"pause": "never"}, partitions={"batch": {"pause": "slice"}})
+    world.slurm.add(1, "g1")
+    world.slurm.add(2, "g2", partitions=("other",))
+    world.run()
+    assert world.registered() == [("slurm:1", "g1", "slice"), ("slurm:2", "g2", "never")]

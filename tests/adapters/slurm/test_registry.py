@@ -169,3 +169,17 @@ def test_a_job_that_is_told_to_end_before_an_event_thaws_none_that_is_tied_to_it
     world.slurm.change("2", state="COMPLETING")
     world.run(2)
     assert world.registered() == [("slurm:1,2", "g1", "g2", "slice")]
+
+
+def test_jobs_that_an_earlier_release_registered_stay_so_while_their_first_loans_wait(
+    world, monkeypatch
+):
+    for id in range(1, 6):
+        world.slurm.add(id, f"g{id}", limit_min=600)
+    world.run()
+    for id in world.slurm.jobs:
+        world.slurm.change(id, admin_comment="")
+    monkeypatch.setattr("wattlease.adapters.slurm.limits.CHANGES_PER_PASS", 1)
+    world.restart()
+    world.run(6)
+    assert len(world.cluster.views) == len(world.cluster.live) == 5

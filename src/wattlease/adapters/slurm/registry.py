@@ -86,17 +86,20 @@ class Registry:
         holding: bool,
         hold_at: float,
     ) -> None:
-        """`spared` has the ids of the jobs that must not be slowed, and `untried` must wait.
+        """`spared` has the ids of the jobs that must not be slowed, and `untried` of those that
+        must wait unless they are registered already.
 
         An event counts on those that are still running at `hold_at`, and on the grants of those
         whose handles are in `starting`.
         """
-        now, jobs = view.now, [job for job in view.jobs if job.id not in untried]
+        now = view.now
         try:
             if not 0 < self._reread_at - now <= REREAD_S:
-                self._reread(self._wanted(jobs, spared), now)
+                self._reread(self._wanted(view.jobs, spared), now)
+            known = self._specs()
+            jobs = [job for job in view.jobs if job.id in known or job.id not in untried]
             reaching = [job for job in view.jobs if job.ends_at > hold_at]
-            self._rules.count_on(reaching, self._specs(), starting)
+            self._rules.count_on(reaching, known, starting)
             wanted, by_id = self._wanted(jobs, spared), {job.id: job for job in jobs}
             unchanging = view.ending + (view.jobs if holding else self._tied_to_ending(view))
             self._let_go(wanted, {job.id: job.nodes for job in unchanging}, spared)
