@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -18,6 +19,7 @@ def test_a_job_at_full_speed_is_never_capped_by_an_event():
     live.cluster.plant.physics.stuck[~urgent] = True
     live.wait(40)
     assert live.snapshot().cap_w[urgent].min() >= WORK.busy_w
+    assert live.ask(api.GetEvent("e")).verdict == "missed"
 
 
 def test_a_job_at_full_speed_may_grow_under_a_limit_that_is_far_over_the_load():
