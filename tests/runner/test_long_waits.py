@@ -1,5 +1,7 @@
 """Processes that outlast an order to save, some with a keeper that is given less patience."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
@@ -18,6 +20,10 @@ from tests.runner.test_habits import (
 pytestmark = pytest.mark.full
 
 LINES = "[ -e state ] && wc -l < state || echo none"
+STARTS_UNTIL_LOADED = """
+import os
+exit_mode.ExitMode._is_starting = lambda _: not os.path.exists("loaded")
+"""
 
 
 def test_idle_workers_that_inherited_the_handler_do_not_hold_up_the_save(yard):
@@ -38,10 +44,12 @@ def test_a_rank_that_is_slow_to_its_first_save_is_not_killed_for_anothers(yard, 
     assert [kept(runner) for runner in tell(yard, spec, hold=True)] == ["saved"] * 2
 
 
-def test_a_wrapper_that_seemed_to_catch_the_signal_is_told_again_once_it_has_a_program(yard):
+@pytest.mark.parametrize("handler", ["listen()", "pass"], ids=["at once", "once it has started"])
+def test_a_wrapper_that_seemed_to_catch_the_signal_is_told_again(yard, hasten, handler):
+    hasten(STARTS_UNTIL_LOADED * (handler == "pass"))
     setup = "trap true EXIT; echo loading; until [ -f loaded ]; do :; done"
     wrapper = f"{setup}; trap 'touch stop' USR1; PROGRAM & p=$!; wait $p; wait $p"
-    runner = tell(yard, job(yard, "listen(); wait(); save()", wrapper), word="loading")
+    runner = tell(yard, job(yard, f"{handler}; wait(); save()", wrapper), word="loading")
     assert "no saved progress" in refusal(runner, 1)
     (yard.work() / "loaded").touch()
     starts(runner, 1)
@@ -63,6 +71,20 @@ def test_a_program_that_ignores_its_order_runs_on_and_is_never_told_again(yard, 
     assert kept(runner, number=2) == "saved"
     (yard.work() / "end").touch()
     assert exit_code(runner) == 0 and starts(runner, 1)
+
+
+def test_a_rank_that_finishes_gets_no_other_killed_that_never_heard_the_order(yard, hasten):
+    hasten("telling.DEADLINE_S = 0.5")
+    body = "print('ready', flush=True)\nwhile not os.path.exists('end'): time.sleep(0.01)"
+    body += "\nsave('done'); print('finished', flush=True)"
+    gang = tell(yard, job(yard, body, servers=2, stop_file="mistyped", independent=True))
+    assert "no saved progress" in refusal(gang[0], 1)
+    (yard.work("a") / "end").touch()
+    eventually(lambda: "finished" in gang[0].log(1))
+    time.sleep(3)
+    (yard.work("b") / "end").touch()
+    assert [exit_code(runner) for runner in gang] == [0, 0]
+    assert "killed" not in gang[1].log(1) and starts(gang[1], 1)
 
 
 def test_a_rank_that_ignores_its_gangs_order_is_killed_and_the_gang_stays(yard, hasten):

@@ -58,6 +58,17 @@ def test_so_does_one_that_cannot_be_run_though_another_server_may_have_it(yard):
     assert not scan(runner).hopeless
 
 
+def test_a_program_is_not_told_while_its_check_cannot_be_run(yard):
+    (check := yard.folder / "check").write_text("#!/bin/sh\necho none\n")
+    check.chmod(0o755)
+    spec = job(yard, "listen(); wait(); save()")
+    [runner] = yard.launch_gang(replace(spec, on_exit=replace(spec.on_exit, check=(str(check),))))
+    starts(runner, 1)
+    check.unlink()
+    runner.save(1, hold=True)
+    assert "cannot be run" in refusal(runner, 1) and not (yard.work() / "state").exists()
+
+
 @pytest.mark.parametrize(
     ("check", "cause"),
     [

@@ -22,7 +22,7 @@ TAIL_BYTES = 200
 """Of a check's output. A longer answer is no good, and a cause has little room."""
 
 
-class Reading(NamedTuple):
+class CheckResult(NamedTuple):
     progress: float = NONE
     fault: str = ""
     """Why the files are no good."""
@@ -40,14 +40,14 @@ def in_words(progress: float) -> str:
     return {NONE: "none", DONE: "done"}.get(progress, f"{progress:.16g}")
 
 
-def parse(output: str) -> Reading:
+def parse(output: str) -> CheckResult:
     word = output.strip()
     if word in ("none", "done"):
-        return Reading(DONE if word == "done" else NONE)
+        return CheckResult(DONE if word == "done" else NONE)
     with suppress(ValueError):
         if 0 <= float(word) < inf:
-            return Reading(abs(float(word)))
-    return Reading(fault=f"prints {word!r}, and not a number, `done` or `none`")
+            return CheckResult(abs(float(word)))
+    return CheckResult(fault=f"prints {word!r}, and not a number, `done` or `none`")
 
 
 class Check:
@@ -56,7 +56,7 @@ class Check:
     ) -> None:
         self._command, self._environment, self._clock = command, environment, clock
 
-    def read(self, folder: Path) -> Reading:
+    def read(self, folder: Path) -> CheckResult:
         try:
             # In memory, since the disk may be full, and a helper could hold a pipe open.
             with open(os.memfd_create("out")) as out, open(os.memfd_create("errors")) as errors:
@@ -65,12 +65,12 @@ class Check:
                 too_long = os.fstat(out.fileno()).st_size > TAIL_BYTES
         except OSError as error:
             name = shlex.quote(self._command[0])
-            return Reading(fault=f"cannot be run as {name}: {error.strerror}", ran=False)
+            return CheckResult(fault=f"cannot be run as {name}: {error.strerror}", ran=False)
         if code is None:
-            return Reading(fault=f"gives no answer in {PATIENCE_S:g} s")
+            return CheckResult(fault=f"gives no answer in {PATIENCE_S:g} s")
         if code:
             last_line = complaint.strip().rpartition("\n")[2]
-            return Reading(fault=f"exits with {code}{': ' if last_line else ''}{last_line}")
+            return CheckResult(fault=f"exits with {code}{': ' if last_line else ''}{last_line}")
         return parse(f"...{output}" if too_long else output)
 
     def _run(self, folder: Path, out: int, errors: int) -> int | None:
@@ -90,7 +90,7 @@ def _tail(file: int) -> str:
     return os.pread(file, TAIL_BYTES, start).decode(errors="replace")
 
 
-def objection(reading: Reading, floor: float, independent: bool, gang: GangMember) -> str:
+def objection(reading: CheckResult, floor: float, independent: bool, gang: GangMember) -> str:
     """Why the job cannot go on from this rank's files, if it cannot. Every rank must ask.
 
     `floor` is the progress of the rank's last checkpoint.

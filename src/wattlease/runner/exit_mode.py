@@ -15,7 +15,7 @@ from wattlease.job.attendance import GangMember, SaveRefusedError
 from wattlease.job.mailbox import say
 from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec, Rehearsal, signal_named
 from wattlease.model.tasks import Start
-from wattlease.runner.check import DONE, NONE, Check, Reading, objection
+from wattlease.runner.check import DONE, NONE, Check, CheckResult, objection
 from wattlease.runner.folders import CANNOT_START, CHECK_FAILED, KEEPER_LOST
 from wattlease.runner.kept_files import KeptFiles
 from wattlease.runner.room import declared_bytes
@@ -88,7 +88,7 @@ class ExitMode:
             self._launch(self._start.spec.command)
         return 0
 
-    def _go_on(self, reading: Reading, gang_has_state: bool) -> None:
+    def _go_on(self, reading: CheckResult, gang_has_state: bool) -> None:
         if reading.progress == DONE:
             self._launch(())
         elif reading.is_number or (gang_has_state and not self._rule.independent):
@@ -163,9 +163,11 @@ class ExitMode:
         member, rule, read = self._member, self._rule, partial(self._read, Path.cwd())
         pause_s, starting = self._start.spec.pause_s, member.on_any_rank(self._is_starting())
         telling = Telling(rule, pause_s, self._program, member, read, self._floor, self._clock)
-        finishing = telling.running and telling.before == DONE
-        if member.on_any_rank(finishing) or not member.on_any_rank(telling.running):
-            member.fail(number, "its check prints done, so it is left to end" * finishing)
+        cause = "" if telling.found.ran else f"its check {telling.found}"
+        if telling.running and telling.before == DONE:
+            cause = "its check prints done, so it is left to end"
+        if member.on_any_rank(bool(cause)) or not member.on_any_rank(telling.running):
+            member.fail(number, cause)
             return 0
         telling.tell()
         if not telling.await_first():
@@ -207,14 +209,14 @@ class ExitMode:
             say("the order to save brought no new progress, so the job is never told again")
         self._note("failed")
 
-    def _hand_over(self, stopped_at: Reading | None, advanced: bool = False) -> None:
+    def _hand_over(self, stopped_at: CheckResult | None, advanced: bool = False) -> None:
         """Answer the orders that stand. With no reading, the program runs on meanwhile."""
         if (proposal := self._member.agree()).save:
             progress_s = self._start.progress_s + self._clock.slept_s
             self._member.attend(proposal, partial(self._copy, stopped_at, advanced), progress_s)
 
-    def _copy(self, stopped_at: Reading | None, advanced: bool, folder: Path) -> None:
-        member, error, reading = self._member, None, Reading()
+    def _copy(self, stopped_at: CheckResult | None, advanced: bool, folder: Path) -> None:
+        member, error, reading = self._member, None, CheckResult()
         proven = advanced or self._rehearsal == "passed"
         if member.agree().hold and not (stopped_at and proven and self._rehearsal != "failed"):
             raise SaveRefusedError("no order to save has brought new progress, so it cannot move")

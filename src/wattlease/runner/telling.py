@@ -11,7 +11,7 @@ from pathlib import Path
 from wattlease.job.attendance import GangMember
 from wattlease.job.mailbox import say
 from wattlease.model.jobs import ExitCheckpoint, signal_named
-from wattlease.runner.check import Reading, objection
+from wattlease.runner.check import DONE, CheckResult, objection
 from wattlease.runner.unmodified import AwakeClock, ProcessTree, is_shell
 
 DEADLINE_S = 600.0
@@ -29,7 +29,7 @@ class Telling:
         pause_s: float,
         program: ProcessTree,
         gang: GangMember,
-        read: Callable[[], Reading],
+        read: Callable[[], CheckResult],
         floor: float,
         clock: AwakeClock,
     ) -> None:
@@ -37,14 +37,15 @@ class Telling:
         self._rule, self._pause_s, self._program, self._gang = rule, pause_s, program, gang
         self._read, self._floor, self._clock = read, floor, clock
         self._signal = signal_named(rule.signal) if rule.signal else None
-        self._found = read()
-        self.before = max(self._found.progress, floor)
+        self.found = read()
+        self.before = max(self.found.progress, floor)
         self.running = program.poll() is None
         self.listeners = program.listeners(self._signal)
         self.cut_short = False
         """A rank's first process had to be killed."""
         self._told_s = self._looked_s = self._steady_since_s = clock.now_s
-        self._last = self._found
+        self._last = self.found
+        self._finished = None if self.running else True
         self._may_be_missed = bool(self._signal and not self.listeners and is_shell(program.pid))
 
     def tell(self) -> None:
@@ -53,7 +54,12 @@ class Telling:
             os.kill(self._program.pid, self._signal)
 
     def has_any_ended(self) -> bool:
-        return self._gang.on_any_rank(self.running and self._program.poll() is not None)
+        """A rank that has finished waits for no resume, so it is no reason to hurry the others."""
+        ended = self._program.poll() is not None
+        if ended and self._finished is None:
+            self._finished = self._read().progress == DONE
+        waits = ended and not self._finished
+        return self._gang.on_any_rank(waits) or not self._gang.on_any_rank(not ended)
 
     def await_first(self) -> bool:
         """False if no rank's first process has ended by the deadline. The order is then lifted."""
@@ -85,7 +91,7 @@ class Telling:
                 self._keep_stop_file()
                 program.await_gone(LOOK_S)
 
-    def brought_progress(self, reading: Reading) -> bool:
+    def brought_progress(self, reading: CheckResult) -> bool:
         """Whether every rank that has state has saved newer work, or has finished."""
         has_state = reading.is_number or self._rule.independent
         stalled = self.running and has_state and reading.progress <= self.before
@@ -115,7 +121,7 @@ class Telling:
             self._looked_s = self._clock.now_s
             if self._program.listeners(self._signal):
                 self._may_be_missed = False  # Many programs abort at a second signal.
-                if self._read() == self._found:
+                if self._read() == self.found:
                     self.tell()
 
     def _keep_stop_file(self) -> None:
