@@ -16,10 +16,11 @@ edges while its first hung on the disk. Each had a failing test.
 An older rank is moved only while it runs. Its old slicers see that their bells now lead elsewhere, and leave, but they thaw the job as they go. The first design moved every rank when the format rose.
 In an event that would have let every sliced job run for up to a period, together.
 
-Orders now outlive the state folder, but the rank's answer to them does not. A rank that was held would have waited for ever, since a new leader releases only ranks that say that they wait. So remaking the folder ends the order, as losing it used to.
+Orders now outlive the state folder, but the rank's answer to them does not. A rank that was held would have waited for ever, since a new leader releases only ranks that say that they wait. So remaking the folder removes the orders, as losing it used to.
+The first version wrote empty orders there. A second reader showed that a gang took those for a lifted hold, worked on, and lost that work when it was stopped for its move.
 
-**Cost.** None in offers. The spare marker, the guard's note, its three turns of patience and the slicer's stand-in thread are gone; the move and the links are about as long. While format 4 is in use a new rank has no
-spare, so on a dead or hung disk the guard can only cap it. A job must be able to reach the watchdog's folder, and is refused at its start if it needs orders and cannot.
+**Cost.** None in offers. The spare marker and the slicer's stand-in thread are gone; the move and the links are longer. The first version left the guard unable to pause a rank of format 4 on a dead disk, which 0.4.0 could.
+So the agent keeps a copy of such a rank ready in memory, and the guard puts it in force once the disk has failed for three turns. Until then that rank's slices can hang with the disk, for some 6 s where 0.4.0 lost 0.5. A job must be able to reach the watchdog's folder, and is refused at its start if it needs orders and cannot.
 
 A paused job still stays paused on a dead disk, since the agent reads the job's status and exit code there. That costs time only.
 

@@ -4,6 +4,8 @@ import errno
 import json
 import os
 import shutil
+import signal
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -19,8 +21,10 @@ from tests.runner.harness import (
     shell,
     snapshot,
     stands_still,
+    steps,
 )
 from tests.runner.slices import slicers
+from wattlease.job.mailbox import Mailbox
 from wattlease.model.slices import Pattern
 from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
@@ -215,3 +219,72 @@ def test_a_job_that_cannot_reach_its_orders_is_not_started(yard):
     yard.runners.append(runner := ProcessRunner(yard.folder / "a", "a", launched=closed / "run"))
     runner.launch(yard.start(yard.stepper()))
     assert exit_code(runner) == 127 and str(closed) in scan(runner).cause
+
+
+@either_pause
+def test_a_guard_takes_a_rank_of_an_older_format_from_a_disk_that_has_failed(yard, how):
+    server = Server(yard, how, in_use=4)
+    server.runner.follow_format(4)
+    scan(server.runner)
+    server.runner.acknowledge(3)
+    memory, folder = RankMemory(server.launched), server.disk / "ranks/1-1"
+    guard = DisklessPauser(memory, "a", TrustedCalendar(memory.calendar))
+    guard.take_over(stuck=False)
+    assert guard.pause() is None and memory.newest() is None
+    server.disk.rename(away := yard.folder / "away")
+    try:
+        guard.take_over(stuck=True)
+        eventually(lambda: [each.state for each in server.sleepers()] == ["T"])
+    finally:
+        away.rename(server.disk)
+    server.restart()
+    assert scan(server.runner).paused and Mailbox(folder).read_orders().acknowledged == 3
+    server.runner.resume()
+    eventually(server.is_free)
+
+
+def test_slices_of_an_older_format_go_on_though_its_own_slicers_hang(yard):
+    server = Server(yard, "slice", in_use=4)
+    server.runner.follow_format(4)
+    pause(server.runner)
+    eventually(server.is_held)
+    procfs.send(hung := slicers(yard.folder), signal.SIGSTOP)
+    try:
+        memory = RankMemory(server.launched)
+        DisklessPauser(memory, "a", TrustedCalendar(memory.calendar)).take_over(stuck=False)
+        for state in "STST":
+            eventually(lambda state=state: [each.state for each in server.sleepers()] == [state])
+    finally:
+        procfs.send(hung, signal.SIGCONT)
+
+
+def test_a_gang_that_is_held_for_a_move_does_no_work_when_one_state_folder_is_lost(yard):
+    def start_agent(name):
+        launched = yard.folder / f"{name}.launched"
+        yard.runners.append(ProcessRunner(yard.folder / name, name, launched=launched))
+        return yard.runners[-1]
+
+    gang, spec = [start_agent(name) for name in "ab"], yard.stepper(servers=2, pause="freeze")
+    for rank, runner in enumerate(gang):
+        runner.launch(yard.start(spec, rank))
+    assert advances(gang[0])
+    for runner in gang:
+        runner.save(1, hold=True)
+    assert all(snapshot(runner, 1) for runner in gang) and stands_still(gang[1])
+    before = steps(gang[1])
+    (yard.folder / "a").rename(yard.folder / "lost")
+    assert scan(start_agent("a")).exit_code is None
+    time.sleep(2)
+    assert steps(gang[1]) == before
+
+
+def test_a_step_job_of_an_older_format_is_not_called_resumed_while_it_waits(yard, monkeypatch):
+    runner = ProcessRunner(disk := yard.folder / "a", "a", launched=yard.folder / "launched")
+    yard.runners.append(runner)
+    runner.launch(replace(yard.start(yard.stepper(pause="step")), format=4))
+    pause(runner)
+    with failing(monkeypatch, errno.EROFS, disk):
+        runner.resume()
+        assert scan(runner).paused
+    runner.resume()
+    assert advances(runner)

@@ -129,3 +129,13 @@ class DisklessPauser:
         self._known.folder.mark(paused=True)
         self._known.settle()
         return self._known.record if ran else None
+
+    def take_over(self, stuck: bool) -> None:
+        """The disk has failed under a rank of an older format. Its slices go on, or can begin."""
+        if self._memory.newest() is None and (found := self._memory.newest(standby=True)):
+            record, folder = found
+            wanted = record.pause != "step" and (stuck or Slicing(folder).under_way())
+            if wanted and Instance(record, folder, self._server, self._calendar).pausable:
+                folder.mark(paused=True)
+                folder.standby.rename(folder.record)
+                self.pause()

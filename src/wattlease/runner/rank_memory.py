@@ -30,11 +30,12 @@ class RankMemory:
         self.calendar = self.path / "calendar"
         self._boot = procfs.boot_id()
 
-    def newest(self) -> tuple[InstanceRecord, RankFolder] | None:
+    def newest(self, standby: bool = False) -> tuple[InstanceRecord, RankFolder] | None:
         with suppress(OSError, ValueError):
             names = [name for name in os.listdir(self.path) if "-" in name]
             home = self.path / max(names, key=lambda name: int(name.partition("-")[0]))
-            record = msgspec.json.decode(RankFolder(home).record.read_bytes(), type=InstanceRecord)
+            file = RankFolder(home).standby if standby else RankFolder(home).record
+            record = msgspec.json.decode(file.read_bytes(), type=InstanceRecord)
             if record.boot == self._boot:
                 return record, RankFolder(Path(record.folder), home)
         return None
@@ -47,15 +48,23 @@ class RankMemory:
 
     def take_in(self, record: InstanceRecord, on_disk: RankFolder) -> InstanceRecord:
         """Copy what a rank's folder says. The copy counts once the record given is kept in it."""
-        home = self.path / on_disk.folder.name
-        folder = RankFolder(on_disk.folder, home)
+        folder = self.home_of(on_disk)
         make_folder(self.path, 0o711)
         folder.prepare_memory()
         folder.mark(on_disk.paused.exists())
         folder.write_orders(on_disk.read_orders())
         if slices := Slicing(on_disk).read():
             Slicing(folder).prepare(replace(slices, calendar=str(self.calendar)))
-        return replace(record, memory=str(home), folder=str(on_disk.folder), spare="")
+        return replace(record, memory=str(folder.memory), folder=str(on_disk.folder), spare="")
+
+    def stand_by(self, record: InstanceRecord, on_disk: RankFolder) -> None:
+        """Keep a copy with which the guard can take the rank in, should the disk fail."""
+        standby = self.home_of(on_disk).standby
+        if not standby.exists():
+            replace_file(standby, msgspec.json.encode(self.take_in(record, on_disk)))
+
+    def home_of(self, on_disk: RankFolder) -> RankFolder:
+        return RankFolder(on_disk.folder, self.path / on_disk.folder.name)
 
     def clear(self) -> None:
         for home in self.path.glob("*-*"):
