@@ -24,7 +24,8 @@ STRAYS, RESTORES = [14, 33, 49], [4, 40, 96]
 
 
 def plan_of(seed):
-    return draw_plan(seed, without=("unmodified", "queues", "worse_hardware"))
+    """A plan's first jobs are put straight into the ledger, so none may need a later format."""
+    return draw_plan(seed, without=("unmodified", "queues", "worse_hardware", "told_programs"))
 
 
 def seeds(quick, slow):
@@ -99,8 +100,9 @@ def test_a_retry_gets_the_same_answer_after_the_raise(monkeypatch):
     assert site.ask(replace(request, id="later")).code == "conflict"
 
 
-def test_a_request_that_needs_the_new_format_says_so(monkeypatch):
-    hold_at(monkeypatch, 2)
+@pytest.mark.parametrize("held", [2, 3, 4])
+def test_a_request_that_needs_the_new_format_says_so(monkeypatch, held):
+    hold_at(monkeypatch, held)
     rule = ExitCheckpoint(("*",), ("resume",), signal="USR1", check=("check",))
     problem = Simulated().ask(api.SubmitJob("j", JobSpec("work", checkpoint="exit", on_exit=rule)))
     assert "finish the upgrade first" in problem.message and "check" in problem.message
