@@ -13,6 +13,7 @@ from wattlease_lab.backends.simulated.plan import (
     Flood,
     FloodRequest,
     MeterFault,
+    Order,
     Resubmit,
     SimPlan,
     SiteMeterPlan,
@@ -342,6 +343,17 @@ def told_programs(rng: Random, plan: SimPlan) -> SimPlan:
     return _with_jobs(plan, map(told, plan.scenario.jobs))
 
 
+def mass_cancel(rng: Random, plan: SimPlan) -> SimPlan:
+    """Many jobs are cancelled at once in a deep event, which leaves gaps in any slices."""
+    event = plan.scenario.events[0]
+    if "unmodified" not in plan.kinds or event.notice_s >= DAY_S:
+        return plan
+    at_s = event.at_s + event.notice_s + event.deadline_s + rng.uniform(0, 1.1 * event.hold_s)
+    orders = (Order("cancel", at_s),) * rng.randint(4, 15)
+    plan = _swap(plan, event, _dropping(plan, event, TOO_MUCH))
+    return replace(plan, orders=(*plan.orders, *orders))
+
+
 VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     queues: 0.15,
     worse_hardware: 0.2,
@@ -363,5 +375,6 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     flood: 0.08,
     far_booking: 0.08,
     told_programs: 0.15,
+    mass_cancel: 0.12,
 }
 """In the order in which they apply, each with the share of runs that has it."""
