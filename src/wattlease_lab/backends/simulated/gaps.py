@@ -29,7 +29,8 @@ class GapWatch:
         slicing = able & ~snapshot.run & snapshot.responsive
         unheard = able & snapshot.silent
         if slicing.any() or self._slicing.any():
-            if begun := (slicing & ~self._slicing).any():
+            # A few jobs that take others' turns open no gap, and must not renew the excuse.
+            if begun := (slicing & ~self._slicing).sum() > self._slicing.sum():
                 self._begun_s = t_s
             # Silence shows only some time after the cut.
             heard_s = t_s + snapshot.envelope.standing.heard - snapshot.now
