@@ -142,16 +142,22 @@ def test_a_lost_quorum_is_remembered_and_only_live_controllers_are_linked(page, 
 
 def test_a_miss_is_called_a_miss(page, tmp_path):
     scenario = quick_scenario()
+    # The leader tries no cap that would take so little, so only the event finds them stuck.
+    light_w = {kind.name: kind.min_cap_w / 0.87 for kind in scenario.server_types}
     no_cap_works = replace(
         scenario,
+        workloads=tuple(
+            replace(each, busy_w=light_w[each.server_type], swing=0) for each in scenario.workloads
+        ),
         physics=replace(scenario.physics, true_cap_stuck_share=1.0),
         jobs=tuple(replace(group, pausable=False) for group in scenario.jobs),
     )
     with Sandbox(no_cap_works, tmp_path / "logs") as box:
         visit_a_follower(page, box)
         start = box.client.status().at + timedelta(seconds=10)
-        request = EventRequest("doomed", 10, 8, drop_mw=0.03, start=start)
-        assert box.client.submit_event(request).result == "accepted"
+        request = EventRequest("doomed", 10, 8, drop_mw=0.02, start=start)
+        event = box.client.submit_event(request)
+        assert event.result == "accepted", event.reason
         wait_for(page, "#headline", "Over the limit")
         wait_for(page, "#events", "missed")
         wait_for(page, "#detail", "The verdict on the last event, “doomed”, is missed")

@@ -1,6 +1,9 @@
+import numpy as np
 import pytest
 
 from tests.control.live import LiveSite
+from wattlease.control.power.admission import Admission
+from wattlease.control.power.limits import Limit
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -70,3 +73,18 @@ def test_a_one_second_offer_stands_while_meters_still_show_jobs_that_have_left(a
     live.ask_together([api.CancelJob(job.id) for job in live.cluster.genesis.running[:10]])
     live.wait(after_s)
     live.assert_kept(live.take_offer("e", 1, hold_s=5))
+
+
+@pytest.mark.parametrize("servers", [20, 30])
+def test_an_offer_is_accepted_with_a_moment_less_whatever_its_deadline(servers):
+    """Cover for failed caps comes in whole servers, so a floor does not fall evenly with time."""
+    live = LiveSite(servers, jobs=(JobGroup("work", servers, pausable=False),))
+    schedule = live.schedule()
+    now, baseline_w = schedule.now, live.power_mw() * 1e6
+
+    def admission(left_s, target_w):
+        return Admission(schedule, Limit("e", 0, -1, target_w, baseline_w, now, now + left_s, 1e9))
+
+    for left_s in np.arange(2.5, 10, 0.05).tolist():
+        target_w = baseline_w - admission(left_s, 0).offer().drop_w
+        assert target_w == baseline_w or admission(left_s - 0.25, target_w).accepts(), left_s
