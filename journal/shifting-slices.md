@@ -46,4 +46,5 @@ On a site where one pulse is over a quarter of the limit, cancels are slow: 15 o
 
 **What stays.** The first beats come before any report of the gap. A server that comes back takes the pause that it missed, and so makes the same beat again beside the jobs that filled its gap.
 Withdrawing that order would put the target at risk on a link that only flickers. The simulator excuses exactly these servers' pulses for 4.4 s, and counts the runs that need it.
-Its sites with slices now draw at most the lowest limit under which a gang of 1, 2 or 4 is sliced at all. Random drills, which have no excuse, still draw a wider limit.
+Its sites with slices now draw at most the lowest limit under which a gang of 1, 2 or 4 is sliced at all. Random drills, which have no excuse, do likewise:
+played in the simulator, 42 of them rose by at most 0.82 of the limit. About 700 random runs with slices or a tight limit, on several commits of this work, broke it in none, and none needed the excuse.

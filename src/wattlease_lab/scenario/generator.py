@@ -51,7 +51,7 @@ def random_scenario(seed: int) -> Scenario:
         scenario = trouble(rng, scenario)
     if rng.random() < 0.7:
         scenario = troubles.with_default_jobs(rng, scenario)
-        scenario = troubles.with_room_to_slice(scenario, rng.choice((0.0, 0.1, 0.3)))
+        scenario = troubles.with_sliced_gangs(scenario, rng.choice((0, 2, 4)))
     return scenario
 
 

@@ -42,13 +42,6 @@ def _impatient(rng: Random, profile: JobProfile) -> JobProfile:
     )
 
 
-def with_room_to_slice(scenario: Scenario, share: float) -> Scenario:
-    """A ramp limit under which this share of the servers could begin a slice together."""
-    span_w = sum(kind.count * (kind.peak_w - kind.idle_w) for kind in scenario.server_types)
-    ramp = scenario.site.ramp_mw_per_s + share * span_w / 1e6
-    return replace(scenario, site=replace(scenario.site, ramp_mw_per_s=ramp))
-
-
 def with_sliced_gangs(scenario: Scenario, gang: int) -> Scenario:
     """At least the lowest ramp limit under which a job on `gang` servers is sliced at all."""
     pulse_w = gang * max(kind.min_cap_w - kind.idle_w for kind in scenario.server_types)
