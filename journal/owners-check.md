@@ -36,6 +36,21 @@ The change took 940 lines out of `runner/`, and put 478 in. The ready checks are
 - **The ready checks require `--done`.** A last step number would be simpler, but LAMMPS and Lightning both save that step before the script writes its result.
 - **The signal is sent once more** if the first process is a shell, nothing caught the signal then, something does now, and the check's answer has not changed. The old rule also asked that no file had been written, and so a log hid the miss.
 
+## A program that ends untold
+
+The first version still took an exit code at its word when no order had been given. A tester sent a program its own signal from outside: it saved step 120 of 300 and exited 0, and the job was called done and its
+checkpoint deleted. One that wrote its result and then failed in teardown was run three more times. Now the check is asked at every end.
+
+The hard case is exit 0 with no new progress and no `done`. The program may have finished under a check that cannot say so, or have been stopped before its next dump.
+
+| option | harm |
+| --- | --- |
+| call it done, and keep the checkpoint | a false `done`, on which other work may be started |
+| count an ordinary failure | a finished job is run twice more |
+| fail it for good at once, and keep the checkpoint | Chosen. Somebody has to look, but nothing is repeated or lost, and the cause names the check |
+
+With new progress it is resumed, so a finished program whose check never prints `done` can repeat the work since its last dump, once.
+
 ## One path for the working folder
 
 Lightning records its folder's real path in each checkpoint. After a move it took `last.ckpt` for another run's, wrote `last-v1.ckpt`, and every resume went back to the move's step. The check alone makes that visible,

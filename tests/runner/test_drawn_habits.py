@@ -10,6 +10,7 @@ import shutil
 import time
 from pathlib import Path
 from random import Random
+from signal import SIGUSR1
 
 import pytest
 from msgspec.structs import replace
@@ -134,7 +135,19 @@ class StandInLeader:
         self.floors.append((len(self.trace()), self.step))
         self.runner.acknowledge(self.number)
 
-    def finish(self, as_it_is_told):
+    def signal_from_elsewhere(self):
+        """It saves, and exits with 0 or 85. Only the second is a failure, which takes it back."""
+        self.await_work()
+        if "exits 85" not in self.spec.env["HABITS"]:
+            starts = [what for what, _ in self.trace()].count("start")
+            os.kill(
+                int((self.yard.results / "trace").read_text().split("\n")[-2].split()[2]), SIGUSR1
+            )
+            eventually(
+                lambda: self.has_ended() or [x for x, _ in self.trace()].count("start") > starts, 90
+            )
+
+    def await_work(self):
         def at_work():
             if scan(self.runner).exit_code:
                 self.restart("crashed")
@@ -144,6 +157,9 @@ class StandInLeader:
         (self.yard.results / "crash").unlink(missing_ok=True)
         seen = len(self.trace())
         eventually(at_work, 90)
+
+    def finish(self, as_it_is_told):
+        self.await_work()
         if as_it_is_told:
             (self.yard.results / "end when told").touch()
             self.save(hold=False)
@@ -157,6 +173,9 @@ def test_no_checkpoint_is_torn_and_only_a_crash_takes_a_job_back(yard, hasten, s
     random = Random(seed)
     spec = draw(random, yard)
     only_dumps = "only dumps" in spec.env["HABITS"]
+    untold = Random(f"{seed} untold")
+    if spec.on_exit and untold.random() < 0.4:
+        spec.env["HABITS"] += ",fails in teardown"
     hasten(f"{DEADLINE}; {MATURE * only_dumps}")
     leader = StandInLeader(yard, spec)
     print(spec.command, spec.env["HABITS"])
@@ -165,6 +184,8 @@ def test_no_checkpoint_is_torn_and_only_a_crash_takes_a_job_back(yard, hasten, s
         time.sleep(random.choice([0, 0.3, 2]))
         assert scan(leader.runner).exit_code != 0, "it is done, with work left"
         leader.order(what, random)
+    if spec.on_exit and not only_dumps and untold.random() < 0.6:
+        leader.signal_from_elsewhere()
     leader.finish(as_it_is_told=random.random() < 0.5)
     assert exit_code(leader.runner) == 0
     trace = leader.trace()

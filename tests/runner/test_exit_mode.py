@@ -43,7 +43,9 @@ def counter(yard, how, to=10**6, code=0, **options) -> JobSpec:
 
 
 def scripted(script: str, files=("state",), check="echo 1", **options) -> JobSpec:
-    rule = ExitCheckpoint(files, ("echo", "resumed"), stop_file="stop", check=checking(check))
+    rule = ExitCheckpoint(
+        files, ("sh", "-c", "echo resumed; touch done"), stop_file="stop", check=checking(check)
+    )
     return shell(script, checkpoint="exit", on_exit=rule, **options)
 
 
@@ -106,7 +108,7 @@ def test_one_ranks_order_checkpoints_the_whole_gang(yard):
 
 def test_a_gang_with_a_finished_rank_is_not_resumed(yard):
     script = "[ $RANK = 0 ] && echo done && exit; until [ -f go ]; do date > state; sleep .02; done"
-    gang = yard.launch_gang(scripted(script, servers=2))
+    gang = yard.launch_gang(scripted(f"{script}; touch done", servers=2))
     eventually(lambda: gang[0].log(1))
     assert stands_still(gang[0])
     gang[1].save(1, hold=False)

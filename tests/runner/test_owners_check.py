@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import eventually, exit_code, fails_its_check, refusal, scan
+from tests.runner.harness import eventually, exit_code, fails_its_check, refusal, scan, stands_still
 from tests.runner.test_habits import MATURE, job, kept, starts, tell
 from wattlease.model.jobs import Shard
 from wattlease.runner.check import DONE, NONE, parse
@@ -146,6 +146,63 @@ def test_a_gang_with_a_finished_rank_saves_if_the_check_calls_that_rank_done(yar
     gang[0].save(1, hold=False)
     assert kept(gang[0]) == kept(gang[1], "done") == "saved" and starts(gang[0], 2)
     assert starts(gang[1], 1)
+
+
+class TestAProgramThatEndsUntold:
+    """The stop file stands for somebody else's signal, since these jobs are told by USR1."""
+
+    SAVES_THEN_FINISHES = "listen(); again = os.path.exists('state'); again or wait()"
+    SAVES_THEN_FINISHES += "; print('resumed' * again); save('done' if again else 'state')"
+
+    @pytest.mark.parametrize("servers", [1, 2])
+    def test_exit_0_with_new_progress_is_resumed_and_not_done(self, yard, servers):
+        body = self.SAVES_THEN_FINISHES.replace("wait()", "print('ready')")
+        gang = yard.launch_gang(job(yard, body, servers=servers))
+        assert all(exit_code(each) == 0 and each.log(1).count("resumed") == 1 for each in gang)
+
+    def test_an_independent_rank_is_resumed_without_waiting_for_the_others(self, yard):
+        gang = yard.launch_gang(job(yard, self.SAVES_THEN_FINISHES, servers=2, independent=True))
+        assert all(starts(runner, 1) for runner in gang)
+        (yard.work("b") / "stop").touch()
+        assert eventually(lambda: "resumed" in gang[1].log(1)) and scan(gang[0]).exit_code is None
+
+    @pytest.mark.parametrize("ending", ["sys.exit(1)", "os.abort()"])
+    def test_a_failure_after_its_result_is_done(self, yard, ending):
+        [runner] = yard.launch_gang(job(yard, f"save('done'); {ending}"))
+        assert exit_code(runner) == 0
+
+    def test_a_failure_before_its_result_keeps_its_code(self, yard):
+        [runner] = yard.launch_gang(job(yard, "save(); sys.exit(3)"))
+        assert exit_code(runner) == 3 and not scan(runner).hopeless
+
+    def test_exit_0_with_torn_files_goes_back_to_the_last_checkpoint(self, yard):
+        [runner] = yard.launch_gang(job(yard, "save('a')", files=("a", "state")))
+        assert fails_its_check(runner) and not scan(runner).hopeless
+
+    @pytest.mark.parametrize(("body", "runs"), [("pass", 1), ("save()", 2)])
+    def test_with_a_check_that_never_prints_done_it_fails_for_good(self, yard, body, runs):
+        [runner] = yard.launch_gang(job(yard, f"print('ready'); {body}"))
+        assert fails_its_check(runner) and scan(runner).hopeless and starts(runner, runs)
+        assert "and not done" in scan(runner).cause
+
+    @pytest.mark.parametrize("independent", [False, True])
+    def test_a_worker_with_no_state_is_done_with_its_gang(self, yard, independent):
+        spec = job(yard, "rank or save('done')", servers=2, independent=independent)
+        assert [exit_code(runner) for runner in yard.launch_gang(spec)] == [0, 125 * independent]
+
+    def test_a_check_that_is_away_is_waited_for(self, yard):
+        (check := yard.folder / "check").write_text("#!/bin/sh\nls done || echo none\n")
+        check.chmod(0o755)
+        spec = job(yard, "wait(); save('done'); print('finished')")
+        [runner] = yard.launch_gang(
+            replace(spec, on_exit=replace(spec.on_exit, check=(str(check),)))
+        )
+        starts(runner, 1)
+        away = check.rename(yard.folder / "away")
+        (yard.work() / "stop").touch()
+        assert eventually(lambda: "finished" in runner.log(1)) and stands_still(runner)
+        away.rename(check)
+        assert exit_code(runner) == 0
 
 
 class TestAProgramThatOnlySavesByItself:

@@ -19,9 +19,11 @@ from wattlease.runner.check import DONE, NONE, Check, CheckResult, objection
 from wattlease.runner.folders import CANNOT_START, CHECK_FAILED, KEEPER_LOST
 from wattlease.runner.kept_files import KeptFiles
 from wattlease.runner.room import declared_bytes
-from wattlease.runner.telling import DEADLINE_S, Telling, remove_stop_file
+from wattlease.runner.telling import DEADLINE_S, LOOK_S, Telling, remove_stop_file
 from wattlease.runner.unmodified import AwakeClock, ProcessTree, expects, is_shell
 
+HERE = Path()
+"""The working folder, even if its path has come to mean another."""
 STARTING_S = REHEARSAL_S / 2
 """A program that is this young may have no handler yet, and no new work to save."""
 FORKING_S = 0.3
@@ -44,6 +46,10 @@ class ExitMode:
         self._program = ProcessTree((), environment, self._clock)
         self._floor = NONE
         """The progress of the newest checkpoint that this rank was given, or has handed over."""
+        self._launched_at = NONE
+        """The progress from which the program was last started."""
+        self._left: CheckResult | None = None
+        """What the check said once the program had ended by itself."""
         self._listeners: set[str] = set()
         """Those that had handlers when an order last brought progress."""
         self._too_few: set[str] | None = None
@@ -56,23 +62,84 @@ class ExitMode:
         """Run the program, and again after each checkpoint, until it really ends."""
         if refusal := self._begin():
             return refusal
-        while not (code := self._program.poll()):
+        while not (code := self._poll()):
             proposal = self._member.agree(extra=code is None)
             if not proposal.extra:
-                return 0
-            if not proposal.save:
+                if (code := self._conclude()) == 0:
+                    return 0
+                if code is not None:
+                    break
+            elif not proposal.save:
                 self._clock.sleep()
             elif failure := self._lost_folder() or self._answer(proposal.save):
                 return failure
-        self._store_last_exit()
+        if code != KEEPER_LOST:
+            self._store_last_exit()
         return code
+
+    def _poll(self) -> int | None:
+        """The exit code of a program that was not told. If its check prints done, that is 0."""
+        if (code := self._program.poll()) is None or not self._rule.check:
+            return code
+        if self._left is None:
+            self._left = self._read_what_is_left()
+            if self._rule.independent and code == 0 and self._has_advanced(self._left):
+                self._program.kill()
+                self._go_on(self._left, gang_has_state=True)
+                return None
+        return 0 if self._left.progress == DONE else code
+
+    def _read_what_is_left(self) -> CheckResult:
+        """The program has ended, so a check whose storage is away is worth waiting for."""
+        until_s = self._clock.now_s + DEADLINE_S
+        while not (reading := self._read(HERE)).ran and self._clock.now_s < until_s:
+            self._clock.sleep(LOOK_S)
+        return reading
+
+    def _has_advanced(self, reading: CheckResult) -> bool:
+        return reading.is_number and reading.progress > self._launched_at
+
+    def _conclude(self) -> int | None:
+        """Every rank has exited with 0, as one also does that somebody else has told to save."""
+        member, rule, reading = self._member, self._rule, self._left
+        if reading is None:  # It has no check.
+            return 0
+        if reading.progress != DONE:
+            self._program.kill()
+            if lost := self._lost_folder():
+                return lost
+            reading = self._read_what_is_left()
+        if cause := objection(reading, self._floor, rule.independent, member):
+            say(f"it exited with 0, but {cause}")
+            return CHECK_FAILED
+        any_done = member.on_any_rank(reading.progress == DONE)
+        follows = any_done and reading.progress == NONE and not rule.independent
+        finished = follows or reading.progress == DONE
+        if not member.on_any_rank(not finished):
+            return 0
+        if member.on_any_rank(self._has_advanced(reading)):
+            say(f"it exited with 0, and its check {reading}, so the job goes on")
+            self._go_on(reading, gang_has_state=True)
+            return None
+        # It may have finished with a check that cannot say so, and must then not be run again.
+        return (
+            0
+            if finished
+            else self._fail_for_good(f"it exited with 0, but its check {reading}, and not done")
+        )
+
+    def _fail_for_good(self, cause: str) -> int:
+        self._member.status = replace(self._member.status, hopeless=True)
+        self._member.report(waiting=False)
+        say(cause)
+        return CHECK_FAILED
 
     def _begin(self) -> int:
         restored = self._start.shard is not None
         if not self._rule.check:
             self._launch(self._rule.resume if restored else self._start.spec.command)
             return 0
-        reading = self._read(Path.cwd())
+        reading = self._read(HERE)
         if not reading.ran or (restored and reading.fault):
             say(f"its check {reading}")
             return CHECK_FAILED if reading.ran else CANNOT_START
@@ -80,15 +147,15 @@ class ExitMode:
             self._floor = reading.progress
             self._go_on(reading, gang_has_state=True)
         elif reading.progress > NONE:
-            self._member.status = replace(self._member.status, hopeless=True)
-            self._member.report(waiting=False)
-            say(f"its check {reading} in an empty folder, so it does not look at the job's files")
-            return CHECK_FAILED
+            return self._fail_for_good(
+                f"its check {reading} in an empty folder, so it does not look at the job's files"
+            )
         else:
             self._launch(self._start.spec.command)
         return 0
 
     def _go_on(self, reading: CheckResult, gang_has_state: bool) -> None:
+        self._launched_at = reading.progress
         if reading.progress == DONE:
             self._launch(())
         elif reading.is_number or (gang_has_state and not self._rule.independent):
@@ -99,6 +166,7 @@ class ExitMode:
     def _launch(self, command: tuple[str, ...]) -> None:
         remove_stop_file(self._rule)
         self._program = ProcessTree(command, self._environment, self._clock)
+        self._left = None if command else CheckResult(DONE)
 
     def _note(self, rehearsal: Rehearsal) -> None:
         self._rehearsal = rehearsal
@@ -130,7 +198,7 @@ class ExitMode:
         if not self._rule.check:
             raise ValueError("it was submitted with no check, so it is never told to save")
         self._member.discard_checkpoints(before=number)
-        if self._program.poll() is not None and self._read(Path.cwd()).progress != DONE:
+        if self._program.poll() is not None and self._read(HERE).progress != DONE:
             raise ValueError("a rank has ended, and its check does not print done")
         # Until it has written its files, only its description says how large they are.
         self._files.check(declared_bytes(self._start.spec) if self._floor == NONE else 0)
@@ -160,7 +228,7 @@ class ExitMode:
         return not forking and self._listeners <= listeners
 
     def _stop_and_save(self, number: int) -> int:
-        member, rule, read = self._member, self._rule, partial(self._read, Path.cwd())
+        member, rule, read = self._member, self._rule, partial(self._read, HERE)
         pause_s, starting = self._start.spec.pause_s, member.on_any_rank(self._is_starting())
         telling = Telling(rule, pause_s, self._program, member, read, self._floor, self._clock)
         cause = "" if telling.found.ran else f"its check {telling.found}"
@@ -175,7 +243,7 @@ class ExitMode:
         telling.await_all()
         if lost := self._lost_folder():
             return lost
-        reading = read()
+        reading = self._read_what_is_left()
         if cause := objection(reading, self._floor, rule.independent, member):
             say(f"it was told to save and exited with {self._program.poll()}, but {cause}")
             return CHECK_FAILED  # The other ranks wait at the next meeting, until they are stopped.
@@ -258,7 +326,7 @@ class ExitMode:
             elif self._start.spec.servers > 1 or clock.now_s > asked_s + REORDER_S:
                 return
             elif member.agree().save:
-                self._hand_over(self._read(Path.cwd()))
+                self._hand_over(self._read(HERE))
             clock.sleep()
 
     def _lost_folder(self) -> int:

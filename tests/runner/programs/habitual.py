@@ -102,3 +102,4 @@ say("finished", step)
 for name in FILES if "saves its last step" in habits else ():
     write(Path(name))
 Path("done").touch()
+sys.exit("fails in teardown" in habits)
