@@ -43,6 +43,7 @@ def check(
             x for x in commitments if x.sent.id != sent.id and x.sent.t_s < sent.t_s + UNSEEN_S
         ]
         problems = [_held_meanwhile(sent, spans, earlier), _stale(sent, spans, record, earlier)]
+        problems.append(_too_wide(plan, record, sent, event))
         if not (metered_wrongly and sent.hall is None):
             problems.append(_off(plan, record, sent, spans, event))
         yield from (Finding("target", f"{sent.id}: its baseline {x}") for x in problems if x)
@@ -105,4 +106,23 @@ def _off(
     if not least_w - allowed_w <= true_w <= most_w + allowed_w:
         stated = f"{event.baseline_w / 1e6:.6g} MW ({least_w / 1e6:.6g} to {most_w / 1e6:.6g})"
         return f"is {stated}, and the true one {true_w / 1e6:.6g} MW"
+    return None
+
+
+def _too_wide(
+    plan: SimPlan, record: DrillRecord, sent: EventSent, event: EventRecord
+) -> str | None:
+    """Any range would hold the truth if it were wide enough, so each watt of it needs a fault.
+
+    Only faults of single servers say how many were unread. One more may be between two reports.
+    """
+    faults = [fault for fault in record.lines(FaultLine) if fault.t_s < sent.t_s + UNSEEN_S]
+    others = any(fault.target != "agent" for fault in faults)
+    others |= any(fault.at_s < sent.t_s + UNSEEN_S for fault in plan.sim_faults)
+    if others or event.baseline_range_w is None:
+        return None
+    unread = len({name for fault in faults for name in fault.names}) + 1
+    least_w, most_w = event.baseline_range_w
+    if most_w - least_w > unread * max(kind.peak_w for kind in plan.scenario.server_types):
+        return f"has a range of {(most_w - least_w) / 1e6:.6g} MW, with {unread - 1} servers hit"
     return None
