@@ -67,7 +67,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [shifting-slices](shifting-slices.md): filling gaps by moving one-server jobs, and pacing the stops of sliced ones.
 - [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` gives 12 MW.
 - [only-measured-counts](only-measured-counts.md): measuring every job's stop and each type's caps, and keeping the warm-up short.
-- [baseline-range](baseline-range.md): what a baseline says while servers are unread, and five breaches of the envelope.
+- [baseline-range](baseline-range.md): what a baseline says while servers are unread, and the last breaches of the envelope.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.
 - [one-envelope](one-envelope.md): one pair of bounds on each server, checked at every step.

@@ -37,4 +37,6 @@ Each plan passed once the warm-up had changed, so I traced it on a commit where 
 | 2009501 | Slices that had only just been ordered counted at their tops, and also as filling the gaps of older ones | The present ripple leaves them out |
 | 83410827 | Two of three caps in a hall were ignored at once. Four deviations cover only one, though two happen in one wave of 400 | Cover whole servers, as floors do |
 | seed 193 | A cap's fall was dated from the declared draw, though the meter already showed more | Start from the reading |
+| 91300005 | A new leader knew that a server was still falling under the last one's cap, but trimmed that cap by 1 W and took the fall to start from the cap | The cap's course starts from the reading too |
+| 91300276 | The same for a server that had taken the last leader's raise, and was first heard with a lower cap | The same |
 | 47103562 | The check was wrong. It excuses a job that draws more than declared until it has been watched, and dropped that excuse the moment the job ended, while its draw was still falling | The excuse lasts 0.6 s longer |

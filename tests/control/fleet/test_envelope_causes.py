@@ -1,11 +1,14 @@
 """Moments at which the envelope is easily too narrow, held to the plant's true power."""
 
+from dataclasses import replace as copy_with
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.fleet.changes import Changes
 from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.fleet.narrowing import Narrowed
 from wattlease.ledger.records import RollCall
@@ -58,3 +61,23 @@ def test_slices_that_are_only_beginning_are_not_taken_to_fill_the_gaps_of_others
     snapshot = live.snapshot()
     assert snapshot.envelope.newly_sliced.any()
     assert snapshot.ripple_now_w(WHOLE_SITE) >= 0.99 * before_w
+
+
+def test_a_new_leaders_cap_falls_from_where_the_last_leaders_had_got_to():
+    live = LiveSite(4, jobs=(JobGroup("work", 4, pausable=False),), physics=SURE_CAPS)
+    snapshot, changes = live.snapshot(), Changes(live.leader.inventory)
+    draw_w = live.leader.fleet.readings["draw_w"]
+    for cap_w in (GPU.min_cap_w + 2, GPU.min_cap_w):
+        standing = copy_with(snapshot.envelope.standing, cap_w=np.full(4, cap_w, np.float32))
+        changes.note(standing, snapshot.draws, standing.cap_w, draw_w)
+    assert changes.was_w.min() > 0.97 * WORK.busy_w
+
+
+def test_a_server_that_took_the_last_leaders_raise_unheard_falls_from_its_reading():
+    live = LiveSite(4, jobs=(JobGroup("work", 4, pausable=False),), physics=SURE_CAPS)
+    snapshot, changes = live.snapshot(), Changes(live.leader.inventory)
+    for cap_w, draw_w, silent in ((5000, 5000, True), (GPU.min_cap_w, WORK.busy_w, False)):
+        caps_w, draws_w = np.full((4, 2), (cap_w, draw_w), np.float32).T
+        standing = copy_with(snapshot.envelope.standing, cap_w=caps_w, silent=np.full(4, silent))
+        changes.note(standing, snapshot.draws, caps_w, draws_w)
+    assert changes.was_w.min() > 0.97 * WORK.busy_w

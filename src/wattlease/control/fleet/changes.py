@@ -253,6 +253,8 @@ class Changes:
         self.trimmed[at] = trimmed = stood & (np.abs(level_w - was_w) < TRIM * level_w)
         self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
         self._capped_at[at[first]] = self.at[at[first]]
+        # A further cap starts from where that order has got to, and not from where it leads.
+        self.from_w[at] = np.where(first & falling & running, draw_w, self.from_w[at])
         self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
         started = running & ~ran[at] & ~first
         self._started_at[at[started]] = heard[started]
@@ -269,6 +271,9 @@ class Changes:
         # It may have taken a raise that it never reported, and be falling from that.
         unreported = self._rise_cap_w[at] > to_w + 1
         from_w = np.where(unreported, np.maximum(from_w, self._rise_cap_w[at]), from_w)
+        # So may one that was silent, from an earlier leader. Its meter shows that.
+        raised = self._silent[at] & (draw_w > from_w * (1 + self._misread))
+        from_w = np.where(raised, draw_w, from_w)
         # One that was silent has capped itself. Once that bites, its meter shows how far it is.
         unbitten_w = self._reading_w[at] * (1 - self._misread)
         bitten = draw_w < np.maximum(unbitten_w, to_w * (1 + self._misread))

@@ -88,6 +88,9 @@ class Throughput:
         stalled = ~(snapshot.running | draws.sliced) | saving | (phase == Phase.HELD)
         over = envelope.changes.over_cap(envelope.standing, self.fleet.readings["draw_w"])
         uncapped = draws.blind | (draws.capless & over)
+        # A limit that takes nothing still caps a job at its usual peak, as the meters put that.
+        backstop = cap_w > draws.high_w * (1 - snapshot.ratings.meter_bias)
+        uncapped |= backstop & ~self.history.held[self.inventory.hall]
         slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~uncapped))
         return slowed, self.capped_speeds(snapshot, slowed, cap_w[slowed]) * ~stalled[slowed]
 
