@@ -42,6 +42,10 @@ Releases stay as the fallback, for sites that have only gangs and for format 4.
 | real daemons, 18 of 375 servers cut off, as a share of the limit | 2.2 | 0.74 |
 | real daemons, 48 of 96 jobs cancelled | 1.9 | 0.76 |
 
+`rated` was played once in the simulator with shifts, paced stops, the rule for gangs and the room for the ripple's other shapes all switched off, and once with them on.
+The offer was 17.96 and 17.97 MW, and the steepest second 0.61 and 0.62 MW. So at that size they cost no offer: its one-server jobs have 6.1 MW of pulses to fill a gap of 2.2.
+It shifted 129 jobs, and the longest search took 12 ms. The time to recover was not measured.
+
 On a site where one pulse is over a quarter of the limit, cancels are slow: 15 of one phase on 60 servers took between 30 and 50 s.
 
 **What stays.** The first beats come before any report of the gap. A server that comes back takes the pause that it missed, and so makes the same beat again beside the jobs that filled its gap.
