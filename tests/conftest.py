@@ -28,7 +28,7 @@ LIGHT_FIXTURES = {"yard", "cluster"}
 """One server's runner, and a fake of the controllers' API."""
 
 DURATIONS = Path(__file__).with_name("durations.json")
-SLOW_S = 1.5
+SLOW_S = 1.2
 """The tests under this add up to what two cores can run in the time that `make test` may take."""
 
 
