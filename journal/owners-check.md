@@ -36,6 +36,22 @@ The change took 940 lines out of `runner/`, and put 478 in. The ready checks are
 - **The ready checks require `--done`.** A last step number would be simpler, but LAMMPS and Lightning both save that step before the script writes its result.
 - **The signal is sent once more** if the first process is a shell, nothing caught the signal then, something does now, and the check's answer has not changed. The old rule also asked that no file had been written, and so a log hid the miss.
 
+## An order that meets the program's own dump
+
+The rule said that one order with no new progress ends all telling, and the first version refused the hold as well. A tester broke a booking with that, and with no fault. A trainer that had passed its rehearsal dumped and then
+evaluated for 2 s of every 6. Told during evaluation, it had nothing new, so it was not parked, and the event was missed at 2.2 times its target.
+
+Refusing the hold was simply wrong: the program has ended by then, so nothing is saved by staying. A job that has passed now leaves from any whole files. For when to stop telling it, take that trainer, where one order in three is level:
+
+| give up after | chance that the trainer is given up | stops that cost work, for a program that never saves when told and passed by luck |
+| --- | --- | --- |
+| one level order | a third, at each save | 1 |
+| five in a row | about 0.3% at each save, or 12% a day at one save in 30 minutes | 5 |
+| four in a row, and one more for each good order | under 1% in an instance that began with its rehearsal, and about 2% in a later one. Chosen | 5 |
+
+These figures are calculated, and not measured. An order to hold never ends the telling, since a promise may rest on it. The rehearsal itself still has one try, because nothing counts on the job yet, and a second would cost a program that only dumps by itself its work again.
+This also means that a Lightning job which crashes in one save, and leaves its older file whole, is still told afterwards.
+
 ## A program that ends untold
 
 The first version still took an exit code at its word when no order had been given. A tester sent a program its own signal from outside: it saved step 120 of 300 and exited 0, and the job was called done and its
@@ -83,7 +99,6 @@ Trainer's `train()` returns normally when it is told to stop, so a script that w
 - Every `--checkpoint exit` command needs a check, and jobs from before the upgrade are never checkpointed again.
 - Each job is stopped and resumed once more, after a minute. Until then, parking it backs no offer. Caps and pauses are unchanged.
 - A save runs the check three times, and twice a second more while processes linger.
-- A program that crashes in a save and leaves its older files whole is never told again, since that looks like one that ignores orders. If it saves only when told, it then has no newer checkpoint until it ends.
-  A second chance would cost a program that only dumps by itself a whole period of work. `job show` says which jobs are in this state.
+- A rehearsal that happens to meet the program's own dump fails, and that job is never moved or parked. That costs offers, but breaks no promise.
 - A helper that outlives a failed save holds the job for the whole 10 minutes. The old keeper left at once when it saw the exit code.
 - A hard link with no room for a copy now fails the save, even if the program never changes that file.

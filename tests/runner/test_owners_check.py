@@ -1,6 +1,7 @@
 """Only the owner's check says "saved" or "done"."""
 
 import re
+from itertools import count
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from tests.runner.harness import eventually, exit_code, fails_its_check, refusal
 from tests.runner.test_habits import MATURE, job, kept, starts, tell
 from wattlease.model.jobs import Shard
 from wattlease.runner.check import DONE, NONE, parse
+from wattlease.runner.exit_mode import LEVEL_ORDERS
 
 STEP = "cat state || echo none"
 DUMPS_BY_ITSELF = """
@@ -126,6 +128,41 @@ def test_a_program_that_has_only_just_resumed_may_have_nothing_new(yard):
     assert kept(runner) == "20" and starts(runner, 2)
     runner.save(2, hold=True)
     assert kept(runner, number=2) == "20" and scan(runner).rehearsal == "passed"
+
+
+class TestAnOrderThatMeetsAProgramsOwnDump:
+    """It has passed its rehearsal, and now has nothing new unless there is a file `new`."""
+
+    BODY = (
+        "listen(); wait(); step = int(Path('state').read_text()) if os.path.exists('state') else 0"
+    )
+    BODY += "\nif not step or os.path.exists('new'): Path('state').write_text(str(step + 1))"
+
+    @pytest.fixture
+    def order(self, yard, hasten):
+        hasten(MATURE)
+        runner, numbers = tell(yard, job(yard, self.BODY, check=STEP)), count(2)
+        assert kept(runner) == "1"
+
+        def order(hold=False):
+            starts(runner, number := next(numbers))
+            runner.save(number, hold)
+            step, rehearsal = kept(runner, number=number), scan(runner).rehearsal
+            runner.release()
+            return step, rehearsal
+
+        return order
+
+    def test_it_is_parked_from_that_dump_however_often(self, order):
+        assert {order(hold=True) for _ in range(LEVEL_ORDERS + 2)} == {("1", "passed")}
+
+    def test_it_is_given_up_only_after_several_in_a_row(self, yard, order):
+        assert {order() for _ in range(LEVEL_ORDERS)} == {("1", "passed")}
+        (yard.work() / "new").touch()
+        assert order() == ("2", "passed")
+        (yard.work() / "new").unlink()
+        assert {order() for _ in range(LEVEL_ORDERS + 1)} == {("2", "passed")}
+        assert order() == ("2", "failed")
 
 
 @pytest.mark.parametrize("independent", [False, True])

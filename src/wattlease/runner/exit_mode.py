@@ -26,6 +26,9 @@ HERE = Path()
 """The working folder, even if its path has come to mean another."""
 STARTING_S = REHEARSAL_S / 2
 """A program that is this young may have no handler yet, and no new work to save."""
+LEVEL_ORDERS = 4
+"""A program may have just saved by itself when it is told. So one that has passed its rehearsal is
+given up only after this many orders in a row with nothing new, and one more for each good one."""
 FORKING_S = 0.3
 """A script that is this young may be about to start its program."""
 REORDER_S = 8.0
@@ -54,6 +57,8 @@ class ExitMode:
         """Those that had handlers when an order last brought progress."""
         self._too_few: set[str] | None = None
         """Those that had handlers, if the last order came too soon to show anything."""
+        self._fruitful = self._level = 0
+        """How many orders have brought this instance new progress, and how many since have not."""
         self._last_exit = 0
         """The order at which the program was last stopped, if its files were handed over."""
         self._note(start.rehearsal)
@@ -250,12 +255,8 @@ class ExitMode:
         if not member.on_any_rank(reading.progress != DONE):
             self._launch(())
             return 0
-        if advanced := telling.brought_progress(reading):
-            self._listeners, self._too_few = telling.listeners, None
-        elif starting and self._rehearsal != "failed" and not telling.cut_short:
-            self._too_few = telling.listeners if self._rehearsal == "due" else None
-        else:
-            self._give_up_telling()
+        advanced = telling.brought_progress(reading)
+        self._weigh(telling, advanced, starting)
         has_state = member.on_any_rank(reading.is_number)
         self._hand_over(reading, advanced)
         self._last_exit = member.status.saved if member.status.saved >= number else 0
@@ -263,6 +264,21 @@ class ExitMode:
             return lost
         self._go_on(reading, has_state)
         return 0
+
+    def _weigh(self, telling: Telling, advanced: bool, starting: bool) -> None:
+        """Whether the job is to be told again. It has ended by now, so this saves no work."""
+        if advanced:
+            self._listeners, self._too_few = telling.listeners, None
+            self._fruitful, self._level = self._fruitful + 1, 0
+        elif telling.cut_short or (self._rehearsal == "due" and not starting):
+            self._give_up_telling()
+        elif self._rehearsal == "due":
+            self._too_few = telling.listeners
+        elif not starting:
+            self._level += 1
+            # A promise may rest on its leaving, so an order to hold is never the last straw.
+            if not self._member.agree().hold and self._level >= LEVEL_ORDERS + self._fruitful:
+                self._give_up_telling()
 
     def _outlast(self, telling: Telling) -> None:
         """It has not heard the order, and runs on. Should it still obey, the check decides."""
