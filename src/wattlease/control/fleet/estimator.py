@@ -113,6 +113,9 @@ class Estimator:
         dark = (off & self._fleet.switches.dark) | standing.kept_off
         draw_w = self._fleet.readings["draw_w"]
         failing = self._changes.failing(standing, seen.low_w, allocations.duty > 0, draw_w)
+        if allocations.ledger.state.maintenance is None:
+            # One that missed the end of maintenance does not cap itself when it is cut off.
+            failing = failing | (self._fleet.spared() & ~off)
         return Draws(
             rest_w=np.where(dark, inventory.off_w, inventory.idle_w),
             low_w=most.low_w,

@@ -43,6 +43,8 @@ class Fleet:
         """The highest cap to which an unacknowledged raise may have taken it; 0 if none."""
         self.switches = SwitchStates(inventory)
         self.changed = np.ones(count, bool)
+        self.spared_at = np.full(count, LONG_AGO)
+        """The time of its last report that said that it renews its own lease."""
         self.shifts = Shifts(count, self._timing)
         self.tasks: list[tuple[int, Task]] = []
         """By server: those that go out with the next orders."""
@@ -62,6 +64,11 @@ class Fleet:
         servers = servers[newer]
         whole[servers] = rows.view(_WHOLE_ROW)[newer]
         self.via[servers] = relay
+
+    def spared(self) -> Mask:
+        """The servers that renew their own leases, by their newest reports."""
+        spared: Mask = (self.spared_at >= self.readings["heard"]) & (self.spared_at > LONG_AGO)
+        return spared
 
     def acknowledged(self, servers: Ints) -> Mask:
         in_term = np.equal(self.readings["term"][servers], self.term)
