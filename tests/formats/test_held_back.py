@@ -106,3 +106,20 @@ def test_a_request_that_needs_the_new_format_says_so(monkeypatch, held):
     rule = ExitCheckpoint(("*",), ("resume",), signal="USR1", check=("check",))
     problem = Simulated().ask(api.SubmitJob("j", JobSpec("work", checkpoint="exit", on_exit=rule)))
     assert "finish the upgrade first" in problem.message and "check" in problem.message
+
+
+def test_a_booking_of_0_4_0_is_fixed_in_the_log_so_that_no_older_leader_deepens_it(monkeypatch):
+    hold_at(monkeypatch, 4)
+    site = Simulated()
+    booking = api.EventRequest("e", 10, 60, drop_mw=0.001, start=site.world.calendar(600))
+    assert site.ask(api.SubmitEvent(booking))["result"] == "accepted"
+    site.world.run_for(1)
+    events = [each.core.ledger.state.events["e"] for each in site.cluster.controllers]
+    for event in events:
+        event.fallen_w = None  # As 0.4.0 books it: to be set from the load at its start.
+    site.world.run_for(1)
+    assert [event.fallen_w for event in events] == [0.0] * len(events)
+
+    assert site.ask(api.AmendEvent("e", 1, start=site.world.calendar(900)))["accepted"]
+    site.world.run_for(1)
+    assert [event.fallen_w for event in events] == [0.0] * len(events)
