@@ -1,0 +1,16 @@
+# A relay that alone had lost the leader shed for a cancelled event
+
+**Found by.** a tester, on real daemons
+
+**How it showed.** One relay was cut off from the controllers, and a booking was then cancelled. The site was still halved for its whole window. Cancelled or not, a `full_speed` job was capped.
+
+**Cause.** The relay ran its timer for the booking, and agents obeyed any order that lowers, though their other relay was renewing their leases.
+
+**Fix.** An agent ignores a timer's order if its lease outlasts the one that this relay can give by over half a second. With every controller dead both relays give the same lease, so the order
+is obeyed at once. Timers also skip servers that the ladder marks as at full speed.
+
+**Test.** `test_a_relay_that_alone_has_lost_the_leader_sheds_nothing_for_a_booking` and the one after it, in `tests/control/events/test_reserves.py`.
+
+**Not chosen.** To ignore timers whenever a lease was renewed lately. An agent's news is up to two renewals old, so that would delay them just when the leader has died.
+
+**What is left.** A relay that is cut off while its timer's window is open can lower a server once, before that has heard from its other relay. The leader raises it again.
