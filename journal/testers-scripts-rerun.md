@@ -32,3 +32,25 @@ What each asserts is unchanged, unless its row says so. Each copy passed in one 
 ## Not traced
 
 A Slurm gang of 20 did not become steady within 60 s, while other scripts shared its cores. The same script then passed unchanged, on a later commit.
+
+## After the eight rules
+
+These ran at `7eaf6e9`, once each, on two cores each. Some were copies whose set-up had been mended for a rule, such as a check for `--checkpoint exit`, or Slurm's overtime.
+
+| scripts | run | passed | controls |
+| --- | --- | --- | --- |
+| the newest finds, which all failed at `6dd6ba0` | 15 | 14, and one more once mended | 15 of 15 pass |
+| stores | 16 | 15 | not run |
+| histories | 7 | 6 | not run |
+| recovery | 14 | 12 | one was run, and passes |
+| events | 3 of 8 | 3 | not run |
+
+| script | what happened |
+| --- | --- |
+| boots take the room that is kept for saves | Its event no longer held the save back, so the trigger was not reached. In the copy the save falls due as the event ends, and power rose by 11.9 kW against a limit of 15. The copy was not tried on the old code. |
+| the next stage saves the same number again; an event strands a half-launched gang | Their set-ups do not reach the trigger, as at `6dd6ba0`. Their fixes stay unconfirmed. |
+| a linked restart file cannot be checkpointed in an upgrade | It submits `--checkpoint exit` with no check, which is now refused. It was not mended. |
+| a second upgrade after going back to 0.2.0 | **It fails.** The stores come up, which was its bug, but the job then reads `saving` for over 35 s, and its program is never asked to save. It failed in two runs of two, and its control, with no override, passes. The cause has not been traced. |
+
+This run did not reach the other scripts of events, or those of clients, suspects, jobs, servers, connectors and earlier releases, the recorded loads, or the old seeds.
+Of Slurm's older scripts, ten passed just after Slurm's rule landed, one of them as a mended copy. Three have no result: the lost warning and the ties were mended for slices and not run to their end, and nor was the loan that runs into the next event.
