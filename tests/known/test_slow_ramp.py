@@ -1,9 +1,15 @@
+import lzma
+from pathlib import Path
 from random import Random
 
+import msgspec
 import numpy as np
 import pytest
 
 from tests.control.power.test_ramp import SITE, STEP_S, quiet_ramp
+from tests.known.marks import known, require
+from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.backends.simulated.run import Run
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every rise is charged as instant")
@@ -22,3 +28,13 @@ def test_rises_that_take_their_rated_time_use_most_of_the_limit(seed):
     if (power_w[second:] - power_w[:-second]).max() > 1e6:
         pytest.fail("it passed the limit")
     assert power_w[-1] > 0.55 * 28e6
+
+
+@pytest.mark.full
+@pytest.mark.virtual
+@known("swings leave a ninth of a tight limit, and routine saves keep taking that")
+def test_a_site_with_a_tight_limit_and_frequent_saves_is_steady_within_minutes():
+    packed = (Path(__file__).with_name("plans") / "91401414.json.xz").read_bytes()
+    violations = Run(msgspec.json.decode(lzma.decompress(packed), type=SimPlan)).play().violations
+    require(all("steady" in each.message for each in violations), f"it breaks more: {violations}")
+    assert violations == []
