@@ -136,7 +136,8 @@ class Plan:
 
     def batch_tasks(self, name, lane, environment, tests):
         for batch in list(batches(tests)) * self.options.times:
-            task = self.task_for(name, batch, CORES[lane])
+            cores = max(CORES[lane], *(test["cores"] for test in batch))
+            task = self.task_for(name, batch, cores)
             task.needs = environment.installs
             ids = task.file("ids.json")
             ids.parent.mkdir(parents=True, exist_ok=True)

@@ -81,6 +81,7 @@ def pytest_collection_finish(session):
                 "lane": lane_of(item),
                 "full": bool(item.get_closest_marker("full")),
                 "slow": bool(item.get_closest_marker("slow")),
+                "cores": max((mark.args[0] for mark in item.iter_markers("cores")), default=0),
                 "own_timeout": bool(item.get_closest_marker("timeout")),
                 "recorded_s": seconds_of(durations, item),
             }

@@ -120,7 +120,9 @@ def failing_at(server, places, fault):
 
 
 @pytest.mark.parametrize("part", ["intel-rapl:0", "intel-rapl:1", 0, 3])
-def test_a_chips_fault_at_any_call_leaves_the_others_capped_and_passes(part):
+def test_a_chips_fault_at_any_call_leaves_the_others_capped_and_passes(part, monkeypatch):
+    # These drivers open at once. A pause of the test's own process must not make one seem slow.
+    monkeypatch.setattr("wattlease.devices.chips.time", SimpleNamespace(monotonic=lambda: 0.0))
     places = places_of(part)
     assert len(places) >= 6
     for place, way, warm in itertools.product(places, CHIP_FAULTS, (False, True)):

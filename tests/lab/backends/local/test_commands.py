@@ -135,7 +135,7 @@ def test_every_kind_of_fault(folder, agents_per_process):
 
 
 @pytest.mark.full
-@pytest.mark.parametrize("name", ["small", "halvard"])
+@pytest.mark.parametrize("name", ["small", pytest.param("halvard", marks=pytest.mark.cores(5))])
 def test_a_shipped_scenario_passes(folder, name):
     exit_code, printed = drill(folder, str(SCENARIOS / f"{name}.toml"))
     assert exit_code == 0, printed
