@@ -88,3 +88,13 @@ def test_0_4_0_pauses_and_resumes_a_job_that_began_here_in_its_format(yard, tmp_
     assert eventually(lambda: server.is_held(runner))
     server.old("assert runner.scan().paused; runner.resume()")
     assert server.runs(runner)
+
+
+def test_a_job_hears_orders_after_going_back_and_a_second_upgrade(yard, tmp_path):  # noqa: F811
+    server = Server(yard, tmp_path, "freeze")
+    server.old("runner.launch(start); runner.scan()")
+    (runner := server.new()).follow_format(5)
+    eventually(lambda: scan(runner) and (yard.folder / "a/ranks/1-1/orders.json").is_symlink())
+    server.old("runner.save(1, False); runner.release()")
+    (runner := server.new()).save(2, hold=False)
+    assert snapshot(runner, 2) and server.runs(runner)

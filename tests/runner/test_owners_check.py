@@ -227,6 +227,11 @@ class TestAProgramThatEndsUntold:
         spec = job(yard, "rank or save('done')", servers=2, independent=independent)
         assert [exit_code(runner) for runner in yard.launch_gang(spec)] == [0, 125 * independent]
 
+    def test_so_is_a_rank_with_a_dump_of_its_own_and_no_result(self, yard):
+        body = "print('ready'); save(); rank or save('done')"
+        gang = yard.launch_gang(job(yard, body, servers=2))
+        assert all(exit_code(runner) == 0 and starts(runner, 1) for runner in gang)
+
     def test_a_check_that_is_away_is_waited_for(self, yard):
         (check := yard.folder / "check").write_text("#!/bin/sh\nls done || echo none\n")
         check.chmod(0o755)

@@ -114,12 +114,12 @@ class ExitMode:
             if lost := self._lost_folder():
                 return lost
             reading = self._read_what_is_left()
+        finished = reading.progress == DONE
+        if member.on_any_rank(finished) and not rule.independent:
+            return 0  # Ranks that work in step finish together, and often only one has the result.
         if cause := objection(reading, self._floor, rule.independent, member):
             say(f"it exited with 0, but {cause}")
             return CHECK_FAILED
-        any_done = member.on_any_rank(reading.progress == DONE)
-        follows = any_done and reading.progress == NONE and not rule.independent
-        finished = follows or reading.progress == DONE
         if not member.on_any_rank(not finished):
             return 0
         if member.on_any_rank(self._has_advanced(reading)):
