@@ -62,3 +62,17 @@ With no wattlease process, and gloo's workers at idle priority on one core:
 The live page's tests waited for the word "silent" to be absent before they killed another controller, and for the text "No fresh data for 8", which lasts
 a second. They now ask the cluster whether every controller follows, and accept 8 s or more. The test that wants no unsampled second through a failover
 is unchanged, since that is a promise of the product.
+
+## Whole runs
+
+| commit | minutes | failures |
+| --- | --- | --- |
+| the first, with the six rules just in | 15.8, without the lowest versions, whose install failed | 9: that install and its collection, four from one draw in an older format, a class's name, and two tests that the rules had outdated |
+| `2be1b6a` | 17.1 | 3, below |
+
+The sums above were low, since the rules added tests and made every warm-up longer: 520 core-minutes, of which clusters take 191 and virtual time 203.
+
+- The drill of 12,000 servers kept both of its cores busy, and its warm-up ran out of time. It had passed once with seconds to spare. It now asks for five cores, and its limit is unchanged.
+- A test of drivers failed when its own process paused for 0.25 s, since a driver that is slow to open is left alone for a while. An injected pause showed the same error. It now has a steady clock.
+- A test killed both slicers, waited until no process had their environment, and looked once. A dying process loses its environment before it closes its files, so the look could still find a slicer.
+  It failed in 9 of 23 batches when repeated, and in none of 48 once it waited for the files. The daemons look again and again, so the product was right.

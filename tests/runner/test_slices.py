@@ -17,10 +17,11 @@ from wattlease.model.slices import PERIOD_S, Pattern
 from wattlease.runner import procfs
 from wattlease.runner.brakes import SignalBrake
 from wattlease.runner.calendar import TrustedCalendar, kernel_doubts
+from wattlease.runner.folders import RankFolder
 from wattlease.runner.groups import SignalledGroup
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
-from wattlease.runner.slicing import SLICING
+from wattlease.runner.slicing import SLICING, Slicing
 from wattlease.runner.timetable import Timetable
 
 QUICK = Pattern(1.0, 0.4, 0.3)
@@ -120,9 +121,11 @@ def test_a_look_by_either_daemon_mends_the_loss_of_both_slicers(yard, cgroups, r
     wait_for(0.6)
     since = time.time()
     procfs.send(slicers(yard.folder), signal.SIGKILL)
-    eventually(lambda: not slicers(yard.folder))
+    # A dying process loses its environment before it closes its files.
+    folder = yard.folder / "a/launched.ranks/1-1"
+    eventually(Slicing(RankFolder(yard.folder / "a/ranks/1-1", folder)).abandoned)
+    assert not slicers(yard.folder)
     if resumed:  # By an agent that then died before its thaw.
-        folder = yard.folder / "a/launched.ranks/1-1"
         (folder / "paused").rename(folder / "unpaused")
     scan(yard.runner(cgroups=cgroups))
     eventually(lambda: job.stalls(since))
