@@ -1,22 +1,22 @@
 """Lease length and election timeout, against needless self-capping and firm power.
 
-python bench/lease_length.py [--timings 4.5/0.3 3.3/0.3] [--fleet calm] [--runs 1] [--at-once 4]
+python bench/lease_length.py [--timings 4.5/0.3 3.3/0.3] [--site calm] [--runs 1] [--at-once 4]
 
 A timing is a lease and an election timeout, in seconds. Those that a site file would refuse run
 too. Each meets the same troubles on the simulator, on a small site with no event, so every lapse
-is needless. The firm offer is worked out for the whole fleet, from one snapshot of it.
+is needless. The firm offer is worked out for the whole site, from one snapshot of it.
 """
 
 import dataclasses
 from functools import partial
 
-import fleets
+import random_sites
 import shared
 from msgspec.structs import replace
 
-from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.limits import Limit
+from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.model.timing import Ratings, Timing
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.cluster import SimCluster
@@ -95,7 +95,7 @@ class Site:
 
     def reports_per_s(self, for_s=10):
         """For each server. One whose lease is short asks again without waiting a period."""
-        readings = self.leader().core.leader.fleet.readings
+        readings = self.leader().core.leader.server_table.readings
         before = readings["counter"].mean()
         self.world.run_for(for_s)
         return (readings["counter"].mean() - before) / for_s
@@ -198,15 +198,15 @@ def offers(scenario, timings):
 def main():
     parser = shared.options(__doc__)
     parser.add_argument("--timings", type=timing, nargs="+", default=list(map(timing, TIMINGS)))
-    parser.add_argument("--fleet", choices=("calm", *fleets.KINDS), default="calm")
+    parser.add_argument("--site", choices=("calm", *random_sites.KINDS), default="calm")
     parser.add_argument("--only", choices=("troubles", "offers"))
     parser.add_argument("--at-once", type=shared.positive, default=4)
     given = parser.parse_args()
     table, works = shared.Table(given), []
     scenarios = [
         shared.scenario_named("calm", seed=seed)
-        if given.fleet == "calm"
-        else fleets.draw(given.fleet, seed)
+        if given.site == "calm"
+        else random_sites.draw(given.site, seed)
         for seed in shared.seeds(given)
     ]
     if given.only != "offers":

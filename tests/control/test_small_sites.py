@@ -141,7 +141,7 @@ def test_a_leader_cut_off_from_the_relays_gives_way_before_any_lease_lapses():
     run.world.after(0, cut)
     assert run.play().violations == []
     assert run.cluster.network.blocked
-    assert run.cluster.leader().core.leader.fleet.readings["lapses"].sum() == 0
+    assert run.cluster.leader().core.leader.server_table.readings["lapses"].sum() == 0
     assert min(sample.values()[1] for sample in run.cluster.samples if sample.t_s > 0) > 380e3
 
 

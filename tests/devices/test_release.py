@@ -15,7 +15,7 @@ from tests.devices.test_commands import WATTLEASE, site_file  # noqa: F401
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import advances, pause, scan
 from wattlease.config import sitefile
-from wattlease.control.fleet.release_spread import release_spread_s
+from wattlease.control.servers.release_spread import release_spread_s
 from wattlease.daemons.assignments import AssignmentFile
 from wattlease.daemons.release import free_job, restore_limits
 from wattlease.devices import settings

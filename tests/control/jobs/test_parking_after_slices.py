@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.lab.backends.simulated.stored import stored_plans
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.power.governor import Governor
+from wattlease.control.servers.state import ServerTable
 from wattlease_lab.backends.simulated.run import Run
 
 pytestmark = pytest.mark.full
@@ -28,7 +28,7 @@ def test_each_halls_offer_is_kept(number, more_s):
 
 
 def test_no_cap_is_raised_while_a_sliced_job_waits_to_run_and_be_parked(monkeypatch):
-    cycle, order_raise, waited, raised = Governor.cycle, Fleet.order_raise, [], []
+    cycle, order_raise, waited, raised = Governor.cycle, ServerTable.order_raise, [], []
 
     def watched_cycle(governor, snapshot, limits, parking, may_raise):
         raised.clear()
@@ -37,11 +37,11 @@ def test_no_cap_is_raised_while_a_sliced_job_waits_to_run_and_be_parked(monkeypa
         if (waiting & ~snapshot.run & ~snapshot.top_run).any():
             waited.append(any(snapshot.run[servers].any() for servers in raised))
 
-    def watched_raise(fleet, servers, *rest, **named):
+    def watched_raise(server_table, servers, *rest, **named):
         raised.append(servers)
-        order_raise(fleet, servers, *rest, **named)
+        order_raise(server_table, servers, *rest, **named)
 
     monkeypatch.setattr(Governor, "cycle", watched_cycle)
-    monkeypatch.setattr(Fleet, "order_raise", watched_raise)
+    monkeypatch.setattr(ServerTable, "order_raise", watched_raise)
     Run(three_halls_park(7, 60)).play()
     assert len(waited) > 20 and not any(waited)

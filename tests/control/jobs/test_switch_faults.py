@@ -24,7 +24,7 @@ def test_a_wrong_off_does_not_end_the_job_of_a_server_that_reports():
 def test_an_empty_server_with_no_reading_may_draw_anything():
     live = LiveSite(4, jobs=(JobGroup("work", 3),))
     (empty,) = (live.leader.allocations.head < 0).nonzero()[0]
-    readings = live.leader.fleet.readings
+    readings = live.leader.server_table.readings
     readings["flags"][empty] |= leases.BLIND
     readings["draw_w"][empty] = 0
     snapshot = live.snapshot()

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.fleet.changes import FROZEN_S
+from wattlease.control.servers.changes import FROZEN_S
 from wattlease.model import api
 from wattlease.reports.event_report import EventReport
 from wattlease_lab.scenario.schema import JobGroup

@@ -5,8 +5,8 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU
-from wattlease.control.fleet.narrowing import Narrowed
 from wattlease.control.metering.outage import proved_w
+from wattlease.control.servers.narrowing import Narrowed
 
 
 def test_tallies_prove_the_lower_of_two_neighbours_and_nothing_across_a_gap():

@@ -10,9 +10,9 @@ from tests.control.metering.test_reports import ask, report
 from tests.control.settling import settle
 from tests.control.test_small_sites import SITE
 from tests.lab.backends.simulated.sites import offer, site
-from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.metering.history import History, MeterTrust, Second
 from wattlease.control.metering.site_meter import UNREAD, Servers, SiteMeterValidator
+from wattlease.control.servers.inventory import Inventory
 from wattlease.model import api, views
 from wattlease.model.jobs import JobSpec
 from wattlease_lab.backends.simulated.clients import Clients

@@ -8,8 +8,8 @@ from tests.control.live import LiveSite
 from tests.control.metering.test_reports import ask
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, offer, play, site
 from wattlease.cli.stop_text import stop_summary
-from wattlease.control.fleet.stop_profiles import StopProfiles
 from wattlease.control.metering.tries import AGAIN_S, PROMPT_TRIES
+from wattlease.control.servers.stop_profiles import StopProfiles
 from wattlease.ledger.stops import KEPT_STOPS, StopSample, add_samples
 from wattlease.model import api, views
 from wattlease.model.jobs import JobSpec

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.fleet.profiles import UNREGISTERED
+from wattlease.control.servers.profiles import UNREGISTERED
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 

@@ -9,10 +9,10 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power.limits import Limit, levels
 from wattlease.control.power.planner import Planner
 from wattlease.control.power.shedding import Shed
+from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 EXACT = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)

@@ -8,10 +8,10 @@ import pytest
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.arrays import NEVER
-from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power.limits import Limit, binding, levels
 from wattlease.control.power.planner import Planner
 from wattlease.control.power.shedding import Shed
+from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 WEIGHTS = 1, 3, 9, 27

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.fleet.inventory import WHOLE_SITE
 from wattlease.control.power.governor import hidden_w
 from wattlease.control.power.raising import Raises
+from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.model import leases
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from wattlease.control.fleet.allocations import Gangs
-from wattlease.control.fleet.descent import Draws
-from wattlease.control.fleet.ripple import SLOTS
-from wattlease.control.fleet.stops import StopCurve
+from wattlease.control.servers.allocations import Gangs
+from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.ripple import SLOTS
+from wattlease.control.servers.stops import StopCurve
 from wattlease.model.slices import PERIOD_S, SLOT_S
 
 IDLE_W, SETTLE_S, COUNT = 1150.0, 0.2, 40

@@ -8,11 +8,11 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, cut, offer, play, site
-from wattlease.control.fleet.phases import Phases, phases_for
-from wattlease.control.fleet.ripple import SLOTS, Pulses
-from wattlease.control.fleet.traits import traits_of
 from wattlease.control.power.balance import flips, most_w, release_order
 from wattlease.control.power.planner import Planner
+from wattlease.control.servers.phases import Phases, phases_for
+from wattlease.control.servers.ripple import SLOTS, Pulses
+from wattlease.control.servers.traits import traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec

@@ -9,9 +9,9 @@ from datetime import datetime, timedelta
 from wattlease.control.arrays import LONG_AGO
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.host import Host
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import ServiceChanged
 from wattlease.ledger.records import JobRecord
 from wattlease.model.failures import Blame, Failure
@@ -61,7 +61,7 @@ class Blames:
             server = self.allocations.inventory.site.index_of[failure.servers[0]]
             self._suspicions.setdefault(server, {})[job.number] = Suspicion(job, job.token, failure)
 
-    def tick(self, snapshot: FleetSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot) -> None:
         if snapshot.now - self._looked_at < LOOK_S:
             return
         self._looked_at, at = snapshot.now, self.clock.calendar(snapshot.now)
@@ -83,7 +83,7 @@ class Blames:
         job = self._state.jobs.get(number)
         return job is not None and job.state == "failed"
 
-    def _standing(self, server: int, snapshot: FleetSnapshot, at: datetime) -> list[Suspicion]:
+    def _standing(self, server: int, snapshot: SiteSnapshot, at: datetime) -> list[Suspicion]:
         """Drop those that have been answered. There are none to act on while a job runs there."""
         there = self.allocations.job_on(server)
         kept = {
@@ -102,7 +102,7 @@ class Blames:
         self,
         server: int,
         suspicions: list[Suspicion],
-        snapshot: FleetSnapshot,
+        snapshot: SiteSnapshot,
         at: datetime,
         blamed: int,
     ) -> Blame | None:
@@ -126,14 +126,14 @@ class Blames:
         kinds = self.allocations.inventory.type
         return bool(((kinds == kinds[server]) & ~self.allocations.withdrawn).sum() > 1)
 
-    def _ran_elsewhere(self, suspicion: Suspicion, snapshot: FleetSnapshot, at: datetime) -> bool:
+    def _ran_elsewhere(self, suspicion: Suspicion, snapshot: SiteSnapshot, at: datetime) -> bool:
         job, failure = suspicion.job, suspicion.failure
         if job.token == suspicion.token or failure.servers[0] in job.servers:
             return False
         return job.state == "done" or self._outlasts(job, failure, snapshot, at)
 
     def _outlasts(
-        self, job: JobRecord, failure: Failure, snapshot: FleetSnapshot, at: datetime
+        self, job: JobRecord, failure: Failure, snapshot: SiteSnapshot, at: datetime
     ) -> bool:
         """Whether the job's present instance has run well past the point of that failure."""
         servers = self.allocations.servers_of.get(job.number)

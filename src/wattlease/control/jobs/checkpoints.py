@@ -10,13 +10,13 @@ from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting
 from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.power.governor import Governor
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import JobCheckpointed, JobStaying, Rehearsed, SavesFailing
 from wattlease.ledger.records import JobRecord
 from wattlease.model.copies import first_number
@@ -27,7 +27,7 @@ from wattlease.model.tasks import Release, Save, Saved
 from wattlease.model.timing import LeaseTime
 
 Size = TypeVar("Size", float, Floats)
-Needed = Callable[[FleetSnapshot, int], bool]
+Needed = Callable[[SiteSnapshot, int], bool]
 """Whether an event needs this server to be emptied."""
 
 ASK_AGAIN_S = 0.5
@@ -83,7 +83,7 @@ class Setback:
 class Checkpoints:
     inventory: Inventory
     allocations: Allocations
-    fleet: Fleet
+    server_table: ServerTable
     grants: Grants
     copy_manager: CopyManager
     governor: Governor
@@ -92,7 +92,7 @@ class Checkpoints:
     host: Host
 
     def __post_init__(self) -> None:
-        self._number = first_number(self.fleet.term)
+        self._number = first_number(self.server_table.term)
         self.attempts: dict[int, Attempt] = {}
         self._setbacks: dict[int, Setback] = {}
         self._leaving_since: dict[int, LeaseTime] = {}
@@ -128,7 +128,7 @@ class Checkpoints:
         """The servers whose job's last attempt failed a moment ago."""
         return self._not_before > now
 
-    def tick(self, snapshot: FleetSnapshot, limited: Mask, parking: bool, needed: Needed) -> None:
+    def tick(self, snapshot: SiteSnapshot, limited: Mask, parking: bool, needed: Needed) -> None:
         """While `parking`, the storage belongs to the jobs that are leaving.
 
         No save is begun in order to park a job, unless that is still `needed`.
@@ -201,7 +201,7 @@ class Checkpoints:
         )
         self._attempting[servers] = True
 
-    def _begin_for_leaving(self, snapshot: FleetSnapshot, unfit: Mask, needed: Needed) -> None:
+    def _begin_for_leaving(self, snapshot: SiteSnapshot, unfit: Mask, needed: Needed) -> None:
         now = snapshot.now
         leaving = [job for job in self.allocations.departing.values() if job.state == "leaving"]
         since = self._leaving_since
@@ -221,7 +221,7 @@ class Checkpoints:
                 self._not_before[servers] = now + RETRY_S
                 self.decisions.decide(job.number, JobStaying(job.number, job.token))
 
-    def _begin_routine(self, snapshot: FleetSnapshot, unfit: Mask, limited: Mask) -> None:
+    def _begin_routine(self, snapshot: SiteSnapshot, unfit: Mask, limited: Mask) -> None:
         now = snapshot.now
         allocations = self.allocations
         overdue_s = self.clock.seconds(now) - allocations.checkpoint_due
@@ -253,7 +253,7 @@ class Checkpoints:
             if (job := allocations.job_on(head)) and job.spec.can_save:
                 self._begin(job, now)
 
-    def _ask(self, snapshot: FleetSnapshot) -> None:
+    def _ask(self, snapshot: SiteSnapshot) -> None:
         """Ask the ranks that have not been asked, as far as there is power for their writes."""
         now = snapshot.now
         unasked = [
@@ -356,7 +356,7 @@ class Checkpoints:
         for server in servers:
             self.grants.give(server, release)
 
-    def _release_forgotten(self, snapshot: FleetSnapshot) -> bool:
+    def _release_forgotten(self, snapshot: SiteSnapshot) -> bool:
         """Let go of ranks that wait on an attempt that is over, or was another leader's.
 
         Returns whether any of them has to wait for room in the ramp.

@@ -2,8 +2,8 @@
 
 from wattlease.control.arrays import Ints, Mask
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.parking import MOST_LEAVING
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import JobLeaving
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import StopReason
@@ -19,7 +19,7 @@ class DepartureQueue:
     """
 
     def __init__(
-        self, decisions: Decisions, snapshot: FleetSnapshot, unfit: Mask, idle: Mask
+        self, decisions: Decisions, snapshot: SiteSnapshot, unfit: Mask, idle: Mask
     ) -> None:
         """The `idle` have been leaving for longer than their bytes would take."""
         self._decisions = decisions
@@ -62,7 +62,7 @@ class DepartureQueue:
         self._decisions.decide(job.number, JobLeaving(job.number, job.token, why, to))
 
 
-def jobs_in(snapshot: FleetSnapshot, rows: Ints) -> list[tuple[int, JobRecord]]:
+def jobs_in(snapshot: SiteSnapshot, rows: Ints) -> list[tuple[int, JobRecord]]:
     """The first of these rows of the gangs, each with its job."""
     rows = rows[:MOST_LEAVING]
     pairs = zip(rows.tolist(), snapshot.gangs.heads[rows].tolist(), strict=True)

@@ -8,9 +8,6 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Ints, Mask, fitting
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.checkpoints import SLOW_S, transfer_s
 from wattlease.control.jobs.departures import DepartureQueue, jobs_in
@@ -21,6 +18,9 @@ from wattlease.control.power.governor import Governor, ParkingNeeds
 from wattlease.control.power.limits import Limit, levels
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import JobStaying
 from wattlease.model.timing import LeaseTime
 
@@ -73,7 +73,7 @@ class Evacuation:
     def staying_parked(self) -> Collection[int]:
         return self._parked_for.keys()
 
-    def needs(self, snapshot: FleetSnapshot, server: int) -> bool:
+    def needs(self, snapshot: SiteSnapshot, server: int) -> bool:
         """Whether some event would keep a job that is parked from this server away."""
         acting = (x for name in self.commitments.acting for x in self.commitments.of(name))
         scopes = self.schedules.current(snapshot).kept_down | {limit.scope for limit in acting}
@@ -83,7 +83,7 @@ class Evacuation:
         next_up = self.promised.next_up | self.allocations.leaving
         return ParkingNeeds(self.promised.spared, next_up, starved and self.parking)
 
-    def tick(self, snapshot: FleetSnapshot, resting: Mask) -> None:
+    def tick(self, snapshot: SiteSnapshot, resting: Mask) -> None:
         # A job whose saves fail is tried ever less often where it is, and leaves once one works.
         drained = (
             self.allocations.withdrawn & self.allocations.movable & ~self.allocations.saves_fail

@@ -6,10 +6,10 @@ from datetime import timedelta
 from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.host import Host
 from wattlease.control.jobs.blame import EARLY_S, Blames
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import CheckpointExpired, JobStopping
 from wattlease.ledger.records import JobRecord
 from wattlease.model.failures import MOST_FAILURES, Failure
@@ -54,7 +54,7 @@ class Failures:
         self._reports: dict[int, FailureReports] = {}
         self._expired_s = 0.0
 
-    def tick(self, snapshot: FleetSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot) -> None:
         self._blames.tick(snapshot)
         if abs((calendar_s := self.clock.seconds(snapshot.now)) - self._expired_s) > EXPIRY_LOOK_S:
             self._expired_s = calendar_s

@@ -13,15 +13,15 @@ from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
 from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.jobs.failures import Failures
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.load import SLIP_S
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import FREED_FROM_FORMAT, JobStopped, JobStopping, ServersFreed
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
@@ -47,7 +47,7 @@ class Proof:
 class InstanceReconciler:
     inventory: Inventory
     allocations: Allocations
-    fleet: Fleet
+    server_table: ServerTable
     grants: Grants
     copy_manager: CopyManager
     governor: Governor
@@ -69,7 +69,7 @@ class InstanceReconciler:
         self._gone_token = np.zeros(count, np.uint32)
 
     def tick(
-        self, snapshot: FleetSnapshot, sleepy: Mask | None = None, owed: Mask | None = None
+        self, snapshot: SiteSnapshot, sleepy: Mask | None = None, owed: Mask | None = None
     ) -> None:
         """`sleepy` servers are to be switched off for an event, which waits for no job's grace.
 
@@ -177,7 +177,7 @@ class InstanceReconciler:
             change = JobStopping(job.number, job.token, "done", "done", note)
         self.decisions.decide(job.number, change)
 
-    def _end_broken(self, snapshot: FleetSnapshot) -> None:
+    def _end_broken(self, snapshot: SiteSnapshot) -> None:
         gangs = snapshot.gangs
         allocations = self.allocations
         live = (allocations.number > 0) & ~allocations.stopping
@@ -206,16 +206,16 @@ class InstanceReconciler:
     def _due(self, servers: Mask, now: LeaseTime) -> Ints:
         return np.flatnonzero(servers & (self._asked_at < now - ASK_AGAIN_S))
 
-    def _stop_strays(self, snapshot: FleetSnapshot) -> None:
-        token = self.fleet.readings["token"]
+    def _stop_strays(self, snapshot: SiteSnapshot) -> None:
+        token = self.server_table.readings["token"]
         strays = self._due(snapshot.responsive & ~snapshot.current & (token != 0), snapshot.now)
         self._asked_at[strays] = snapshot.now
         for server in strays.tolist():
             self.grants.give(server, Stop(int(token[server]), "fenced", 1, 0))
 
-    def _start(self, snapshot: FleetSnapshot) -> None:
+    def _start(self, snapshot: SiteSnapshot) -> None:
         now = snapshot.now
-        allocations, readings = self.allocations, self.fleet.readings
+        allocations, readings = self.allocations, self.server_table.readings
         absent = (allocations.number > 0) & snapshot.responsive & ~allocations.stopping
         absent &= readings["token"] == 0
         self._absent_since[~absent] = NEVER
@@ -234,13 +234,13 @@ class InstanceReconciler:
 
     def _order(self, job: JobRecord, server: int, now: LeaseTime) -> Start | None:
         site, servers = self.inventory.site, self.allocations.servers_of[job.number]
-        rank, session = servers.index(server), int(self.fleet.readings["session"][server])
+        rank, session = servers.index(server), int(self.server_table.readings["session"][server])
         # Within one boot a server remembers what it has launched, whatever becomes of its disk.
         if not (job.spec.external or (job.sessions and same_boot(job.sessions[rank], session))):
             # It may have run before the server lost power, so this token cannot start again.
             # Waiting for a second report rules out one that was overtaken on its way.
             self._absent_since[server] = min(self._absent_since[server], now)
-            if self.fleet.readings["heard"][server] > self._absent_since[server]:
+            if self.server_table.readings["heard"][server] > self._absent_since[server]:
                 self._break(job, f"{site.servers[server].name} came back without it")
             return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()

@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.departures import DepartureQueue, jobs_in
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import PROMPT_S
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.slots import Need
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
 
 
 class PromisedParking:
@@ -53,7 +53,7 @@ class PromisedParking:
                     self.owed |= snapshot.inventory.within(limit.scope)
                     self._ask(slot.need, snapshot, queue)
 
-    def _ask(self, need: Need, snapshot: FleetSnapshot, queue: DepartureQueue) -> None:
+    def _ask(self, need: Need, snapshot: SiteSnapshot, queue: DepartureQueue) -> None:
         gangs, rows = snapshot.gangs, need.rows(snapshot.gangs)
         named = np.zeros(gangs.count, bool)
         named[rows[queue.able[rows] | queue.leaving[gangs.heads[rows]]]] = True
@@ -66,7 +66,7 @@ class PromisedParking:
                 queue.send(job, "parked")
 
 
-def _has_work(need: Need, snapshot: FleetSnapshot) -> bool:
+def _has_work(need: Need, snapshot: SiteSnapshot) -> bool:
     """To act holds a scope, whose readings then count for no baseline."""
     empty = ~snapshot.has_job & snapshot.inventory.within(need.limit.scope)
     return bool(need.count or empty.any())

@@ -15,10 +15,10 @@ from wattlease.control.arrays import LONG_AGO, Mask
 from wattlease.control.copies import papers
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.ledger import entries
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import JobSpec
@@ -40,7 +40,7 @@ Ranks = dict[int, int]
 @dataclass(eq=False)
 class RollCaller:
     allocations: Allocations
-    fleet: Fleet
+    server_table: ServerTable
     grants: Grants
     copy_manager: CopyManager
     decisions: Decisions
@@ -82,10 +82,10 @@ class RollCaller:
         known = self.named | self._papers.former.servers
         return known.difference(self._inventory.names, roll_call.excused)
 
-    def tick(self, snapshot: FleetSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot) -> None:
         if (roll_call := self._state.roll_call) is None:
             return
-        allocations, token = self.allocations, self.fleet.readings["token"]
+        allocations, token = self.allocations, self.server_table.readings["token"]
         strange = snapshot.responsive & (token != 0) & (token != allocations.token)
         self._accounted |= snapshot.responsive | snapshot.off | allocations.dead
         self._accounted &= ~strange
@@ -119,13 +119,13 @@ class RollCaller:
 
     def _ask(self, strange: Mask, now: LeaseTime) -> None:
         """In the order of their tokens, so that few gangs are half described at a time."""
-        token, servers = self.fleet.readings["token"], np.flatnonzero(strange)
+        token, servers = self.server_table.readings["token"], np.flatnonzero(strange)
         servers = servers[np.argsort(token[servers], kind="stable")]
         unknown = (x for x in servers.tolist() if x not in self._described)
         for server in islice((x for x in unknown if self._due(x, now)), MOST_A_ROUND):
             self.grants.give(server, Describe(int(token[server])))
 
-    def _instances(self, snapshot: FleetSnapshot) -> Iterator[Ranks]:
+    def _instances(self, snapshot: SiteSnapshot) -> Iterator[Ranks]:
         """Stops the stale ones. Gives those that are whole first, since the others must wait."""
         found: defaultdict[tuple[int, int], Ranks] = defaultdict(dict)
         for server, reply in self._described.items():
@@ -201,7 +201,7 @@ class RollCaller:
             self.decisions.decide(change.job, change)
         return not found
 
-    def _write_off(self, snapshot: FleetSnapshot) -> bool:
+    def _write_off(self, snapshot: SiteSnapshot) -> bool:
         """Fail the jobs that had ended. They would run again, or hold servers for ever.
 
         True if none is left. One that the ledger still places is first stopped as broken.

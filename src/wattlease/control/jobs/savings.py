@@ -7,8 +7,6 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.departures import jobs_in
 from wattlease.control.power.governor import aims_w
@@ -16,6 +14,8 @@ from wattlease.control.power.limits import Levels
 from wattlease.control.power.planner import Planner
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.slots import PARK_FINISH_S, Need
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import JobRecord
 
 HALT_S = 5.0
@@ -33,11 +33,11 @@ class Savings(NamedTuple):
     sleepy: Mask
 
 
-def sleep_w(snapshot: FleetSnapshot) -> Floats:
+def sleep_w(snapshot: SiteSnapshot) -> Floats:
     return snapshot.inventory.idle_w - snapshot.inventory.off_w
 
 
-def worthwhile(wanted: Levels, snapshot: FleetSnapshot, able: Mask) -> Savings:
+def worthwhile(wanted: Levels, snapshot: SiteSnapshot, able: Mask) -> Savings:
     inventory, limit, gangs = snapshot.inventory, wanted.limit, snapshot.gangs
     site, heads = inventory.site, gangs.heads
     left_s = limit.end - wanted.at
@@ -67,7 +67,7 @@ def worthwhile(wanted: Levels, snapshot: FleetSnapshot, able: Mask) -> Savings:
 
 
 def find_halls(
-    wanted: Levels, savings: Savings, snapshot: FleetSnapshot, capacity: Capacity
+    wanted: Levels, savings: Savings, snapshot: SiteSnapshot, capacity: Capacity
 ) -> Iterator[tuple[int, JobRecord, int]]:
     """Rows, their jobs and other halls for them, until the rest can run at full speed."""
     inventory, scope, sleepy = snapshot.inventory, wanted.limit.scope, savings.sleepy
@@ -108,12 +108,12 @@ def foresee(wanted: Levels, schedule: Schedule, need: Need | None) -> tuple[Mask
     return moved, parked, snapshot.inventory.total(freed_w, scope)
 
 
-def _busy_w(snapshot: FleetSnapshot) -> Floats:
+def _busy_w(snapshot: SiteSnapshot) -> Floats:
     idle_w = snapshot.inventory.idle_w[snapshot.gangs.heads]
     return snapshot.gangs.size * (snapshot.job_want_w - idle_w)
 
 
-def _paused_regardless(wanted: Levels, snapshot: FleetSnapshot, sleepy: Mask, parks: Mask) -> Mask:
+def _paused_regardless(wanted: Levels, snapshot: SiteSnapshot, sleepy: Mask, parks: Mask) -> Mask:
     """The jobs that would still be paused once these parks, and those begun, are done."""
     gangs, inventory = snapshot.gangs, snapshot.inventory
     emptied = (~snapshot.staying | gangs.servers(parks)) & ~snapshot.allocations.confirmed_off

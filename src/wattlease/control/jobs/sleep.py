@@ -9,17 +9,17 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.host import Host
 from wattlease.control.power import gate
 from wattlease.control.power.arrivals import OFFER_LIFE_S
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import SleepChanged
 from wattlease.ledger.records import Sleep as SleepState
 from wattlease.model.api import ProblemError
@@ -61,7 +61,7 @@ def check_drain(server: int, schedule: Schedule) -> None:
 class SleepManager:
     inventory: Inventory
     allocations: Allocations
-    fleet: Fleet
+    server_table: ServerTable
     grants: Grants
     schedules: ScheduleSource
     governor: Governor
@@ -83,14 +83,14 @@ class SleepManager:
         self._failed_in: dict[int, int] = {}
         """By server: the session of the agent that could not shut it down."""
 
-    def tick(self, snapshot: FleetSnapshot, sleepy: Mask, may_raise: bool) -> None:
+    def tick(self, snapshot: SiteSnapshot, sleepy: Mask, may_raise: bool) -> None:
         now = snapshot.now
-        allocations, fleet = self.allocations, self.fleet
+        allocations, server_table = self.allocations, self.server_table
         self._read_switches(snapshot)
         self._forgive(snapshot)
         if not (sleepy.any() or allocations.asleep.any()):
             return
-        empty = snapshot.responsive & ~snapshot.has_job & (fleet.readings["token"] == 0)
+        empty = snapshot.responsive & ~snapshot.has_job & (server_table.readings["token"] == 0)
         stopping = allocations.asleep & ~allocations.confirmed_off & ~allocations.waking
         sleepy = sleepy & ~allocations.drained
         needed = sleepy.copy()
@@ -101,23 +101,26 @@ class SleepManager:
         for scope in {limit.scope for limit in schedule.near}:
             needed |= self.inventory.within(scope) & allocations.drained
         needed &= ~allocations.drained | allocations.confirmed_off
-        self.fleet.switches.note_waking(allocations.waking, now)
+        self.server_table.switches.note_waking(allocations.waking, now)
         self._watch_shutdowns(snapshot, stopping)
         # An order can still arrive for as long as a lease lasts, and a job would die with it.
         site = self.inventory.site
         doubt_s = site.timing.lease_s + site.power_off_s * ~self._booted
         awake = allocations.waking & snapshot.responsive
-        awake &= fleet.readings["heard"] > self.fleet.switches.waking_since + doubt_s
+        awake &= server_table.readings["heard"] > self.server_table.switches.waking_since + doubt_s
         # Someone else may have turned one on.
         lit = (
-            fleet.readings["heard"]
-            > np.maximum(self.fleet.switches.off_at, fleet.since) + ASK_AGAIN_S
+            server_table.readings["heard"]
+            > np.maximum(self.server_table.switches.off_at, server_table.since) + ASK_AGAIN_S
         )
         self._log(
             (empty & sleepy & ~allocations.asleep) | (allocations.confirmed_off & lit), "stopping"
         )
         self._log(
-            (stopping | allocations.waking) & self.fleet.switches.dark & snapshot.off & needed,
+            (stopping | allocations.waking)
+            & self.server_table.switches.dark
+            & snapshot.off
+            & needed,
             "off",
         )
         self._log(allocations.asleep & ~allocations.waking & ~needed, "waking")
@@ -128,11 +131,11 @@ class SleepManager:
         for server in self._untold(idle & needed & reachable, now).tolist():
             self._told_at[server] = now
             self._ordered_at[server] = min(self._ordered_at[server], now)
-            self.grants.give(server, ShutDown(int(fleet.readings["version"][server])))
+            self.grants.give(server, ShutDown(int(server_table.readings["version"][server])))
         if may_raise:
             # An offer made before they were to wake counted on their being off.
-            due = self.fleet.switches.waking_since + OFFER_LIFE_S <= now
-            self._turn_on(self._untold(due & self.fleet.switches.dark & ~needed, now), now)
+            due = self.server_table.switches.waking_since + OFFER_LIFE_S <= now
+            self._turn_on(self._untold(due & self.server_table.switches.dark & ~needed, now), now)
 
     def failed(self) -> list[str]:
         """Some of the servers that did not power off, each with the cause."""
@@ -143,12 +146,15 @@ class SleepManager:
         """It is told again, but the schedule looks elsewhere for its watts."""
         if server not in self._failed_in:
             self.host.log("shutdown failed", server=self.inventory.names[server], why=cause)
-        self._failed_in[server] = int(self.fleet.readings["session"][server])
+        self._failed_in[server] = int(self.server_table.readings["session"][server])
         self.schedules.failed_off[server] = cause[:MOST_CAUSE]
 
-    def _watch_shutdowns(self, snapshot: FleetSnapshot, stopping: Mask) -> None:
+    def _watch_shutdowns(self, snapshot: SiteSnapshot, stopping: Mask) -> None:
         """A shutdown can hang with its agent gone, so the switch has the last word."""
-        off, power_off_s = snapshot.off & self.fleet.switches.dark, self.inventory.site.power_off_s
+        off, power_off_s = (
+            snapshot.off & self.server_table.switches.dark,
+            self.inventory.site.power_off_s,
+        )
         self._booted = off | (self._booted & ~stopping)
         self._ordered_at[~stopping | off] = NEVER
         overdue = self._reached_at > self._ordered_at + power_off_s + OVERDUE_S
@@ -156,9 +162,9 @@ class SleepManager:
             if server not in self._failed_in:
                 self.shutdown_failed(server, f"still on after power_off_s, {power_off_s:g} s")
 
-    def _forgive(self, snapshot: FleetSnapshot) -> None:
+    def _forgive(self, snapshot: SiteSnapshot) -> None:
         """One that has gone off after all, or whose agent has restarted, is counted on again."""
-        sessions = self.fleet.readings["session"]
+        sessions = self.server_table.readings["session"]
         for server, session in list(self._failed_in.items()):
             if snapshot.off[server] or sessions[server] != session:
                 del self._failed_in[server], self.schedules.failed_off[server]
@@ -166,29 +172,29 @@ class SleepManager:
 
     def switch_read(self, server: int, on: bool | None, now: LeaseTime) -> None:
         asked = self._reading.pop(server, None)
-        fleet = self.fleet
-        self.fleet.switches.answered(server, on is not None)
+        server_table = self.server_table
+        self.server_table.switches.answered(server, on is not None)
         if asked is None or on is None:
             return
         self._reached_at[server] = now
         asked_at, token = asked
         # The reading may be as old as the question.
-        since = max(fleet.readings["heard"][server], self._told_at[server])
+        since = max(server_table.readings["heard"][server], self._told_at[server])
         if since > asked_at or self.allocations.token[server] != token:
             return
         if not on and token and not self._confirms_off(server, now):
             return
         self._first_off_at[server] = NEVER
-        self.fleet.switches.read(server, on, now)
+        self.server_table.switches.read(server, on, now)
         if not on:
             self.switched_off(server)
 
     def _confirms_off(self, server: int, now: LeaseTime) -> bool:
         """A BMC can give a wrong `Off`. To end a job takes two, from a server that is silent."""
-        heard = self.fleet.readings["heard"][server]
+        heard = self.server_table.readings["heard"][server]
         if not heard < self._first_off_at[server] < now:
             self._first_off_at[server] = now
-        confirmed = self._first_off_at[server] < now or self.fleet.switches.dark[server]
+        confirmed = self._first_off_at[server] < now or self.server_table.switches.dark[server]
         return bool(confirmed and heard < now - self.inventory.site.timing.silent_s)
 
     def _untold(self, servers: Mask, now: LeaseTime) -> Ints:
@@ -200,16 +206,18 @@ class SleepManager:
             names = [self.inventory.names[server] for server in chosen]
             self.decisions.decide(("sleep", sleep), SleepChanged(names, sleep))
 
-    def _read_switches(self, snapshot: FleetSnapshot) -> None:
+    def _read_switches(self, snapshot: SiteSnapshot) -> None:
         now = snapshot.now
-        self.fleet.switches.lit(snapshot.responsive)
-        overdue = self.fleet.readings["heard"] < now - 1.5 * self.inventory.site.timing.renew_s
+        self.server_table.switches.lit(snapshot.responsive)
+        overdue = (
+            self.server_table.readings["heard"] < now - 1.5 * self.inventory.site.timing.renew_s
+        )
         unsure = overdue | ~snapshot.responsive | self.allocations.asleep
         # Those that are kept off too: a server boots by itself when its power comes back.
-        unsure |= self.fleet.switches.unreachable
+        unsure |= self.server_table.switches.unreachable
         servers = np.flatnonzero(unsure & (self._read_at < now - ASK_AGAIN_S))
         servers = servers[np.argsort(self._read_at[servers], kind="stable")]
-        failing = self.fleet.switches.unreachable
+        failing = self.server_table.switches.unreachable
         room = MOST_RETRIES - int(failing[list(self._reading)].sum())
         servers = np.append(servers[~failing[servers]], servers[failing[servers]][: max(room, 0)])
         if self.inventory.may_sleep:
@@ -229,5 +237,5 @@ class SleepManager:
         rise_w = inventory.idle_w[servers] - inventory.off_w[servers]
         for server in servers[: self.governor.claim(servers, rise_w, now)].tolist():
             self._told_at[server] = now
-            self.fleet.switches.lit(server)
+            self.server_table.switches.lit(server)
             self.host.turn_on(inventory.names[server])

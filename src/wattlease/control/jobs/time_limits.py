@@ -12,9 +12,9 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import SLIP_S
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import JobStopping, TimeCounted, TimeLeft
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase
@@ -63,7 +63,7 @@ class TimeKeeper:
             self._note(job, servers[0], now)
             self.allocations.ends_s[servers] = self._end_s(servers[0], now)
 
-    def tick(self, snapshot: FleetSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot) -> None:
         now, site = snapshot.now, snapshot.inventory.site
         since, self._watched_at = self._watched_at, now
         if not len(heads := self._heads()):
@@ -141,7 +141,7 @@ class TimeKeeper:
         return TimeLeft(number, token, float(self._left_s[head]), self._counted_s if free else None)
 
 
-def _held(snapshot: FleetSnapshot) -> Mask:
+def _held(snapshot: SiteSnapshot) -> Mask:
     """By job: whether any server of its is, or may be, capped, paused, sliced or not yet going."""
     phase, draws = snapshot.phase, snapshot.draws
     going = snapshot.run & ((phase == Phase.RUNNING) | (phase == Phase.SAVING))

@@ -3,12 +3,12 @@
 import numpy as np
 
 from wattlease.control.arrays import NEVER
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.doubts import explained_w, scope_doubts_w
 from wattlease.control.metering.history import History
 from wattlease.control.power.floors import watts
 from wattlease.control.power.limits import BASELINE_S, Limit
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 
 FRESH_S = BASELINE_S + 2.0
@@ -20,7 +20,7 @@ EXACT = 0.001
 def baseline_now_w(
     history: History,
     limits: list[Limit],
-    snapshot: FleetSnapshot,
+    snapshot: SiteSnapshot,
     scope: int,
     before_s: float = NEVER,
 ) -> float:
@@ -39,7 +39,7 @@ def baseline_now_w(
 
 def baseline_range_w(
     history: History,
-    snapshot: FleetSnapshot,
+    snapshot: SiteSnapshot,
     scope: int,
     baseline_w: float,
     before_s: float = NEVER,
@@ -54,7 +54,7 @@ def baseline_range_w(
 
 
 def too_unsure(
-    snapshot: FleetSnapshot, scope: int, baseline_w: float, range_w: tuple[float, float] | None
+    snapshot: SiteSnapshot, scope: int, baseline_w: float, range_w: tuple[float, float] | None
 ) -> str | None:
     """Why no drop can count from it. One that is too low only makes the site give more."""
     if range_w is None or baseline_w - range_w[0] <= explained_w(snapshot, scope):
@@ -65,7 +65,7 @@ def too_unsure(
     )
 
 
-def ended_since_w(history: History, snapshot: FleetSnapshot, scope: int, at_s: float) -> float:
+def ended_since_w(history: History, snapshot: SiteSnapshot, scope: int, at_s: float) -> float:
     """The load that has ended since a baseline was read, if an earlier event lies in between."""
     periods, load = history.baseline_periods(scope, at_s), history.load(scope, at_s)
     if not (periods and load and load.ended_w) or periods[0].since.timestamp() > at_s - FRESH_S:
@@ -75,7 +75,7 @@ def ended_since_w(history: History, snapshot: FleetSnapshot, scope: int, at_s: f
     return max(min(load.ended_w, missing_w), load.ended_w - load.lighter_w, 0.0)
 
 
-def _unheld_w(snapshot: FleetSnapshot, scope: int) -> float:
+def _unheld_w(snapshot: SiteSnapshot, scope: int) -> float:
     """With every server on and nothing held back. A job that waits counts where it last was."""
     inventory = snapshot.inventory
     busy_w = snapshot.likely.running_w(inventory.peak_w)

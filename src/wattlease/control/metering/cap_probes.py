@@ -4,8 +4,6 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Mask, enough, fitting
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.cap_speeds import (
     LEAST_FALL,
     LEAST_SAMPLES,
@@ -14,6 +12,8 @@ from wattlease.control.metering.cap_speeds import (
     CapSpeeds,
 )
 from wattlease.control.metering.tries import Tries
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 
 
@@ -37,7 +37,7 @@ class CapProber:
     def busy(self) -> bool:
         return self._due or self.in_hand or self._speeds.logging
 
-    def tick(self, snapshot: FleetSnapshot, free: bool, starting: bool, spare_w: float) -> None:
+    def tick(self, snapshot: SiteSnapshot, free: bool, starting: bool, spare_w: float) -> None:
         """`starting`: jobs that have yet to show their draws are worth waiting for.
 
         `spare_w` is the most that the load may dip by.
@@ -49,7 +49,7 @@ class CapProber:
         if free and not self.in_hand:
             self._choose(snapshot, starting, spare_w)
 
-    def _follow(self, snapshot: FleetSnapshot, free: bool) -> None:
+    def _follow(self, snapshot: SiteSnapshot, free: bool) -> None:
         """A stuck cap never answers, so it is enough that most have shown their rating true."""
         types = self._inventory.type
         self._answered |= ~(snapshot.controlled & snapshot.run)
@@ -61,13 +61,13 @@ class CapProber:
                 self._speeds.conclude(kind)
                 self.capped &= ~its
 
-    def _choose(self, snapshot: FleetSnapshot, starting: bool, spare_w: float) -> None:
+    def _choose(self, snapshot: SiteSnapshot, starting: bool, spare_w: float) -> None:
         inventory, allocations, gangs = self._inventory, snapshot.allocations, snapshot.gangs
         wanted = self._speeds.in_doubt() & self._tries.allowed(snapshot.now)
         if not wanted.any():
             return
         types, stray = inventory.type[gangs.heads], allocations.unregistered
-        draw_w = snapshot.envelope.fleet.readings["draw_w"]
+        draw_w = snapshot.envelope.server_table.readings["draw_w"]
         low_w = np.where(stray, draw_w, snapshot.likely.low_w)
         telling = snapshot.least_cap_w < low_w * (1 - LEAST_FALL - MOVED)
         telling &= snapshot.controlled & snapshot.staying & ~snapshot.draws.capless

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import CapsTimed
 from wattlease.ledger.stops import CapSpeed
 from wattlease.model.leases import Phase
@@ -80,7 +80,7 @@ class CapSpeeds:
         if not same or (was_s and self._is_slow(seen_s) and abs(seen_s / was_s - 1) > NEWS):
             self._settle_s[kind] = seen_s
 
-    def watch(self, snapshot: FleetSnapshot, probed: Mask) -> Mask:
+    def watch(self, snapshot: SiteSnapshot, probed: Mask) -> Mask:
         """Returns the servers whose falls it has just timed, or given up on."""
         self._follow(snapshot, probed)
         due = self._due.copy()
@@ -98,13 +98,13 @@ class CapSpeeds:
         quick_s, usual_s = np.quantile(self._samples_s[kind], (QUICKER, 0.5)).tolist()
         return float(usual_s if self._is_slow(quick_s) else quick_s)
 
-    def _sample(self, snapshot: FleetSnapshot) -> tuple[Ints, Floats]:
+    def _sample(self, snapshot: SiteSnapshot) -> tuple[Ints, Floats]:
         """By the first reading from past the middle of a rated fall that shows it under way."""
         envelope, site = snapshot.envelope, self._inventory.site
         if not len(at := np.flatnonzero(self._due)):
             return at, np.zeros(0)
         began_at, from_w, cap_w = self._falls[:, at]
-        draw_w = envelope.fleet.readings["draw_w"][at]
+        draw_w = envelope.server_table.readings["draw_w"][at]
         elapsed_s = envelope.standing.heard[at] - began_at - site.ratings.meter_lag_s
         stray = snapshot.allocations.unregistered[at]
         was_w = np.minimum(from_w, np.where(stray, self._free_w[at], snapshot.likely.low_w[at]))
@@ -119,19 +119,23 @@ class CapSpeeds:
         at_least_s = np.maximum(elapsed_s - site.timing.renew_s, 0)
         return at[ripe], np.where(left > SETTLED, elapsed_s / (1 - left), at_least_s)
 
-    def _follow(self, snapshot: FleetSnapshot, probed: Mask) -> None:
+    def _follow(self, snapshot: SiteSnapshot, probed: Mask) -> None:
         """A fall is timed from its first order, through any trims.
 
         One that this leader did not see begin, as when a lease lapses, would look too quick.
         """
         envelope = snapshot.envelope
-        changes, cap_w, fleet = envelope.changes, envelope.standing.cap_w, envelope.fleet
+        changes, cap_w, server_table = (
+            envelope.changes,
+            envelope.standing.cap_w,
+            envelope.server_table,
+        )
         rest_s = np.where(probed & ~self._due, 0, RESTED_S)
-        new = np.flatnonzero(changes.at > np.maximum(self._changed_at, fleet.since) + rest_s)
-        self._due[new] = self._heeded[new] & (fleet.cap_w[new] <= cap_w[new] + 1)
+        new = np.flatnonzero(changes.at > np.maximum(self._changed_at, server_table.since) + rest_s)
+        self._due[new] = self._heeded[new] & (server_table.cap_w[new] <= cap_w[new] + 1)
         self._changed_at, self._heeded = changes.at.copy(), snapshot.responsive
         self._falls[:, new] = changes.at[new], changes.from_w[new], cap_w[new]
-        np.copyto(self._free_w, fleet.readings["draw_w"], where=~probed)
+        np.copyto(self._free_w, server_table.readings["draw_w"], where=~probed)
         at_work = probed | (snapshot.measured & (snapshot.phase == Phase.RUNNING))
         self._due &= snapshot.controlled & snapshot.running & at_work
         self._due &= cap_w < self._falls[2] * (1 + MOVED)

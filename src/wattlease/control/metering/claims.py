@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats
-from wattlease.control.fleet.inventory import Inventory
 from wattlease.control.metering.history import History, Second
+from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.figures import counted_from_w
 from wattlease.ledger.overlaps import shared_at
 from wattlease.ledger.records import EventRecord

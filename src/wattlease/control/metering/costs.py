@@ -9,8 +9,8 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Ints
 from wattlease.control.clock import CalendarClock
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.ledger.records import JobRecord
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import Departures

@@ -3,12 +3,12 @@
 import numpy as np
 
 from wattlease.control.arrays import Floats, largest_sum
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.narrowing import FRESH_RENEWALS
-from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.narrowing import FRESH_RENEWALS
+from wattlease.control.servers.snapshot import SiteSnapshot
 
 
-def server_doubts_w(snapshot: FleetSnapshot) -> tuple[Floats, Floats]:
+def server_doubts_w(snapshot: SiteSnapshot) -> tuple[Floats, Floats]:
     """By server: how far under its estimate it may be, and how far over.
 
     One that is not heard may have lost its job or its power, or its cap may have failed.
@@ -20,7 +20,7 @@ def server_doubts_w(snapshot: FleetSnapshot) -> tuple[Floats, Floats]:
     unseen |= envelope.verified & ~envelope.metered
     at = np.flatnonzero(unseen & ~envelope.dark)
     under_w, over_w = np.zeros((2, inventory.count), np.float32)
-    lit = (heard & ~standing.off)[at] | envelope.fleet.switches.lately_on(at, snapshot.now)
+    lit = (heard & ~standing.off)[at] | envelope.server_table.switches.lately_on(at, snapshot.now)
     least_w = np.where(lit, inventory.idle_w[at], inventory.off_w[at])
     under_w[at] = np.maximum(snapshot.estimate_w[at] - least_w, 0)
     most_w = np.maximum(envelope.top_w[at], inventory.idle_w[at])
@@ -28,7 +28,7 @@ def server_doubts_w(snapshot: FleetSnapshot) -> tuple[Floats, Floats]:
     return under_w, over_w
 
 
-def scope_doubts_w(snapshot: FleetSnapshot) -> Floats:
+def scope_doubts_w(snapshot: SiteSnapshot) -> Floats:
     """Those two as rows, with the halls and then the site. A site meter leaves the site none."""
     doubts_w = np.array([snapshot.inventory.by_scope(x) for x in server_doubts_w(snapshot)])
     if snapshot.inventory.site_metered and not snapshot.meter_fault:
@@ -36,7 +36,7 @@ def scope_doubts_w(snapshot: FleetSnapshot) -> Floats:
     return doubts_w
 
 
-def explained_w(snapshot: FleetSnapshot, scope: int) -> float:
+def explained_w(snapshot: SiteSnapshot, scope: int) -> float:
     """The doubt that the fault budget's silent servers can leave, and those out of service."""
     inventory = snapshot.inventory
     most_w = inventory.peak_w * inventory.within(scope)

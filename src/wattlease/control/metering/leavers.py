@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from wattlease.control.arrays import Floats
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.history import History
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import JobRecord
 
 
@@ -31,7 +31,7 @@ class Leavers:
                 history.left.add((number, hall))
         return len(history.left) > known
 
-    def moved_w(self, snapshot: FleetSnapshot) -> Floats:
+    def moved_w(self, snapshot: SiteSnapshot) -> Floats:
         """By hall: their demand, which is no fall in its load until they end or it is let go."""
         history, moved_w = self.history, np.zeros(snapshot.inventory.halls)
         for number, hall in list(history.left):
@@ -49,6 +49,6 @@ class Leavers:
         return None if server is None else int(inventory.hall[server])
 
 
-def _demand_w(job: JobRecord, snapshot: FleetSnapshot) -> float:
+def _demand_w(job: JobRecord, snapshot: SiteSnapshot) -> float:
     server = snapshot.inventory.site.index_of.get(job.servers[0])
     return 0.0 if server is None else snapshot.demand_w(job.spec, server)

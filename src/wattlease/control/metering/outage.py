@@ -7,12 +7,12 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.clock import CalendarClock
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.allowances import SIGMAS
-from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.metering.history import History, Second
 from wattlease.control.power.limits import BASELINE_S, lead_s
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.allowances import SIGMAS
+from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Tally
 from wattlease.model.timing import LeaseTime
@@ -46,7 +46,7 @@ class OutageBackfill:
     inventory: Inventory
     ledger: Ledger
     allocations: Allocations
-    fleet: Fleet
+    server_table: ServerTable
     history: History
     clock: CalendarClock
 
@@ -111,7 +111,9 @@ class OutageBackfill:
         restarted since then it has none, and so there is nothing to take away.
         """
         inventory = self.inventory
-        last_w = np.clip(self.fleet.readings["draw_w"], inventory.idle_w, inventory.safe_cap_w)
+        last_w = np.clip(
+            self.server_table.readings["draw_w"], inventory.idle_w, inventory.safe_cap_w
+        )
         unread_w = np.maximum(told.power_w - told.fresh_w - last_w[off].sum(), 0)
         read_w = told.fresh_w + inventory.off_w[off].sum()
         return np.interp(times, told.at, read_w), np.interp(times, told.at, unread_w)

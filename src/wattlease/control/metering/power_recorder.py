@@ -7,10 +7,6 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Mask
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.metering.doubts import scope_doubts_w
 from wattlease.control.metering.history import History
 from wattlease.control.metering.leavers import Leavers
@@ -22,6 +18,10 @@ from wattlease.control.metering.turnover import Turnover
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.limits import Limit
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
@@ -37,7 +37,7 @@ class PowerRecorder:
     inventory: Inventory
     ledger: Ledger
     allocations: Allocations
-    fleet: Fleet
+    server_table: ServerTable
     history: History
     site_meter: SiteMeterValidator
     commitments: Commitments
@@ -57,14 +57,14 @@ class PowerRecorder:
         self._sampler = Sampler(
             self.inventory,
             self.allocations,
-            self.fleet,
+            self.server_table,
             self.history,
             self.site_meter,
             self.commitments,
             self.clock,
         )
         self.throughput = Throughput(
-            self.inventory, self.ledger, self.allocations, self.fleet, self.history
+            self.inventory, self.ledger, self.allocations, self.server_table, self.history
         )
         self._worked_at = self._demanded_at = LONG_AGO
         self._leavers = Leavers(self.allocations, self.history)
@@ -87,7 +87,7 @@ class PowerRecorder:
             if any(limit.revision == revision for limit in self.commitments.of(name)):
                 self.commitments.act_for(name)
 
-    def hold(self, acting: list[Limit], snapshot: FleetSnapshot) -> bool:
+    def hold(self, acting: list[Limit], snapshot: SiteSnapshot) -> bool:
         """Mark the halls that are held down or coming back. True if followers need to know."""
         now = snapshot.now
         inventory, history = self.inventory, self.history
@@ -133,7 +133,7 @@ class PowerRecorder:
                 halls[inventory.hall[home]] = True
         return halls
 
-    def note_demand(self, snapshot: FleetSnapshot, afresh: bool = False) -> None:
+    def note_demand(self, snapshot: SiteSnapshot, afresh: bool = False) -> None:
         """An answer needs it `afresh`, so that its fall in load and its floor are of one moment."""
         if not afresh and snapshot.now - self._demanded_at < IDLE_WORK_S:
             return
@@ -150,7 +150,7 @@ class PowerRecorder:
         history.note_demand(demand_w, self._leavers.moved_w(snapshot), *change)
         history.counted_w, history.waiting = self._turnover.counted_w, self._turnover.waiting
 
-    def sample(self, snapshot: FleetSnapshot) -> bool:
+    def sample(self, snapshot: SiteSnapshot) -> bool:
         """True if that completes a second."""
         history, now = self.history, snapshot.now
         if history.held.any() or self.recorder.busy or now - self._worked_at >= IDLE_WORK_S:

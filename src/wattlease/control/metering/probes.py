@@ -4,14 +4,14 @@ from random import Random
 
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.cap_probes import CapProber
 from wattlease.control.metering.history import History
 from wattlease.control.metering.stop_probes import StopProber
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
 
 CLEAR_S = 45.0
@@ -46,7 +46,7 @@ class Probes:
         """Whether jobs are slowed for this, or may be about to be, or offers await the result."""
         return self.caps.busy or self.stops.busy or self._seen_token < self._ledger.state.last_token
 
-    def tick(self, snapshot: FleetSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot) -> None:
         now, last_token = snapshot.now, self._ledger.state.last_token
         if last_token != self._seen_token:
             self._seen_token, self._placed_at = last_token, now

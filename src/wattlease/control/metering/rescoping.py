@@ -4,8 +4,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from wattlease.control.arrays import Floats
-from wattlease.control.fleet.allocations import Allocations
 from wattlease.control.metering.history import History, Second, Span, packed, with_site
+from wattlease.control.servers.allocations import Allocations
 from wattlease.ledger.records import JobRecord
 from wattlease.model.site import Site
 

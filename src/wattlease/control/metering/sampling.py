@@ -6,15 +6,15 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats
 from wattlease.control.clock import CalendarClock
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
-from wattlease.control.fleet.narrowing import Narrowed
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.metering.history import Contact, History, Second
 from wattlease.control.metering.outage import run_down_w
 from wattlease.control.metering.site_meter import Servers, SiteMeterValidator
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.narrowing import Narrowed
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 
 SAMPLED = 500
 """This many servers are enough to tell when most were last heard."""
@@ -24,13 +24,13 @@ SAMPLED = 500
 class Sampler:
     inventory: Inventory
     allocations: Allocations
-    fleet: Fleet
+    server_table: ServerTable
     history: History
     site_meter: SiteMeterValidator
     commitments: Commitments
     clock: CalendarClock
 
-    def take(self, snapshot: FleetSnapshot, work_share: float) -> Second:
+    def take(self, snapshot: SiteSnapshot, work_share: float) -> Second:
         now, envelope, by_scope = snapshot.now, snapshot.envelope, self.inventory.by_scope
         power_w = by_scope(snapshot.estimate_w)
         estimated_w = by_scope(snapshot.estimate_w * ~envelope.metered)
@@ -40,7 +40,7 @@ class Sampler:
         unmeasured = narrowed.unmeasured()
         if not unmeasured[WHOLE_SITE]:
             self._note_contact(snapshot, power_w)
-        elif self.fleet.readings["heard"].max() == LONG_AGO:
+        elif self.server_table.readings["heard"].max() == LONG_AGO:
             power_w = estimated_w = run_down_w(
                 self.history, self.inventory, self.clock, self.site_meter.overhead_w, power_w, now
             )
@@ -62,7 +62,7 @@ class Sampler:
         return sample
 
     def _tell_site_meter(
-        self, snapshot: FleetSnapshot, low_w: float, power_w: float, high_w: float
+        self, snapshot: SiteSnapshot, low_w: float, power_w: float, high_w: float
     ) -> None:
         guessed = snapshot.silent | snapshot.draws.blind | (self.allocations.asleep & ~snapshot.off)
         above_off_w = snapshot.estimate_w - self.inventory.off_w
@@ -71,7 +71,9 @@ class Sampler:
         powers_w = map(float, (low_w, power_w, high_w, unread_w, ripple_w))
         self.site_meter.compare_with(Servers(snapshot.now, *powers_w))
 
-    def _note_contact(self, snapshot: FleetSnapshot, power_w: Floats) -> None:
-        if len(heard := self.fleet.readings["heard"][~snapshot.off & ~self.allocations.asleep]):
+    def _note_contact(self, snapshot: SiteSnapshot, power_w: Floats) -> None:
+        if len(
+            heard := self.server_table.readings["heard"][~snapshot.off & ~self.allocations.asleep]
+        ):
             heard_s = self.clock.seconds(float(np.median(heard[:: 1 + len(heard) // SAMPLED])))
             self.history.contact = Contact(heard_s, power_w.tolist())

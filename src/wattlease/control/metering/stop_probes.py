@@ -7,15 +7,15 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, enough, fitting
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.ripple import SLOTS
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.stop_profiles import FIRST_FORMAT
-from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.metering.tries import Tries
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.ramp import SUSTAINED
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.ripple import SLOTS
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.stop_profiles import FIRST_FORMAT
+from wattlease.control.servers.stops import StopCurve
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import Samples, StopSample, stop_kind
 from wattlease.model.leases import Phase
@@ -102,7 +102,7 @@ class StopProber:
         return paused
 
     def tick(
-        self, snapshot: FleetSnapshot, free: bool, starting: bool, spare_w: float, wait: bool
+        self, snapshot: SiteSnapshot, free: bool, starting: bool, spare_w: float, wait: bool
     ) -> None:
         """`starting`: jobs that have yet to show their draws are worth waiting for.
 
@@ -148,7 +148,7 @@ class StopProber:
             if self in self._decisions:
                 self._found = {}
 
-    def _follow_batch(self, snapshot: FleetSnapshot) -> None:
+    def _follow_batch(self, snapshot: SiteSnapshot) -> None:
         """Raises that were ordered since it was chosen have to land before its slices begin."""
         now, asked = snapshot.now, self._batch.keys() & self._open.keys()
         needed_w = self._ripple_w
@@ -163,7 +163,7 @@ class StopProber:
         if not (asked or self._logging):
             self._batch, self._ripple_w = {}, 0.0
 
-    def _watch(self, snapshot: FleetSnapshot) -> None:
+    def _watch(self, snapshot: SiteSnapshot) -> None:
         """A program can change, and an event's slices show that at no cost."""
         heads = snapshot.gangs.heads
         sliced = snapshot.draws.sliced[heads] & ~snapshot.run[heads]
@@ -173,7 +173,7 @@ class StopProber:
                 self._ask(snapshot, row, pause=False)
                 self._tries.note(heads[row], snapshot.now)
 
-    def _choose(self, snapshot: FleetSnapshot, starting: bool, spare_w: float, wait: bool) -> bool:
+    def _choose(self, snapshot: SiteSnapshot, starting: bool, spare_w: float, wait: bool) -> bool:
         """Ask about as many jobs as there is room for. True if others are about to be ready."""
         allocations, gangs, now = self._allocations, snapshot.gangs, snapshot.now
         heads = gangs.heads
@@ -197,7 +197,7 @@ class StopProber:
             self._try(snapshot, order, steps_w, room_w)
         return bool(able.any() or (starting and owed.any()))
 
-    def _try(self, snapshot: FleetSnapshot, order: Ints, steps_w: Floats, room_w: float) -> None:
+    def _try(self, snapshot: SiteSnapshot, order: Ints, steps_w: Floats, room_w: float) -> None:
         allocations, gangs = self._allocations, snapshot.gangs
         sliced = allocations.duty[gangs.heads] > 0
         slow = allocations.pause_s[gangs.heads] > RETURN_S
@@ -220,7 +220,7 @@ class StopProber:
             for row in rows:
                 self._ask(snapshot, row, pause=True)
 
-    def _ask(self, snapshot: FleetSnapshot, row: int, pause: bool) -> StopQuestion:
+    def _ask(self, snapshot: SiteSnapshot, row: int, pause: bool) -> StopQuestion:
         allocations, draws, now = self._allocations, snapshot.likely, snapshot.now
         head = int(snapshot.gangs.heads[row])
         job = int(allocations.number[head])
@@ -228,7 +228,7 @@ class StopProber:
         server = self._rng.choice(servers)
         low_w, high_w = float(draws.low_w[server]), float(draws.high_w[server])
         # A share of too large a draw would read too small, once the true draw has been learned.
-        seen_w = float(snapshot.envelope.fleet.readings["want_w"][server])
+        seen_w = float(snapshot.envelope.server_table.readings["want_w"][server])
         busy_w = min((low_w + high_w) / 2, seen_w or np.inf)
         token, challenge = int(allocations.token[head]), self._rng.getrandbits(63)
         workload = snapshot.inventory.site.workloads[allocations.workload[head]]
@@ -250,7 +250,7 @@ class StopProber:
 
 
 def _even(
-    snapshot: FleetSnapshot, rows: Ints, most_w: float, room_w: float
+    snapshot: SiteSnapshot, rows: Ints, most_w: float, room_w: float
 ) -> tuple[list[int], float]:
     """The first of these jobs whose slices together fit the ramp, and the room that they need.
 
@@ -284,7 +284,7 @@ def _even(
     return chosen, max(needed_w, 1.0) if chosen else 0.0
 
 
-def _within_ramp(snapshot: FleetSnapshot, steps_w: Floats, room_w: float) -> Mask:
+def _within_ramp(snapshot: SiteSnapshot, steps_w: Floats, room_w: float) -> Mask:
     """A slice rises all at once. A frozen job comes back a server at a time, at its lowest cap."""
     inventory, heads = snapshot.inventory, snapshot.gangs.heads
     resume_w = inventory.min_cap_w[heads] - inventory.idle_w[heads]
@@ -292,19 +292,19 @@ def _within_ramp(snapshot: FleetSnapshot, steps_w: Floats, room_w: float) -> Mas
     return np.where(sliced, steps_w < room_w, resume_w <= inventory.site.ramp_mw_per_s * 1e6)
 
 
-def _lone(snapshot: FleetSnapshot, steps_w: Floats) -> Mask:
+def _lone(snapshot: SiteSnapshot, steps_w: Floats) -> Mask:
     """A large job with no other to fill the gaps between its slices. They could meet no target."""
     sliced = snapshot.allocations.duty[snapshot.gangs.heads] > 0
     return sliced & (sliced.sum() == 1) & (steps_w > TARGET_SLACK * snapshot.top_w.sum())
 
 
-def _readable(snapshot: FleetSnapshot) -> Mask:
+def _readable(snapshot: SiteSnapshot) -> Mask:
     """The jobs that draw enough for their meters to show a stop."""
     draws, noise = snapshot.likely, snapshot.ratings.meter_noise
     return snapshot.gangs.tally(draws.low_w - draws.rest_w <= LEAST_SPAN * noise * draws.low_w) == 0
 
 
-def _at_work(snapshot: FleetSnapshot) -> Mask:
+def _at_work(snapshot: SiteSnapshot) -> Mask:
     """The jobs whose readings would show a stop and nothing else."""
     fit = snapshot.controlled & snapshot.unhindered & snapshot.staying
     return snapshot.gangs.tally(~(fit & (snapshot.phase == Phase.RUNNING))) == 0

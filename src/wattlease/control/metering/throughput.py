@@ -6,11 +6,11 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.metering.history import History
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Phase
@@ -38,7 +38,7 @@ class Throughput:
     inventory: Inventory
     ledger: Ledger
     allocations: Allocations
-    fleet: Fleet
+    server_table: ServerTable
     history: History
 
     def __post_init__(self) -> None:
@@ -46,7 +46,7 @@ class Throughput:
         self._away = {job.number: job for job in self.allocations.waiting.values() if job.token}
         """Jobs that have run and are waiting to run again."""
 
-    def measure(self, snapshot: FleetSnapshot) -> JobProgress:
+    def measure(self, snapshot: SiteSnapshot) -> JobProgress:
         allocations, inventory, gangs = (
             self.allocations,
             self.inventory,
@@ -68,7 +68,7 @@ class Throughput:
             *(np.append(each, np.zeros(len(away))) for each in (charged, speeds)),
         )
 
-    def speeds(self, snapshot: FleetSnapshot, saves_stall: bool = True) -> Floats:
+    def speeds(self, snapshot: SiteSnapshot, saves_stall: bool = True) -> Floats:
         """Each placed job's speed, which is its slowest server's."""
         gangs = snapshot.gangs
         speeds = np.ones(gangs.count + 1)
@@ -79,14 +79,14 @@ class Throughput:
             speeds[:-1] *= np.where(gangs.tally(slicing) > 0, duty, 1)
         return self.allocations.ties(gangs).least(speeds[:-1])
 
-    def _server_speeds(self, snapshot: FleetSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
+    def _server_speeds(self, snapshot: SiteSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""
         draws, phase, envelope = snapshot.likely, snapshot.phase, snapshot.envelope
         cap_w = envelope.changes.likely_cap_w(envelope.standing, draws)
         # A save ends by itself, so a silent server's last word of one is soon out of date.
         saving = (phase == Phase.SAVING) & ~snapshot.silent & saves_stall
         stalled = ~(snapshot.running | draws.sliced) | saving | (phase == Phase.HELD)
-        over = envelope.changes.over_cap(envelope.standing, self.fleet.readings["draw_w"])
+        over = envelope.changes.over_cap(envelope.standing, self.server_table.readings["draw_w"])
         uncapped = draws.blind | (draws.capless & over)
         # A limit that takes nothing still caps a job at its usual peak, as the meters put that.
         backstop = cap_w > draws.high_w * (1 - snapshot.ratings.meter_bias)
@@ -94,7 +94,7 @@ class Throughput:
         slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~uncapped))
         return slowed, self.capped_speeds(snapshot, slowed, cap_w[slowed]) * ~stalled[slowed]
 
-    def capped_speeds(self, snapshot: FleetSnapshot, servers: Ints, cap_w: Floats) -> Floats:
+    def capped_speeds(self, snapshot: SiteSnapshot, servers: Ints, cap_w: Floats) -> Floats:
         """The mean speeds of these servers under these caps. Reports and previews both ask here.
 
         Unregistered load may want its server's peak, but is slowed only from what it has drawn.
@@ -112,7 +112,7 @@ class Throughput:
         speeds: Floats = (low + high) / 2
         return speeds
 
-    def _not_at_work(self, snapshot: FleetSnapshot, numbers: Ints) -> Mask:
+    def _not_at_work(self, snapshot: SiteSnapshot, numbers: Ints) -> Mask:
         """The placed jobs that have finished, or have yet to run for the first time."""
         gangs, jobs, phase = snapshot.gangs, self.ledger.state.jobs, snapshot.phase
         idle = gangs.tally(phase == Phase.DONE) > 0

@@ -7,9 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, sum_by
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.metering.history import History, Waiting
 from wattlease.control.power.limits import BASELINE_S
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 
 SECONDS = round(BASELINE_S)
@@ -80,7 +80,7 @@ class Turnover:
         """Of `_away`, those that are far from their ratings."""
 
     def note(
-        self, snapshot: FleetSnapshot, busy: Mask, declared_w: Floats, history: History
+        self, snapshot: SiteSnapshot, busy: Mask, declared_w: Floats, history: History
     ) -> LoadChange:
         inventory, first, held = snapshot.inventory, self._noted_at == LONG_AGO, history.held
         number, free = snapshot.allocations.number * busy, not held.any()
@@ -128,7 +128,7 @@ class Turnover:
         return LoadChange(ended_w + crossed_w + strays.ended_w + waiting.ended_w, lighter_w)
 
     def _take_back(
-        self, snapshot: FleetSnapshot, placed: Ints, sent_away: set[tuple[int, int]]
+        self, snapshot: SiteSnapshot, placed: Ints, sent_away: set[tuple[int, int]]
     ) -> tuple[Mask, Floats]:
         """The new servers of jobs that were away, and what each hall has lost to the others."""
         back, crossed_w = np.zeros(len(placed), bool), np.zeros(snapshot.inventory.halls)
@@ -142,7 +142,7 @@ class Turnover:
             self._beyond_w[servers] = beyond_w / len(servers)
         return back, crossed_w
 
-    def _read(self, snapshot: FleetSnapshot, followed: Mask, declared_w: Floats) -> Floats:
+    def _read(self, snapshot: SiteSnapshot, followed: Mask, declared_w: Floats) -> Floats:
         """By hall: how far the means of these servers fall with their newest readings."""
         beyond_w, lighter_w = snapshot.estimate_w - declared_w, np.zeros(len(followed))
         for second in range(floor(self._noted_at) + 1, floor(snapshot.now) + 1)[-SECONDS:]:
@@ -153,7 +153,7 @@ class Turnover:
             was_w[followed], guessed[followed] = beyond_w[followed], False
         return sum_by(self._home, lighter_w, snapshot.inventory.halls)
 
-    def _regained_w(self, snapshot: FleetSnapshot, restrained: Mask, declared_w: Floats) -> Floats:
+    def _regained_w(self, snapshot: SiteSnapshot, restrained: Mask, declared_w: Floats) -> Floats:
         """By hall: falls that are over. A capped job wants at least what its meter shows."""
         swing = snapshot.profiles.swing[snapshot.allocations.workload]
         least_w = snapshot.estimate_w / (1 + swing) - declared_w
@@ -167,20 +167,20 @@ class Turnover:
         counted_w = more_w * ~self._guessed.any(axis=0)
         return sum_by(self._home, counted_w, snapshot.inventory.halls)
 
-    def _learn(self, snapshot: FleetSnapshot, busy: Mask) -> None:
+    def _learn(self, snapshot: SiteSnapshot, busy: Mask) -> None:
         workload, kinds = snapshot.allocations.workload, len(snapshot.profiles.declared_w)
         sums_w, counts = (sum_by(workload, x, kinds) for x in (self._beyond_w * busy, busy))
         self._usual_w |= {
             kind: sums_w[kind] / counts[kind] for kind in counts.nonzero()[0].tolist()
         }
 
-    def _expected_w(self, snapshot: FleetSnapshot, declared_w: Floats) -> Floats:
+    def _expected_w(self, snapshot: SiteSnapshot, declared_w: Floats) -> Floats:
         expected_w = snapshot.likely.running_w(snapshot.inventory.peak_w) - declared_w
         for kind, usual_w in self._usual_w.items():
             expected_w[snapshot.allocations.workload == kind] = usual_w
         return expected_w
 
-    def _note_strays(self, snapshot: FleetSnapshot, free: Mask) -> LoadChange:
+    def _note_strays(self, snapshot: SiteSnapshot, free: Mask) -> LoadChange:
         """No log tells of them, and a held hall has no free readings. One may also come back."""
         inventory, stray = snapshot.inventory, snapshot.allocations.unregistered
         above_w, was_w = snapshot.estimate_w - inventory.idle_w, self._stray_w
@@ -195,7 +195,7 @@ class Turnover:
         ended_w = self._stray_w * (self._gone.astype(int) - was_gone)
         return LoadChange(inventory.by_hall(ended_w), inventory.by_hall(lighter_w))
 
-    def _ended_w(self, snapshot: FleetSnapshot, left: Mask) -> Floats:
+    def _ended_w(self, snapshot: SiteSnapshot, left: Mask) -> Floats:
         inventory, allocations = snapshot.inventory, snapshot.allocations
         done = left & (allocations.number == self._number)
         ended_w = sum_by(self._home, self._beyond_w * done, inventory.halls)
@@ -209,7 +209,7 @@ class Turnover:
             ended_w[away.hall] += away.beyond_w
         return ended_w
 
-    def _note_waiting(self, snapshot: FleetSnapshot, held: Mask) -> LoadChange:
+    def _note_waiting(self, snapshot: SiteSnapshot, held: Mask) -> LoadChange:
         """A job that waits is declared where it last was, and drops out of free readings."""
         inventory, first = snapshot.inventory, self._noted_at == LONG_AGO
         ended_w, lighter_w = np.zeros((2, inventory.halls))
@@ -236,7 +236,7 @@ class Turnover:
         return LoadChange(ended_w, lighter_w)
 
 
-def _unrestrained(snapshot: FleetSnapshot) -> Mask:
+def _unrestrained(snapshot: SiteSnapshot) -> Mask:
     """The servers whose readings show what their jobs want. A gang goes at its slowest's pace."""
     free = snapshot.controlled & snapshot.current & snapshot.verified & snapshot.staying
     free &= snapshot.running & snapshot.run & (snapshot.phase == Phase.RUNNING)

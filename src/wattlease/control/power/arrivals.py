@@ -8,9 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from wattlease.control.arrays import NEVER, Ints
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Arrival
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.api import GRANT_LIFE_S, ReserveStart
 from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime
@@ -29,7 +29,7 @@ class Granted:
     """What each server ran then."""
 
 
-def _tenants(snapshot: FleetSnapshot) -> Ints:
+def _tenants(snapshot: SiteSnapshot) -> Ints:
     """A job's number, 0 for load of no known job, or -1."""
     return np.where(snapshot.has_job, snapshot.allocations.number, -1)
 
@@ -74,7 +74,7 @@ class Arrivals:
         self._placing.pop(job, None)
         self.version += 1
 
-    def granted(self, request: ReserveStart, snapshot: FleetSnapshot) -> None:
+    def granted(self, request: ReserveStart, snapshot: SiteSnapshot) -> None:
         now = snapshot.now
         self._granted = [each for each in self._granted if now < each.at + GRANTED_S]
         self._granted.append(Granted(request, now, _tenants(snapshot)))
@@ -83,20 +83,20 @@ class Arrivals:
     def has_grants(self, now: LeaseTime) -> bool:
         return bool(self._granted) and now < self._granted[-1].at + GRANTED_S
 
-    def placing_in(self, snapshot: FleetSnapshot) -> list[Arrival]:
+    def placing_in(self, snapshot: SiteSnapshot) -> list[Arrival]:
         """Our own placements that it does not yet show."""
         head = snapshot.gangs.head
         return [each for each in self._placing.values() if head[each.servers[0]] < 0]
 
     def let_in(
-        self, snapshot: FleetSnapshot, *more: ReserveStart
+        self, snapshot: SiteSnapshot, *more: ReserveStart
     ) -> Callable[[int], Sequence[Arrival]]:
         """For each scope: placements on their way, and other schedulers' starts at their worst."""
         placing = self.placing_in(snapshot)
         requests = [x.request for x in self._granted if snapshot.now < x.at + GRANTED_S]
         return cache(lambda scope: [*placing, *_at_worst([*requests, *more], snapshot, scope)])
 
-    def unseen(self, snapshot: FleetSnapshot) -> Callable[[int], Sequence[Arrival]]:
+    def unseen(self, snapshot: SiteSnapshot) -> Callable[[int], Sequence[Arrival]]:
         """As `let_in`, but a server that has got new load since a grant is taken to be its job's.
 
         That is a guess, since short jobs start with no grant, and one that shares shows nothing.
@@ -124,7 +124,7 @@ class Arrivals:
         return arrivals
 
 
-def _at_worst(requests: list[ReserveStart], snapshot: FleetSnapshot, scope: int) -> list[Arrival]:
+def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) -> list[Arrival]:
     """They may land anywhere: inside the scope, and if they share, beside the largest gangs."""
     inventory, gangs, allocations = snapshot.inventory, snapshot.gangs, snapshot.allocations
     unused, arrivals = inventory.within(scope).copy(), []

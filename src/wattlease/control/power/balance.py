@@ -7,7 +7,7 @@ group, so these bend the choice of jobs, as little as they can. Ripples are size
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, enough
-from wattlease.control.fleet.ripple import SLOTS, Pulses
+from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.model.site import Site
 
 TOLERATED = 0.3

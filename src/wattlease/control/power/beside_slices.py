@@ -9,12 +9,12 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.ripple import SLOTS
-from wattlease.control.fleet.snapshot import USABLE, FleetSnapshot
-from wattlease.control.fleet.stops import StopCurve
 from wattlease.control.power.balance import most_w
 from wattlease.control.power.raising import Raises, rippling
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.ripple import SLOTS
+from wattlease.control.servers.snapshot import USABLE, SiteSnapshot
+from wattlease.control.servers.stops import StopCurve
 from wattlease.model.slices import PERIOD_S, SLOT_S
 
 BLUR_SIGMAS = 2.0
@@ -23,7 +23,7 @@ A_ROUND = round(0.25 / SLOT_S)
 """In slots. The best stretch of a period is this long, so that a round falls within it."""
 
 
-def _unmeasured_ripple_w(snapshot: FleetSnapshot, paused: Mask) -> Floats | float:
+def _unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float:
     """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
     draws = snapshot.draws
     unknown = paused & (draws.duty > 0)
@@ -33,7 +33,7 @@ def _unmeasured_ripple_w(snapshot: FleetSnapshot, paused: Mask) -> Floats | floa
     return rated.pulses(snapshot.gangs, snapshot.loosest_cap_w, unknown).ripple_w()
 
 
-def possible_ripples_w(snapshot: FleetSnapshot, run: Mask, ripple_w: Floats) -> Floats:
+def possible_ripples_w(snapshot: SiteSnapshot, run: Mask, ripple_w: Floats) -> Floats:
     """A row for each shape that this ripple may truly have, beside slices that it leaves out."""
     paused = ~np.where(snapshot.silent, snapshot.top_run, run)
     all_w = _with_unheard_w(ripple_w + _unmeasured_ripple_w(snapshot, paused), snapshot)
@@ -44,7 +44,7 @@ def possible_ripples_w(snapshot: FleetSnapshot, run: Mask, ripple_w: Floats) -> 
     return np.array([all_w, lasting_w, all_w + former_w, lasting_w + former_w])
 
 
-def blur_w(snapshot: FleetSnapshot) -> float:
+def blur_w(snapshot: SiteSnapshot) -> float:
     """What the errors of servers' clocks may add to a rise, by moving the edges of their slices."""
     pulses, error_s = snapshot.pulses, snapshot.ratings.clock_error_s
     edge_s = np.maximum(pulses.edge_s, error_s + 1e-9)
@@ -53,7 +53,7 @@ def blur_w(snapshot: FleetSnapshot) -> float:
     return BLUR_SIGMAS * float(np.sqrt((squares * 4 * edge_s / PERIOD_S).sum()))
 
 
-def _with_unheard_w(ripple_w: Floats, snapshot: FleetSnapshot) -> Floats:
+def _with_unheard_w(ripple_w: Floats, snapshot: SiteSnapshot) -> Floats:
     """The ripple, or what it is if the last leader sliced the servers that this one has not heard.
 
     That counts where it would outgrow its room: their bounds take them to be running.
@@ -68,7 +68,7 @@ def _with_unheard_w(ripple_w: Floats, snapshot: FleetSnapshot) -> Floats:
 
 
 def crowding(
-    raises: Raises, snapshot: FleetSnapshot, run: Mask, ripple_w: Floats, first: Mask
+    raises: Raises, snapshot: SiteSnapshot, run: Mask, ripple_w: Floats, first: Mask
 ) -> Mask:
     """The raises that would free a swing which has no room in the ramp until the slices end.
 
@@ -90,7 +90,7 @@ def crowding(
     return crowds
 
 
-def is_well_timed(one: Raises, snapshot: FleetSnapshot, ripples_w: Floats, needed: bool) -> bool:
+def is_well_timed(one: Raises, snapshot: SiteSnapshot, ripples_w: Floats, needed: bool) -> bool:
     """Whether this raise, given now, fits beside each of the possible ripples.
 
     One that is `needed` goes at the best moment of the period, though it fits at none.
@@ -109,7 +109,7 @@ def is_well_timed(one: Raises, snapshot: FleetSnapshot, ripples_w: Floats, neede
 
 
 def never_well_timed(
-    raises: Raises, snapshot: FleetSnapshot, run: Mask, ripples_w: Floats, first: Mask
+    raises: Raises, snapshot: SiteSnapshot, run: Mask, ripples_w: Floats, first: Mask
 ) -> Mask:
     """The launches and resumes that fit at no moment of the period, and so wait for slices to end.
 
@@ -126,7 +126,7 @@ def never_well_timed(
     return snapshot.gangs.servers(snapshot.gangs.tally(too_large) > 0)[at] & waits
 
 
-def _unconfirmed_ripple_w(snapshot: FleetSnapshot) -> Floats | float:
+def _unconfirmed_ripple_w(snapshot: SiteSnapshot) -> Floats | float:
     """Of silent servers that count as running, and yet may have been told to slice."""
     told = ~snapshot.run | snapshot.envelope.standing.doubted
     unsure = snapshot.silent & snapshot.top_run & told & snapshot.allocations.pausable
@@ -135,8 +135,11 @@ def _unconfirmed_ripple_w(snapshot: FleetSnapshot) -> Floats | float:
     return snapshot.draws.pulses(snapshot.gangs, snapshot.inventory.min_cap_w, unsure).ripple_w()
 
 
-def _room_w(snapshot: FleetSnapshot) -> float:
-    steps_w, stray_w = snapshot.gangs.sum(snapshot.step_w), snapshot.envelope.fleet.stray_step_w
+def _room_w(snapshot: SiteSnapshot) -> float:
+    steps_w, stray_w = (
+        snapshot.gangs.sum(snapshot.step_w),
+        snapshot.envelope.server_table.stray_step_w,
+    )
     usable_w = USABLE * snapshot.inventory.site.ramp_mw_per_s * 1e6
     return usable_w - float(steps_w.max(initial=stray_w)) - blur_w(snapshot)
 
@@ -145,7 +148,7 @@ def _best_w(rises_w: Floats) -> float:
     return float(_ahead(rises_w, np.arange(A_ROUND)).max(axis=1).min())
 
 
-def _steepest_w(before_w: Floats, after_w: Floats, snapshot: FleetSnapshot) -> Floats:
+def _steepest_w(before_w: Floats, after_w: Floats, snapshot: SiteSnapshot) -> Floats:
     """By the slot in which a change is ordered: the largest rise in a second that spans it."""
     late_s = snapshot.inventory.site.timing.raise_s + snapshot.ratings.pause_settle_s
     landing = round(late_s / SLOT_S)

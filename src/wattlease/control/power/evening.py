@@ -3,14 +3,14 @@
 import numpy as np
 
 from wattlease.control.arrays import NEVER
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.balance import flips, tolerated_w, too_uneven
 from wattlease.control.power.limits import Levels
 from wattlease.control.power.planner import SETTLED, Plan, Planner
 from wattlease.control.power.shedding import Shed
+from wattlease.control.servers.snapshot import SiteSnapshot
 
 
-def fill_gaps(snapshot: FleetSnapshot, shed: Shed, plan: Plan, planner: Planner) -> None:
+def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan, planner: Planner) -> None:
     """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
     draws, gangs = snapshot.draws, snapshot.gangs
     if not (snapshot.run & ~shed.run & draws.sliced).any():
@@ -27,7 +27,7 @@ def fill_gaps(snapshot: FleetSnapshot, shed: Shed, plan: Plan, planner: Planner)
     np.copyto(shed.cap_w, snapshot.inventory.min_cap_w, where=more)
 
 
-def hold_back(snapshot: FleetSnapshot, shed: Shed, wanted: list[Levels]) -> None:
+def hold_back(snapshot: SiteSnapshot, shed: Shed, wanted: list[Levels]) -> None:
     """Only cap the jobs whose slices nothing can even out, unless a promise needs them."""
     if not (new := snapshot.run & ~shed.run & snapshot.draws.sliced).any():
         return

@@ -10,10 +10,10 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest_sum
-from wattlease.control.fleet.allocations import Gangs
-from wattlease.control.fleet.ripple import SLOTS, Pulses
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.balance import tolerated_w
+from wattlease.control.servers.allocations import Gangs
+from wattlease.control.servers.ripple import SLOTS, Pulses
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.slices import PERIOD_S
 
 MOST_WEIGHED, MOST_TRIED = 1200, 700
@@ -65,7 +65,7 @@ def shifts(
     return rows, slots
 
 
-def unfillable(pulses: Pulses, gangs: Gangs, snapshot: FleetSnapshot, room_w: float) -> Mask:
+def unfillable(pulses: Pulses, gangs: Gangs, snapshot: SiteSnapshot, room_w: float) -> Mask:
     """The gangs to leave unsliced, so that lone jobs could fill the gap of the worst cut.
 
     That cut spends the fault budget on servers whose slices all fall together. Gangs are kept in
@@ -88,7 +88,7 @@ def unfillable(pulses: Pulses, gangs: Gangs, snapshot: FleetSnapshot, room_w: fl
     return left_out
 
 
-def unsliceable(snapshot: FleetSnapshot, limited: Mask | None = None) -> Mask:
+def unsliceable(snapshot: SiteSnapshot, limited: Mask | None = None) -> Mask:
     """By job: the ramp has no room for its slices or their gaps, or they count as giving nothing.
 
     Only the jobs that are `limited`, by default all, are sliced, and so could fill a gap.

@@ -3,15 +3,15 @@
 import numpy as np
 
 from wattlease.control.arrays import Ints, Mask
-from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 
 
-def unlaunched(snapshot: FleetSnapshot) -> Mask:
+def unlaunched(snapshot: SiteSnapshot) -> Mask:
     return (snapshot.phase == Phase.READY) & snapshot.current & ~snapshot.run
 
 
-def half_launched(snapshot: FleetSnapshot) -> Mask:
+def half_launched(snapshot: SiteSnapshot) -> Mask:
     """Every server of the gangs that have some ranks launched, and others ready to be."""
     gangs, waits = snapshot.gangs, unlaunched(snapshot)
     if not waits.any():
@@ -20,7 +20,7 @@ def half_launched(snapshot: FleetSnapshot) -> Mask:
     return gangs.servers((gangs.tally(waits) > 0) & (gangs.tally(launched) > 0))
 
 
-def in_one_go(snapshot: FleetSnapshot, servers: Ints) -> Ints:
+def in_one_go(snapshot: SiteSnapshot, servers: Ints) -> Ints:
     """For each of these raises, in their order: the last one that must have room with it."""
     places, row = np.arange(len(servers)), snapshot.gangs.row[servers]
     begins = (unlaunched(snapshot) & ~half_launched(snapshot))[servers]

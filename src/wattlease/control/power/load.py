@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
-from wattlease.control.fleet.allocations import Gangs
-from wattlease.control.fleet.descent import Draws
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.stops import StopCurve
-from wattlease.control.fleet.traits import Traits, traits_of
+from wattlease.control.servers.allocations import Gangs
+from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.stops import StopCurve
+from wattlease.control.servers.traits import Traits, traits_of
 from wattlease.model.jobs import JobSpec
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.timing import LeaseTime
@@ -64,7 +64,7 @@ class Load:
     saves_fail: Mask
 
     @classmethod
-    def of(cls, snapshot: FleetSnapshot) -> "Load":
+    def of(cls, snapshot: SiteSnapshot) -> "Load":
         allocations, inventory = snapshot.allocations, snapshot.inventory
         rest_w = np.where(snapshot.stays_off, inventory.off_w, inventory.idle_w)
         traits = {name: getattr(allocations, name) for name in Traits._fields}
@@ -83,7 +83,7 @@ class Load:
             **traits,
         )
 
-    def later(self, snapshot: FleetSnapshot) -> "Load":
+    def later(self, snapshot: SiteSnapshot) -> "Load":
         """Long after now, when every server is on again and no job is still held back."""
         inventory = snapshot.inventory
         return replace(
@@ -116,7 +116,7 @@ class Load:
             parkable=self.parkable & ~gone,
         )
 
-    def beside(self, arrivals: Iterable[Arrival], snapshot: FleetSnapshot) -> "Load":
+    def beside(self, arrivals: Iterable[Arrival], snapshot: SiteSnapshot) -> "Load":
         """With these jobs too. One that shares a server leaves only caps for both."""
         site, inventory = snapshot.inventory.site, snapshot.inventory
         servers: list[int] = []
@@ -174,7 +174,7 @@ class Load:
             new[name][tied] = False
         return Load(Gangs(head), draws, **new)
 
-    def crowded(self, snapshot: FleetSnapshot) -> "Load":
+    def crowded(self, snapshot: SiteSnapshot) -> "Load":
         """The worst that another scheduler could do unasked: unknown jobs on every server."""
         inventory = snapshot.inventory
         nowhere = np.zeros(inventory.count, bool)

@@ -5,9 +5,9 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.load import Load
 from wattlease.control.power.ripple_cover import RippleCover
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.slices import PERIOD_S
 
 MOST_LEAVING = 1000
@@ -58,7 +58,7 @@ class Parking:
 
     def __init__(
         self,
-        snapshot: FleetSnapshot,
+        snapshot: SiteSnapshot,
         load: Load,
         inside: Mask,
         rates: Rates,
@@ -127,7 +127,7 @@ class Parking:
         return int(self._rising_w.searchsorted(min(-target_w, self._rising_w[-1])))
 
     @staticmethod
-    def _times_s(snapshot: FleetSnapshot, load: Load, rates: Rates) -> tuple[Floats, Floats]:
+    def _times_s(snapshot: SiteSnapshot, load: Load, rates: Rates) -> tuple[Floats, Floats]:
         """For each job: its time at the storage, which adds up, and its own delay, which not."""
         heads, stores = load.gangs.heads, max(len(snapshot.inventory.site.stores), 1)
         save_s = load.save_s[heads]

@@ -12,10 +12,10 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
-from wattlease.control.fleet.ripple import Pulses
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.balance import flips, tolerated_w
 from wattlease.control.power.gaps import unsliceable
+from wattlease.control.servers.ripple import Pulses
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
@@ -56,7 +56,7 @@ class Planner:
 
     def __init__(
         self,
-        snapshot: FleetSnapshot,
+        snapshot: SiteSnapshot,
         at: LeaseTime,
         gone: Mask | None = None,
         spared: Mask | None = None,

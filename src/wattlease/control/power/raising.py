@@ -5,14 +5,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.fleet.descent import Draws
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.ripple import Pulses
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.power.balance import fillers, most_w, release_order
 from wattlease.control.power.launches import half_launched, unlaunched
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan
+from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.ripple import Pulses
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S, SLOT_S
@@ -45,7 +45,7 @@ def rippling(draws: Draws) -> Mask:
 
 
 def wanted_raises(
-    snapshot: FleetSnapshot, fleet: Fleet, plan: Plan, fine_halls: Ints, first: Mask
+    snapshot: SiteSnapshot, server_table: ServerTable, plan: Plan, fine_halls: Ints, first: Mask
 ) -> Raises:
     """The next step toward the plan for each server that is below it and can be raised.
 
@@ -56,7 +56,7 @@ def wanted_raises(
     below = ~snapshot.run | (goal_w > snapshot.cap_w + 1)
     below &= snapshot.responsive & snapshot.current & (snapshot.flags & leases.LEASED != 0)
     below &= ~gangs.servers(plan.paused) | (unlaunched(snapshot) & half_launched(snapshot))
-    below &= ~snapshot.allocations.stopping & (fleet.rise_cap_w == 0)
+    below &= ~snapshot.allocations.stopping & (server_table.rise_cap_w == 0)
     launched = (snapshot.phase >= Phase.READY) & (snapshot.phase <= Phase.HELD)
     below &= launched | (snapshot.allocations.unregistered & (snapshot.phase == Phase.EMPTY))
     # Raising a cap that does not work would only hide that it does not.
@@ -80,7 +80,9 @@ def wanted_raises(
     # A cap also holds back what a checkpoint that is being written would add.
     peak_w = high_w * MISJUDGED + inventory.checkpoint_w[at] * (snapshot.phase[at] == Phase.SAVING)
     # One that sits at a cap just above its old peak has come to want more while it was held down.
-    outgrown = (from_w >= peak_w - 1) & (fleet.readings["draw_w"][at] > (high_w + peak_w) / 2)
+    outgrown = (from_w >= peak_w - 1) & (
+        server_table.readings["draw_w"][at] > (high_w + peak_w) / 2
+    )
     known = snapshot.measured[at] & ~(outgrown & ~resumes)
     most_w = np.minimum(np.where(known, peak_w, np.inf), inventory.peak_w[at])
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
@@ -123,7 +125,7 @@ def wanted_raises(
     return _with_waiting_ranks(raises, snapshot, first)
 
 
-def _with_waiting_ranks(raises: Raises, snapshot: FleetSnapshot, first: Mask) -> Raises:
+def _with_waiting_ranks(raises: Raises, snapshot: SiteSnapshot, first: Mask) -> Raises:
     """Ranks that were resumed earlier wait for the last one, and may rise only with it."""
     gangs, at = snapshot.gangs, raises.servers
     resumes = np.flatnonzero(~snapshot.run[at] & ~first[at])
@@ -135,7 +137,7 @@ def _with_waiting_ranks(raises: Raises, snapshot: FleetSnapshot, first: Mask) ->
 
 
 def in_balance(
-    raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats, needed: bool, split: bool = False
+    raises: Raises, snapshot: SiteSnapshot, ripple_w: Floats, needed: bool, split: bool = False
 ) -> Raises:
     """The first of these raises, in an order that keeps the slices that are left even.
 
@@ -161,7 +163,7 @@ def in_balance(
     return raises[chosen[np.argsort(turn[job[chosen]], kind="stable")]]
 
 
-def mending(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Raises:
+def mending(raises: Raises, snapshot: SiteSnapshot, ripple_w: Floats) -> Raises:
     """The releases that cut down a ripple which has outgrown its room, as when sliced jobs end.
 
     A job that is released during its own slice does not rise. It only fails to fall, and so fills
@@ -182,7 +184,7 @@ def mending(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Raises
     return raises[chosen[job] & ~snapshot.run[raises.servers]]
 
 
-def ripple_growth_w(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -> Floats:
+def ripple_growth_w(raises: Raises, snapshot: SiteSnapshot, ripple_w: Floats) -> Floats:
     """After each raise that `in_balance` gave: the most that the ripple has grown so far."""
     if (released := _released(raises, snapshot)) is None:
         return np.zeros(len(raises.servers))
@@ -194,7 +196,7 @@ def ripple_growth_w(raises: Raises, snapshot: FleetSnapshot, ripple_w: Floats) -
     return _by_raise(np.maximum.accumulate(grown_w), job)
 
 
-def ripple_peak_change_w(raises: Raises, snapshot: FleetSnapshot, scope: int) -> Floats:
+def ripple_peak_change_w(raises: Raises, snapshot: SiteSnapshot, scope: int) -> Floats:
     """After each of those raises: by how much a scope's ripple peaks higher than it does now."""
     if (released := _released(raises, snapshot, scope)) is None:
         return np.zeros(len(raises.servers))
@@ -210,7 +212,7 @@ def _by_raise(by_job_w: Floats, job: Ints) -> Floats:
 
 
 def _released(
-    raises: Raises, snapshot: FleetSnapshot, scope: int = WHOLE_SITE
+    raises: Raises, snapshot: SiteSnapshot, scope: int = WHOLE_SITE
 ) -> tuple[Pulses, Ints] | None:
     """The slices that these raises end, by job, and each raise's job. None if they end none."""
     resumed = np.zeros(snapshot.inventory.count, bool)

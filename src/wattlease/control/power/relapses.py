@@ -8,8 +8,8 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Ints, Mask
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.raising import Raises
+from wattlease.control.servers.snapshot import SiteSnapshot
 
 SOON_S = 30.0
 WARY_S = 60.0
@@ -21,14 +21,14 @@ class Relapses:
     def __init__(self, servers: int) -> None:
         self._resumed_at, self._relapsed_at = np.full((2, servers), LONG_AGO)
 
-    def note_raises(self, servers: Ints, snapshot: FleetSnapshot) -> None:
+    def note_raises(self, servers: Ints, snapshot: SiteSnapshot) -> None:
         frozen = ~snapshot.run[servers] & (snapshot.draws.duty[servers] == 0)
         self._resumed_at[servers[frozen]] = snapshot.now
 
-    def note_pauses(self, paused: Mask, snapshot: FleetSnapshot) -> None:
+    def note_pauses(self, paused: Mask, snapshot: SiteSnapshot) -> None:
         self._relapsed_at[paused & (self._resumed_at > snapshot.now - SOON_S)] = snapshot.now
 
-    def wary(self, raises: Raises, snapshot: FleetSnapshot, first: Mask) -> Raises:
+    def wary(self, raises: Raises, snapshot: SiteSnapshot, first: Mask) -> Raises:
         """A job that comes `first` has a promise waiting for it."""
         at = raises.servers
         lately = (self._relapsed_at[at] > snapshot.now - WARY_S) & ~snapshot.run[at] & ~first[at]

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints
-from wattlease.control.fleet.ripple import Pulses
+from wattlease.control.servers.ripple import Pulses
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.slices import PERIOD_S
 

@@ -8,7 +8,7 @@ is held for a move needs that room only if the move is dropped, and is not relea
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, fitting
-from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 from wattlease.model.stop_curves import AT_WORK
 from wattlease.model.timing import LeaseTime
@@ -36,7 +36,7 @@ class SaveReturns:
         """Its move was dropped, and it has yet to be given room, or has been."""
         self.held_w = 0.0
 
-    def watch(self, snapshot: FleetSnapshot) -> None:
+    def watch(self, snapshot: SiteSnapshot) -> None:
         allocations, now = snapshot.allocations, snapshot.now
         saving = (snapshot.phase == Phase.SAVING) & ~self._holding
         saving |= (snapshot.phase == Phase.HELD) & self._returning
@@ -48,9 +48,9 @@ class SaveReturns:
         held = self._held_until > now
         self.held_w = float(_rise_w(snapshot)[held].sum()) if held.any() else 0.0
 
-    def _follow(self, at: Ints, snapshot: FleetSnapshot) -> None:
+    def _follow(self, at: Ints, snapshot: SiteSnapshot) -> None:
         allocations, now = snapshot.allocations, snapshot.now
-        readings = snapshot.envelope.fleet.readings[at]
+        readings = snapshot.envelope.server_table.readings[at]
         at_work = _at_work(readings["draw_w"], snapshot, at, self._before_w[at])
         shown = readings["heard"] > self._saving_at[at] + snapshot.ratings.meter_lag_s
         # One that is leaving does not come back, and a paused one only by a raise.
@@ -67,7 +67,7 @@ class SaveReturns:
         """Whether the saves that hold room may be expected to give it back soon."""
         return bool((self._asked_at[self._held_until > now] > now - PATIENCE_S).all())
 
-    def admit(self, heads: Ints, snapshot: FleetSnapshot, budget_w: float, alone: Mask) -> Ints:
+    def admit(self, heads: Ints, snapshot: SiteSnapshot, budget_w: float, alone: Mask) -> Ints:
         """Those of these jobs that may begin a save. One that is too large goes only if `alone`."""
         gangs = snapshot.gangs
         rises_w = gangs.sum(_rise_w(snapshot))[gangs.row[heads]]
@@ -83,7 +83,7 @@ class SaveReturns:
         self.held_w += float(rises_w[:count].sum())
         return heads[:count]
 
-    def admit_returns(self, held: Mask, snapshot: FleetSnapshot, budget_w: float) -> Mask:
+    def admit_returns(self, held: Mask, snapshot: SiteSnapshot, budget_w: float) -> Mask:
         """Those of these servers, which are whole jobs, for whose return room is now kept."""
         gangs = snapshot.gangs
         heads = gangs.heads[(held & ~self._returning)[gangs.heads]]
@@ -95,18 +95,18 @@ class SaveReturns:
         self._holding = held & ~self._returning
         return held & self._returning
 
-    def _open(self, servers: Mask, snapshot: FleetSnapshot) -> None:
+    def _open(self, servers: Mask, snapshot: SiteSnapshot) -> None:
         self._token[servers] = snapshot.allocations.token[servers]
         self._asked_at[servers] = self._saving_at[servers] = snapshot.now
         self._before_w[servers] = NEVER
 
 
-def _rise_w(snapshot: FleetSnapshot) -> Floats:
+def _rise_w(snapshot: SiteSnapshot) -> Floats:
     return np.minimum(snapshot.draws.high_w, snapshot.top_cap_w) - snapshot.inventory.idle_w
 
 
 def _at_work(
-    draw_w: Floats, snapshot: FleetSnapshot, at: Ints | slice, before_w: Floats | float
+    draw_w: Floats, snapshot: SiteSnapshot, at: Ints | slice, before_w: Floats | float
 ) -> Mask:
     usual_w = np.minimum(np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at]), before_w)
     idle_w = snapshot.inventory.idle_w[at]

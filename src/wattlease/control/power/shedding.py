@@ -6,11 +6,11 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
-from wattlease.control.fleet.descent import Descent
-from wattlease.control.fleet.envelope import Outlook
-from wattlease.control.fleet.snapshot import FleetSnapshot
 from wattlease.control.power.limits import Levels, quick_s, reread_s
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan, Planner
+from wattlease.control.servers.descent import Descent
+from wattlease.control.servers.envelope import Outlook
+from wattlease.control.servers.snapshot import SiteSnapshot
 
 LEAST_REACH_S = 0.05
 LONGEST_GRACE_S = 0.2
@@ -21,7 +21,7 @@ ROUNDS = 20
 class Shed:
     """Lowerings under consideration. `cap_w` and `run` start as the orders already given."""
 
-    def __init__(self, snapshot: FleetSnapshot) -> None:
+    def __init__(self, snapshot: SiteSnapshot) -> None:
         self._snapshot = snapshot
         self.cap_w = snapshot.cap_w.copy()
         self.run = snapshot.run.copy()

@@ -5,15 +5,15 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.ripple import Pulses
-from wattlease.control.fleet.shifts import FIRST_FORMAT
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.power.balance import most_w, release_order, tolerated_w
 from wattlease.control.power.gaps import Ceiling, shifts
 from wattlease.control.power.limits import Levels
 from wattlease.control.power.ramp import Ramp
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.ripple import Pulses
+from wattlease.control.servers.shifts import FIRST_FORMAT
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S, SLOT_S
@@ -28,8 +28,8 @@ FRUITLESS_S = 1.0
 
 
 class SliceKeeper:
-    def __init__(self, fleet: Fleet, ramp: Ramp, servers: int) -> None:
-        self._fleet, self._ramp = fleet, ramp
+    def __init__(self, server_table: ServerTable, ramp: Ramp, servers: int) -> None:
+        self._server_table, self._ramp = server_table, ramp
         self._may_stop = np.zeros(servers, np.uint32)
         """The token of the instance whose stop has had its turn."""
         self._stopping = np.zeros(servers, bool)
@@ -39,12 +39,12 @@ class SliceKeeper:
         """Whether this instance's stop would end slices, and has yet to have its turn."""
         if not sliced or self._may_stop[servers[0]] == token:
             return False
-        readings = self._fleet.readings[servers]
-        paused = (readings["flags"] & leases.RUN == 0) | ~self._fleet.run[servers]
+        readings = self._server_table.readings[servers]
+        paused = (readings["flags"] & leases.RUN == 0) | ~self._server_table.run[servers]
         live = (readings["phase"] > Phase.READY) & (readings["phase"] < Phase.DONE)
         return bool((paused & live & (readings["token"] == token)).any())
 
-    def act(self, snapshot: FleetSnapshot, run: Mask, wanted: list[Levels], spared: Mask) -> bool:
+    def act(self, snapshot: SiteSnapshot, run: Mask, wanted: list[Levels], spared: Mask) -> bool:
         """True while its changes are on their way, which no other may then come on top of.
 
         `run` is as this round has ordered. The slices of `spared` servers are being measured.
@@ -52,7 +52,7 @@ class SliceKeeper:
         now, draws = snapshot.now, snapshot.draws
         if now < self._stopped_at + STOP_S and (self._stopping & ~draws.empty).any():
             return True
-        if self._fleet.shifts.unconfirmed(now):
+        if self._server_table.shifts.unconfirmed(now):
             return True
         if not (slicing := draws.sliced & ~run).any():
             return False
@@ -85,7 +85,7 @@ class SliceKeeper:
             return self._let_stop(snapshot, row)
         return False
 
-    def _let_stop(self, snapshot: FleetSnapshot, rows: Ints) -> bool:
+    def _let_stop(self, snapshot: SiteSnapshot, rows: Ints) -> bool:
         gangs = snapshot.gangs
         self._stopping = gangs.servers(np.isin(np.arange(gangs.count), rows))
         self._may_stop[self._stopping] = snapshot.allocations.token[self._stopping]
@@ -95,21 +95,21 @@ class SliceKeeper:
 
     def _shift(
         self,
-        snapshot: FleetSnapshot,
+        snapshot: SiteSnapshot,
         pulses: Pulses,
         able: Mask,
         wanted: list[Levels],
         enough_w: float,
     ) -> bool:
         """Order shifts, if they can bring the ripple of these pulses down to `enough_w`."""
-        fleet, gangs, now = self._fleet, snapshot.gangs, snapshot.now
+        server_table, gangs, now = self._server_table, snapshot.gangs, snapshot.now
         if (
-            fleet.format < FIRST_FORMAT
+            server_table.format < FIRST_FORMAT
             or self._fruitless_at < now < self._fruitless_at + FRUITLESS_S
         ):
             return False
-        able = able & snapshot.current & (fleet.rise_cap_w == 0) & snapshot.allocations.alone
-        if (doubled := fleet.shifts.doubled(now)) is not None:
+        able = able & snapshot.current & (server_table.rise_cap_w == 0) & snapshot.allocations.alone
+        if (doubled := server_table.shifts.doubled(now)) is not None:
             able &= ~doubled
         spare_w = {WHOLE_SITE: max(self._ramp.room_w(now), 0.0)}
         for each in wanted:
@@ -127,18 +127,18 @@ class SliceKeeper:
             self._fruitless_at = now
         return bool(len(rows))
 
-    def _order(self, snapshot: FleetSnapshot, servers: Ints, later_s: Floats) -> None:
-        fleet, allocations = self._fleet, snapshot.allocations
+    def _order(self, snapshot: SiteSnapshot, servers: Ints, later_s: Floats) -> None:
+        server_table, allocations = self._server_table, snapshot.allocations
         from_s = (snapshot.draws.phase_s - allocations.phase_s)[servers]
         to_s = ((from_s + later_s) % PERIOD_S).astype(np.float32)
         both_s = PERIOD_S * (1 + float(snapshot.draws.running_share[servers].max()))
-        fleet.shifts.order(servers, from_s, to_s, both_s, snapshot.now)
-        tokens, versions = allocations.token[servers], fleet.readings["version"][servers]
+        server_table.shifts.order(servers, from_s, to_s, both_s, snapshot.now)
+        tokens, versions = allocations.token[servers], server_table.readings["version"][servers]
         tasks = map(Shift, tokens.tolist(), versions.tolist(), to_s.tolist())
-        fleet.tasks += zip(servers.tolist(), tasks, strict=True)
+        server_table.tasks += zip(servers.tolist(), tasks, strict=True)
 
 
-def _ceiling(snapshot: FleetSnapshot, pulses: Pulses, scope: int, spare_w: float) -> Ceiling:
+def _ceiling(snapshot: SiteSnapshot, pulses: Pulses, scope: int, spare_w: float) -> Ceiling:
     """New slices may fill a scope up to the peak that it has anyway, and by `spare_w` more."""
     ripple_w = pulses.ripple_w(jobs := snapshot.jobs_within(scope))
     room_w = ripple_w.max() + spare_w - ripple_w - snapshot.former_slices_w(scope)

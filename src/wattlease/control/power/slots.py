@@ -8,9 +8,9 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Ints
-from wattlease.control.fleet.allocations import Gangs
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import Limit
+from wattlease.control.servers.allocations import Gangs
 from wattlease.model.timing import LeaseTime
 
 NEAR_S = 900.0

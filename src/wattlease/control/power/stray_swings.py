@@ -9,8 +9,8 @@ from collections import deque
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
 
 APART = 2
@@ -33,7 +33,7 @@ class StraySwings:
         """A guess stands until the step that ends it has been seen in full."""
         self.step_w = 0.0
 
-    def watch(self, snapshot: FleetSnapshot, draw_w: Floats) -> None:
+    def watch(self, snapshot: SiteSnapshot, draw_w: Floats) -> None:
         inventory, now, stray = self._inventory, snapshot.now, snapshot.allocations.unregistered
         every_s = inventory.site.timing.renew_s
         if now < self._sampled_at + every_s or not (self._samples_w or stray.any()):

@@ -5,13 +5,13 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import Floats
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.stops import StopCurve
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.stops import StopCurve
 from wattlease.model.stop_curves import NO_FALL
 from wattlease.model.views import StopView
 
 
-def stop_views(snapshot: FleetSnapshot, scope: int) -> list[StopView]:
+def stop_views(snapshot: SiteSnapshot, scope: int) -> list[StopView]:
     """One for each workload's sliced jobs in the scope, and one for its frozen ones."""
     gangs, inventory, allocations = snapshot.gangs, snapshot.inventory, snapshot.allocations
     stoppable = allocations.pausable[gangs.heads] & snapshot.jobs_within(scope)

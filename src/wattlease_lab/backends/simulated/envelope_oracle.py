@@ -9,10 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.fleet.allowances import meter_margin_w, swing_margin_w
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.narrowing import Bounds, Narrowed
-from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.servers.allowances import meter_margin_w, swing_margin_w
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.narrowing import Bounds, Narrowed
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import Site
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.plant.plant import Plant
@@ -69,7 +69,7 @@ class EnvelopeOracle:
             self._wanted_w[self._steps % NEWS_STEPS] = self._plant.span_w()[1]
         self._steps += 1
 
-    def looked(self, term: int, snapshot: FleetSnapshot, t_s: float) -> None:
+    def looked(self, term: int, snapshot: SiteSnapshot, t_s: float) -> None:
         if not self._rated or self._steps < KEPT_STEPS or snapshot.inventory.names != self._names:
             return
         unknown_w = self._unknown_w(snapshot) + self._just_ended_w(snapshot)
@@ -81,14 +81,14 @@ class EnvelopeOracle:
             self._check_ahead(before, self._look)
             self._check_seen(before)
 
-    def _unknown_w(self, snapshot: FleetSnapshot) -> Floats:
+    def _unknown_w(self, snapshot: SiteSnapshot) -> Floats:
         """A job counts as declared until it has been watched, so a wrong profile is excused."""
         if not self._misdeclared:
             return np.zeros(snapshot.inventory.count)
         unknown_w: Floats = np.maximum(self._wanted_w.max(axis=0) - snapshot.draws.low_w, 0)
         return unknown_w
 
-    def _ahead(self, snapshot: FleetSnapshot, unknown_w: Floats) -> tuple[Floats, Floats]:
+    def _ahead(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[Floats, Floats]:
         inventory, draws, envelope = snapshot.inventory, snapshot.draws, snapshot.envelope
         outlook = envelope.high(snapshot.now)
         # Only a controller turns on a server that it keeps off. A verdict does not assume that.
@@ -116,11 +116,11 @@ class EnvelopeOracle:
             )
         return high_w, totals_w
 
-    def _unreported_w(self, snapshot: FleetSnapshot) -> Floats:
+    def _unreported_w(self, snapshot: SiteSnapshot) -> Floats:
         """What only the next readings can show, and the leader then covers from other jobs."""
         # A new leader cannot tell that the last one's order is still taking hold.
         unseen = np.zeros(snapshot.inventory.count, bool)
-        if snapshot.now - snapshot.envelope.fleet.since < snapshot.ratings.cap_settle_s:
+        if snapshot.now - snapshot.envelope.server_table.since < snapshot.ratings.cap_settle_s:
             draws_w = self._draws_w[self._rows_since(self._steps - KEPT_STEPS)]
             unseen = snapshot.responsive & (np.ptp(draws_w, axis=0) > 0)
         # A job may be given a server whose stray load is too light to keep it off.
@@ -131,7 +131,7 @@ class EnvelopeOracle:
     def _failing(self) -> Mask:
         return self._plant.stuck() | (self._plant.ignored_caps() > 0)
 
-    def _just_ended_w(self, snapshot: FleetSnapshot) -> Floats:
+    def _just_ended_w(self, snapshot: SiteSnapshot) -> Floats:
         """A job may end at the top of a swing or a slice, which nothing covers once it is gone."""
         there = ~snapshot.draws.empty
         self._there_step[there] = self._steps
@@ -146,7 +146,7 @@ class EnvelopeOracle:
         totals_w = np.max([self._snapshot.inventory.by_scope(each_w) for each_w in draws_w], axis=0)
         self._hold("a scope's high", totals_w, np.maximum(before.totals_w, after.totals_w))
 
-    def _seen(self, snapshot: FleetSnapshot, unknown_w: Floats) -> tuple[Bounds, Bounds]:
+    def _seen(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[Bounds, Bounds]:
         """The bounds from readings, widened by the most that the meters can be off."""
         draws, envelope, by_scope = snapshot.draws, snapshot.envelope, snapshot.inventory.by_scope
         narrowed, risks = Narrowed(snapshot), envelope.high(snapshot.now).risks
@@ -154,7 +154,7 @@ class EnvelopeOracle:
         (low_w, high_w), slicing = narrowed.servers, draws.sliced & ~snapshot.running
         noise_w = self._error * np.where(slicing, draws.high_w, high_w)
         # A new leader has the last one's word for a switch, until it has had time to read it.
-        unread = envelope.fleet.switches.off_at < envelope.fleet.since
+        unread = envelope.server_table.switches.off_at < envelope.server_table.since
         unknown_w = unknown_w + snapshot.inventory.idle_w * (envelope.dark & unread)
         # One reading of a sliced server says little of its mean: only the sum of many does.
         high_w = np.where(slicing, draws.high_w, high_w) + noise_w + unknown_w

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease_lab.checks.findings import Gap
 from wattlease_lab.plant.plant import Plant
 
@@ -19,7 +19,7 @@ class GapWatch:
         for server in self._plant.take_ended_slices():
             self.gaps.append(Gap(t_s, server, float(self._pulse_w[server])))
 
-    def looked(self, snapshot: FleetSnapshot, t_s: float) -> None:
+    def looked(self, snapshot: SiteSnapshot, t_s: float) -> None:
         """A server that is cut off leaves its gap as others' slices begin, until it is back."""
         if len(snapshot.run) != len(self._pulse_w):
             return

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from tests.lab.backends.simulated.planted import replica
 from tests.lab.backends.simulated.sites import cut, site
-from wattlease.control.fleet.envelope import Envelope
-from wattlease.control.fleet.estimator import Estimator
-from wattlease.control.fleet.standing import Muster
 from wattlease.control.leader import Leader
 from wattlease.control.metering.history import History
+from wattlease.control.servers.envelope import Envelope
+from wattlease.control.servers.estimator import Estimator
+from wattlease.control.servers.standing import Muster
 from wattlease_lab.backends.simulated.draw import finish
 from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
 from wattlease_lab.backends.simulated.plan import SimFault, SimPlan

@@ -1,4 +1,4 @@
-"""The fleet at one moment. Levels are means, as in `Draws`."""
+"""The site at one moment. Levels are means, as in `Draws`."""
 
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -6,13 +6,13 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.fleet.allocations import Allocations, Gangs
-from wattlease.control.fleet.allowances import meter_margin_w, swing_margin_w
-from wattlease.control.fleet.descent import Draws
-from wattlease.control.fleet.envelope import Envelope
-from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
-from wattlease.control.fleet.profiles import Profiles
-from wattlease.control.fleet.ripple import Pulses
+from wattlease.control.servers.allocations import Allocations, Gangs
+from wattlease.control.servers.allowances import meter_margin_w, swing_margin_w
+from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.envelope import Envelope
+from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.profiles import Profiles
+from wattlease.control.servers.ripple import Pulses
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S, SLOT_S
@@ -23,7 +23,7 @@ USABLE = 0.95
 
 
 @dataclass
-class FleetSnapshot:
+class SiteSnapshot:
     now: LeaseTime
     calendar_s: float
     inventory: Inventory
@@ -204,7 +204,7 @@ class FleetSnapshot:
 
     def former_slices_w(self, scope: int) -> Floats | float:
         """By slot: what jobs that have just been shifted may add, in their former slices."""
-        shifts, heads = self.envelope.fleet.shifts, self.gangs.heads
+        shifts, heads = self.envelope.server_table.shifts, self.gangs.heads
         if (doubled := shifts.doubled(self.now)) is None:
             return 0.0
         start_s = (self.allocations.phase_s + shifts.former_s)[heads]
@@ -264,7 +264,7 @@ class FleetSnapshot:
 
     def room_beside_w(self, job_steps_w: Floats) -> float:
         inventory = self.inventory
-        widest_w = float(job_steps_w.max(initial=self.envelope.fleet.stray_step_w))
+        widest_w = float(job_steps_w.max(initial=self.envelope.server_table.stray_step_w))
         resume_w = float((inventory.min_cap_w - inventory.idle_w).max(initial=0))
         return max(USABLE * inventory.site.ramp_mw_per_s * 1e6 - widest_w - resume_w, 0.0)
 

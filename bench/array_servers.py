@@ -19,7 +19,7 @@ STORE_BOOT = RELAY_BOOT = 1
 SAVE_S = 1.0
 
 
-class ArrayFleet:
+class ArrayServers:
     def __init__(self, genesis, seed):
         self.site = site = genesis.site
         self._rng = rng = np.random.default_rng(seed)
@@ -114,9 +114,9 @@ class ArrayFleet:
 
 
 class _Relay:
-    def __init__(self, fleet, index, first_s):
-        site = fleet.site
-        self._fleet, self.name, self.digest_at = fleet, site.relays[index].name, first_s
+    def __init__(self, agents, index, first_s):
+        site = agents.site
+        self._agents, self.name, self.digest_at = agents, site.relays[index].name, first_s
         self._servers = np.array(site.served_by(index))
         self._own = np.array([site.relays_of(n)[0] == self.name for n in site.served_by(index)])
         self._asked = np.zeros(len(self._own), bool)
@@ -124,7 +124,7 @@ class _Relay:
         self._replies = []
 
     def hear(self, grant, now):
-        fleet = self._fleet
+        agents = self._agents
         if grant.term > self._term:
             self._term, self._table_number = grant.term, 0
         if grant.boot != RELAY_BOOT:
@@ -132,20 +132,20 @@ class _Relay:
         elif grant.table is not None and grant.table_number > self._table_number:
             table = np.frombuffer(grant.table, leases.ORDER_FIELDS)
             told = self._own | table["push"]
-            fleet.obey(self._servers[told], table[told], grant.term, now)
+            agents.obey(self._servers[told], table[told], grant.term, now)
             self._asked |= table["push"]
             self._table_number = grant.table_number
-            self.digest_at = min(self.digest_at, now + fleet.site.news_s)
+            self.digest_at = min(self.digest_at, now + agents.site.news_s)
         for server, task in grant.tasks:
-            if not fleet.cut[server] and (reply := fleet.do(server, task)):
+            if not agents.cut[server] and (reply := agents.do(server, task)):
                 self._replies.append((now + SAVE_S, server, reply))
 
     def digest(self, now):
-        fleet = self._fleet
-        self.digest_at = now + fleet.site.timing.relay_s
-        rows = fleet.report(self._servers, self._asked, self._own, now)
+        agents = self._agents
+        self.digest_at = now + agents.site.timing.relay_s
+        rows = agents.report(self._servers, self._asked, self._own, now)
         self._asked[:] = False
         replies = [(server, reply) for at, server, reply in self._replies if at <= now]
         self._replies = self._replies[len(replies) :]
-        head = fleet.site.digest, self._term, RELAY_BOOT, now, now + 60, self._table_number
+        head = agents.site.digest, self._term, RELAY_BOOT, now, now + 60, self._table_number
         return Digest(*head, rows.tobytes(), replies, build=THIS.build)

@@ -12,8 +12,8 @@ from math import log2
 import numpy as np
 
 from wattlease.control.arrays import Floats
-from wattlease.control.fleet.ripple import SLOTS, Pulses, clipped_slice
-from wattlease.control.fleet.traits import is_too_large_to_slice
+from wattlease.control.servers.ripple import SLOTS, Pulses, clipped_slice
+from wattlease.control.servers.traits import is_too_large_to_slice
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
 from wattlease.model.slices import SLOT_S, pattern_of

@@ -3,9 +3,9 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
-from wattlease.control.fleet.descent import Draws, cap_course, pause_course
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.standing import Standing
+from wattlease.control.servers.descent import Draws, cap_course, pause_course
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.standing import Standing
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S

@@ -6,15 +6,15 @@ from typing import get_args
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases, views
 from wattlease.model.leases import Phase
 
 STATES: tuple[views.ServerState, ...] = get_args(views.ServerState)
 
 
-def caps_in_force_w(snapshot: FleetSnapshot, servers: Ints) -> Floats:
+def caps_in_force_w(snapshot: SiteSnapshot, servers: Ints) -> Floats:
     """A silent server whose lease has run out is at its safe cap, whatever it last reported."""
     cap_w, safe_cap_w = snapshot.cap_w[servers], snapshot.inventory.safe_cap_w[servers]
     lapsed = snapshot.silent[servers] & (snapshot.lapse_at[servers] < snapshot.now)
@@ -22,8 +22,8 @@ def caps_in_force_w(snapshot: FleetSnapshot, servers: Ints) -> Floats:
 
 
 class ServerViews:
-    def __init__(self, fleet: Fleet, snapshot: FleetSnapshot) -> None:
-        self._fleet = fleet
+    def __init__(self, server_table: ServerTable, snapshot: SiteSnapshot) -> None:
+        self._server_table = server_table
         self._inventory = snapshot.inventory
         self.snapshot = snapshot
 
@@ -31,7 +31,7 @@ class ServerViews:
     def states(self) -> Ints:
         """Each server's index into `STATES`."""
         snapshot = self.snapshot
-        cap_w = self._fleet.readings["cap_w"]
+        cap_w = self._server_table.readings["cap_w"]
         tests = {
             "off": snapshot.off | (self.snapshot.allocations.asleep & ~snapshot.responsive),
             "silent": snapshot.silent,
@@ -64,7 +64,7 @@ class ServerViews:
         ]
 
     def node(self, index: int) -> views.NodeView:
-        server, reading = self._inventory.site.servers[index], self._fleet.readings[index]
+        server, reading = self._inventory.site.servers[index], self._server_table.readings[index]
         job, known = self.snapshot.allocations.job_on(index), reading["heard"] > LONG_AGO
         cap_w = reading["cap_w"]
         if self.snapshot.silent[index]:
@@ -81,5 +81,5 @@ class ServerViews:
             cap_w=float(cap_w) if known else None,
             draw_w=float(reading["draw_w"]) if known else None,
             heard_s=max(self.snapshot.now - float(reading["heard"]), 0.0) if known else None,
-            unheard_s=None if known else self.snapshot.now - self._fleet.since,
+            unheard_s=None if known else self.snapshot.now - self._server_table.since,
         )

@@ -1,4 +1,4 @@
-"""Turns readings into a snapshot of the fleet."""
+"""Turns readings into a snapshot of the site."""
 
 from dataclasses import replace
 from typing import NamedTuple
@@ -7,18 +7,18 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Mask
 from wattlease.control.clock import CalendarClock
-from wattlease.control.fleet.allocations import Allocations, Gangs
-from wattlease.control.fleet.changes import Changes
-from wattlease.control.fleet.descent import Draws
-from wattlease.control.fleet.envelope import Envelope
-from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.occupancy import Occupancy
-from wattlease.control.fleet.profiles import UNREGISTERED, Profiles
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.standing import Muster, Standing
-from wattlease.control.fleet.state import Fleet
-from wattlease.control.fleet.stops import StopCurve
+from wattlease.control.servers.allocations import Allocations, Gangs
+from wattlease.control.servers.changes import Changes
+from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.envelope import Envelope
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.occupancy import Occupancy
+from wattlease.control.servers.profiles import UNREGISTERED, Profiles
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.standing import Muster, Standing
+from wattlease.control.servers.state import ServerTable
+from wattlease.control.servers.stops import StopCurve
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
@@ -47,40 +47,40 @@ class Estimator:
         self,
         inventory: Inventory,
         allocations: Allocations,
-        fleet: Fleet,
+        server_table: ServerTable,
         grants: Grants,
         clock: CalendarClock,
     ) -> None:
         self._clock = clock
-        self.occupancy = Occupancy(allocations, fleet)
+        self.occupancy = Occupancy(allocations, server_table)
         self._inventory = inventory
         self._allocations = allocations
-        self._fleet = fleet
+        self._server_table = server_table
         self._grants = grants
         self._site = inventory.site
         self.profiles = Profiles(inventory)
-        self._muster = self.muster_type(allocations, fleet, self.occupancy)
+        self._muster = self.muster_type(allocations, server_table, self.occupancy)
         self._changes = Changes(inventory)
         self._learned: tuple[LeaseTime, Gangs, _Wants, _Wants] | None = None
 
-    def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> FleetSnapshot:
+    def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> SiteSnapshot:
         self._allocations.follow_stops()
-        self._changes.note_raises(self._fleet.rise_cap_w)
-        self._fleet.reconcile(now)
+        self._changes.note_raises(self._server_table.rise_cap_w)
+        self._server_table.reconcile(now)
         standing = self._muster.take(now)
-        measured = standing.current & (self._fleet.readings["want_w"] > 0)
+        measured = standing.current & (self._server_table.readings["want_w"] > 0)
         seen, most = self._wants(measured, now)
         draws = self._draws(standing, seen, most)
         likely = replace(draws, low_w=seen.low_w, high_w=seen.high_w, stop=self._likely(draws.stop))
         level_w = draws.level_w(standing.cap_w, standing.running)
-        self._changes.note(standing, draws, level_w, self._fleet.readings["draw_w"])
-        self._changes.date_freezes(standing, draws, self._fleet.readings["stopped_s"])
+        self._changes.note(standing, draws, level_w, self._server_table.readings["draw_w"])
+        self._changes.date_freezes(standing, draws, self._server_table.readings["stopped_s"])
         envelope = self._envelope(standing, draws, likely, level_w, overhead_w)
         likely_w = self._changes.likely_w(standing, self._as_rated(likely), envelope.metered)
         light = self._changes.light(standing, likely, envelope.metered, likely_w)
         likely_w[light] = envelope.mean_w[light]
         # Its bounds allow for any load, but a baseline may not count one that nobody has seen.
-        unread = standing.flagged(leases.BLIND) & (self._fleet.readings["draw_w"] == 0)
+        unread = standing.flagged(leases.BLIND) & (self._server_table.readings["draw_w"] == 0)
         likely_w = np.where(unread & (self._allocations.number == 0), draws.rest_w, likely_w)
         estimate_w = np.where(envelope.metered, envelope.mean_w, likely_w)
         return self._snapshot(envelope, likely, measured, estimate_w, meter_fault)
@@ -88,10 +88,10 @@ class Estimator:
     def take_overcount_j(self) -> Floats:
         return self._changes.take_overcount_j()
 
-    def learn(self, snapshot: FleetSnapshot) -> None:
+    def learn(self, snapshot: SiteSnapshot) -> None:
         """Correct the model from the capped jobs that report their own speed."""
         gangs, draws, cap_w = snapshot.gangs, snapshot.likely, snapshot.envelope.standing.cap_w
-        reported = self._fleet.readings["speed"][gangs.heads]
+        reported = self._server_table.readings["speed"][gangs.heads]
         if not ((reported > 0) & (cap_w[gangs.heads] < snapshot.job_want_w)).any():
             return
         steady = snapshot.verified & snapshot.responsive & snapshot.measured & snapshot.running
@@ -106,16 +106,16 @@ class Estimator:
         allocations, inventory, off = self._allocations, self._inventory, standing.off
         has_job, phase = allocations.head >= 0, standing.phase
         # With no reading, anything may be running there.
-        may_draw = has_job | (self._fleet.readings["draw_w"] == 0)
+        may_draw = has_job | (self._server_table.readings["draw_w"] == 0)
         blind = (standing.flagged(leases.BLIND) | standing.overdue) & may_draw & ~off
         launched = standing.current & (phase > Phase.READY) & (phase < Phase.DONE)
         at_work = launched | standing.doubted | standing.rising | standing.running
-        dark = (off & self._fleet.switches.dark) | standing.kept_off
-        draw_w = self._fleet.readings["draw_w"]
+        dark = (off & self._server_table.switches.dark) | standing.kept_off
+        draw_w = self._server_table.readings["draw_w"]
         failing = self._changes.failing(standing, seen.low_w, allocations.duty > 0, draw_w)
         if allocations.ledger.state.maintenance is None:
             # One that missed the end of maintenance does not cap itself when it is cut off.
-            failing = failing | (self._fleet.spared() & ~off)
+            failing = failing | (self._server_table.spared() & ~off)
         return Draws(
             rest_w=np.where(dark, inventory.off_w, inventory.idle_w),
             low_w=most.low_w,
@@ -124,7 +124,8 @@ class Estimator:
             blind=blind,
             empty=off | ~at_work | ~has_job,
             duty=allocations.duty,
-            phase_s=allocations.phase_s + self._fleet.shifts.shift_s(standing.heard, standing.now),
+            phase_s=allocations.phase_s
+            + self._server_table.shifts.shift_s(standing.heard, standing.now),
             stop=self._stop_curve(standing),
             settle_s=self._site.ratings.pause_settle_s,
         )
@@ -162,14 +163,17 @@ class Estimator:
         metered, mean_w = self._readings(standing, likely, verified)
         changes.note_readings(standing, mean_w, draws.low_w * ~draws.empty)
         steady, usual_w = metered & verified, likely.level_w(standing.cap_w, standing.running)
-        if standing.now < self._fleet.since + self._site.ratings.cap_check_s + timing.renew_s:
+        if (
+            standing.now
+            < self._server_table.since + self._site.ratings.cap_check_s + timing.renew_s
+        ):
             # A low reading may be of a server that the last leader had just raised.
             steady &= mean_w > usual_w * (1 - JUST_RAISED)
         # Anywhere between what it was seen to draw and what it may, a reading shows no error.
         self._learn_from(standing, draws, steady, mean_w - np.clip(mean_w, usual_w, level_w))
         return self.envelope_type(
             self._inventory,
-            self._fleet,
+            self._server_table,
             self._allocations.gangs,
             draws,
             standing,
@@ -184,7 +188,7 @@ class Estimator:
 
     def _readings(self, standing: Standing, draws: Draws, verified: Mask) -> tuple[Mask, Floats]:
         """The servers whose readings tell their means, and those means."""
-        allocations, readings = self._allocations, self._fleet.readings
+        allocations, readings = self._allocations, self._server_table.readings
         metered = verified | self._changes.trimmed | allocations.unregistered
         metered &= ~standing.unclaimed | standing.running
         metered &= standing.responsive & ~draws.blind & (~allocations.asleep | allocations.waking)
@@ -200,7 +204,7 @@ class Estimator:
         changes = self._changes
         steady = steady & ~draws.capless & (standing.phase != Phase.SAVING)
         at = changes.unsampled(steady, standing.heard)
-        changes.prove_caps(at, self._fleet.readings["draw_w"][at])
+        changes.prove_caps(at, self._server_table.readings["draw_w"][at])
         # Load of no known job counts at its cap, so only a reading at the cap shows an error.
         at_cap = seen_w[at] > -JUST_RAISED * standing.cap_w[at]
         at = at[~self._allocations.unregistered[at] | at_cap]
@@ -215,14 +219,18 @@ class Estimator:
         measured: Mask,
         estimate_w: Floats,
         meter_fault: str | None,
-    ) -> FleetSnapshot:
-        fleet, allocations, standing = self._fleet, self._allocations, envelope.standing
-        now, off, switches = standing.now, standing.off, fleet.switches
-        claimable = fleet.raise_from != 0
+    ) -> SiteSnapshot:
+        server_table, allocations, standing = (
+            self._server_table,
+            self._allocations,
+            envelope.standing,
+        )
+        now, off, switches = standing.now, standing.off, server_table.switches
+        claimable = server_table.raise_from != 0
         runs = (standing.running & ~standing.pausing) | claimable
         booting, lost = allocations.waking & ~switches.dark, off & ~allocations.asleep
         draws, heads = envelope.draws, allocations.gangs.heads
-        return FleetSnapshot(
+        return SiteSnapshot(
             now=now,
             calendar_s=self._clock.seconds(now),
             inventory=self._inventory,
@@ -241,8 +249,10 @@ class Estimator:
             phase=standing.phase,
             current=standing.current,
             running=standing.running,
-            cap_w=np.where(claimable, fleet.cap_w, np.minimum(fleet.cap_w, standing.cap_w)),
-            run=(fleet.run | ~allocations.pausable) & runs,
+            cap_w=np.where(
+                claimable, server_table.cap_w, np.minimum(server_table.cap_w, standing.cap_w)
+            ),
+            run=(server_table.run | ~allocations.pausable) & runs,
             meter_fault=meter_fault,
             estimate_w=estimate_w,
             hot=self.occupancy.hot(),
@@ -261,12 +271,12 @@ class Estimator:
         allocations = self._allocations
         gangs, learned = allocations.gangs, self._learned
         if learned is None or learned[1] is not gangs or now - learned[0] > RELEARN_S:
-            seen_w = self.profiles.want_w(allocations, self._fleet.readings, measured)
+            seen_w = self.profiles.want_w(allocations, self._server_table.readings, measured)
             declared_w = self.profiles.declared_w[allocations.workload[gangs.heads]]
             # No cap will hold back a job at full speed if it grows, so it counts at the peak.
             most_w = np.where(allocations.full_speed[gangs.heads], UNREGISTERED.busy_w, declared_w)
             wants = self._swinging(seen_w), self._swinging(np.maximum(seen_w, most_w))
-            warm = now - self._fleet.since > RELEARN_S
+            warm = now - self._server_table.since > RELEARN_S
             self._learned = learned = now if warm else LONG_AGO, gangs, *wants
         return learned[2:]
 

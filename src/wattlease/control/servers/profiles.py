@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.inventory import Inventory
 from wattlease.model.leases import MEAN_SAMPLES
 from wattlease.model.site import Workload
 from wattlease.model.timing import LeaseTime

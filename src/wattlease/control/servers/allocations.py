@@ -7,12 +7,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.phases import Phases
-from wattlease.control.fleet.stop_profiles import StopProfiles
-from wattlease.control.fleet.stops import StopCurve
-from wattlease.control.fleet.ties import Ties
-from wattlease.control.fleet.traits import LEFT_ALONE, Traits, traits_of
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.phases import Phases
+from wattlease.control.servers.stop_profiles import StopProfiles
+from wattlease.control.servers.stops import StopCurve
+from wattlease.control.servers.ties import Ties
+from wattlease.control.servers.traits import LEFT_ALONE, Traits, traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.jobs import REHEARSAL_S, JobSpec

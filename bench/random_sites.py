@@ -1,4 +1,4 @@
-"""Fleets of 1,200 servers drawn at random, each with `calm`'s event at a depth of its own."""
+"""Sites of 1,200 servers drawn at random, each with `calm`'s event at a depth of its own."""
 
 from random import Random
 
@@ -51,9 +51,9 @@ def miniature(scenario, factor):
     return replace(small, site=site, jobs=tuple(map(jobs, scenario.jobs)))
 
 
-def draw(fleet_kind, seed):
+def draw(site_kind, seed):
     """`precious` has a few jobs worth 100 to 1,000 times their like."""
-    rng, base = Random(f"{fleet_kind} {seed}"), shared.scenario_named("calm")
+    rng, base = Random(f"{site_kind} {seed}"), shared.scenario_named("calm")
     gpus = round(SERVERS * rng.uniform(0.2, 0.8))
     kinds = [
         replace(kind, count=count)
@@ -63,14 +63,14 @@ def draw(fleet_kind, seed):
     for kind in kinds:
         shares = [rng.uniform(0.2, 1) for _ in range(rng.randint(2, 4))]
         for number, share in enumerate(shares):
-            workload = _workload(rng, f"{kind.name}-{number}", kind, fleet_kind == "misdeclared")
+            workload = _workload(rng, f"{kind.name}-{number}", kind, site_kind == "misdeclared")
             servers = OCCUPIED * kind.count * share / sum(shares)
             workloads.append(workload)
-            jobs += _jobs(rng, workload, servers, kind, fleet_kind == "precious")
+            jobs += _jobs(rng, workload, servers, kind, site_kind == "precious")
             busy_mw += servers * workload.true_busy_w / 1e6
-    fleet = replace(
+    drawn = replace(
         base,
-        name=fleet_kind,
+        name=site_kind,
         seed=seed,
         site=replace(base.site, ramp_mw_per_s=busy_mw / 30, storage_gb_per_s=20.0),
         server_types=tuple(kinds),
@@ -78,5 +78,5 @@ def draw(fleet_kind, seed):
         jobs=tuple(jobs),
         events=(replace(base.events[0], drop_mw=busy_mw * rng.uniform(0.08, 0.25)),),
     )
-    check(fleet)
-    return fleet
+    check(drawn)
+    return drawn

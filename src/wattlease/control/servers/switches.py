@@ -3,7 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.model.timing import LeaseTime
 
 WAKE_PATIENCE_S = 60.0

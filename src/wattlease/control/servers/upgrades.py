@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.state import ServerTable
 from wattlease.model.formats import Build
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import DaemonGroup, DaemonRole, Versions
@@ -21,12 +21,12 @@ WITHDRAWN = -1
 class Upgrades:
     """Lives for one term, and counts only fresh word: a silent daemon may be being rolled back."""
 
-    def __init__(self, node: Node, allocations: Allocations, fleet: Fleet) -> None:
-        self._node, self._allocations, self._fleet = node, allocations, fleet
+    def __init__(self, node: Node, allocations: Allocations, server_table: ServerTable) -> None:
+        self._node, self._allocations, self._server_table = node, allocations, server_table
         self._heard: dict[str, tuple[int, LeaseTime]] = {}
         self._all_new_at = NEVER
         """Each daemon must speak again after this. One may have been stopped just before."""
-        fleet.format = allocations.ledger.state.format
+        server_table.format = allocations.ledger.state.format
 
     def hear(self, name: str, build: int, now: LeaseTime) -> None:
         """From a controller, relay or store. An agent's build is in its readings."""
@@ -35,7 +35,7 @@ class Upgrades:
     def tick(self, own_build: int, now: LeaseTime) -> int:
         """Returns the newest format that every daemon is known to read."""
         self.hear(self._node.name, own_build, now)
-        self._fleet.format = in_use = self._allocations.ledger.state.format
+        self._server_table.format = in_use = self._allocations.ledger.state.format
         if Build.unpack(own_build).newest == in_use:
             return in_use
         fresh_since = self._fresh_since(now)
@@ -78,7 +78,7 @@ class Upgrades:
         yield "agent", inventory.names, self._agents(since)
 
     def _agents(self, since: float) -> Ints:
-        readings, index_of = self._fleet.readings, self._allocations.inventory.site.index_of
+        readings, index_of = self._server_table.readings, self._allocations.inventory.site.index_of
         builds = np.where(readings["heard"] > since, readings["build"].astype(np.int64), SILENT)
         for name in index_of.keys() & self._allocations.ledger.state.service:
             builds[index_of[name]] = builds[index_of[name]] or WITHDRAWN

@@ -3,9 +3,9 @@
 import pytest
 
 from tests.control.live import LiveSite
-from wattlease.control.fleet.changes import FROZEN_S
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.narrowing import Narrowed
+from wattlease.control.servers.changes import FROZEN_S
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.narrowing import Narrowed
 from wattlease_lab.plant.server import PlantServer
 
 

@@ -3,9 +3,9 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.shifts import Shifts
-from wattlease.control.fleet.switches import SwitchStates
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.shifts import Shifts
+from wattlease.control.servers.switches import SwitchStates
 from wattlease.model import leases
 from wattlease.model.tasks import Task
 from wattlease.model.timing import LeaseTime
@@ -14,7 +14,7 @@ READING = np.dtype(leases.READING_FIELDS)
 _WHOLE_ROW = np.dtype((np.void, READING.itemsize))
 
 
-class Fleet:
+class ServerTable:
     def __init__(self, inventory: Inventory, term: int, now: LeaseTime) -> None:
         self._inventory = inventory
         self._timing = inventory.site.timing

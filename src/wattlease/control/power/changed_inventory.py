@@ -7,28 +7,30 @@ import numpy as np
 
 from wattlease.control.arrays import Ints
 from wattlease.control.clock import CalendarClock
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.estimator import Estimator
-from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.limits import Limit
 from wattlease.control.power.load import Arrival
 from wattlease.control.power.schedule import Schedule
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.estimator import Estimator
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.model.site import Site
 
 _CARRIED = ("readings", "cap_w", "run", "sequence", "owed_since")
 _CARRIED_SWITCHES = ("off_at", "dark", "unreachable")
-"""Of a `Fleet`: what a successor would soon know too."""
+"""Of a `ServerTable`: what a successor would soon know too."""
 
 
-def schedule_for(site: Site, present: Schedule, fleet: Fleet, clock: CalendarClock) -> Schedule:
+def schedule_for(
+    site: Site, present: Schedule, server_table: ServerTable, clock: CalendarClock
+) -> Schedule:
     """An added server counts as on and idle. The site must have every job's and event's names."""
     seen, rates = present.floor_cache.snapshot, present.floor_cache.rates
-    snapshot, old = _snapshot(site, seen, fleet, clock), seen.inventory.site
+    snapshot, old = _snapshot(site, seen, server_table, clock), seen.inventory.site
     rates = rates._replace(
         storage_gb_per_s=rates.storage_gb_per_s * site.storage_gb_per_s / old.storage_gb_per_s,
         ramp_w_per_s=rates.ramp_w_per_s * site.ramp_mw_per_s / old.ramp_mw_per_s,
@@ -44,15 +46,17 @@ def schedule_for(site: Site, present: Schedule, fleet: Fleet, clock: CalendarClo
     return present.under(floor_cache).of(limits)
 
 
-def _snapshot(site: Site, seen: FleetSnapshot, fleet: Fleet, clock: CalendarClock) -> FleetSnapshot:
+def _snapshot(
+    site: Site, seen: SiteSnapshot, server_table: ServerTable, clock: CalendarClock
+) -> SiteSnapshot:
     now, inventory = seen.now, Inventory(site, seen.inventory.may_sleep)
     allocations = Allocations(inventory, seen.allocations.ledger)
-    changed = Fleet(inventory, fleet.term, fleet.since)
+    changed = ServerTable(inventory, server_table.term, server_table.since)
     was_at = _rows_in(seen.inventory.site, site)
     kept = was_at >= 0
     for old, new, names in (
-        (fleet, changed, _CARRIED),
-        (fleet.switches, changed.switches, _CARRIED_SWITCHES),
+        (server_table, changed, _CARRIED),
+        (server_table.switches, changed.switches, _CARRIED_SWITCHES),
     ):
         for name in names:
             getattr(new, name)[kept] = getattr(old, name)[was_at[kept]]

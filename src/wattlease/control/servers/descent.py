@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask
-from wattlease.control.fleet.allocations import Gangs
-from wattlease.control.fleet.allowances import Risks
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.ripple import Pulses, clipped_slice
-from wattlease.control.fleet.stops import StopCurve
+from wattlease.control.servers.allocations import Gangs
+from wattlease.control.servers.allowances import Risks
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.ripple import Pulses, clipped_slice
+from wattlease.control.servers.stops import StopCurve
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
 

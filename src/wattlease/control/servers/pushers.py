@@ -7,7 +7,7 @@ leaves some of its own servers to their second relay.
 import numpy as np
 
 from wattlease.control.arrays import Ints
-from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.model.spreading import spread_evenly
 
 WORTH_SHARING = 100

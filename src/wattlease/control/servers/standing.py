@@ -5,9 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.occupancy import Occupancy
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.occupancy import Occupancy
+from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime, Timing
@@ -58,20 +58,26 @@ class Standing:
 
 
 class Muster:
-    def __init__(self, allocations: Allocations, fleet: Fleet, occupancy: Occupancy) -> None:
-        self._allocations, self._fleet, self._occupancy = allocations, fleet, occupancy
+    def __init__(
+        self, allocations: Allocations, server_table: ServerTable, occupancy: Occupancy
+    ) -> None:
+        self._allocations, self._server_table, self._occupancy = (
+            allocations,
+            server_table,
+            occupancy,
+        )
         self._inventory = allocations.inventory
         self._timing = self._inventory.site.timing
         self._paused_by = np.full(self._inventory.count, NEVER)
 
     def take(self, now: LeaseTime) -> Standing:
-        fleet, allocations, timing = self._fleet, self._allocations, self._timing
-        readings = fleet.readings
+        server_table, allocations, timing = self._server_table, self._allocations, self._timing
+        readings = server_table.readings
         heard, flags, phase = (readings[name].copy() for name in ("heard", "flags", "phase"))
-        in_term, known = readings["term"] == fleet.term, heard > LONG_AGO
-        off = (fleet.switches.off_at > heard) | allocations.confirmed_off
+        in_term, known = readings["term"] == server_table.term, heard > LONG_AGO
+        off = (server_table.switches.off_at > heard) | allocations.confirmed_off
         responsive = in_term & ~off & (heard > now - timing.silent_s)
-        responsive &= fleet.owed_since > now - LATE_ANSWER * timing.reach_s
+        responsive &= server_table.owed_since > now - LATE_ANSWER * timing.reach_s
         allocations.set_unregistered(self._occupancy.unregistered(off, now))
         has_job = allocations.head >= 0
         current = has_job & (readings["token"] == allocations.token)
@@ -99,17 +105,17 @@ class Muster:
             overdue=self._paused_by + timing.renew_s < np.where(responsive, now, heard),
             doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known)),
             unclaimed=self._unclaimed(current) & ~off,
-            rising=(fleet.rise_cap_w > 0) & ~off,
+            rising=(server_table.rise_cap_w > 0) & ~off,
         )
 
     def _unaccounted(self, known: Mask) -> Mask:
         """The ledger has no job there, which does not show that nothing runs."""
-        stray = (self._fleet.readings["token"] != 0) & (self._allocations.head < 0)
+        stray = (self._server_table.readings["token"] != 0) & (self._allocations.head < 0)
         unaccounted: Mask = ~known | self._allocations.dead | stray
         return unaccounted
 
     def _unclaimed(self, current: Mask) -> Mask:
-        readings = self._fleet.readings
+        readings = self._server_table.readings
         if self._allocations.ledger.state.roll_call is None:
             return np.zeros_like(current)
         launched = (readings["phase"] > Phase.READY) & (readings["phase"] < Phase.DONE)
@@ -117,10 +123,10 @@ class Muster:
         return unclaimed
 
     def _kept_off(self, heard: Floats) -> Mask:
-        kept_off, switches = self._allocations.confirmed_off.copy(), self._fleet.switches
+        kept_off, switches = self._allocations.confirmed_off.copy(), self._server_table.switches
         at = np.flatnonzero(kept_off)
         lit_at = np.maximum(switches.on_at[at], heard[at])
-        kept_off[at] = lit_at <= np.maximum(switches.off_at[at], self._fleet.since)
+        kept_off[at] = lit_at <= np.maximum(switches.off_at[at], self._server_table.since)
         return kept_off
 
     def _note_pauses(self, pausing: Mask, heard: Floats) -> None:

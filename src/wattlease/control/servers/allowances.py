@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, sum_by
-from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.model.timing import Ratings
 
 SIGMAS = 4.0

@@ -13,10 +13,10 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Mask
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.grants import Grants
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import MaintenanceOver
 from wattlease.ledger.records import MaintenanceRecord
 from wattlease.model.switching import MOST_NAMED, MaintenanceView
@@ -35,7 +35,7 @@ def aftermath_s(inventory: Inventory) -> float:
 
 @dataclass(eq=False)
 class Maintainer:
-    fleet: Fleet
+    server_table: ServerTable
     grants: Grants
     decisions: Decisions
     clock: CalendarClock
@@ -45,13 +45,13 @@ class Maintainer:
         self._serial = 0
         self._told_in = np.zeros(0, np.uint64)
         """By server: the session of the agent that has confirmed the present record."""
-        self._asked_at = np.full(len(self.fleet.readings), LONG_AGO)
+        self._asked_at = np.full(len(self.server_table.readings), LONG_AGO)
 
-    def tick(self, snapshot: FleetSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot) -> None:
         if (record := snapshot.allocations.ledger.state.maintenance) is None:
             if self._record is not None:
                 self._record, self._serial = None, self._serial + 1
-            self._tell(self.fleet.spared(), 0.0, snapshot)
+            self._tell(self.server_table.spared(), 0.0, snapshot)
             return
         now, untold = snapshot.now, self._untold(record, snapshot)
         left_s = self.clock.lease_time(record.until) - now
@@ -60,21 +60,21 @@ class Maintainer:
             return
         self._tell(untold, 0.0 if record.ended else max(left_s, 0.0), snapshot)
 
-    def _tell(self, untold: Mask, left_s: float, snapshot: FleetSnapshot) -> None:
+    def _tell(self, untold: Mask, left_s: float, snapshot: SiteSnapshot) -> None:
         due = untold & snapshot.responsive & (self._asked_at < snapshot.now - ASK_AGAIN_S)
         servers = np.flatnonzero(due)[:MOST_A_ROUND]
         self._asked_at[servers] = snapshot.now
-        sessions = self.fleet.readings["session"][servers].tolist()
+        sessions = self.server_table.readings["session"][servers].tolist()
         for server, session in zip(servers.tolist(), sessions, strict=True):
-            self.grants.give(server, Spare(session, self.fleet.term, self._serial, left_s))
+            self.grants.give(server, Spare(session, self.server_table.term, self._serial, left_s))
 
     def confirmed(self, server: int, reply: Spared) -> None:
         if reply.still:
-            self.fleet.spared_at[server] = self.fleet.readings["heard"][server]
-        if self._record and (reply.term, reply.serial) == (self.fleet.term, self._serial):
+            self.server_table.spared_at[server] = self.server_table.readings["heard"][server]
+        if self._record and (reply.term, reply.serial) == (self.server_table.term, self._serial):
             self._told_in[server] = reply.session
 
-    def view(self, snapshot: FleetSnapshot, now: LeaseTime) -> MaintenanceView | None:
+    def view(self, snapshot: SiteSnapshot, now: LeaseTime) -> MaintenanceView | None:
         if (record := snapshot.allocations.ledger.state.maintenance) is None:
             return None
         untold = np.flatnonzero(self._untold(record, snapshot)).tolist()
@@ -82,12 +82,12 @@ class Maintainer:
         ending = record.ended or record.until - self.clock.calendar(now) < timedelta()
         return MaintenanceView(record.until, record.by, ending, len(untold), names)
 
-    def _untold(self, record: MaintenanceRecord, snapshot: FleetSnapshot) -> Mask:
+    def _untold(self, record: MaintenanceRecord, snapshot: SiteSnapshot) -> Mask:
         """An agent that restarts has forgotten, and so has a server that is off."""
         if record != self._record:
             self._record, self._serial = record, self._serial + 1
             self._told_in = np.zeros(snapshot.inventory.count, np.uint64)
             self._asked_at = np.full(snapshot.inventory.count, LONG_AGO)
-        told = (self._told_in == self.fleet.readings["session"]) & (self._told_in != 0)
+        told = (self._told_in == self.server_table.readings["session"]) & (self._told_in != 0)
         untold: Mask = ~(told | snapshot.off | snapshot.allocations.dead)
         return untold

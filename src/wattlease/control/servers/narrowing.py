@@ -7,9 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask
-from wattlease.control.fleet.allowances import METER_SIGMAS, meter_deviation, swing_margins_w
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.snapshot import FleetSnapshot
+from wattlease.control.servers.allowances import METER_SIGMAS, meter_deviation, swing_margins_w
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
 
 FRESH_RENEWALS = 1.5
 """A renewal, and its retry through the other relay."""
@@ -25,7 +25,7 @@ class Bounds(NamedTuple):
 class Narrowed:
     """Totals have one element for each hall, and then one for the site's servers."""
 
-    def __init__(self, snapshot: FleetSnapshot) -> None:
+    def __init__(self, snapshot: SiteSnapshot) -> None:
         self._snapshot, self._inventory = snapshot, snapshot.inventory
         self._envelope = envelope = snapshot.envelope
         standing, timing = envelope.standing, snapshot.inventory.site.timing
@@ -40,7 +40,7 @@ class Narrowed:
         inventory, snapshot = self._inventory, self._snapshot
         known = self._fresh | snapshot.off | snapshot.allocations.asleep
         unmeasured = inventory.by_scope(known) < LEAST_READ * inventory.sizes
-        if not self._envelope.fleet.switches.any_read:
+        if not self._envelope.server_table.switches.any_read:
             # One that the last leader kept off may have booted during the failover.
             unmeasured |= inventory.by_scope(self._envelope.dark) > 0
         return unmeasured
@@ -63,7 +63,7 @@ class Narrowed:
         low_w, high_w = envelope.mean_w.copy(), envelope.mean_w.copy()
         if not len(at):
             return Bounds(low_w, high_w)
-        standing, draw_w = envelope.standing, envelope.fleet.readings["draw_w"][at]
+        standing, draw_w = envelope.standing, envelope.server_table.readings["draw_w"][at]
         heard = self._fresh[at] & ~envelope.draws.blind[at]
         runs = heard & standing.running[at]
         most_w = (envelope.high(standing.now).level_w + envelope.late_w)[at]
@@ -71,7 +71,7 @@ class Narrowed:
         # A job that is let up may want more than it is thought to.
         unshed = runs & (envelope.changes.was_w[at] <= envelope.top_w[at])
         high_w[at] = np.maximum(most_w, draw_w * unshed)
-        lit = heard | envelope.fleet.switches.lately_on(at, standing.now)
+        lit = heard | envelope.server_table.switches.lately_on(at, standing.now)
         rest_w = np.where(lit, inventory.idle_w[at], inventory.off_w[at])
         least_w = np.where(runs, np.minimum(draw_w, standing.cap_w[at]), rest_w)
         low_w[at] = np.minimum(least_w, high_w[at])

@@ -7,10 +7,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
-from wattlease.control.fleet.inventory import Inventory
-from wattlease.control.fleet.pushers import Pushers
-from wattlease.control.fleet.release_spread import release_spread_s
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.pushers import Pushers
+from wattlease.control.servers.release_spread import release_spread_s
+from wattlease.control.servers.state import ServerTable
 from wattlease.model.frequency import SensorView, sensor_views
 from wattlease.model.leases import ORDER_FIELDS, Digest, Grant
 from wattlease.model.roster import Roster
@@ -49,14 +49,14 @@ class Grants:
     def __init__(
         self,
         inventory: Inventory,
-        fleet: Fleet,
+        server_table: ServerTable,
         send: Callable[[str, Grant], None],
         vouched_at: Callable[[], LeaseTime],
         now: LeaseTime,
     ) -> None:
         self._inventory = inventory
         self._timing = inventory.site.timing
-        self._fleet = fleet
+        self._server_table = server_table
         self._send = send
         # A large site's relays answer later, and to back them all up would double its traffic.
         self._patience_s = max(SECOND_RELAY_S, 3 * inventory.site.news_s)
@@ -82,8 +82,8 @@ class Grants:
         """Take a digest and renew the relay's grant. False if it was not for us, or is late."""
         index = self._index_of.get(sender)
         if index is None or (digest.history, digest.term) != (
-            self._fleet.history,
-            self._fleet.term,
+            self._server_table.history,
+            self._server_table.term,
         ):
             return False
         link = self.links[index]
@@ -101,7 +101,7 @@ class Grants:
         link.offset_s = min(drifted_s, now - digest.stamp)
         link.stamp, link.heard_at, self._lost[index] = digest.stamp, now, False
         link.sensors, link.reaches = digest.sensors, digest.reaches
-        self._fleet.hear(index, digest.readings, link.offset_s)
+        self._server_table.hear(index, digest.readings, link.offset_s)
         behind = digest.table_number != link.table_number
         link.behind_since = min(link.behind_since, now) if behind else NEVER
         self._grant(index, now)
@@ -113,7 +113,7 @@ class Grants:
             self._lost[index] = True
 
     def give(self, server: int, task: Task) -> None:
-        link = self.links[relay := int(self._fleet.via[server])]
+        link = self.links[relay := int(self._server_table.via[server])]
         if self._lost[relay] or link.behind_since + self._patience_s < link.sent_at:
             first = int(self._inventory.first_relay[server])
             relay = first if relay != first else int(self._inventory.second_relay[server])
@@ -152,23 +152,23 @@ class Grants:
         either = np.maximum(
             unseen[self._inventory.first_relay], unseen[self._inventory.second_relay]
         )
-        return np.maximum(self._fleet.readings["heard"], either)
+        return np.maximum(self._server_table.readings["heard"], either)
 
     def flush(self, now: LeaseTime) -> None:
         """Send new orders and tasks."""
-        fleet = self._fleet
-        for server, task in fleet.tasks:
+        server_table = self._server_table
+        for server, task in server_table.tasks:
             self.give(server, task)
-        fleet.tasks.clear()
+        server_table.tasks.clear()
         changed: set[int] = set()
-        if self._flushed_number != fleet.table_number:
-            self._flushed_number = fleet.table_number
-            servers = np.flatnonzero(fleet.changed)
+        if self._flushed_number != server_table.table_number:
+            self._flushed_number = server_table.table_number
+            servers = np.flatnonzero(server_table.changed)
             for relays in (self._inventory.first_relay, self._inventory.second_relay):
                 changed |= _distinct(relays[servers])
-            self._pushers.share(servers[fleet.owed_since[servers] == now])
-            self._backed &= fleet.owed_since < now
-            fleet.changed[servers] = False
+            self._pushers.share(servers[server_table.owed_since[servers] == now])
+            self._backed &= server_table.owed_since < now
+            server_table.changed[servers] = False
         for index, link in enumerate(self.links):
             if index in changed:
                 self._renumber(link, now)
@@ -179,10 +179,10 @@ class Grants:
         """Ask again where an answer is overdue, and bring in second relays."""
         self._lost |= [link.boot != 0 and not self.up(link, now) for link in self.links]
         stalled = np.array([link.behind_since + self._patience_s < now for link in self.links])
-        owing = np.flatnonzero((self._fleet.owed_since <= now) & ~self._backed)
-        owing = owing[~self._fleet.acknowledged(owing)]
+        owing = np.flatnonzero((self._server_table.owed_since <= now) & ~self._backed)
+        owing = owing[~self._server_table.acknowledged(owing)]
         stranded = stalled[self._pushers.relay[owing]]
-        late = now - self._fleet.owed_since[owing] > self._timing.reach_s / 2
+        late = now - self._server_table.owed_since[owing] > self._timing.reach_s / 2
         if late.sum() > max(self._most_backed, self._inventory.count / 2):
             late[:] = False  # That is an overload, which twice the pushes would feed.
         newly = np.append(owing[stranded], owing[late & ~stranded])[: self._most_backed]
@@ -202,8 +202,13 @@ class Grants:
         if now - link.introduced_at > self._patience_s:
             link.introduced_at = link.sent_at = now
             roster = Roster.of(self._inventory.site, index)
-            fleet = self._fleet
-            grant = Grant(fleet.term, format=fleet.format, roster=roster, history=fleet.history)
+            server_table = self._server_table
+            grant = Grant(
+                server_table.term,
+                format=server_table.format,
+                roster=roster,
+                history=server_table.history,
+            )
             self._send(link.name, grant)
 
     def _renumber(self, link: RelayLink, now: LeaseTime) -> None:
@@ -213,7 +218,7 @@ class Grants:
     def _grant(self, index: int, now: LeaseTime) -> None:
         link, timing = self.links[index], self._timing
         tasks, link.tasks, link.sent_at = link.tasks, [], now
-        grant = Grant(self._fleet.term)
+        grant = Grant(self._server_table.term)
         if now - link.heard_at < timing.lease_s:
             quoted_at = link.stamp + link.offset_s
             # A relay that hears us and is not heard must not renew leases unseen.
@@ -222,19 +227,19 @@ class Grants:
             grant = Grant(
                 grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks
             )
-        grant.format, grant.history = self._fleet.format, self._fleet.history
+        grant.format, grant.history = self._server_table.format, self._server_table.history
         grant.committed, grant.release_s = self.committed(), self._release_s
         self._send(link.name, grant)
 
     def _table(self, index: int, quoted_at: LeaseTime) -> bytes:
-        fleet, servers = self._fleet, self._inventory.served[index]
+        server_table, servers = self._server_table, self._inventory.served[index]
         table = np.empty(len(servers), ORDER)
-        table["sequence"] = fleet.sequence[servers]
-        table["cap_w"] = fleet.cap_w[servers]
-        table["run"] = fleet.run[servers]
-        table["raise_from"] = fleet.raise_from[servers]
-        table["raise_s"] = fleet.raise_until[servers] - quoted_at
+        table["sequence"] = server_table.sequence[servers]
+        table["cap_w"] = server_table.cap_w[servers]
+        table["run"] = server_table.run[servers]
+        table["raise_from"] = server_table.raise_from[servers]
+        table["raise_s"] = server_table.raise_until[servers] - quoted_at
         pusher = self._pushers.relay[servers]
         mine = self._backed[servers] | (pusher == index) | self._lost[pusher]
-        table["push"] = mine & (fleet.owed_since[servers] < NEVER)
+        table["push"] = mine & (server_table.owed_since[servers] < NEVER)
         return table.tobytes()

@@ -3,8 +3,8 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
-from wattlease.control.fleet.allocations import Allocations
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.state import ServerTable
 from wattlease.model.api import ReportOccupancy
 from wattlease.model.site import LOADED_SHARE
 from wattlease.model.timing import LeaseTime
@@ -21,9 +21,9 @@ POLL_SLACK_S = 2.0
 
 
 class Occupancy:
-    def __init__(self, allocations: Allocations, fleet: Fleet) -> None:
+    def __init__(self, allocations: Allocations, server_table: ServerTable) -> None:
         self._allocations = allocations
-        self._fleet = fleet
+        self._server_table = server_table
         self._inventory = inventory = allocations.inventory
         ratings = inventory.site.ratings
         error = ratings.meter_bias + WARM_SIGMAS * ratings.meter_noise
@@ -37,7 +37,7 @@ class Occupancy:
         self._lately_ours[[index_of[name] for name in left if name in index_of]] = True
         self._first_hot_at = np.full(inventory.count, NEVER)
         self._busy_until = np.full(inventory.count, LONG_AGO)
-        self._loud_until = np.full(inventory.count, fleet.since + LULL_S)
+        self._loud_until = np.full(inventory.count, server_table.since + LULL_S)
         """The last leader may have seen any of them loud just before this one came."""
         self._reported = np.zeros(inventory.count, bool)
         self._reported_at = LONG_AGO
@@ -70,10 +70,10 @@ class Occupancy:
 
     def hot(self) -> Mask:
         """The servers whose last reading is above idle, and above what a job leaves behind."""
-        readings = self._fleet.readings
+        readings = self._server_table.readings
         hot: Mask = np.greater(readings["draw_w"], self._busy_w)
         warm = np.flatnonzero(hot & (readings["draw_w"] <= self._taken_w))
-        left_at = np.where(self._lately_ours[warm], self._fleet.since, LONG_AGO)
+        left_at = np.where(self._lately_ours[warm], self._server_table.since, LONG_AGO)
         hot[warm] = readings["heard"][warm] > np.maximum(self._ours_at[warm], left_at) + COOLING_S
         # Other load that has been seen there is not taken for fans while it is quiet.
         hot[warm] |= readings["heard"][warm] < self._busy_until[warm]
@@ -81,13 +81,13 @@ class Occupancy:
 
     def taken(self) -> Mask:
         """The servers that have a job, or so much other load that they must not be given one."""
-        loud = self._reported | (self._fleet.readings["draw_w"] > self._taken_w)
-        loud |= self._fleet.readings["heard"] < self._loud_until
-        ours = (self._allocations.number != 0) | (self._fleet.readings["token"] != 0)
+        loud = self._reported | (self._server_table.readings["draw_w"] > self._taken_w)
+        loud |= self._server_table.readings["heard"] < self._loud_until
+        ours = (self._allocations.number != 0) | (self._server_table.readings["token"] != 0)
         return ours | (self._allocations.unregistered & loud)
 
     def unregistered(self, off: Mask, now: LeaseTime) -> Mask:
-        readings, ratings = self._fleet.readings, self._inventory.site.ratings
+        readings, ratings = self._server_table.readings, self._inventory.site.ratings
         heard = readings["heard"]
         ours = (self._allocations.number != 0) | (readings["token"] != 0)
         np.copyto(self._ours_at, now, where=ours)

@@ -2,7 +2,7 @@
 
 from math import sqrt
 
-from wattlease.control.fleet.inventory import Inventory
+from wattlease.control.servers.inventory import Inventory
 
 DEVIATIONS = 4.0
 """Each server picks its moment by chance, so some seconds get this much more than their share."""

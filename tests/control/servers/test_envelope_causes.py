@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.fleet.changes import Changes
-from wattlease.control.fleet.inventory import WHOLE_SITE
-from wattlease.control.fleet.narrowing import Narrowed
+from wattlease.control.servers.changes import Changes
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.narrowing import Narrowed
 from wattlease.ledger.records import RollCall
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
@@ -43,7 +43,7 @@ def test_a_cap_falls_from_what_the_meter_showed_though_the_job_has_yet_to_be_lea
     live = LiveSite(4, jobs=(JobGroup("work", 4, pausable=False),), physics=SURE_CAPS)
     for column in range(4):
         live.cluster.plant.physics.load(column, replace(WORK, busy_w=7200), 0.0)
-    while live.leader.fleet.readings["draw_w"].min() < 7000:
+    while live.leader.server_table.readings["draw_w"].min() < 7000:
         live.wait(0.05)
     live.snapshot()
     assert live.event("e", 10, limit_mw=0.0215).result == "accepted"
@@ -66,7 +66,7 @@ def test_slices_that_are_only_beginning_are_not_taken_to_fill_the_gaps_of_others
 def test_a_new_leaders_cap_falls_from_where_the_last_leaders_had_got_to():
     live = LiveSite(4, jobs=(JobGroup("work", 4, pausable=False),), physics=SURE_CAPS)
     snapshot, changes = live.snapshot(), Changes(live.leader.inventory)
-    draw_w = live.leader.fleet.readings["draw_w"]
+    draw_w = live.leader.server_table.readings["draw_w"]
     for cap_w in (GPU.min_cap_w + 2, GPU.min_cap_w):
         standing = copy_with(snapshot.envelope.standing, cap_w=np.full(4, cap_w, np.float32))
         changes.note(standing, snapshot.draws, standing.cap_w, draw_w)

@@ -11,14 +11,14 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.fleet.allocations import Gangs
-from wattlease.control.fleet.allowances import Risks
-from wattlease.control.fleet.changes import Changes
-from wattlease.control.fleet.descent import Draws, cap_course, pause_course
-from wattlease.control.fleet.inventory import WHOLE_SITE, Inventory
-from wattlease.control.fleet.occupancy import WARM_SHARE
-from wattlease.control.fleet.standing import Standing
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.servers.allocations import Gangs
+from wattlease.control.servers.allowances import Risks
+from wattlease.control.servers.changes import Changes
+from wattlease.control.servers.descent import Draws, cap_course, pause_course
+from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.occupancy import WARM_SHARE
+from wattlease.control.servers.standing import Standing
+from wattlease.control.servers.state import ServerTable
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
@@ -34,7 +34,7 @@ class Outlook(NamedTuple):
 @dataclass
 class Envelope:
     inventory: Inventory
-    fleet: Fleet
+    server_table: ServerTable
     gangs: Gangs
     draws: Draws
     standing: Standing
@@ -58,7 +58,7 @@ class Envelope:
         standing, peak_w = self.standing, self.inventory.peak_w
         self._outlooks: dict[LeaseTime, Outlook] = {}
         self.top_run = standing.running | standing.doubted | standing.rising
-        granted_w = np.maximum(standing.cap_w, self.fleet.rise_cap_w)
+        granted_w = np.maximum(standing.cap_w, self.server_table.rise_cap_w)
         self.top_cap_w = np.where(standing.doubted, peak_w, granted_w)
         self.copying = np.flatnonzero(self._may_copy())
         self.top_w = np.maximum(self._most_w(self.top_cap_w), self._unexplained_w())
@@ -147,8 +147,8 @@ class Envelope:
         standing, dark = self.standing, self.standing.off.copy()
         at = np.flatnonzero(dark)
         # A new leader has the last one's word, for as long as it takes to ask.
-        vouched_at = np.where(standing.kept_off[at], self.fleet.since, -np.inf)
-        dark[at] = self.fleet.switches.lately_off(at, vouched_at, standing.now)
+        vouched_at = np.where(standing.kept_off[at], self.server_table.since, -np.inf)
+        dark[at] = self.server_table.switches.lately_off(at, vouched_at, standing.now)
         return dark
 
     @cached_property
@@ -163,7 +163,7 @@ class Envelope:
 
     def _unexplained_w(self) -> Floats:
         """A server that does not run the ledger's job may go on drawing what it was read at."""
-        standing, readings = self.standing, self.fleet.readings
+        standing, readings = self.standing, self.server_table.readings
         vacant = (self.gangs.row >= self.gangs.count) & (readings["token"] == 0)
         other = (readings["token"] != 0) & ~standing.current & standing.running
         warm = readings["draw_w"] > self.inventory.idle_w * (1 + WARM_SHARE)

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from wattlease.control.arrays import Mask
 from wattlease.control.decisions import Decisions
-from wattlease.control.fleet.snapshot import FleetSnapshot
-from wattlease.control.fleet.state import Fleet
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import InventoryChanged
 from wattlease.ledger.state import Ledger
 from wattlease.model import packing
@@ -35,12 +35,12 @@ class Takeover:
     So a server that has answered in this term has heard, and will cap itself if it is cut off.
     """
 
-    fleet: Fleet
+    server_table: ServerTable
     decisions: Decisions
     calm: Callable[[LeaseTime], bool]
     """Whether a new term would cost no commitment any of its time."""
 
-    def tick(self, snapshot: FleetSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot) -> None:
         inventory, ledger = snapshot.inventory, snapshot.allocations.ledger
         site, control = inventory.site, inventory.site.control
         if control is None or control.told == control.counted or self in self.decisions:
@@ -51,12 +51,14 @@ class Takeover:
             site = replace(site, control=rollout_of(told, told, racks))
             self.decisions.decide(self, change_of(site, ledger, "servers are under control"), TAKER)
 
-    def view(self, snapshot: FleetSnapshot) -> ControlView | None:
+    def view(self, snapshot: SiteSnapshot) -> ControlView | None:
         inventory = snapshot.inventory
         if (control := inventory.site.control) is None:
             return None
         told = inventory.among(control.told)
-        held = (self.fleet.readings["cap_w"] < inventory.peak_w - 1) | snapshot.allocations.asleep
+        held = (
+            self.server_table.readings["cap_w"] < inventory.peak_w - 1
+        ) | snapshot.allocations.asleep
         held = (held & ~snapshot.allocations.dead) | (snapshot.current & ~snapshot.running)
         unanswered = np.flatnonzero(self._unanswered(snapshot))[:MOST_NAMED].tolist()
         return ControlView(
@@ -67,12 +69,12 @@ class Takeover:
             ramping=int((held & ~told & (snapshot.responsive | snapshot.allocations.asleep)).sum()),
         )
 
-    def _unanswered(self, snapshot: FleetSnapshot) -> Mask:
+    def _unanswered(self, snapshot: SiteSnapshot) -> Mask:
         """One that is off runs nothing until it has had a lease."""
         inventory, control = snapshot.inventory, snapshot.inventory.site.control
         if control is None:
             return inventory.shadow
         joining = inventory.among(control.told) & ~inventory.among(control.counted)
-        heard = self.fleet.readings["term"] == self.fleet.term
+        heard = self.server_table.readings["term"] == self.server_table.term
         unanswered: Mask = joining & ~(heard | snapshot.off | snapshot.allocations.dead)
         return unanswered
