@@ -248,7 +248,7 @@ def test_a_reserve_is_refused_while_the_adapter_is_silent(live):
 def test_the_adapter_is_told_that_the_job_of_a_server_that_is_cut_off_is_slowed():
     live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 10),))
     assert live.ask(api.ListJobs(affected=True)).total == 0
-    server = int(live.snapshot().gangs.heads[0])
+    server = int(live.snapshot().units.heads[0])
     live.cluster.servers[server].agent.kill()
     live.wait(15)
     [job] = live.ask(api.ListJobs(affected=True)).items
@@ -293,7 +293,7 @@ EVENT = api.SubmitEvent(api.EventRequest("event", 10, 100, drop_mw=0.0135))
 def test_no_start_is_granted_the_room_of_a_job_that_is_paused_as_cover(seed):
     live = paused_site(seed)
     snapshot = live.snapshot()
-    cheap = min(snapshot.gangs.heads, key=lambda head: snapshot.allocations.weight[head])
+    cheap = min(snapshot.units.heads, key=lambda head: snapshot.allocations.weight[head])
     agent = live.cluster.servers[int(cheap)].agent
     agent.freeze()
     live.world.after(0.6 + 0.5 * (seed % 4), agent.thaw)

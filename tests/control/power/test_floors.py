@@ -86,7 +86,7 @@ def random_site(seed):
 def test_no_choice_of_silent_servers_beats_the_floor_for_any_number_of_parked_jobs(seed):
     live = random_site(seed)
     snapshot, parking = live.snapshot(), floor(live).parking
-    head, pausable, budget = snapshot.gangs.head, snapshot.allocations.pausable, 2
+    head, pausable, budget = snapshot.units.head, snapshot.allocations.pausable, 2
     assert snapshot.inventory.silent_budget == budget
 
     def power_w(parked, silent):

@@ -111,9 +111,9 @@ def test_a_site_of_gangs_slices_only_as_many_as_leave_room_for_the_worst_cut():
     live = sliced_site(200, nodes=2, ramp_w=25_000)
     left_out = unsliceable(snapshot := live.snapshot())
     assert 0 < left_out.sum() < 100
-    assert not Ladder(snapshot, 1e9).rungs[snapshot.gangs.servers(left_out), 0].any()
+    assert not Ladder(snapshot, 1e9).rungs[snapshot.units.servers(left_out), 0].any()
     sliced = {
-        int(number) for number in snapshot.allocations.number[snapshot.gangs.heads][~left_out]
+        int(number) for number in snapshot.allocations.number[snapshot.units.heads][~left_out]
     }
     worst = [job for job in by_phase(live) if job.number in sliced][:5]
     live.cluster.network.cut.update(name for job in worst for name in job.servers)

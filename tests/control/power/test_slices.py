@@ -121,7 +121,7 @@ def plan_for(snapshot, drop_w, **options):
 def test_a_watt_comes_from_a_cap_then_from_a_cheap_slice_and_never_from_a_useless_one():
     jobs = default_jobs(6), default_jobs(6, weight=2)
     snapshot = LiveSite(12, jobs=jobs).snapshot()
-    cheap = snapshot.allocations.weight[snapshot.gangs.heads] == 1
+    cheap = snapshot.allocations.weight[snapshot.units.heads] == 1
     assert not plan_for(snapshot, 6000).paused.any()
     plan = plan_for(snapshot, 12 * (WORK.busy_w - GPU.min_cap_w) + 8000)
     assert plan.paused.any()
@@ -143,7 +143,7 @@ def test_the_parts_of_a_job_are_paused_together_and_cost_what_the_whole_is_worth
         )
         live.leader.allocations.job_changed(part)
     snapshot = live.snapshot()
-    parts = snapshot.gangs.row[free[[0, -1]]]
+    parts = snapshot.units.row[free[[0, -1]]]
     assert snapshot.job_hall[parts].tolist() == [0, 1]
     planner = Planner(snapshot, snapshot.now)
     assert planner.pause_price[parts[0]] == planner.pause_price[parts[1]]

@@ -53,7 +53,7 @@ def test_an_event_leaves_no_gang_half_launched(pause, limit_mw, ramp):
 
     def launched():
         snapshot = live.snapshot()
-        return set(snapshot.gangs.tally(snapshot.phase == Phase.RUNNING).tolist())
+        return set(snapshot.units.tally(snapshot.phase == Phase.RUNNING).tolist())
 
     for _ in range(200):
         live.wait(0.05)

@@ -136,7 +136,7 @@ class Checkpoints:
         now = snapshot.now
         able = snapshot.responsive & snapshot.current & snapshot.running & snapshot.run
         able &= (snapshot.phase >= Phase.RUNNING) & (snapshot.phase <= Phase.HELD)
-        unfit = snapshot.gangs.servers(snapshot.gangs.tally(~able) > 0)
+        unfit = snapshot.units.servers(snapshot.units.tally(~able) > 0)
         for attempt in list(self.attempts.values()):
             if not (attempt.hold or attempt.whole_at) and (
                 parking or attempt.job.state == "leaving"
@@ -361,13 +361,13 @@ class Checkpoints:
 
         Returns whether any of them has to wait for room in the ramp.
         """
-        allocations, gangs, now = self.allocations, snapshot.gangs, snapshot.now
+        allocations, units, now = self.allocations, snapshot.units, snapshot.now
         idle = snapshot.current & ~self._attempting & ~allocations.stopping
         self._unreleased &= idle
         saving = snapshot.phase == Phase.SAVING
         held = self._unreleased | (snapshot.phase == Phase.HELD) | (saving & allocations.leaving)
         waiting = (held | saving) & idle & snapshot.responsive
-        held = gangs.servers(gangs.tally(held & waiting) > 0)
+        held = units.servers(units.tally(held & waiting) > 0)
         held &= ~self.governor.admit_returns(held, snapshot)
         servers = np.flatnonzero(waiting & ~held & (self._released_at < now - ASK_AGAIN_S))
         self._released_at[servers] = now

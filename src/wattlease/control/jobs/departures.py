@@ -24,10 +24,10 @@ class DepartureQueue:
         """The `idle` have been leaving for longer than their bytes would take."""
         self._decisions = decisions
         self._snapshot = snapshot
-        allocations, gangs = snapshot.allocations, snapshot.gangs
+        allocations, units = snapshot.allocations, snapshot.units
         # A job that is cut off is not using the storage.
-        self.leaving = allocations.leaving & ~gangs.servers(gangs.tally(snapshot.silent) > 0)
-        heads = gangs.heads[self.leaving[gangs.heads]]
+        self.leaving = allocations.leaving & ~units.servers(units.tally(snapshot.silent) > 0)
+        heads = units.heads[self.leaving[units.heads]]
         self._count = len(heads)
         whole_gb = BACKLOG_S * snapshot.inventory.site.storage_gb_per_s
         self._room_gb = whole_gb - float(allocations.checkpoint_gb[heads].sum())
@@ -39,8 +39,8 @@ class DepartureQueue:
         self._promised_gb = whole_gb - float(allocations.checkpoint_gb[heads[ahead[heads]]].sum())
         unfit = unfit | allocations.leaving | allocations.stopping
         unfit |= ~(snapshot.responsive & snapshot.current)
-        self.heard = allocations.movable[gangs.heads] & (gangs.tally(unfit) == 0)
-        self.able = self.heard & (gangs.tally(~snapshot.controlled) == 0)
+        self.heard = allocations.movable[units.heads] & (units.tally(unfit) == 0)
+        self.able = self.heard & (units.tally(~snapshot.controlled) == 0)
 
     def has_room(self, job: JobRecord) -> bool:
         return self._may_ask(job) and self._room_gb > 0
@@ -56,7 +56,7 @@ class DepartureQueue:
         self._room_gb -= job.spec.checkpoint_gb
         self._promised_gb -= job.spec.checkpoint_gb
         self._count += 1
-        row = snapshot.gangs.row[snapshot.allocations.servers_of[job.number][0]]
+        row = snapshot.units.row[snapshot.allocations.servers_of[job.number][0]]
         self.able[row] = self.heard[row] = False
         to = None if hall is None else snapshot.inventory.site.halls[hall]
         self._decisions.decide(job.number, JobLeaving(job.number, job.token, why, to))
@@ -65,5 +65,5 @@ class DepartureQueue:
 def jobs_in(snapshot: SiteSnapshot, rows: Ints) -> list[tuple[int, JobRecord]]:
     """The first of these rows of the gangs, each with its job."""
     rows = rows[:MOST_LEAVING]
-    pairs = zip(rows.tolist(), snapshot.gangs.heads[rows].tolist(), strict=True)
+    pairs = zip(rows.tolist(), snapshot.units.heads[rows].tolist(), strict=True)
     return [(row, job) for row, head in pairs if (job := snapshot.allocations.job_on(head))]

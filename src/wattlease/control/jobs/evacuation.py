@@ -117,7 +117,7 @@ class Evacuation:
                 self._save_throughput(limit, schedule, capacity, queue)
         halls = list(range(snapshot.inventory.halls))
         for _, job in jobs_in(
-            snapshot, np.flatnonzero(queue.heard & (snapshot.gangs.tally(drained) > 0))
+            snapshot, np.flatnonzero(queue.heard & (snapshot.units.tally(drained) > 0))
         ):
             if (
                 queue.has_room(job)
@@ -181,12 +181,12 @@ class Evacuation:
 def _few(limit: Limit, schedule: Schedule, rows: Ints) -> Ints:
     """Once shedding has begun, only other jobs giving way lets a paused one checkpoint."""
     snapshot = schedule.floor_cache.snapshot
-    inventory, gangs = snapshot.inventory, snapshot.gangs
+    inventory, units = snapshot.inventory, snapshot.units
     if not len(rows) or snapshot.now < limit.due - schedule.lead_s:
         return rows
-    running_w = gangs.sum(inventory.min_cap_w - inventory.idle_w)
+    running_w = units.sum(inventory.min_cap_w - inventory.idle_w)
     headroom_w = limit.target_w - schedule.floor_cache.floor(limit.scope, True).power_w
     room_w = min(WINDOW_SHARE * limit.target_w, headroom_w)
-    room_w -= float(running_w[snapshot.allocations.leaving[gangs.heads]].sum())
+    room_w -= float(running_w[snapshot.allocations.leaving[units.heads]].sum())
     rows = rows[running_w[rows] <= room_w]
     return rows[: fitting(running_w[rows], room_w)]

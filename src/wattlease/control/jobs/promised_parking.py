@@ -54,13 +54,13 @@ class PromisedParking:
                     self._ask(slot.need, snapshot, queue)
 
     def _ask(self, need: Need, snapshot: SiteSnapshot, queue: DepartureQueue) -> None:
-        gangs, rows = snapshot.gangs, need.rows(snapshot.gangs)
-        named = np.zeros(gangs.count, bool)
-        named[rows[queue.able[rows] | queue.leaving[gangs.heads[rows]]]] = True
-        self.next_up |= gangs.servers(named)
+        units, rows = snapshot.units, need.rows(snapshot.units)
+        named = np.zeros(units.count, bool)
+        named[rows[queue.able[rows] | queue.leaving[units.heads[rows]]]] = True
+        self.next_up |= units.servers(named)
         slow_ones = False
         for row, job in jobs_in(snapshot, rows[queue.able[rows]]):
-            slow = snapshot.allocations.save_s[gangs.heads[row]] > PROMPT_S
+            slow = snapshot.allocations.save_s[units.heads[row]] > PROMPT_S
             if queue.has_promised_room(job, whatever_its_size=slow and slow_ones):
                 slow_ones |= slow
                 queue.send(job, "parked")

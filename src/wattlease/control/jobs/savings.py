@@ -38,8 +38,8 @@ def sleep_w(snapshot: SiteSnapshot) -> Floats:
 
 
 def worthwhile(wanted: Levels, snapshot: SiteSnapshot, able: Mask) -> Savings:
-    inventory, limit, gangs = snapshot.inventory, wanted.limit, snapshot.gangs
-    site, heads = inventory.site, gangs.heads
+    inventory, limit, units = snapshot.inventory, wanted.limit, snapshot.units
+    site, heads = inventory.site, units.heads
     left_s = limit.end - wanted.at
     sleepy = (left_s > WORTH_SLEEP_BOOTS * inventory.boot_s) & inventory.within(limit.scope)
     sleepy &= inventory.may_sleep
@@ -49,12 +49,12 @@ def worthwhile(wanted: Levels, snapshot: SiteSnapshot, able: Mask) -> Savings:
     plan = planner.solve(*aims_w([wanted], inventory.halls))
     sleepy &= plan.hall_price[inventory.hall] > 0
     size_gb = snapshot.allocations.checkpoint_gb[heads]
-    stores = np.minimum(2 * gangs.size / max(len(site.stores), 1), 1)
+    stores = np.minimum(2 * units.size / max(len(site.stores), 1), 1)
     halt_s = HALT_S + TRANSFERS * size_gb / (site.storage_gb_per_s * stores)
     worth_s = able * plan.hall_price[snapshot.job_hall] * left_s / planner.value
     move_gain = worth_s * _busy_w(snapshot) / halt_s * (limit.scope != WHOLE_SITE)
     away_s = halt_s + inventory.boot_s[heads] + PARK_FINISH_S
-    park_gain = worth_s * gangs.sum(sleep_w(snapshot)) / away_s * (plan.paused & sleepy[heads])
+    park_gain = worth_s * units.sum(sleep_w(snapshot)) / away_s * (plan.paused & sleepy[heads])
     if (park_gain > 1).any():
         park_gain *= _paused_regardless(wanted, snapshot, sleepy, park_gain > 1)
     # Storage bandwidth is what runs out, so the most saved for each gigabyte goes first.
@@ -77,7 +77,7 @@ def find_halls(
     excess_w = inventory.total(level_w, scope) + snapshot.offset_w(scope) - wanted.aim_w
     limited = {scope, *(limit.scope for limit in capacity.near)}
     halls = [hall for hall in range(inventory.halls) if hall not in limited]
-    freed_w = _busy_w(snapshot) + snapshot.gangs.sum(sleep_w(snapshot) * sleepy)
+    freed_w = _busy_w(snapshot) + snapshot.units.sum(sleep_w(snapshot) * sleepy)
     for row, job in jobs_in(snapshot, savings.moves):
         if excess_w <= 0:
             return
@@ -93,30 +93,30 @@ def find_halls(
 def foresee(wanted: Levels, schedule: Schedule, need: Need | None) -> tuple[Mask, Mask, float]:
     """For a preview: the jobs that would be moved and parked, and the idle watts freed."""
     snapshot, scope = schedule.floor_cache.snapshot, wanted.limit.scope
-    gangs, allocations = snapshot.gangs, snapshot.allocations
-    moved, parked = np.zeros((2, gangs.count), bool)
+    units, allocations = snapshot.units, snapshot.allocations
+    moved, parked = np.zeros((2, units.count), bool)
     asleep = ~snapshot.has_job & ~allocations.asleep
     if need:
-        parked[need.rows(gangs)] = True
+        parked[need.rows(units)] = True
     else:
-        able = allocations.movable[gangs.heads] & snapshot.jobs_within(scope)
+        able = allocations.movable[units.heads] & snapshot.jobs_within(scope)
         savings = worthwhile(wanted, snapshot, able)
         moved[[row for row, *_ in find_halls(wanted, savings, snapshot, Capacity(schedule))]] = True
         parked[savings.parks] = not moved.any()
         asleep &= savings.sleepy
-    freed_w = sleep_w(snapshot) * (asleep | gangs.servers(parked))
+    freed_w = sleep_w(snapshot) * (asleep | units.servers(parked))
     return moved, parked, snapshot.inventory.total(freed_w, scope)
 
 
 def _busy_w(snapshot: SiteSnapshot) -> Floats:
-    idle_w = snapshot.inventory.idle_w[snapshot.gangs.heads]
-    return snapshot.gangs.size * (snapshot.job_want_w - idle_w)
+    idle_w = snapshot.inventory.idle_w[snapshot.units.heads]
+    return snapshot.units.size * (snapshot.job_want_w - idle_w)
 
 
 def _paused_regardless(wanted: Levels, snapshot: SiteSnapshot, sleepy: Mask, parks: Mask) -> Mask:
     """The jobs that would still be paused once these parks, and those begun, are done."""
-    gangs, inventory = snapshot.gangs, snapshot.inventory
-    emptied = (~snapshot.staying | gangs.servers(parks)) & ~snapshot.allocations.confirmed_off
+    units, inventory = snapshot.units, snapshot.inventory
+    emptied = (~snapshot.staying | units.servers(parks)) & ~snapshot.allocations.confirmed_off
     freed_w = inventory.total(sleep_w(snapshot) * (sleepy & emptied), wanted.limit.scope)
     # The meter of a server whose job has just left still shows that job.
     fading_w = np.maximum(snapshot.held(wanted.at, wanted.limit.scope)[0] - inventory.idle_w, 0)
@@ -124,5 +124,5 @@ def _paused_regardless(wanted: Levels, snapshot: SiteSnapshot, sleepy: Mask, par
         fading_w * (snapshot.responsive & ~snapshot.has_job), wanted.limit.scope
     )
     eased = replace(wanted, aim_w=wanted.aim_w + freed_w)
-    planner = Planner(snapshot, wanted.at, gone=~snapshot.staying[gangs.heads])
+    planner = Planner(snapshot, wanted.at, gone=~snapshot.staying[units.heads])
     return planner.solve(*aims_w([eased], inventory.halls)).paused

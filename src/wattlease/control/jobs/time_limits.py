@@ -68,7 +68,7 @@ class TimeKeeper:
         since, self._watched_at = self._watched_at, now
         if not len(heads := self._heads()):
             return
-        self._held_at[heads[_held(snapshot)[snapshot.gangs.row[heads]]]] = now
+        self._held_at[heads[_held(snapshot)[snapshot.units.row[heads]]]] = now
         free = self._held_at[heads] < since - site.ratings.cap_settle_s
         # After a longer gap, a lease may have lapsed and been renewed unseen.
         if now - since <= site.timing.silent_s:
@@ -80,7 +80,7 @@ class TimeKeeper:
             self._log(heads, free, now)
 
     def _heads(self) -> Ints:
-        heads = self.allocations.gangs.heads
+        heads = self.allocations.units.heads
         return heads[self.allocations.ends_s[heads] < NEVER]
 
     def _note(self, job: JobRecord, head: int, now: LeaseTime) -> None:
@@ -150,4 +150,4 @@ def _held(snapshot: SiteSnapshot) -> Mask:
     wanted_w = np.where(clear, draws.high_w, snapshot.inventory.peak_w)
     going &= (snapshot.cap_w >= FREE_CAP * wanted_w) | draws.capless
     free = (going | (phase == Phase.DONE)) & snapshot.responsive & snapshot.current
-    return snapshot.gangs.tally(~free) > 0
+    return snapshot.units.tally(~free) > 0

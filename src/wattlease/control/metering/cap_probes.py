@@ -62,11 +62,11 @@ class CapProber:
                 self.capped &= ~its
 
     def _choose(self, snapshot: SiteSnapshot, starting: bool, spare_w: float) -> None:
-        inventory, allocations, gangs = self._inventory, snapshot.allocations, snapshot.gangs
+        inventory, allocations, units = self._inventory, snapshot.allocations, snapshot.units
         wanted = self._speeds.in_doubt() & self._tries.allowed(snapshot.now)
         if not wanted.any():
             return
-        types, stray = inventory.type[gangs.heads], allocations.unregistered
+        types, stray = inventory.type[units.heads], allocations.unregistered
         draw_w = snapshot.envelope.server_table.readings["draw_w"]
         low_w = np.where(stray, draw_w, snapshot.likely.low_w)
         telling = snapshot.least_cap_w < low_w * (1 - LEAST_FALL - MOVED)
@@ -74,21 +74,21 @@ class CapProber:
         ready = stray | (snapshot.measured & (snapshot.phase == Phase.RUNNING))
         ready &= snapshot.run & snapshot.verified & (draw_w > low_w * (1 - MOVED))
         ready &= snapshot.cap_w >= snapshot.draws.high_w
-        falls_w = gangs.sum(np.maximum(snapshot.estimate_w - snapshot.least_cap_w, 0))
-        soon = wanted[types] & (gangs.tally(~telling) == 0) & (falls_w <= spare_w)
-        able = soon & (gangs.tally(~ready) == 0)
+        falls_w = units.sum(np.maximum(snapshot.estimate_w - snapshot.least_cap_w, 0))
+        soon = wanted[types] & (units.tally(~telling) == 0) & (falls_w <= spare_w)
+        able = soon & (units.tally(~ready) == 0)
         self._due = starting and bool(soon.any())
         # Unknown load may fall by itself, and a server that showed nothing may have a stuck cap.
-        value = allocations.weight[gangs.heads] * gangs.size
-        order = np.lexsort((value, gangs.tally(self._used) > 0, stray[gangs.heads]))
-        jobs = np.zeros(gangs.count, bool)
+        value = allocations.weight[units.heads] * units.size
+        order = np.lexsort((value, units.tally(self._used) > 0, stray[units.heads]))
+        jobs = np.zeros(units.count, bool)
         for kind in np.unique(types[able]).tolist():
             rows = order[(able & (types == kind))[order]]
-            rows = rows[: enough(gangs.size[rows], LEAST_SAMPLES)]
+            rows = rows[: enough(units.size[rows], LEAST_SAMPLES)]
             if count := fitting(falls_w[rows], spare_w - float(falls_w[jobs].sum())):
                 jobs[rows[:count]] = True
                 self._tries.note(kind, snapshot.now)
-        self.capped = gangs.servers(jobs)
+        self.capped = units.servers(jobs)
         self._chosen, self._answered = self.capped.copy(), np.zeros(inventory.count, bool)
         self._used |= self.capped
         self._until = snapshot.now + RESTED_S

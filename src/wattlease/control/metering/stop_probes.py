@@ -165,29 +165,29 @@ class StopProber:
 
     def _watch(self, snapshot: SiteSnapshot) -> None:
         """A program can change, and an event's slices show that at no cost."""
-        heads = snapshot.gangs.heads
+        heads = snapshot.units.heads
         sliced = snapshot.draws.sliced[heads] & ~snapshot.run[heads]
         if (sliced := sliced & self._tries.rested(snapshot.now)[heads]).any():
             rows = np.flatnonzero(sliced & _readable(snapshot) & _at_work(snapshot))
-            for row in rows[np.argsort(-snapshot.gangs.size[rows])][:WATCHED_AT_ONCE].tolist():
+            for row in rows[np.argsort(-snapshot.units.size[rows])][:WATCHED_AT_ONCE].tolist():
                 self._ask(snapshot, row, pause=False)
                 self._tries.note(heads[row], snapshot.now)
 
     def _choose(self, snapshot: SiteSnapshot, starting: bool, spare_w: float, wait: bool) -> bool:
         """Ask about as many jobs as there is room for. True if others are about to be ready."""
-        allocations, gangs, now = self._allocations, snapshot.gangs, snapshot.now
-        heads = gangs.heads
+        allocations, units, now = self._allocations, snapshot.units, snapshot.now
+        heads = units.heads
         owed = allocations.stops.unknown & allocations.pausable[heads] & snapshot.staying[heads]
         owed &= allocations.duty[heads] < 1  # Such slices have no stop between them.
         if not (owed := owed & self._tries.allowed(now)[heads]).any():
             return False
         asked = self._open | self._batch
-        owed[gangs.row[[x for x in asked if allocations.head[x] >= 0]]] = False
-        steps_w = gangs.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
+        owed[units.row[[x for x in asked if allocations.head[x] >= 0]]] = False
+        steps_w = units.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
         room_w = self._governor.sure_ramp_w(snapshot) / SUSTAINED
         owed &= _within_ramp(snapshot, steps_w, room_w) & ~_lone(snapshot, steps_w)
         owed &= _readable(snapshot) & (steps_w <= spare_w)
-        able = owed & _at_work(snapshot) & (gangs.tally(~(snapshot.run & snapshot.running)) == 0)
+        able = owed & _at_work(snapshot) & (units.tally(~(snapshot.run & snapshot.running)) == 0)
         # While most of the ramp is taken, jobs are still coming up, and a pause would last long.
         if able.any() and not wait and self._governor.free_ramp_w(now) > room_w / 2:
             # The largest go first, since offers wait most for them.
@@ -198,12 +198,12 @@ class StopProber:
         return bool(able.any() or (starting and owed.any()))
 
     def _try(self, snapshot: SiteSnapshot, order: Ints, steps_w: Floats, room_w: float) -> None:
-        allocations, gangs = self._allocations, snapshot.gangs
-        sliced = allocations.duty[gangs.heads] > 0
-        slow = allocations.pause_s[gangs.heads] > RETURN_S
-        stopped = gangs.tally(snapshot.controlled & ~snapshot.run) > 0
-        stopped &= snapshot.phase[gangs.heads] == Phase.RUNNING
-        stopped[gangs.row[[x for x in self._open if allocations.head[x] >= 0]]] = True
+        allocations, units = self._allocations, snapshot.units
+        sliced = allocations.duty[units.heads] > 0
+        slow = allocations.pause_s[units.heads] > RETURN_S
+        stopped = units.tally(snapshot.controlled & ~snapshot.run) > 0
+        stopped &= snapshot.phase[units.heads] == Phase.RUNNING
+        stopped[units.row[[x for x in self._open if allocations.head[x] >= 0]]] = True
         left_w = RETURN_S * room_w - float(steps_w[stopped & ~slow].sum())
         rows = order[slow[order]].tolist()
         if left_w > RETURN_S * room_w / 2:
@@ -222,7 +222,7 @@ class StopProber:
 
     def _ask(self, snapshot: SiteSnapshot, row: int, pause: bool) -> StopQuestion:
         allocations, draws, now = self._allocations, snapshot.likely, snapshot.now
-        head = int(snapshot.gangs.heads[row])
+        head = int(snapshot.units.heads[row])
         job = int(allocations.number[head])
         servers = allocations.servers_of[job]
         server = self._rng.choice(servers)
@@ -258,10 +258,10 @@ def _even(
     than the peak of them all. Many small jobs need less: each workload is even by itself, and there
     is room for the gaps that chance would leave within them.
     """
-    rows, draws, gangs = rows[: 2 * AT_ONCE], snapshot.draws, snapshot.gangs
+    rows, draws, units = rows[: 2 * AT_ONCE], snapshot.draws, snapshot.units
     rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
-    pulses = rated.pulses(gangs, snapshot.inventory.peak_w, snapshot.has_job)[rows]
-    workloads = snapshot.allocations.workload[gangs.heads[rows]]
+    pulses = rated.pulses(units, snapshot.inventory.peak_w, snapshot.has_job)[rows]
+    workloads = snapshot.allocations.workload[units.heads[rows]]
     ripples_w = np.zeros((workloads.max() + 1, SLOTS))
     chosen: list[int] = []
     total_w = np.zeros(SLOTS)
@@ -286,7 +286,7 @@ def _even(
 
 def _within_ramp(snapshot: SiteSnapshot, steps_w: Floats, room_w: float) -> Mask:
     """A slice rises all at once. A frozen job comes back a server at a time, at its lowest cap."""
-    inventory, heads = snapshot.inventory, snapshot.gangs.heads
+    inventory, heads = snapshot.inventory, snapshot.units.heads
     resume_w = inventory.min_cap_w[heads] - inventory.idle_w[heads]
     sliced = snapshot.allocations.duty[heads] > 0
     return np.where(sliced, steps_w < room_w, resume_w <= inventory.site.ramp_mw_per_s * 1e6)
@@ -294,17 +294,17 @@ def _within_ramp(snapshot: SiteSnapshot, steps_w: Floats, room_w: float) -> Mask
 
 def _lone(snapshot: SiteSnapshot, steps_w: Floats) -> Mask:
     """A large job with no other to fill the gaps between its slices. They could meet no target."""
-    sliced = snapshot.allocations.duty[snapshot.gangs.heads] > 0
+    sliced = snapshot.allocations.duty[snapshot.units.heads] > 0
     return sliced & (sliced.sum() == 1) & (steps_w > TARGET_SLACK * snapshot.top_w.sum())
 
 
 def _readable(snapshot: SiteSnapshot) -> Mask:
     """The jobs that draw enough for their meters to show a stop."""
     draws, noise = snapshot.likely, snapshot.ratings.meter_noise
-    return snapshot.gangs.tally(draws.low_w - draws.rest_w <= LEAST_SPAN * noise * draws.low_w) == 0
+    return snapshot.units.tally(draws.low_w - draws.rest_w <= LEAST_SPAN * noise * draws.low_w) == 0
 
 
 def _at_work(snapshot: SiteSnapshot) -> Mask:
     """The jobs whose readings would show a stop and nothing else."""
     fit = snapshot.controlled & snapshot.unhindered & snapshot.staying
-    return snapshot.gangs.tally(~(fit & (snapshot.phase == Phase.RUNNING))) == 0
+    return snapshot.units.tally(~(fit & (snapshot.phase == Phase.RUNNING))) == 0

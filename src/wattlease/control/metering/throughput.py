@@ -47,37 +47,37 @@ class Throughput:
         """Jobs that have run and are waiting to run again."""
 
     def measure(self, snapshot: SiteSnapshot) -> JobProgress:
-        allocations, inventory, gangs = (
+        allocations, inventory, units = (
             self.allocations,
             self.inventory,
-            snapshot.gangs,
+            snapshot.units,
         )
-        numbers = allocations.number[gangs.heads]
-        values = np.where(numbers > 0, allocations.weight[gangs.heads], 1.0) * gangs.size
+        numbers = allocations.number[units.heads]
+        values = np.where(numbers > 0, allocations.weight[units.heads], 1.0) * units.size
         values[self._not_at_work(snapshot, numbers)] = 0
         away = self._waiting(numbers)
         last_on = [inventory.site.index_of.get(job.servers[0], 0) for job in away]
         speeds = charged = self.speeds(snapshot)
         if (snapshot.phase == Phase.SAVING).any():
-            leaving = allocations.leaving[gangs.heads]
+            leaving = allocations.leaving[units.heads]
             charged = np.where(leaving, speeds, self.speeds(snapshot, saves_stall=False))
         return JobProgress(
             np.append(numbers, np.array([job.number for job in away], int)),
-            inventory.hall[np.append(gangs.heads, np.array(last_on, int))],
+            inventory.hall[np.append(units.heads, np.array(last_on, int))],
             np.append(values, [job.spec.weight * job.spec.servers for job in away]),
             *(np.append(each, np.zeros(len(away))) for each in (charged, speeds)),
         )
 
     def speeds(self, snapshot: SiteSnapshot, saves_stall: bool = True) -> Floats:
         """Each placed job's speed, which is its slowest server's."""
-        gangs = snapshot.gangs
-        speeds = np.ones(gangs.count + 1)
+        units = snapshot.units
+        speeds = np.ones(units.count + 1)
         slowed, server_speeds = self._server_speeds(snapshot, saves_stall)
-        np.minimum.at(speeds, gangs.row[slowed], server_speeds)
+        np.minimum.at(speeds, units.row[slowed], server_speeds)
         if (slicing := snapshot.draws.sliced & ~snapshot.running).any():
-            duty = snapshot.draws.duty[gangs.heads]
-            speeds[:-1] *= np.where(gangs.tally(slicing) > 0, duty, 1)
-        return self.allocations.ties(gangs).least(speeds[:-1])
+            duty = snapshot.draws.duty[units.heads]
+            speeds[:-1] *= np.where(units.tally(slicing) > 0, duty, 1)
+        return self.allocations.ties(units).least(speeds[:-1])
 
     def _server_speeds(self, snapshot: SiteSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""
@@ -114,9 +114,9 @@ class Throughput:
 
     def _not_at_work(self, snapshot: SiteSnapshot, numbers: Ints) -> Mask:
         """The placed jobs that have finished, or have yet to run for the first time."""
-        gangs, jobs, phase = snapshot.gangs, self.ledger.state.jobs, snapshot.phase
-        idle = gangs.tally(phase == Phase.DONE) > 0
-        absent = gangs.tally((phase < Phase.RUNNING) & ~snapshot.running) > 0
+        units, jobs, phase = snapshot.units, self.ledger.state.jobs, snapshot.phase
+        idle = units.tally(phase == Phase.DONE) > 0
+        absent = units.tally((phase < Phase.RUNNING) & ~snapshot.running) > 0
         for row in np.flatnonzero(absent & (numbers > 0)).tolist():
             if job := jobs.get(int(numbers[row])):
                 idle[row] |= not _has_work(job)

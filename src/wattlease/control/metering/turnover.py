@@ -242,4 +242,4 @@ def _unrestrained(snapshot: SiteSnapshot) -> Mask:
     free &= snapshot.running & snapshot.run & (snapshot.phase == Phase.RUNNING)
     cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
     free &= cap_w >= np.floor(snapshot.draws.high_w)
-    return snapshot.gangs.servers(snapshot.gangs.tally(~free) == 0)
+    return snapshot.units.servers(snapshot.units.tally(~free) == 0)

@@ -85,7 +85,7 @@ class Arrivals:
 
     def placing_in(self, snapshot: SiteSnapshot) -> list[Arrival]:
         """Our own placements that it does not yet show."""
-        head = snapshot.gangs.head
+        head = snapshot.units.head
         return [each for each in self._placing.values() if head[each.servers[0]] < 0]
 
     def let_in(
@@ -126,7 +126,7 @@ class Arrivals:
 
 def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) -> list[Arrival]:
     """They may land anywhere: inside the scope, and if they share, beside the largest gangs."""
-    inventory, gangs, allocations = snapshot.inventory, snapshot.gangs, snapshot.allocations
+    inventory, units, allocations = snapshot.inventory, snapshot.units, snapshot.allocations
     unused, arrivals = inventory.within(scope).copy(), []
     for request in requests:
         kind = inventory.site.workload_named[request.workload].server_type
@@ -139,12 +139,12 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
         free_ones = np.append(np.flatnonzero(free & fits), np.flatnonzero(free & ~fits))
         places = [free_ones[: request.servers]]
         if request.shares:
-            hosts = np.flatnonzero((fits & allocations.pausable)[gangs.heads])
-            sizes = allocations.ties(gangs).total(gangs.size)
+            hosts = np.flatnonzero((fits & allocations.pausable)[units.heads])
+            sizes = allocations.ties(units).total(units.size)
             hosts = hosts[np.argsort(-sizes[hosts], kind="stable")[: request.servers]]
-            places.append(gangs.heads[hosts])
+            places.append(units.heads[hosts])
             # On a full site it takes busy servers, and outlasts the jobs that were to end there.
-            fits[gangs.heads[hosts]] = False
+            fits[units.heads[hosts]] = False
             busy = np.flatnonzero(fits & snapshot.has_job)
             soonest = busy[np.argsort(snapshot.ends_at[busy], kind="stable")]
             places.append(soonest[: request.servers - int(fits[places[0]].sum())])

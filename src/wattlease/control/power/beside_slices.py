@@ -30,7 +30,7 @@ def _unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float
     if not (unknown.any() and (unknown := unknown & ~rippling(draws)).any()):
         return 0.0
     rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
-    return rated.pulses(snapshot.gangs, snapshot.loosest_cap_w, unknown).ripple_w()
+    return rated.pulses(snapshot.units, snapshot.loosest_cap_w, unknown).ripple_w()
 
 
 def possible_ripples_w(snapshot: SiteSnapshot, run: Mask, ripple_w: Floats) -> Floats:
@@ -49,7 +49,7 @@ def blur_w(snapshot: SiteSnapshot) -> float:
     pulses, error_s = snapshot.pulses, snapshot.ratings.clock_error_s
     edge_s = np.maximum(pulses.edge_s, error_s + 1e-9)
     # Each of a rise's two ends can lie on either edge of each server's pulse.
-    squares = (pulses.height_w * error_s / edge_s) ** 2 / 3 / snapshot.gangs.size
+    squares = (pulses.height_w * error_s / edge_s) ** 2 / 3 / snapshot.units.size
     return BLUR_SIGMAS * float(np.sqrt((squares * 4 * edge_s / PERIOD_S).sum()))
 
 
@@ -61,7 +61,7 @@ def _with_unheard_w(ripple_w: Floats, snapshot: SiteSnapshot) -> Floats:
     unheard = snapshot.envelope.standing.doubted & snapshot.silent & snapshot.draws.sliced
     if not (ripple_w.any() and unheard.any()):
         return ripple_w
-    pulses = snapshot.draws.pulses(snapshot.gangs, snapshot.inventory.min_cap_w, unheard)
+    pulses = snapshot.draws.pulses(snapshot.units, snapshot.inventory.min_cap_w, unheard)
     wider_w = ripple_w + pulses.ripple_w()
     outgrown = np.ptp(wider_w) > max(float(np.ptp(ripple_w)), snapshot.slices_room_w)
     return wider_w if outgrown else ripple_w
@@ -75,18 +75,18 @@ def crowding(
     A launch or a resume frees one that the lowest cap does not hold down, unless it comes `first`.
     While one that does is sliced, only releases go: other slices may have to end before its can.
     """
-    draws, gangs, site, at = snapshot.draws, snapshot.gangs, snapshot.inventory.site, raises.servers
+    draws, units, site, at = snapshot.draws, snapshot.units, snapshot.inventory.site, raises.servers
     if not (len(at) and (draws.sliced & ~run & snapshot.responsive).any()):
         return np.zeros(len(at), bool)
     widest_w = site.ramp_mw_per_s * 1e6 - most_w(site)
-    wide = gangs.servers(gangs.sum(draws.high_w - draws.low_w) > widest_w)
+    wide = units.servers(units.sum(draws.high_w - draws.low_w) > widest_w)
     crowds: Mask = wide[at] & snapshot.run[at] & (raises.cap_w > draws.low_w[at])
     if (first & draws.sliced & ~snapshot.run)[at].any():
         crowds |= snapshot.run[at]
     if np.ptp(ripple_w) > snapshot.slices_room_w:
-        steps_w = gangs.sum(2 * draws.swing_w(snapshot.cap_w, snapshot.has_job))
-        still = gangs.tally(snapshot.run | draws.sliced | first) == 0
-        crowds |= gangs.servers(still & (steps_w > widest_w))[at]
+        steps_w = units.sum(2 * draws.swing_w(snapshot.cap_w, snapshot.has_job))
+        still = units.tally(snapshot.run | draws.sliced | first) == 0
+        crowds |= units.servers(still & (steps_w > widest_w))[at]
     return crowds
 
 
@@ -100,7 +100,7 @@ def is_well_timed(one: Raises, snapshot: SiteSnapshot, ripples_w: Floats, needed
         return True
     resumed = np.zeros(snapshot.inventory.count, bool)
     resumed[one.servers] = ~snapshot.run[one.servers]
-    ended_w = snapshot.draws.pulses(snapshot.gangs, snapshot.cap_w, resumed).ripple_w()
+    ended_w = snapshot.draws.pulses(snapshot.units, snapshot.cap_w, resumed).ripple_w()
     ended_w += _unmeasured_ripple_w(snapshot, resumed)
     added_w = float(one.quick_w[0] + one.slow_w[0]) - ended_w
     rises_w = np.max([_steepest_w(x, x + added_w, snapshot) for x in ripples_w], axis=0)
@@ -123,7 +123,7 @@ def never_well_timed(
     room_w = _room_w(snapshot) - _best_w(rises_w)
     too_large = np.zeros(snapshot.inventory.count, bool)
     too_large[at] = waits & (raises.quick_w > room_w)
-    return snapshot.gangs.servers(snapshot.gangs.tally(too_large) > 0)[at] & waits
+    return snapshot.units.servers(snapshot.units.tally(too_large) > 0)[at] & waits
 
 
 def _unconfirmed_ripple_w(snapshot: SiteSnapshot) -> Floats | float:
@@ -132,12 +132,12 @@ def _unconfirmed_ripple_w(snapshot: SiteSnapshot) -> Floats | float:
     unsure = snapshot.silent & snapshot.top_run & told & snapshot.allocations.pausable
     if not unsure.any():
         return 0.0
-    return snapshot.draws.pulses(snapshot.gangs, snapshot.inventory.min_cap_w, unsure).ripple_w()
+    return snapshot.draws.pulses(snapshot.units, snapshot.inventory.min_cap_w, unsure).ripple_w()
 
 
 def _room_w(snapshot: SiteSnapshot) -> float:
     steps_w, stray_w = (
-        snapshot.gangs.sum(snapshot.step_w),
+        snapshot.units.sum(snapshot.step_w),
         snapshot.envelope.server_table.stray_step_w,
     )
     usable_w = USABLE * snapshot.inventory.site.ramp_mw_per_s * 1e6

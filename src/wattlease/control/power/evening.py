@@ -12,18 +12,18 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 
 def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan, planner: Planner) -> None:
     """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
-    draws, gangs = snapshot.draws, snapshot.gangs
+    draws, units = snapshot.draws, snapshot.units
     if not (snapshot.run & ~shed.run & draws.sliced).any():
         return
     allowed_w = tolerated_w(snapshot.inventory.site, snapshot.slices_room_w)
     allowed_w = max(allowed_w, float(np.ptp(snapshot.pulses.ripple_w())))
     if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
         return
-    pulses = draws.pulses(gangs, snapshot.top_cap_w, shed.run & snapshot.controlled)
+    pulses = draws.pulses(units, snapshot.top_cap_w, shed.run & snapshot.controlled)
     cost = np.exp(planner.pause_price) * np.where(plan.paused, SETTLED, 1)
     cost[plan.hall_price[snapshot.job_hall] == 0] = NEVER
-    added = flips(pulses, np.zeros(gangs.count, bool), ripple_w, cost, allowed_w)
-    shed.run &= ~(more := gangs.servers(added))
+    added = flips(pulses, np.zeros(units.count, bool), ripple_w, cost, allowed_w)
+    shed.run &= ~(more := units.servers(added))
     np.copyto(shed.cap_w, snapshot.inventory.min_cap_w, where=more)
 
 
@@ -31,12 +31,12 @@ def hold_back(snapshot: SiteSnapshot, shed: Shed, wanted: list[Levels]) -> None:
     """Only cap the jobs whose slices nothing can even out, unless a promise needs them."""
     if not (new := snapshot.run & ~shed.run & snapshot.draws.sliced).any():
         return
-    pulses = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, new & snapshot.controlled)
+    pulses = snapshot.draws.pulses(snapshot.units, shed.cap_w, new & snapshot.controlled)
     sliced = ~np.where(snapshot.silent, snapshot.top_run, shed.run)
-    ripple_w = snapshot.draws.pulses(snapshot.gangs, shed.cap_w, sliced).ripple_w()
+    ripple_w = snapshot.draws.pulses(snapshot.units, shed.cap_w, sliced).ripple_w()
     uneven = too_uneven(pulses, ripple_w, snapshot.inventory.site, snapshot.slices_room_w)
     if uneven.any():
         run, excesses_w = shed.run, [max(shed.excess_w(each), 0.0) for each in wanted]
-        shed.run = run | (new & snapshot.gangs.servers(uneven))
+        shed.run = run | (new & snapshot.units.servers(uneven))
         if any(shed.excess_w(x) > most_w for x, most_w in zip(wanted, excesses_w, strict=True)):
             shed.run = run

@@ -11,9 +11,9 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest_sum
 from wattlease.control.power.balance import tolerated_w
-from wattlease.control.servers.allocations import Gangs
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.units import Units
 from wattlease.model.slices import PERIOD_S
 
 MOST_WEIGHED, MOST_TRIED = 1200, 700
@@ -65,23 +65,23 @@ def shifts(
     return rows, slots
 
 
-def unfillable(pulses: Pulses, gangs: Gangs, snapshot: SiteSnapshot, room_w: float) -> Mask:
+def unfillable(pulses: Pulses, units: Units, snapshot: SiteSnapshot, room_w: float) -> Mask:
     """The gangs to leave unsliced, so that lone jobs could fill the gap of the worst cut.
 
     That cut spends the fault budget on servers whose slices all fall together. Gangs are kept in
     the order of their arrival, since any first part of that order is nearly as even as the whole.
     """
     site, cut_off = snapshot.inventory.site, snapshot.inventory.silent_budget
-    left_out, lone = np.zeros(gangs.count, bool), gangs.size == 1
+    left_out, lone = np.zeros(units.count, bool), units.size == 1
     rows = np.flatnonzero(~lone & (pulses.height_w > 0))
     if not (cut_off and len(rows)):
         return left_out
     lone_w = float(pulses.height_w[lone].sum())
     deepest_w = lone_w + room_w - tolerated_w(site, room_w)
-    if largest_sum(gangs.spread(pulses.height_w / gangs.size), cut_off) <= deepest_w:
+    if largest_sum(units.spread(pulses.height_w / units.size), cut_off) <= deepest_w:
         return left_out
     # No gap is deeper than all the slices that run at one moment.
-    number = snapshot.allocations.number[gangs.heads[rows]]
+    number = snapshot.allocations.number[units.heads[rows]]
     rows = rows[np.lexsort((number, number == 0))]
     mean_w = pulses.height_w * pulses.length_s / PERIOD_S
     left_out[rows[fitting(mean_w[rows], deepest_w - float(mean_w[lone].sum())) :]] = True
@@ -93,14 +93,14 @@ def unsliceable(snapshot: SiteSnapshot, limited: Mask | None = None) -> Mask:
 
     Only the jobs that are `limited`, by default all, are sliced, and so could fill a gap.
     """
-    draws, gangs, room_w = snapshot.draws, snapshot.gangs, snapshot.slices_room_w
+    draws, units, room_w = snapshot.draws, snapshot.units, snapshot.slices_room_w
     if not draws.sliced.any():
-        return np.zeros(gangs.count, bool)
-    pulses = draws.pulses(gangs, snapshot.inventory.min_cap_w, draws.sliced)
+        return np.zeros(units.count, bool)
+    pulses = draws.pulses(units, snapshot.inventory.min_cap_w, draws.sliced)
     left_out = (pulses.height_w > room_w) | (pulses.height_w == 0)
-    counted = ~left_out & snapshot.allocations.pausable[gangs.heads]
+    counted = ~left_out & snapshot.allocations.pausable[units.heads]
     counted &= True if limited is None else limited
     pulses = replace(pulses, height_w=pulses.height_w * counted)
-    return (gangs.tally(draws.sliced) > 0) & (
-        left_out | unfillable(pulses, gangs, snapshot, room_w)
+    return (units.tally(draws.sliced) > 0) & (
+        left_out | unfillable(pulses, units, snapshot, room_w)
     )

@@ -13,17 +13,17 @@ def unlaunched(snapshot: SiteSnapshot) -> Mask:
 
 def half_launched(snapshot: SiteSnapshot) -> Mask:
     """Every server of the gangs that have some ranks launched, and others ready to be."""
-    gangs, waits = snapshot.gangs, unlaunched(snapshot)
+    units, waits = snapshot.units, unlaunched(snapshot)
     if not waits.any():
         return waits
     launched = snapshot.current & (snapshot.phase >= Phase.READY) & ~waits
-    return gangs.servers((gangs.tally(waits) > 0) & (gangs.tally(launched) > 0))
+    return units.servers((units.tally(waits) > 0) & (units.tally(launched) > 0))
 
 
 def in_one_go(snapshot: SiteSnapshot, servers: Ints) -> Ints:
     """For each of these raises, in their order: the last one that must have room with it."""
-    places, row = np.arange(len(servers)), snapshot.gangs.row[servers]
+    places, row = np.arange(len(servers)), snapshot.units.row[servers]
     begins = (unlaunched(snapshot) & ~half_launched(snapshot))[servers]
-    last = np.zeros(snapshot.gangs.count + 1, int)
+    last = np.zeros(snapshot.units.count + 1, int)
     last[row[begins]] = places[begins]
     return np.where(begins, last[row], places)

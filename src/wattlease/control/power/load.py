@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
-from wattlease.control.servers.allocations import Gangs
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.stops import StopCurve
 from wattlease.control.servers.traits import Traits, traits_of
+from wattlease.control.units import Units
 from wattlease.model.jobs import JobSpec
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.timing import LeaseTime
@@ -40,7 +40,7 @@ class Arrival(NamedTuple):
 class Load:
     """One element a server."""
 
-    gangs: Gangs
+    units: Units
     draws: Draws
     busy: Mask
     sleepable: Mask
@@ -71,7 +71,7 @@ class Load:
         traits["checkpoint_gb"] = allocations.checkpoint_gb * ~allocations.stopping
         traits["save_s"] = allocations.save_s * ~allocations.stopping
         return cls(
-            gangs=snapshot.gangs,
+            units=snapshot.units,
             draws=replace(snapshot.draws, rest_w=rest_w, empty=np.zeros(inventory.count, bool)),
             busy=snapshot.has_job | snapshot.running,
             sleepable=snapshot.switchable,
@@ -107,7 +107,7 @@ class Load:
 
     def without(self, gone: Mask) -> "Load":
         """With the jobs ended all of whose servers are among these."""
-        gone = self.gangs.servers(self.gangs.tally(gone) == self.gangs.size)
+        gone = self.units.servers(self.units.tally(gone) == self.units.size)
         return replace(
             self,
             draws=replace(self.draws, blind=self.draws.blind & ~gone),
@@ -143,7 +143,7 @@ class Load:
         at: Ints = np.array(servers)
         heads, ends_at_s, phases_s, native, low_w, high_w, *traits = np.array(rows).T
         new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
-        head, draws = self.gangs.head.copy(), self.draws
+        head, draws = self.units.head.copy(), self.draws
         curve = np.array(draws.stop)
         curve[:, at] = np.transpose(stops)
         draws = replace(
@@ -172,7 +172,7 @@ class Load:
         tied |= snapshot.allocations.whole_jobs(at[shared])
         for name in ("pausable", "movable", "parkable"):
             new[name][tied] = False
-        return Load(Gangs(head), draws, **new)
+        return Load(Units(head), draws, **new)
 
     def crowded(self, snapshot: SiteSnapshot) -> "Load":
         """The worst that another scheduler could do unasked: unknown jobs on every server."""

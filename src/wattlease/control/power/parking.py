@@ -45,7 +45,7 @@ def _resumes_s(load: Load, by_server_s: Floats, rows: Ints) -> Floats:
     Where most slices are tall, they end one job a turn, in whatever order keeps the rest even. So
     a sliced job may have to wait for all of them, in any hall.
     """
-    each_s, sliced = load.gangs.sum(by_server_s), load.draws.sliced[load.gangs.heads]
+    each_s, sliced = load.units.sum(by_server_s), load.draws.sliced[load.units.heads]
     tall = sliced & (each_s > TALL_S)
     if each_s[tall].sum() <= each_s[sliced & ~tall].sum():
         return _totals(each_s[rows])
@@ -68,25 +68,25 @@ class Parking:
         ripple: RippleCover | None,
     ) -> None:
         """`other_w` is the floor with nothing parked, less its cover for cuts and for ripple."""
-        inventory, gangs, heads = snapshot.inventory, load.gangs, load.gangs.heads
-        self._gangs, self._silent, self._budget = gangs, snapshot.silent, inventory.silent_budget
+        inventory, units, heads = snapshot.inventory, load.units, load.units.heads
+        self._gangs, self._silent, self._budget = units, snapshot.silent, inventory.silent_budget
         sleepable = load.sleepable & inside
         freed_w = np.maximum(reached_w - inventory.off_w, 0) * sleepable
         emptied_w = freed_w * ~load.busy
         self._lost_w = np.maximum(cut_w - reached_w + emptied_w, 0) * inside
         # One silent server keeps a gang that is told to stop on all its servers.
         self._lost_w[heads] += (
-            gangs.sum(emptied_w * load.lingering) - (emptied_w * load.lingering)[heads]
+            units.sum(emptied_w * load.lingering) - (emptied_w * load.lingering)[heads]
         )
-        self._gain_w = gangs.sum(freed_w * load.busy)
+        self._gain_w = units.sum(freed_w * load.busy)
         # One silent server keeps its whole gang from parking, so a gang's gain is mostly not firm.
         self._spoiled_w = self._gain_w - (freed_w * load.busy)[heads]
         self._parked_lost_w = self._lost_w + freed_w * load.busy
-        able = load.parkable[heads] & (self._gain_w > 0) & (gangs.tally(load.draws.blind) == 0)
+        able = load.parkable[heads] & (self._gain_w > 0) & (units.tally(load.draws.blind) == 0)
         able &= rates.storage_gb_per_s > 0
 
         storage_s, delay_s = self._times_s(snapshot, load, rates)
-        usual_w = self._threshold_w(self._parked_lost_w * gangs.servers(able))
+        usual_w = self._threshold_w(self._parked_lost_w * units.servers(able))
         firm_w = self._gain_w - self._added_cover_w(usual_w)
         rows = np.flatnonzero(able)
         keys = (
@@ -106,7 +106,7 @@ class Parking:
         boots_w = np.append(boot_w[off].max(initial=0), boot_w[self.heads])
         levels_w += np.maximum(self._cover_w(rows, able, usual_w), np.maximum.accumulate(boots_w))
         if ripple:
-            levels_w += ripple.after_parking_w(rows, levels_w, gangs.size[rows], self._budget)
+            levels_w += ripple.after_parking_w(rows, levels_w, units.size[rows], self._budget)
         self.power_w = np.minimum.accumulate(levels_w)
         self._rising_w = -self.power_w
         # Jobs that cannot save, or are past the stores' sure room, are tried but back no promise.
@@ -114,7 +114,7 @@ class Parking:
         with_room = fitting(sizes_gb[self.heads], rates.room_gb)
         sure = min(with_room, int((~load.saves_fail[self.heads]).sum()))
         self.power_w[sure:] = self.power_w[sure]
-        rise_s = gangs.sum(inventory.checkpoint_w) / rates.ramp_w_per_s
+        rise_s = units.sum(inventory.checkpoint_w) / rates.ramp_w_per_s
         self.work_s = _totals((storage_s + rise_s)[rows])
         self.work_s[1:] += np.maximum.accumulate(delay_s[rows])
         resume_s = (inventory.min_cap_w - inventory.idle_w) / rates.ramp_w_per_s
@@ -129,13 +129,13 @@ class Parking:
     @staticmethod
     def _times_s(snapshot: SiteSnapshot, load: Load, rates: Rates) -> tuple[Floats, Floats]:
         """For each job: its time at the storage, which adds up, and its own delay, which not."""
-        heads, stores = load.gangs.heads, max(len(snapshot.inventory.site.stores), 1)
+        heads, stores = load.units.heads, max(len(snapshot.inventory.site.stores), 1)
         save_s = load.save_s[heads]
         # A failover makes every job under way begin again. For prompt jobs that is only a few.
         tries = np.where((save_s > PROMPT_S) & ~load.leaving[heads], 2, 1)
         bytes_s = load.checkpoint_gb[heads] / max(rates.storage_gb_per_s, 1e-9)
         # One shard goes to two stores, however many there are.
-        alone_s = bytes_s * (np.maximum(stores / (2 * load.gangs.size), 1) - 1)
+        alone_s = bytes_s * (np.maximum(stores / (2 * load.units.size), 1) - 1)
         return tries * (bytes_s + (TURN_S + save_s) / MOST_LEAVING), tries * (save_s + alone_s)
 
     def _threshold_w(self, lost_w: Floats) -> float:
@@ -162,8 +162,8 @@ class Parking:
         For any threshold t, the m largest losses add up to at most m t plus every loss's excess
         over t. That adds up job by job, so one pass gives the cover for every number of jobs.
         """
-        gangs, silent = self._gangs, self._silent
-        all_parked_w = np.where(gangs.servers(able), self._with_spoiled_w(), self._lost_w)
+        units, silent = self._gangs, self._silent
+        all_parked_w = np.where(units.servers(able), self._with_spoiled_w(), self._lost_w)
         bounds_w = [
             self._budget * threshold_w
             + float(np.maximum(self._lost_w - threshold_w, 0).sum(dtype=float))
@@ -171,5 +171,5 @@ class Parking:
             for threshold_w in {usual_w, *map(self._threshold_w, (self._lost_w, all_parked_w))}
         ]
         known_w = float(self._lost_w[silent].sum(dtype=float))
-        blocked_w = self._gain_w * (gangs.tally(silent) > 0)
+        blocked_w = self._gain_w * (units.tally(silent) > 0)
         return np.maximum(np.min(bounds_w, axis=0), known_w + _totals(blocked_w[rows]))

@@ -62,8 +62,8 @@ class Planner:
         spared: Mask | None = None,
         limited: Mask | None = None,
     ) -> None:
-        inventory, allocations, gangs = snapshot.inventory, snapshot.allocations, snapshot.gangs
-        heads, draws = gangs.heads, snapshot.draws
+        inventory, allocations, units = snapshot.inventory, snapshot.allocations, snapshot.units
+        heads, draws = units.heads, snapshot.draws
         self._snapshot = snapshot
         self._halls = inventory.halls
         self._hall = snapshot.job_hall
@@ -72,28 +72,28 @@ class Planner:
         self._low_w, self._high_w = draws.low_w[heads], draws.high_w[heads]
         self._span_w = snapshot.job_want_w - self._idle_w
         self._slowdown = snapshot.profiles.slowdown[allocations.workload[heads]]
-        ties, own_value = allocations.ties(gangs), allocations.weight[heads] * gangs.size
+        ties, own_value = allocations.ties(units), allocations.weight[heads] * units.size
         stake_w = (
-            self._span_w * gangs.size * np.where(True if limited is None else limited, 1, 1e-6)
+            self._span_w * units.size * np.where(True if limited is None else limited, 1, 1e-6)
         )
         self.value = ties.total(own_value) * stake_w / ties.total(stake_w)
         self._least = self._share_at(snapshot.least_cap_w[heads])
         # A gang runs at its slowest server's speed, so what a silent one loses, all may give up.
         lapsing = snapshot.silent & (snapshot.lapse_at < at + 2 * inventory.site.timing.renew_s)
         self._most = np.where(
-            gangs.tally(lapsing) > 0, self._share_at(inventory.safe_cap_w[heads]), 1.0
+            units.tally(lapsing) > 0, self._share_at(inventory.safe_cap_w[heads]), 1.0
         )
-        stalled = gangs.tally(snapshot.silent & ~snapshot.top_run) > 0
-        controlled = gangs.size - gangs.tally(snapshot.has_job & ~snapshot.controlled)
-        stuck = gangs.tally(snapshot.controlled & draws.capless)
+        stalled = units.tally(snapshot.silent & ~snapshot.top_run) > 0
+        controlled = units.size - units.tally(snapshot.has_job & ~snapshot.controlled)
+        stuck = units.tally(snapshot.controlled & draws.capless)
         if gone is not None:
             controlled[gone] = stuck[gone] = 0
         self._cappable_w = (controlled - stuck) * self._span_w
         self._stuck_w = stuck * self._span_w
         self._counted = (
-            snapshot.controlled if gone is None else snapshot.controlled & ~gangs.servers(gone)
+            snapshot.controlled if gone is None else snapshot.controlled & ~units.servers(gone)
         )
-        self._stopped_w = gangs.sum(
+        self._stopped_w = units.sum(
             (draws.stopped_w(inventory.min_cap_w) - draws.rest_w) * self._counted
         )
         self._stopped_speed = self._slice_share() * self._least**self._slowdown
@@ -109,7 +109,7 @@ class Planner:
             self.value * (share**self._slowdown - self._stopped_speed) / self._paused_off_w(share)
             for share in (self._least, self._most)
         ]
-        self._was_paused = gangs.tally(snapshot.controlled & ~snapshot.run) > 0
+        self._was_paused = units.tally(snapshot.controlled & ~snapshot.run) > 0
         tie_break = (heads * 0.6180339887 % 1) * 0.01
         self.pause_price = np.log(np.maximum(*worth).clip(1e-30)) + tie_break
         self.pause_price -= STICKINESS * self._was_paused
@@ -125,7 +125,7 @@ class Planner:
     def _slice_share(self) -> Floats:
         """The share of the time in which a paused job makes progress."""
         snapshot = self._snapshot
-        duty, heads = snapshot.draws.duty, snapshot.gangs.heads
+        duty, heads = snapshot.draws.duty, snapshot.units.heads
         net_s = snapshot.draws.stop.overrun_s[heads] - snapshot.ratings.resume_cost_s
         return np.clip(duty[heads] + net_s / PERIOD_S, 0, 0.99) * (duty[heads] > 0)
 
@@ -196,9 +196,9 @@ class Planner:
     def _slices(self) -> tuple[Pulses, Pulses]:
         """Each job's pulse if it is sliced, and that of its sliced servers that take no orders."""
         snapshot = self._snapshot
-        draws, gangs, cap_w = snapshot.draws, snapshot.gangs, snapshot.inventory.min_cap_w
-        unheard = draws.pulses(gangs, cap_w, snapshot.silent & ~snapshot.top_run)
-        return draws.pulses(gangs, cap_w, self._counted), unheard
+        draws, units, cap_w = snapshot.draws, snapshot.units, snapshot.inventory.min_cap_w
+        unheard = draws.pulses(units, cap_w, snapshot.silent & ~snapshot.top_run)
+        return draws.pulses(units, cap_w, self._counted), unheard
 
     @cached_property
     def _highest(self) -> float:

@@ -51,18 +51,18 @@ def wanted_raises(
 
     Paused servers among `first` go before all others.
     """
-    inventory, gangs, draws = snapshot.inventory, snapshot.gangs, snapshot.draws
-    goal_w = gangs.spread(plan.cap_w)
+    inventory, units, draws = snapshot.inventory, snapshot.units, snapshot.draws
+    goal_w = units.spread(plan.cap_w)
     below = ~snapshot.run | (goal_w > snapshot.cap_w + 1)
     below &= snapshot.responsive & snapshot.current & (snapshot.flags & leases.LEASED != 0)
-    below &= ~gangs.servers(plan.paused) | (unlaunched(snapshot) & half_launched(snapshot))
+    below &= ~units.servers(plan.paused) | (unlaunched(snapshot) & half_launched(snapshot))
     below &= ~snapshot.allocations.stopping & (server_table.rise_cap_w == 0)
     launched = (snapshot.phase >= Phase.READY) & (snapshot.phase <= Phase.HELD)
     below &= launched | (snapshot.allocations.unregistered & (snapshot.phase == Phase.EMPTY))
     # Raising a cap that does not work would only hide that it does not.
     below &= ~(draws.capless & snapshot.run & (plan.hall_price[inventory.hall] > 0))
     # Ranks that wait for another rise with it, and must do so under the caps that they have now.
-    below &= ~(snapshot.run & gangs.servers(gangs.tally(launched & ~snapshot.run) > 0))
+    below &= ~(snapshot.run & units.servers(units.tally(launched & ~snapshot.run) > 0))
     # A job resumed or launched under a cap that is still falling would overshoot its charge.
     settled = snapshot.changed_at + snapshot.ratings.cap_check_s < snapshot.now
     settled &= snapshot.top_cap_w <= snapshot.cap_w + 1
@@ -71,8 +71,8 @@ def wanted_raises(
     waits = (snapshot.phase < Phase.READY) | (
         (snapshot.phase == Phase.READY) & ~settled & ~snapshot.run
     )
-    unready = gangs.tally(~snapshot.current | waits) > 0
-    below &= ~(gangs.servers(unready) & (snapshot.phase == Phase.READY))
+    unready = units.tally(~snapshot.current | waits) > 0
+    below &= ~(units.servers(unready) & (snapshot.phase == Phase.READY))
     at = np.flatnonzero(below)
 
     goal_w, from_w, resumes = goal_w[at], snapshot.cap_w[at], ~snapshot.run[at]
@@ -105,13 +105,13 @@ def wanted_raises(
     # One reading over its cap does not prove that a raise will have no effect.
     slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0)
 
-    row = gangs.row[at]
+    row = units.row[at]
     share = np.maximum((level_w(from_w) - idle_w) / (snapshot.job_want_w[row] - idle_w), 1e-3)
     slowdown = snapshot.profiles.slowdown[snapshot.allocations.workload[at]]
     worth = snapshot.allocations.weight[at] * share ** (slowdown - 1) / (high_w - idle_w)
     worth *= np.where(resumes, 1, slowdown) * np.where(first[at] & resumes, 1e6, 1)
     # A gang gains nothing until all its servers have risen, so they go together.
-    job_worth = np.zeros(gangs.count)
+    job_worth = np.zeros(units.count)
     np.maximum.at(job_worth, row, worth)
     free = plan.hall_price[inventory.hall[at]] == 0
     large = cap_w - from_w > WORTH_AN_ORDER * high_w
@@ -127,12 +127,12 @@ def wanted_raises(
 
 def _with_waiting_ranks(raises: Raises, snapshot: SiteSnapshot, first: Mask) -> Raises:
     """Ranks that were resumed earlier wait for the last one, and may rise only with it."""
-    gangs, at = snapshot.gangs, raises.servers
+    units, at = snapshot.units, raises.servers
     resumes = np.flatnonzero(~snapshot.run[at] & ~first[at])
-    row = gangs.row[at[resumes]]
+    row = units.row[at[resumes]]
     last = np.diff(row, append=-1) != 0
     resumes, row = resumes[last], row[last]
-    raises.quick_w[resumes] *= 1 + gangs.tally(snapshot.run)[row]
+    raises.quick_w[resumes] *= 1 + units.tally(snapshot.run)[row]
     return raises
 
 
@@ -220,7 +220,7 @@ def _released(
     resumed &= ~snapshot.run & snapshot.draws.sliced & snapshot.inventory.within(scope)
     if not resumed.any():
         return None
-    row = snapshot.gangs.row[raises.servers]
+    row = snapshot.units.row[raises.servers]
     first = np.diff(row, prepend=-1) != 0
-    pulses = snapshot.draws.pulses(snapshot.gangs, snapshot.cap_w, resumed)
+    pulses = snapshot.draws.pulses(snapshot.units, snapshot.cap_w, resumed)
     return pulses[row[first]], np.cumsum(first) - 1

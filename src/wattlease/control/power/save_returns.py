@@ -69,12 +69,12 @@ class SaveReturns:
 
     def admit(self, heads: Ints, snapshot: SiteSnapshot, budget_w: float, alone: Mask) -> Ints:
         """Those of these jobs that may begin a save. One that is too large goes only if `alone`."""
-        gangs = snapshot.gangs
-        rises_w = gangs.sum(_rise_w(snapshot))[gangs.row[heads]]
+        units = snapshot.units
+        rises_w = units.sum(_rise_w(snapshot))[units.row[heads]]
         small = rises_w <= SHARE * budget_w
         heads, rises_w = heads[small | alone], rises_w[small | alone]
         count = max(fitting(rises_w, SHARE * budget_w - self.held_w), not self.held_w)
-        admitted = np.isin(gangs.head, heads[:count])
+        admitted = np.isin(units.head, heads[:count])
         # One that is not yet back from its last save does not show what it will come back to.
         seen = admitted & snapshot.verified & (self._token != snapshot.allocations.token)
         seen &= ~_at_work(snapshot.envelope.mean_w, snapshot, slice(None), NEVER)
@@ -85,11 +85,11 @@ class SaveReturns:
 
     def admit_returns(self, held: Mask, snapshot: SiteSnapshot, budget_w: float) -> Mask:
         """Those of these servers, which are whole jobs, for whose return room is now kept."""
-        gangs = snapshot.gangs
-        heads = gangs.heads[(held & ~self._returning)[gangs.heads]]
+        units = snapshot.units
+        heads = units.heads[(held & ~self._returning)[units.heads]]
         if len(heads):
             first = self.admit(heads, snapshot, budget_w, np.ones(len(heads), bool))
-            admitted = np.isin(gangs.head, first)
+            admitted = np.isin(units.head, first)
             self._returning |= admitted
             self._before_w[admitted] = NEVER
         self._holding = held & ~self._returning

@@ -37,24 +37,24 @@ class Shed:
         return snapshot.inventory.total(level_w, scope) + snapshot.offset_w(scope)
 
     def take(self, plan: Plan, jobs: Mask) -> None:
-        gangs = self._snapshot.gangs
-        chosen = gangs.servers(jobs)
-        np.minimum(self.cap_w, gangs.spread(plan.cap_w), out=self.cap_w, where=chosen)
-        self.run &= ~gangs.servers(jobs & plan.paused)
+        units = self._snapshot.units
+        chosen = units.servers(jobs)
+        np.minimum(self.cap_w, units.spread(plan.cap_w), out=self.cap_w, where=chosen)
+        self.run &= ~units.servers(jobs & plan.paused)
 
     def toward(self, plan: Plan, levels: Levels, needed_w: float, urgent: bool) -> None:
         """Move just enough jobs to the plan, those furthest above it first."""
-        snapshot, gangs = self._snapshot, self._snapshot.gangs
-        planned_w = snapshot.draws.level_w(gangs.spread(plan.cap_w), ~gangs.servers(plan.paused))
-        saved_w = gangs.sum(np.maximum(self.level_w() - planned_w, 0) * snapshot.controlled)
+        snapshot, units = self._snapshot, self._snapshot.units
+        planned_w = snapshot.draws.level_w(units.spread(plan.cap_w), ~units.servers(plan.paused))
+        saved_w = units.sum(np.maximum(self.level_w() - planned_w, 0) * snapshot.controlled)
         saved_w *= snapshot.jobs_within(levels.limit.scope)
-        share = saved_w / (gangs.size * snapshot.job_want_w)
+        share = saved_w / (units.size * snapshot.job_want_w)
         if not urgent:
-            restless = gangs.tally(snapshot.controlled & ~snapshot.rested) > 0
+            restless = units.tally(snapshot.controlled & ~snapshot.rested) > 0
             share[restless & (share < WORTH_AN_ORDER)] = 0
         above = np.flatnonzero(share > 0)
         above = above[np.argsort(-share[above], kind="stable")]
-        jobs = np.zeros(gangs.count, bool)
+        jobs = np.zeros(units.count, bool)
         jobs[above[: enough(saved_w[above], needed_w)]] = True
         self.take(plan, jobs)
 
@@ -70,8 +70,8 @@ class Shed:
         snapshot = self._snapshot
         inside = snapshot.inventory.within(levels.limit.scope)
         pausable = snapshot.allocations.pausable & inside
-        pausable &= ~snapshot.gangs.servers(planner.unsliceable)
-        spared = snapshot.gangs.servers(planner.spared)
+        pausable &= ~snapshot.units.servers(planner.unsliceable)
+        spared = snapshot.units.servers(planner.spared)
         descent = self._descent(levels)
         paused_w = self._paused_w(descent)
         least_w = snapshot.draws.level_w(snapshot.least_cap_w, snapshot.top_run)
@@ -107,7 +107,7 @@ class Shed:
         lower: Callable[[Mask], None],
     ) -> bool:
         """Lower the jobs that are worth least a watt. True if that was enough."""
-        snapshot, gangs = self._snapshot, self._snapshot.gangs
+        snapshot, units = self._snapshot, self._snapshot.units
         last_w, eagerness = NEVER, 1.0
         untried = servers & snapshot.controlled
         for _ in range(ROUNDS):
@@ -117,15 +117,15 @@ class Shed:
             # Until more servers are lowered than may fall silent, lowering more gains nothing.
             eagerness = 2 * eagerness if excess_w > 0.7 * last_w else 1.1
             last_w = excess_w
-            saved_w = gangs.sum(np.maximum(reached_w - lowest_w, 0) * untried)
+            saved_w = units.sum(np.maximum(reached_w - lowest_w, 0) * untried)
             useful = np.flatnonzero(saved_w > 1e-3)
             if not len(useful):
                 break
             useful = useful[np.argsort((planner.value[useful] / saved_w[useful]), kind="stable")]
             needed_w = (excess_w + levels.band_w) * eagerness
-            jobs = np.zeros(gangs.count, bool)
+            jobs = np.zeros(units.count, bool)
             jobs[useful[: enough(saved_w[useful], needed_w)]] = True
-            lower(chosen := gangs.servers(jobs))
+            lower(chosen := units.servers(jobs))
             untried &= ~chosen
         return False
 

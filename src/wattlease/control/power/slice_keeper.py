@@ -66,7 +66,7 @@ class SliceKeeper:
             return True
         waiting = slicing & stopping & snapshot.current
         waiting &= self._may_stop != snapshot.allocations.token
-        if not len(rows := np.flatnonzero(snapshot.gangs.tally(waiting))):
+        if not len(rows := np.flatnonzero(snapshot.units.tally(waiting))):
             return False
         ripple_w, site = pulses.ripple_w(), snapshot.inventory.site
         if np.any(snapshot.former_slices_w(WHOLE_SITE)):
@@ -86,8 +86,8 @@ class SliceKeeper:
         return False
 
     def _let_stop(self, snapshot: SiteSnapshot, rows: Ints) -> bool:
-        gangs = snapshot.gangs
-        self._stopping = gangs.servers(np.isin(np.arange(gangs.count), rows))
+        units = snapshot.units
+        self._stopping = units.servers(np.isin(np.arange(units.count), rows))
         self._may_stop[self._stopping] = snapshot.allocations.token[self._stopping]
         self._stopping &= snapshot.responsive
         self._stopped_at = snapshot.now
@@ -102,7 +102,7 @@ class SliceKeeper:
         enough_w: float,
     ) -> bool:
         """Order shifts, if they can bring the ripple of these pulses down to `enough_w`."""
-        server_table, gangs, now = self._server_table, snapshot.gangs, snapshot.now
+        server_table, units, now = self._server_table, snapshot.units, snapshot.now
         if (
             server_table.format < FIRST_FORMAT
             or self._fruitless_at < now < self._fruitless_at + FRUITLESS_S
@@ -117,12 +117,12 @@ class SliceKeeper:
             spare_w[each.limit.scope] = min(spare_w.get(each.limit.scope, NEVER), left_w)
         ceilings = {x: _ceiling(snapshot, pulses, x, room_w) for x, room_w in spare_w.items()}
         aim_w = tolerated_w(snapshot.inventory.site, snapshot.slices_room_w) / 2
-        lone = able[gangs.heads]
+        lone = able[units.heads]
         rows, slots = shifts(pulses, lone, aim_w, enough_w, [*ceilings.values()])
         if len(rows):
             grown_w = spare_w[WHOLE_SITE] - ceilings[WHOLE_SITE].room_w.min()
             self._ramp.charge(min(max(float(grown_w), 0.0), spare_w[WHOLE_SITE]), now)
-            self._order(snapshot, gangs.heads[rows], slots * SLOT_S)
+            self._order(snapshot, units.heads[rows], slots * SLOT_S)
         else:
             self._fruitless_at = now
         return bool(len(rows))

@@ -10,7 +10,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Ints
 from wattlease.control.power.floors import Floor
 from wattlease.control.power.limits import Limit
-from wattlease.control.servers.allocations import Gangs
+from wattlease.control.units import Units
 from wattlease.model.timing import LeaseTime
 
 NEAR_S = 900.0
@@ -34,10 +34,10 @@ class Need:
     """How many jobs of the floor's parking order it takes."""
     horizon_s: float = PARK_HORIZON_S
 
-    def rows(self, gangs: Gangs) -> Ints:
+    def rows(self, units: Units) -> Ints:
         """Its jobs, but for those that are only about to be placed."""
-        rows = gangs.row[self.floor.parking.heads[: self.count]]
-        return rows[rows < gangs.count]
+        rows = units.row[self.floor.parking.heads[: self.count]]
+        return rows[rows < units.count]
 
     def nests_with(self, other: "Need") -> bool:
         """Whether the jobs of one are all among the other's, so that they are parked only once."""

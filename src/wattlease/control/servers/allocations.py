@@ -6,42 +6,17 @@ from functools import cached_property
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask, sum_by
+from wattlease.control.arrays import NEVER, Ints, Mask
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.phases import Phases
 from wattlease.control.servers.stop_profiles import StopProfiles
 from wattlease.control.servers.stops import StopCurve
 from wattlease.control.servers.ties import Ties
 from wattlease.control.servers.traits import LEFT_ALONE, Traits, traits_of
+from wattlease.control.units import Units
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.jobs import REHEARSAL_S, JobSpec
-
-
-class Gangs:
-    """The placed jobs, numbered from 0. One more row, the last, stands for no job."""
-
-    def __init__(self, head: Ints) -> None:
-        self.head = head.copy()
-        self.heads = np.flatnonzero(head == np.arange(len(head)))
-        self.count = len(self.heads)
-        rows = np.full(len(head) + 1, self.count)
-        rows[self.heads] = np.arange(self.count)
-        self.row = rows[head]
-        self.size = self.sum(np.ones(len(head), bool))
-
-    def sum(self, values: Floats | Mask) -> Floats:
-        return sum_by(self.row, values, self.count + 1)[:-1]
-
-    def tally(self, servers: Mask) -> Ints:
-        """How many of each job's servers these are. Quick when they are few."""
-        return np.bincount(self.row[servers], minlength=self.count + 1)[:-1]
-
-    def spread(self, values: Floats, empty: float = 0.0) -> Floats:
-        return np.append(values, empty).astype(np.float32)[self.row]
-
-    def servers(self, jobs: Mask) -> Mask:
-        return np.append(jobs, False)[self.row]
 
 
 class Allocations:
@@ -109,21 +84,21 @@ class Allocations:
         self.servers_changed([*ledger.state.asleep, *ledger.state.service])
 
     @cached_property
-    def gangs(self) -> Gangs:
-        return Gangs(self.head)
+    def units(self) -> Units:
+        return Units(self.head)
 
     @property
     def has_external(self) -> bool:
         return bool(self._parts)
 
-    def ties(self, gangs: Gangs) -> Ties:
-        heads = gangs.heads if self._parts else gangs.heads[:0]
+    def ties(self, units: Units) -> Ties:
+        heads = units.heads if self._parts else units.heads[:0]
         return Ties(np.where(self.number[heads] > 0, self._whole[heads], -1 - heads))
 
     @property
     def alone(self) -> Mask:
         """The servers whose job has no other, in any hall."""
-        alone = self.gangs.servers(self.gangs.size == 1) & (self.number > 0)
+        alone = self.units.servers(self.units.size == 1) & (self.number > 0)
         for parts in (parts for parts in self._parts.values() if len(parts) > 1):
             alone[[self.servers_of[part][0] for part in parts]] = False
         return alone
@@ -135,7 +110,7 @@ class Allocations:
 
     @cached_property
     def stops(self) -> StopProfiles:
-        heads = self.gangs.heads
+        heads = self.units.heads
         state, sliced = self.ledger.state, self.duty[heads] > 0
         stops = StopProfiles(self.inventory.site, state.format, sliced, self._own_stop[:, heads])
         stops.inherit(state, self.number[heads], self.workload[heads], sliced)
@@ -143,7 +118,7 @@ class Allocations:
 
     @cached_property
     def stop_curve(self) -> StopCurve:
-        return StopCurve(*map(self.gangs.spread, self.stops.by_job))
+        return StopCurve(*map(self.units.spread, self.stops.by_job))
 
     def follow_stops(self) -> None:
         if self._stops_version != (self.ledger.stops_version, self.ledger.state.format):

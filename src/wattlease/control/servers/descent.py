@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask
-from wattlease.control.servers.allocations import Gangs
 from wattlease.control.servers.allowances import Risks
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.ripple import Pulses, clipped_slice
 from wattlease.control.servers.stops import StopCurve
+from wattlease.control.units import Units
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
 
@@ -127,21 +127,21 @@ class Draws:
         above_w: Floats = height_w * (rises - falls + 1 - fell - length_s / PERIOD_S)
         return above_w
 
-    def pulses(self, gangs: Gangs, cap_w: Floats, paused: Mask) -> Pulses:
+    def pulses(self, units: Units, cap_w: Floats, paused: Mask) -> Pulses:
         """By job: the slices of these servers under these caps."""
         if self._residue is None:
-            return Pulses(*np.zeros((4, gangs.count)))
+            return Pulses(*np.zeros((4, units.count)))
         # The ripple is highest at the top of a swing.
         swing_w = (self.high_w - self.low_w) / 2 * self.sliced
         residue = self._residue._replace(span_w=self._residue.span_w + swing_w)
         _, height_w, length_s, edge_s = self._slice(residue, cap_w)
         height_w *= paused & self.sliced & ~self.blind & (length_s < PERIOD_S)
-        total_w = gangs.sum(height_w)
+        total_w = units.sum(height_w)
         length_s, edge_s = (
-            gangs.sum(height_w * each_s) / np.maximum(total_w, 1e-9)
+            units.sum(height_w * each_s) / np.maximum(total_w, 1e-9)
             for each_s in (length_s, edge_s)
         )
-        return Pulses(self.phase_s[gangs.heads], length_s, edge_s, total_w)
+        return Pulses(self.phase_s[units.heads], length_s, edge_s, total_w)
 
     @cached_property
     def _residue(self) -> _Residue | None:

@@ -11,7 +11,6 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.servers.allocations import Gangs
 from wattlease.control.servers.allowances import Risks
 from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.descent import Draws, cap_course, pause_course
@@ -19,6 +18,7 @@ from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.occupancy import WARM_SHARE
 from wattlease.control.servers.standing import Standing
 from wattlease.control.servers.state import ServerTable
+from wattlease.control.units import Units
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
@@ -35,7 +35,7 @@ class Outlook(NamedTuple):
 class Envelope:
     inventory: Inventory
     server_table: ServerTable
-    gangs: Gangs
+    units: Units
     draws: Draws
     standing: Standing
     changes: Changes
@@ -164,7 +164,7 @@ class Envelope:
     def _unexplained_w(self) -> Floats:
         """A server that does not run the ledger's job may go on drawing what it was read at."""
         standing, readings = self.standing, self.server_table.readings
-        vacant = (self.gangs.row >= self.gangs.count) & (readings["token"] == 0)
+        vacant = (self.units.row >= self.units.count) & (readings["token"] == 0)
         other = (readings["token"] != 0) & ~standing.current & standing.running
         warm = readings["draw_w"] > self.inventory.idle_w * (1 + WARM_SHARE)
         shown = standing.responsive & warm & (vacant | other)
@@ -174,7 +174,7 @@ class Envelope:
     def _may_copy(self) -> Mask:
         """It reads or writes a checkpoint, or may have been told to."""
         standing, phase = self.standing, self.standing.phase
-        unstarted = (phase == Phase.EMPTY) & (self.gangs.row < self.gangs.count) & ~standing.running
+        unstarted = (phase == Phase.EMPTY) & (self.units.row < self.units.count) & ~standing.running
         told = unstarted | standing.doubted
         return (told | (phase == Phase.FETCHING) | (phase == Phase.SAVING)) & ~standing.off
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Mask
 from wattlease.control.clock import CalendarClock
-from wattlease.control.servers.allocations import Allocations, Gangs
+from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.envelope import Envelope
@@ -19,6 +19,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.standing import Muster, Standing
 from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.stops import StopCurve
+from wattlease.control.units import Units
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
@@ -61,7 +62,7 @@ class Estimator:
         self.profiles = Profiles(inventory)
         self._muster = self.muster_type(allocations, server_table, self.occupancy)
         self._changes = Changes(inventory)
-        self._learned: tuple[LeaseTime, Gangs, _Wants, _Wants] | None = None
+        self._learned: tuple[LeaseTime, Units, _Wants, _Wants] | None = None
 
     def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> SiteSnapshot:
         self._allocations.follow_stops()
@@ -90,16 +91,16 @@ class Estimator:
 
     def learn(self, snapshot: SiteSnapshot) -> None:
         """Correct the model from the capped jobs that report their own speed."""
-        gangs, draws, cap_w = snapshot.gangs, snapshot.likely, snapshot.envelope.standing.cap_w
-        reported = self._server_table.readings["speed"][gangs.heads]
-        if not ((reported > 0) & (cap_w[gangs.heads] < snapshot.job_want_w)).any():
+        units, draws, cap_w = snapshot.units, snapshot.likely, snapshot.envelope.standing.cap_w
+        reported = self._server_table.readings["speed"][units.heads]
+        if not ((reported > 0) & (cap_w[units.heads] < snapshot.job_want_w)).any():
             return
         steady = snapshot.verified & snapshot.responsive & snapshot.measured & snapshot.running
-        sure = gangs.tally(~steady | (snapshot.phase == Phase.HELD)) == 0
+        sure = units.tally(~steady | (snapshot.phase == Phase.HELD)) == 0
         # A job goes at the pace of the server that gets the least share of what it wants.
         wanted_w = (draws.low_w + draws.high_w) / 2 - draws.rest_w
-        share = np.ones(gangs.count + 1, np.float32)
-        np.minimum.at(share, gangs.row, (draws.running_w(cap_w) - draws.rest_w) / wanted_w)
+        share = np.ones(units.count + 1, np.float32)
+        np.minimum.at(share, units.row, (draws.running_w(cap_w) - draws.rest_w) / wanted_w)
         self.profiles.learn_slowdown(self._allocations, share[:-1], reported, sure)
 
     def _draws(self, standing: Standing, seen: _Wants, most: _Wants) -> Draws:
@@ -136,7 +137,7 @@ class Estimator:
         unsliced = standing.flagged(leases.CLOCK_DOUBT) & standing.running
         if not unsliced.any():
             return stop
-        unsliced &= allocations.gangs.servers(allocations.gangs.size > 1) & (allocations.duty > 0)
+        unsliced &= allocations.units.servers(allocations.units.size > 1) & (allocations.duty > 0)
         return stop._replace(
             lag_s=np.where(unsliced, ENDLESS_S, stop.lag_s),
             overrun_s=np.where(unsliced, PERIOD_S, stop.overrun_s),
@@ -146,13 +147,13 @@ class Estimator:
         """A freeze that has not been measured backs no promise, yet it most likely works."""
         if (known := ~self._allocations.stops.unknown).all():
             return stop
-        return stop._replace(left=stop.left * self._allocations.gangs.servers(known))
+        return stop._replace(left=stop.left * self._allocations.units.servers(known))
 
     def _as_rated(self, draws: Draws) -> Draws:
         """The same goes for unmeasured slices, until a reading shows what they give."""
         if (known := ~self._allocations.stops.unknown).all():
             return draws
-        servers = self._allocations.gangs.servers(known)
+        servers = self._allocations.units.servers(known)
         return replace(draws, stop=StopCurve(*(each * servers for each in draws.stop)))
 
     def _envelope(
@@ -174,7 +175,7 @@ class Estimator:
         return self.envelope_type(
             self._inventory,
             self._server_table,
-            self._allocations.gangs,
+            self._allocations.units,
             draws,
             standing,
             changes,
@@ -229,13 +230,13 @@ class Estimator:
         claimable = server_table.raise_from != 0
         runs = (standing.running & ~standing.pausing) | claimable
         booting, lost = allocations.waking & ~switches.dark, off & ~allocations.asleep
-        draws, heads = envelope.draws, allocations.gangs.heads
+        draws, heads = envelope.draws, allocations.units.heads
         return SiteSnapshot(
             now=now,
             calendar_s=self._clock.seconds(now),
             inventory=self._inventory,
             allocations=allocations,
-            gangs=allocations.gangs,
+            units=allocations.units,
             profiles=self.profiles,
             draws=draws,
             likely=likely,
@@ -269,24 +270,24 @@ class Estimator:
     def _wants(self, measured: Mask, now: LeaseTime) -> tuple[_Wants, _Wants]:
         """As seen, and at most. A job that draws less than declared may only be reading input."""
         allocations = self._allocations
-        gangs, learned = allocations.gangs, self._learned
-        if learned is None or learned[1] is not gangs or now - learned[0] > RELEARN_S:
+        units, learned = allocations.units, self._learned
+        if learned is None or learned[1] is not units or now - learned[0] > RELEARN_S:
             seen_w = self.profiles.want_w(allocations, self._server_table.readings, measured)
-            declared_w = self.profiles.declared_w[allocations.workload[gangs.heads]]
+            declared_w = self.profiles.declared_w[allocations.workload[units.heads]]
             # No cap will hold back a job at full speed if it grows, so it counts at the peak.
-            most_w = np.where(allocations.full_speed[gangs.heads], UNREGISTERED.busy_w, declared_w)
+            most_w = np.where(allocations.full_speed[units.heads], UNREGISTERED.busy_w, declared_w)
             wants = self._swinging(seen_w), self._swinging(np.maximum(seen_w, most_w))
             warm = now - self._server_table.since > RELEARN_S
-            self._learned = learned = now if warm else LONG_AGO, gangs, *wants
+            self._learned = learned = now if warm else LONG_AGO, units, *wants
         return learned[2:]
 
     def _swinging(self, job_want_w: Floats) -> _Wants:
         """What runs on a server with no job in the ledger is unknown, and counts at the peak."""
-        allocations, inventory, gangs = self._allocations, self._inventory, self._allocations.gangs
-        swing = self.profiles.swing[allocations.workload[gangs.heads]]
+        allocations, inventory, units = self._allocations, self._inventory, self._allocations.units
+        swing = self.profiles.swing[allocations.workload[units.heads]]
         low_w, high_w = (
             np.clip(
-                gangs.spread(job_want_w * share, np.inf), inventory.idle_w + 1, inventory.peak_w
+                units.spread(job_want_w * share, np.inf), inventory.idle_w + 1, inventory.peak_w
             )
             for share in (1 - swing, 1 + swing)
         )

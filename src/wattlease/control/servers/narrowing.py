@@ -92,7 +92,7 @@ class Narrowed:
 
     @cached_property
     def _job_swing_w(self) -> Floats:
-        return self._snapshot.gangs.sum(self._envelope.swing_w)
+        return self._snapshot.units.sum(self._envelope.swing_w)
 
     def _noise_w(self) -> tuple[Floats, Floats]:
         """Under the readings' sum, and over it. One can prove a miss, but `kept` takes many."""
@@ -114,7 +114,7 @@ class Narrowed:
         if not len(self._unread):
             return 0.0
         snapshot, inventory, unread = self._snapshot, self._inventory, ~self._read
-        swings_w = snapshot.gangs.sum(self._envelope.swing_w * unread)
+        swings_w = snapshot.units.sum(self._envelope.swing_w * unread)
         risks = self._envelope.high(snapshot.now).risks.among(unread)
         swing_w = swing_margins_w(swings_w, snapshot.job_hall, inventory.halls)
         return swing_w + risks.margins_w(inventory)

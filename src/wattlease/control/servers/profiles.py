@@ -56,13 +56,13 @@ class Profiles:
         Until it has been watched through a whole swing, its phase is unknown: it is then taken to
         be as declared, as far as the readings allow.
         """
-        gangs, kinds = allocations.gangs, len(self.busy_w)
-        workload = allocations.workload[gangs.heads]
+        units, kinds = allocations.units, len(self.busy_w)
+        workload = allocations.workload[units.heads]
         swing, slow = self.swing[workload], self._slow[workload]
         measured, ripe = self._telling(allocations, readings, measured)
-        seen = gangs.sum(measured)
+        seen = units.sum(measured)
         mean_w, peak_w, watched_s = (
-            gangs.sum(readings[name] * measured) / np.maximum(seen, 1)
+            units.sum(readings[name] * measured) / np.maximum(seen, 1)
             for name in ("want_w", "peak_w", "watched_s")
         )
         # An agent's mean follows a slow swing up and down, so only its peak tells anything.
@@ -91,14 +91,14 @@ class Profiles:
 
         One whose raise was ignored, or whose agent has restarted, would pull its gang's mean down.
         """
-        gangs, workload, want_w = allocations.gangs, allocations.workload, readings["want_w"]
+        units, workload, want_w = allocations.units, allocations.workload, readings["want_w"]
         least_w = self.declared_w * (1 - self.swing - PEAK_NOISE)
         pinned = np.abs(want_w / self._inventory.min_cap_w - 1) < PEAK_NOISE
         measured = measured & ~(pinned & (want_w < least_w[workload]))
         whole_s = self.swing_period_s * (self.swing > 0)
         watched = measured & (readings["watched_s"] >= whole_s[workload])
-        ripe = gangs.tally(watched) > 0
-        return watched | (measured & gangs.servers(~ripe)), ripe
+        ripe = units.tally(watched) > 0
+        return watched | (measured & units.servers(~ripe)), ripe
 
     def probes(self, allocations: Allocations, able: Mask, now: LeaseTime) -> Mask:
         """One cheap job of each unmeasured workload, to be capped for a few seconds.
@@ -106,14 +106,14 @@ class Profiles:
         A workload that is declared to suffer much from a cap would never get one, and so the
         declaration would never be corrected.
         """
-        gangs = allocations.gangs
-        probes = np.zeros(gangs.count, bool)
+        units = allocations.units
+        probes = np.zeros(units.count, bool)
         unknown = np.flatnonzero((self._squares == 0) & (now < self._probed_since + PROBE_S))
         if not len(unknown):
             return probes
         value, workload = (
-            allocations.weight[gangs.heads] * gangs.size,
-            allocations.workload[gangs.heads],
+            allocations.weight[units.heads] * units.size,
+            allocations.workload[units.heads],
         )
         able = able & (value < PROBE_VALUE_SHARE * value.sum())
         for kind in unknown:
@@ -129,7 +129,7 @@ class Profiles:
         chosen = np.flatnonzero(usable & (speed > 0.01) & (share > 0.01) & (share < 0.98))
         if not len(chosen):
             return
-        workload = allocations.workload[allocations.gangs.heads[chosen]]
+        workload = allocations.workload[allocations.units.heads[chosen]]
         x, y = np.log(share[chosen]), np.log(speed[chosen])
         self._products = MEMORY * self._products + sum_by(workload, x * y, len(self._declared))
         self._squares = MEMORY * self._squares + sum_by(workload, x * x, len(self._declared))

@@ -6,13 +6,14 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.servers.allocations import Allocations, Gangs
+from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.envelope import Envelope
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.ripple import Pulses
+from wattlease.control.units import Units
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S, SLOT_S
@@ -28,7 +29,7 @@ class SiteSnapshot:
     calendar_s: float
     inventory: Inventory
     allocations: Allocations
-    gangs: Gangs
+    units: Units
     profiles: Profiles
     draws: Draws
     """For bounds: no job wants less than it is declared to."""
@@ -110,7 +111,7 @@ class SiteSnapshot:
 
     @cached_property
     def has_job(self) -> Mask:
-        return self.gangs.row < self.gangs.count
+        return self.units.row < self.units.count
 
     @cached_property
     def staying(self) -> Mask:
@@ -178,7 +179,7 @@ class SiteSnapshot:
     def pulses_under(self, run: Mask) -> Pulses:
         """The same under these orders, which silent servers do not get."""
         paused = ~np.where(self.silent, self.top_run, run)
-        return self.draws.pulses(self.gangs, self._pulse_cap_w, paused)
+        return self.draws.pulses(self.units, self._pulse_cap_w, paused)
 
     def lasting_pulses(self, run: Mask) -> Pulses:
         """The same once every cap has taken hold that is not known to be stuck.
@@ -186,7 +187,7 @@ class SiteSnapshot:
         A pulse that is counted too high hides the gap that it would leave, so neither bounds both.
         """
         draws = replace(self.draws, capless=self.draws.capless & (self.flags & STUCK != 0))
-        return draws.pulses(self.gangs, self.cap_w, ~np.where(self.silent, self.top_run, run))
+        return draws.pulses(self.units, self.cap_w, ~np.where(self.silent, self.top_run, run))
 
     @cached_property
     def _pulse_cap_w(self) -> Floats:
@@ -204,7 +205,7 @@ class SiteSnapshot:
 
     def former_slices_w(self, scope: int) -> Floats | float:
         """By slot: what jobs that have just been shifted may add, in their former slices."""
-        shifts, heads = self.envelope.server_table.shifts, self.gangs.heads
+        shifts, heads = self.envelope.server_table.shifts, self.units.heads
         if (doubled := shifts.doubled(self.now)) is None:
             return 0.0
         start_s = (self.allocations.phase_s + shifts.former_s)[heads]
@@ -218,7 +219,7 @@ class SiteSnapshot:
         settled, ordered = ~self.top_run & ~self.envelope.newly_sliced, ~self.run | self.silent
         if not (self.draws.sliced & (ordered | ~self.top_run) & (settled != ordered)).any():
             return self.ripple_w(scope)
-        pulses = self.draws.pulses(self.gangs, self._pulse_cap_w, settled)
+        pulses = self.draws.pulses(self.units, self._pulse_cap_w, settled)
         return max(self.ripple_w(scope), float(pulses.ripple_w(self.jobs_within(scope)).max()))
 
     @cached_property
@@ -244,7 +245,7 @@ class SiteSnapshot:
             lapsed, np.minimum(self.top_cap_w, self.inventory.safe_cap_w), self.top_cap_w
         )
         cap_w = np.where(self.silent, unheard_w, self.cap_w)
-        return self.gangs.sum(
+        return self.units.sum(
             self.draws.swing_w(cap_w, np.where(self.silent, self.top_run, self.run))
         )
 
@@ -260,7 +261,7 @@ class SiteSnapshot:
     @cached_property
     def slices_room_w(self) -> float:
         """What slices may have of the ramp limit, beside the widest step and one resume."""
-        return self.room_beside_w(self.gangs.sum(self.step_w))
+        return self.room_beside_w(self.units.sum(self.step_w))
 
     def room_beside_w(self, job_steps_w: Floats) -> float:
         inventory = self.inventory
@@ -270,11 +271,11 @@ class SiteSnapshot:
 
     @cached_property
     def job_hall(self) -> Ints:
-        return self.inventory.hall[self.gangs.heads]
+        return self.inventory.hall[self.units.heads]
 
     @cached_property
     def job_period_s(self) -> Floats:
-        return self.profiles.swing_period_s[self.allocations.workload[self.gangs.heads]]
+        return self.profiles.swing_period_s[self.allocations.workload[self.units.heads]]
 
     def demand_w(self, spec: JobSpec, server: int) -> float:
         """What a job is declared to draw beyond idle, on servers like this one."""
@@ -285,7 +286,7 @@ class SiteSnapshot:
         )
 
     def jobs_within(self, scope: int) -> Mask:
-        return self.inventory.within(scope)[self.gangs.heads]
+        return self.inventory.within(scope)[self.units.heads]
 
     def swing_margin_w(self, swings_w: Floats, scope: int) -> float:
         return swing_margin_w(swings_w[self.jobs_within(scope)])

@@ -100,7 +100,7 @@ class EnvelopeOracle:
         risks = outlook.risks.among(self._failing())
         high_w[risks.servers] += risks.extra_w - risks.expected_w
         high_w = np.where(draws.sliced, np.maximum(high_w, draws.high_w + excused_w), high_w)
-        job_swing_w = snapshot.gangs.sum(swing_w)
+        job_swing_w = snapshot.units.sum(swing_w)
         totals_w = inventory.by_scope(excused_w + outlook.level_w * self._bias)
         lent_w = np.maximum(-envelope.error_w, 0)
         lent_w = np.append(lent_w, lent_w.sum())
