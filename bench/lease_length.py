@@ -14,8 +14,8 @@ import random_sites
 import shared
 from msgspec.structs import replace
 
+from wattlease.control.limits import Limit
 from wattlease.control.power.admission import Admission
-from wattlease.control.power.limits import Limit
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.model.timing import Ratings, Timing
 from wattlease_lab.backends.simulated.clients import Clients

@@ -1,6 +1,6 @@
 """Waiting out a simulated site's first measurements."""
 
-from wattlease.control.power.limits import BASELINE_S
+from wattlease.control.limits import BASELINE_S
 
 LONGEST_S = 300
 

@@ -9,7 +9,8 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.power.limits import Limit, levels
+from wattlease.control.limits import Limit
+from wattlease.control.plan.levels import levels
 from wattlease.control.power.planner import Planner
 from wattlease.control.power.shedding import Shed
 from wattlease.control.servers.inventory import WHOLE_SITE

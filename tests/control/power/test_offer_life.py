@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from tests.control.live import LiveSite
+from wattlease.control.limits import Limit
 from wattlease.control.power.admission import Admission
-from wattlease.control.power.limits import Limit
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 

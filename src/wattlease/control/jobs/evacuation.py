@@ -13,9 +13,10 @@ from wattlease.control.jobs.checkpoints import SLOW_S, transfer_s
 from wattlease.control.jobs.departures import DepartureQueue, jobs_in
 from wattlease.control.jobs.promised_parking import PromisedParking
 from wattlease.control.jobs.savings import find_halls, worthwhile
+from wattlease.control.limits import Limit
+from wattlease.control.plan.levels import levels
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor, ParkingNeeds
-from wattlease.control.power.limits import Limit, levels
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.servers.allocations import Allocations

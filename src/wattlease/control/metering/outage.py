@@ -7,8 +7,8 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.clock import CalendarClock
+from wattlease.control.limits import BASELINE_S, lead_s
 from wattlease.control.metering.history import History, Second
-from wattlease.control.power.limits import BASELINE_S, lead_s
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.allowances import SIGMAS
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory

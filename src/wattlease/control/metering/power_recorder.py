@@ -7,6 +7,7 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Mask
 from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
+from wattlease.control.limits import Limit
 from wattlease.control.metering.doubts import scope_doubts_w
 from wattlease.control.metering.history import History
 from wattlease.control.metering.leavers import Leavers
@@ -17,7 +18,6 @@ from wattlease.control.metering.trace_recorder import MAX_RECOVERY_S, TraceRecor
 from wattlease.control.metering.turnover import Turnover
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
-from wattlease.control.power.limits import Limit
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot

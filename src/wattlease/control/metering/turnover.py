@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, sum_by
+from wattlease.control.limits import BASELINE_S
 from wattlease.control.metering.history import History, Waiting
-from wattlease.control.power.limits import BASELINE_S
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 

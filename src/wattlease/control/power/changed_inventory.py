@@ -7,9 +7,9 @@ import numpy as np
 
 from wattlease.control.arrays import Ints
 from wattlease.control.clock import CalendarClock
+from wattlease.control.limits import Limit
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.floor_cache import FloorCache
-from wattlease.control.power.limits import Limit
 from wattlease.control.power.load import Arrival
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.servers.allocations import Allocations

@@ -3,8 +3,8 @@
 import numpy as np
 
 from wattlease.control.arrays import NEVER
+from wattlease.control.plan.levels import Levels
 from wattlease.control.power.balance import flips, tolerated_w, too_uneven
-from wattlease.control.power.limits import Levels
 from wattlease.control.power.planner import SETTLED, Plan, Planner
 from wattlease.control.power.shedding import Shed
 from wattlease.control.servers.snapshot import SiteSnapshot

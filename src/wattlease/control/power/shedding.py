@@ -6,7 +6,8 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
-from wattlease.control.power.limits import Levels, quick_s, reread_s
+from wattlease.control.limits import quick_s, reread_s
+from wattlease.control.plan.levels import Levels
 from wattlease.control.power.planner import WORTH_AN_ORDER, Plan, Planner
 from wattlease.control.servers.descent import Descent
 from wattlease.control.servers.envelope import Outlook

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.plan.levels import Levels
 from wattlease.control.power.balance import most_w, release_order, tolerated_w
 from wattlease.control.power.gaps import Ceiling, shifts
-from wattlease.control.power.limits import Levels
 from wattlease.control.power.ramp import Ramp
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses

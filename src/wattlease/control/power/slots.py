@@ -8,8 +8,8 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Ints
+from wattlease.control.limits import Limit
 from wattlease.control.power.floors import Floor
-from wattlease.control.power.limits import Limit
 from wattlease.control.units import Units
 from wattlease.model.timing import LeaseTime
 

@@ -1,0 +1,89 @@
+"""A commitment on the leader's own clock."""
+
+from dataclasses import dataclass, replace
+
+from wattlease.control.arrays import LONG_AGO
+from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.model.timing import LeaseTime, Ratings, Timing
+
+BASELINE_S = 10.0
+MOST_GOVERNED = 4
+
+
+def lead_s(timing: Timing, ratings: Ratings) -> float:
+    """How early shedding begins: enough for failovers, and then for silent servers to cap."""
+    return 4 * timing.failover_s + timing.reach_s + timing.self_cap_s(ratings)
+
+
+def quick_s(timing: Timing, ratings: Ratings) -> float:
+    """How long caps take to be ordered and to settle."""
+    return timing.reach_s + ratings.cap_settle_s
+
+
+def reread_s(timing: Timing, ratings: Ratings) -> float:
+    """How long a leader may wait for a reading that shows a job to have left its server."""
+    return timing.renew_s + ratings.meter_lag_s + timing.failover_s
+
+
+@dataclass
+class Limit:
+    """One part of an event's window, with one target."""
+
+    id: str
+    revision: int
+    scope: int
+    target_w: float
+    baseline_w: float
+    start: LeaseTime
+    due: LeaseTime
+    end: LeaseTime
+    waits_until: LeaseTime = LONG_AGO
+    """It is within its lead, but to shed before this is needless."""
+    credit_j: float = 0.0
+    """The energy by which the window so far has been under the aim."""
+    slack_w: float | None = None
+    """For a reserve's firing: how far an instant may be over the target, from the first."""
+    standing: bool = False
+    """It only stands for a reserve in an objection, and is not to be governed by."""
+    notice_s: float = 0.0
+    """How long before its start it was asked for."""
+
+    @property
+    def title(self) -> str:
+        return f"{'reserve' if self.standing else 'event'} {self.id!r}"
+
+    @property
+    def key(self) -> tuple[str, float]:
+        """The same in two schedules, for the same part of an event."""
+        return self.id, round(self.due, 1)
+
+    def covers(self, hall: int) -> bool:
+        return self.scope in (WHOLE_SITE, hall)
+
+    def meets(self, scope: int) -> bool:
+        """Whether it has servers in common with a scope."""
+        return scope == WHOLE_SITE or self.covers(scope)
+
+
+def binding(limits: list[Limit], now: LeaseTime) -> list[Limit]:
+    """A few limits for each scope which, if they are kept, keep all of these. First due first."""
+    by_scope: dict[int, list[Limit]] = {}
+    for limit in limits:
+        by_scope.setdefault(limit.scope, []).append(limit)
+    return [limit for each in by_scope.values() for limit in _deepening(each, now)]
+
+
+def _deepening(limits: list[Limit], now: LeaseTime) -> list[Limit]:
+    if len(limits) <= MOST_GOVERNED:
+        return limits
+    due = [limit for limit in limits if limit.due <= now]
+    kept = [min(due, key=lambda limit: limit.target_w)] if due else []
+    for limit in limits[len(due) :]:
+        if kept and limit.target_w >= kept[-1].target_w and kept[-1].end >= limit.due:
+            continue
+        if len(kept) < MOST_GOVERNED:
+            kept.append(limit)
+        else:
+            target_w, end = min(limit.target_w, kept[-1].target_w), max(limit.end, kept[-1].end)
+            kept[-1] = replace(kept[-1], target_w=target_w, end=end)
+    return kept

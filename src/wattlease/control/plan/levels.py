@@ -1,0 +1,78 @@
+"""The levels of power that keep a limit: what to aim at, and when to cut or stop raising."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from wattlease.control.arrays import Floats
+from wattlease.control.limits import Limit
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.site import TARGET_SLACK
+from wattlease.model.slices import PERIOD_S
+from wattlease.model.timing import LeaseTime
+
+FULL_SLACK_HOLD_S = 30.0
+EARN_SLACK_S = 3.0
+"""The slack over the target is of use only in a window that has had time to be under it."""
+AIM_UNDER = 0.008
+"""The aim lies this share of the drop under the target, so that delivery is not short of 100%."""
+REPAY_S = 3.0
+
+
+@dataclass
+class Levels:
+    limit: Limit
+    at: LeaseTime
+    """From when they apply."""
+    aim_w: float
+    owed_w: float
+    """The part of the aim, 0 or less, that makes up for earlier excess."""
+    band_w: float
+    """A miss of the aim that is not worth an order."""
+    rise_w: float
+    """No raise may take the worst case above this."""
+    ceiling_w: float
+    """A worst case above this is cut by the quickest means."""
+    top_w: float
+    """A level above this could break the promise."""
+    ripple_w: float
+    """The room above that which slices take now."""
+    rippled_w: float
+    """By how much that lowers the aim."""
+
+
+def levels(
+    limit: Limit,
+    snapshot: SiteSnapshot,
+    job_swing_w: Floats | None = None,
+    ripple_w: float | None = None,
+) -> Levels:
+    """With the jobs' swings and the slices' ripple as they are now, or else as given."""
+    swings_w = snapshot.job_swing_w if job_swing_w is None else job_swing_w
+    scope, hold_s = limit.scope, max(limit.end - limit.due, 1e-3)
+    meter_w = snapshot.meter_margin_w(snapshot.draws.level_w(snapshot.cap_w, snapshot.run), scope)
+    swing_w = snapshot.swing_margin_w(swings_w, scope)
+    # A window may be cancelled at any time, so its mean is kept under the target from the start.
+    open_s = max(snapshot.now - limit.due, 0.0)
+    lasting_w = snapshot.swing_margin_w(swings_w * (open_s < snapshot.job_period_s / 2), scope)
+    under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
+    band_w = max(under_w / 3, meter_w / 2)
+    ripple_w = snapshot.ripple_w(scope) if ripple_w is None else ripple_w
+    most_w = (
+        limit.target_w + limit.slack_w if limit.slack_w else limit.target_w * (1 + TARGET_SLACK)
+    )
+    top_w = most_w - swing_w - meter_w - ripple_w - snapshot.boot_w(scope)
+    mean_w = limit.target_w - under_w - meter_w - lasting_w
+    lasting_ripple_w = max(ripple_w - under_w, 0.0) * (open_s < PERIOD_S / 2)
+    aim_w = min(mean_w - lasting_ripple_w, top_w - 2 * band_w)
+    rippled_w = min(mean_w, top_w + ripple_w - 2 * band_w) - aim_w
+    earned = min(open_s / EARN_SLACK_S, 1) * min(hold_s / FULL_SLACK_HOLD_S, 1)
+    earned = 1.0 if limit.slack_w else earned
+    promised_w = min(limit.target_w - meter_w - swing_w, top_w)
+    ceiling_w = max(aim_w + max((top_w - aim_w) * earned, 2 * band_w), promised_w)
+    rise_w = aim_w + float(np.clip(limit.credit_j / REPAY_S, band_w, ceiling_w - aim_w - band_w))
+    owed_w = float(np.clip(limit.credit_j / REPAY_S + band_w, aim_w - top_w, 0))
+    at = max(limit.due, snapshot.now)
+    return Levels(
+        limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w, ripple_w, rippled_w
+    )
