@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.simulated import SCENARIO, Simulated
-from wattlease.control.requests.router import MAX_WAITING
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease.model.lanes import HANDLING
+from wattlease.replication.router import MAX_WAITING
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import ScenarioEvent

@@ -3,10 +3,10 @@
 import pytest
 
 from tests.control.simulated import Simulated
-from wattlease.control import wire
-from wattlease.control.forwarding import PIECE_BYTES, Answers
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
+from wattlease.replication import wire
+from wattlease.replication.forwarding import PIECE_BYTES, Answers
 from wattlease_lab.backends.simulated.network import NetworkConditions
 
 CHECKPOINT = api.CheckpointJob("job-1")

@@ -15,10 +15,11 @@ from wattlease.model.release import THIS
 
 @pytest.mark.parametrize(("number", "release"), [(2, "0.2.0"), (3, "0.3.0"), (4, "0.4.0")])
 def test_every_type_is_cut_down_to_its_released_layout(number, release):
-    """A failure means that an old field was changed, or that a struct has moved."""
-    now = layouts.structs_in(layouts.ROOTS)
+    """A failure means that an old field was changed."""
+    now = {it.cls.__name__: it for it in layouts.structs_in(layouts.ROOTS).values()}
     described = json.loads((Path(__file__).parent / release / "expected/layouts.json").read_bytes())
-    for name, released in described.items():
+    for full_name, released in described.items():
+        name = full_name.rpartition(".")[2]
         cut = layouts.inspect.type_info(THIS.codecs[number].types.struct(now[name].cls))
         layout = layouts.layout(cut)
         if number == 2 and cut.cls.__name__ in ("JobSpec", "ReserveStart"):

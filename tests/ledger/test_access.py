@@ -3,7 +3,8 @@ from itertools import permutations
 
 import pytest
 
-from wattlease.ledger.access import (
+from wattlease.model.access import Identity, TokenChanges
+from wattlease.replication.access import (
     Access,
     EnrolmentOpened,
     NodeEnrolled,
@@ -11,7 +12,6 @@ from wattlease.ledger.access import (
     TokensAdopted,
     TokensRevoked,
 )
-from wattlease.model.access import Identity, TokenChanges
 
 NOON = datetime(2030, 7, 1, 12, tzinfo=UTC)
 HOUR = timedelta(hours=1)

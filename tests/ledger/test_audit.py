@@ -4,10 +4,10 @@ import msgspec
 import pytest
 
 from wattlease.ledger import entries
-from wattlease.ledger.access import EnrolmentOpened, NodeEnrolled
-from wattlease.ledger.audit import KEPT_LINES, SPARE_LINES
 from wattlease.ledger.records import State
 from wattlease.ledger.state import Ledger, decode, encode
+from wattlease.replication.access import EnrolmentOpened, NodeEnrolled
+from wattlease.replication.audit import KEPT_LINES, SPARE_LINES
 
 AT = datetime(2030, 1, 1, tzinfo=UTC)
 NAMES = [f"n{number}" for number in range(KEPT_LINES + SPARE_LINES)]

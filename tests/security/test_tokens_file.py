@@ -2,8 +2,8 @@
 
 from datetime import UTC, datetime, timedelta
 
-from wattlease.ledger.access import Access, TokenRecord, TokensAdopted
 from wattlease.model.access import Identity
+from wattlease.replication.access import Access, TokenRecord, TokensAdopted
 from wattlease.security.tokens import Tokens, hashed
 
 

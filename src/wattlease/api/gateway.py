@@ -13,12 +13,12 @@ from wattlease.api.connections import Connections
 from wattlease.api.errors import ApiError
 from wattlease.api.limits import MAX_CONNECTIONS, Line, RateLimit
 from wattlease.api.routes import ROUTE_OF, Route
-from wattlease.ledger.access import Access, TokenRecord
 from wattlease.model.access import UNKNOWN_TOKEN, Identity
 from wattlease.model.api import Caller, Enrol, GetStatus, Outcome, Problem, Request, Role
 from wattlease.model.calls import Call
 from wattlease.model.lanes import Lane
 from wattlease.model.site import Site
+from wattlease.replication.access import Access, TokenRecord
 from wattlease.security.tokens import API_PREFIX, hashed
 from wattlease.system import clock as system_clock
 

@@ -7,7 +7,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from wattlease import raft
-from wattlease.control.clock import CalendarClock
 from wattlease.control.host import Host
 from wattlease.control.power.gate import GATED
 from wattlease.control.requests.ledger_handler import REQUEST_CRASHED
@@ -15,6 +14,7 @@ from wattlease.ledger import entries
 from wattlease.model.calls import Call
 from wattlease.model.formats import ProductRelease, TooNewError
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 CLIENT_BYTES = 256 << 10
 """Clients' changes wait while this much of them is uncommitted."""

@@ -6,7 +6,7 @@ from typing import Any
 from msgspec import Struct, structs
 
 from wattlease.model.format_2 import Format2
-from wattlease.model.older_types import default_of, full_name
+from wattlease.model.older_types import default_of
 
 
 def lean(value: Any) -> Any:
@@ -22,5 +22,5 @@ def lean(value: Any) -> Any:
 @cache
 def _later_defaults(kind: type[Struct]) -> dict[str, Any]:
     """The oldest format lists the fields of what it sends. Of other structs, any may be later."""
-    first = Format2().layouts().get(full_name(kind), ())
+    first = Format2().layouts().get(f"{kind.__module__}.{kind.__name__}", ())
     return {it.name: default_of(it) for it in structs.fields(kind) if it.name not in first}

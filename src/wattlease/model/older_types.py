@@ -16,8 +16,9 @@ Mend = Callable[[Any], None]
 """Changes a cut-down struct in place, where dropping fields is not enough."""
 
 
-def full_name(kind: type) -> str:
-    return f"{kind.__module__}.{kind.__name__}"
+def short_name(full_name: str) -> str:
+    """No two classes share a name, so a struct is still found after it moves to another module."""
+    return full_name.rpartition(".")[2]
 
 
 class OlderTypes:
@@ -30,12 +31,14 @@ class OlderTypes:
     def __init__(
         self, layouts: Layouts, mends: Mapping[str, Mend], strict: Collection[str]
     ) -> None:
-        self._layouts, self._mends, self._strict = layouts, mends, strict
+        self._layouts = {short_name(name): layout for name, layout in layouts.items()}
+        self._mends = {short_name(name): mend for name, mend in mends.items()}
+        self._strict = {short_name(name) for name in strict}
         self.struct: Callable[[Any], type[Struct]] = cache(self._struct)
 
     def has(self, kind: Any) -> bool:
         is_struct = isinstance(kind, type) and issubclass(kind, Struct)
-        return not is_struct or full_name(kind) in self._layouts
+        return not is_struct or kind.__name__ in self._layouts
 
     def _cut(self, kind: Any, words: Sequence[str]) -> Any:
         origin, parts = get_origin(kind), get_args(kind)
@@ -52,17 +55,17 @@ class OlderTypes:
     def _struct(self, kind: type[Struct]) -> type[Struct]:
         if not self.has(kind):
             raise TooNewError(kind.__name__)
-        config, known = kind.__struct_config__, self._layouts[full_name(kind)]
+        config, known = kind.__struct_config__, self._layouts[kind.__name__]
         fields: list[tuple[str, Any, Any]] = []
         later: dict[str, Any] = {}
         for each in structs.fields(kind):
             if each.name in known:
                 default = field(default=each.default, default_factory=each.default_factory)  # type: ignore[call-overload]
                 fields.append((each.name, self._cut(each.type, known[each.name]), default))
-            elif config.forbid_unknown_fields or full_name(kind) in self._strict:
+            elif config.forbid_unknown_fields or kind.__name__ in self._strict:
                 fields.append((each.name, each.type | UnsetType, UNSET))
                 later[each.name] = default_of(each)
-        mend = self._mends.get(full_name(kind))
+        mend = self._mends.get(kind.__name__)
         return defstruct(
             kind.__name__,
             fields,

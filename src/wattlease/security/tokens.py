@@ -10,8 +10,8 @@ from typing import Literal, Self
 import msgspec
 from msgspec import Struct
 
-from wattlease.ledger.access import TokenRecord
 from wattlease.model.access import Identity, TokenChanges
+from wattlease.replication.access import TokenRecord
 from wattlease.system.files import CredentialError, read_private, write_private
 
 API_PREFIX = "wl_"

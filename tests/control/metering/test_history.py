@@ -3,8 +3,8 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
-from wattlease.control.clock import CalendarClock
 from wattlease.control.metering.history import History, Second
+from wattlease.replication.clock import CalendarClock
 
 NOON = datetime(2027, 1, 1, 12, tzinfo=UTC)
 

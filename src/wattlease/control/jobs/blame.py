@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta
 
 from wattlease.control.arrays import LONG_AGO
-from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.host import Host
 from wattlease.control.servers.allocations import Allocations
@@ -16,6 +15,7 @@ from wattlease.ledger.entries import ServiceChanged
 from wattlease.ledger.records import JobRecord
 from wattlease.model.failures import Blame, Failure
 from wattlease.model.leases import Phase
+from wattlease.replication.clock import CalendarClock
 
 EARLY_S = 120.0
 """A job that fails later than this after its placing has shown that the server can run it."""

@@ -7,7 +7,6 @@ from typing import TypeVar
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting
-from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.host import Host
@@ -25,6 +24,7 @@ from wattlease.model.leases import Phase
 from wattlease.model.site import Site
 from wattlease.model.tasks import Release, Save, Saved
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 Size = TypeVar("Size", float, Floats)
 Needed = Callable[[SiteSnapshot, int], bool]

@@ -3,7 +3,6 @@
 from dataclasses import dataclass, field
 from datetime import timedelta
 
-from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.host import Host
@@ -16,6 +15,7 @@ from wattlease.model.failures import MOST_FAILURES, Failure
 from wattlease.model.tasks import Failed
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import JobState
+from wattlease.replication.clock import CalendarClock
 
 TRIES = 3
 """A job fails for good once it has failed in this many places, with no checkpoint between."""

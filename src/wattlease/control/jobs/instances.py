@@ -10,7 +10,6 @@ from random import Random
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
-from wattlease.control.clock import CalendarClock
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.host import Host
@@ -28,6 +27,7 @@ from wattlease.model.leases import Phase, same_boot
 from wattlease.model.slices import LATE_THAW_FROM_FORMAT, LATE_THAW_S, pattern_of
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 ASK_AGAIN_S = 0.5
 CANCEL_GRACE_S = 10.0

@@ -10,7 +10,6 @@ from dataclasses import InitVar, dataclass
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.power.load import SLIP_S
 from wattlease.control.servers.allocations import Allocations
@@ -19,6 +18,7 @@ from wattlease.ledger.entries import JobStopping, TimeCounted, TimeLeft
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 LOG_EVERY_S = 2.0
 """A failover gives jobs this much, at most, beside its own length."""

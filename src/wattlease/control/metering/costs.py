@@ -8,12 +8,12 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints
-from wattlease.control.clock import CalendarClock
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.ledger.records import JobRecord
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import Departures
+from wattlease.replication.clock import CalendarClock
 
 MOST_IN_AN_ENTRY = 50_000
 

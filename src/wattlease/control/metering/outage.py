@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
-from wattlease.control.clock import CalendarClock
 from wattlease.control.limits import BASELINE_S, lead_s
 from wattlease.control.metering.history import History, Second
 from wattlease.control.servers.allocations import Allocations
@@ -16,6 +15,7 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Tally
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 STEP_S = 0.5
 GAP_S = 2.5

@@ -5,7 +5,6 @@ from dataclasses import InitVar, dataclass
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Mask
-from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.limits import Limit
 from wattlease.control.metering.doubts import scope_doubts_w
@@ -25,6 +24,7 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 RECOVERED = 0.001
 """A hall is back once the rises still wanted are under this share of its power."""

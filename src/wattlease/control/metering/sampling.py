@@ -5,7 +5,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats
-from wattlease.control.clock import CalendarClock
 from wattlease.control.metering.history import Contact, History, Second
 from wattlease.control.metering.outage import run_down_w
 from wattlease.control.metering.site_meter import Servers, SiteMeterValidator
@@ -15,6 +14,7 @@ from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.narrowing import Narrowed
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
+from wattlease.replication.clock import CalendarClock
 
 SAMPLED = 500
 """This many servers are enough to tell when most were last heard."""

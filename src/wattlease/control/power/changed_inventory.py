@@ -6,7 +6,6 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import Ints
-from wattlease.control.clock import CalendarClock
 from wattlease.control.limits import Limit
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.floor_cache import FloorCache
@@ -19,6 +18,7 @@ from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.model.site import Site
+from wattlease.replication.clock import CalendarClock
 
 _CARRIED = ("readings", "cap_w", "run", "sequence", "owed_since")
 _CARRIED_SWITCHES = ("off_at", "dark", "unreachable")

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
 
-from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Reply
 from wattlease.ledger import entries
 from wattlease.ledger.state import Ledger
@@ -12,6 +11,7 @@ from wattlease.model.api import Caller, Outcome, Problem, Request
 from wattlease.model.calls import Call
 from wattlease.model.lanes import HANDLING
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 FIRST_FORMAT = 4
 BUSY = Problem("unavailable", "the log is busy")

@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Mask
-from wattlease.control.clock import CalendarClock
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.descent import Draws
@@ -24,6 +23,7 @@ from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 RELEARN_S = 1.0
 """Servers report once in this time, so what jobs want is worked out no more often."""

@@ -11,7 +11,6 @@ from datetime import timedelta
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Mask
-from wattlease.control.clock import CalendarClock
 from wattlease.control.decisions import Decisions
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
@@ -22,6 +21,7 @@ from wattlease.ledger.records import MaintenanceRecord
 from wattlease.model.switching import MOST_NAMED, MaintenanceView
 from wattlease.model.tasks import Spare, Spared
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 ASK_AGAIN_S = 1.0
 MOST_A_ROUND = 2000

@@ -4,10 +4,9 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from wattlease.control.arrays import LONG_AGO, NEVER
-from wattlease.control.wire import AnswerChunk, ForwardedAnswer, ForwardedRequest
 from wattlease.model.api import Outcome, Problem
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
+from wattlease.replication.wire import AnswerChunk, ForwardedAnswer, ForwardedRequest
 
 PIECE_BYTES = 128 << 10
 PIECE_S = 0.003

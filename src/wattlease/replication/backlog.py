@@ -4,9 +4,8 @@ from collections.abc import Iterator
 from itertools import islice, takewhile
 from typing import NamedTuple
 
-from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.model.lanes import Lane
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 
 
 class Budget(NamedTuple):

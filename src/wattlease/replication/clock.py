@@ -4,8 +4,7 @@ from collections import deque
 from collections.abc import Collection
 from datetime import UTC, datetime
 
-from wattlease.control.arrays import NEVER
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import NEVER, LeaseTime
 
 CLOCK_SAMPLE_S = 0.5
 TOLERANCE_S = 0.1

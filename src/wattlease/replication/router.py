@@ -7,16 +7,14 @@ from functools import partial
 from typing import NamedTuple
 
 from wattlease import raft
-from wattlease.control import wire
-from wattlease.control.arrays import LONG_AGO, NEVER
-from wattlease.control.clock import CalendarClock
-from wattlease.control.decisions import Reply
-from wattlease.control.forwarding import Answers
-from wattlease.control.requests.backlog import ANSWER_BYTES_PER_S, Backlog, Ticket
 from wattlease.model import api
-from wattlease.model.api import Caller, Outcome, Problem, Request
+from wattlease.model.api import Caller, Outcome, Problem, Reply, Request
 from wattlease.model.lanes import HANDLING, Handling, Lane
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
+from wattlease.replication import wire
+from wattlease.replication.backlog import ANSWER_BYTES_PER_S, Backlog, Ticket
+from wattlease.replication.clock import CalendarClock
+from wattlease.replication.forwarding import Answers
 
 PATIENCE_S = 1.5
 """A request waits this long, which covers an election, before it fails as unavailable."""

@@ -3,8 +3,7 @@
 from traceback import extract_tb
 from typing import Literal
 
-from wattlease.control.arrays import LONG_AGO, NEVER
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 
 LEADER_FAILED = "leader failed"
 SOUND_S = 10.0

@@ -6,8 +6,8 @@ from datetime import datetime, timedelta
 
 from msgspec import Struct, field
 
-from wattlease.ledger.audit import ENROLLED
 from wattlease.model.access import ID_DIGITS, Identity, Role, TokenChanges
+from wattlease.replication.audit import ENROLLED
 
 REPEAT_GRACE = timedelta(hours=1)
 """For this long past its token's expiry, a node whose answer was lost may still ask again."""
