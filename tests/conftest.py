@@ -16,6 +16,7 @@ VIRTUAL_PLACES = (
     "tests/audit/test_drill_folder.py",
     "tests/control/",
     "tests/lab/backends/simulated/",
+    "tests/judging/",
     "tests/ledger/",
     "tests/model/",
     "tests/raft/",

@@ -12,7 +12,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from wattlease.ledger import arithmetic
 from wattlease.ledger.arithmetic import Floats
 from wattlease.ledger.records import EventRecord, Point
-from wattlease.ledger.verdicts import UNWATCHED_S
+from wattlease.model.seconds import UNWATCHED_S
 from wattlease.model.views import Figures, Period
 
 GAP_SPANS = 2.5

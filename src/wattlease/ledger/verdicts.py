@@ -7,15 +7,8 @@ from math import inf
 
 from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.records import EventRecord, Evidence, Point
+from wattlease.model.seconds import LEAST_SHOWN, READING_AGE_S, SAMPLE_S, UNWATCHED_S
 from wattlease.model.site import TARGET_SLACK
-
-UNWATCHED_S = 5.0
-"""A gap no longer than this is bridged: it covers a failover, in which nothing can be raised."""
-LEAST_SHOWN = 0.5
-"""Readings must show the target met for this share of a window, however short it is."""
-READING_AGE_S = 1.0
-"""A sample's readings are about this old."""
-SAMPLE_S = 1.0
 
 
 class Format2Judge:

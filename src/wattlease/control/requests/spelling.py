@@ -23,7 +23,7 @@ Named = TypeVar("Named", bound=Struct)
 def as_stored(request: api.Request, site: Site, ledger: Ledger) -> api.Request:
     state = ledger.state
     ids: Container[str] = ledger.job_named
-    if isinstance(request, (*_OF_EVENTS, api.GetEvent, api.GetTrace)):
+    if isinstance(request, (*_OF_EVENTS, api.GetEvent, api.GetTrace, api.GetSeconds)):
         ids = state.events
     elif isinstance(request, (*_OF_RESERVES, api.GetReserve)):
         ids = state.reserves

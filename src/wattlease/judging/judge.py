@@ -8,8 +8,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from wattlease.ledger.records import EventRecord, Evidence, Point, Ruling
-from wattlease.ledger.verdicts import LEAST_SHOWN, READING_AGE_S, SAMPLE_S, UNWATCHED_S
 from wattlease.model.findings import NO_DOUBTS, Reason, Stretch
+from wattlease.model.seconds import LEAST_SHOWN, READING_AGE_S, SAMPLE_S, UNWATCHED_S
 from wattlease.model.site import TARGET_SLACK
 
 HALF_S = SAMPLE_S / 2

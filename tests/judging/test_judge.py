@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.ledger.test_ledger import NOON, apply
 from tests.ledger.test_verdicts import accepted, at, guessed, read, verdict, watched
-from wattlease.control.metering.judge import MOST_FINDINGS, Judge
+from wattlease.judging.judge import MOST_FINDINGS, Judge
 from wattlease.ledger import entries
 from wattlease.ledger.records import State, Step
 from wattlease.ledger.state import Ledger, decode, encode

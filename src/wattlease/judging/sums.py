@@ -1,0 +1,67 @@
+"""Adding up the seconds of many sites, so that one promise over all of them is judged once.
+
+Their verdicts cannot be combined instead: one site may miss while the sum keeps the promise.
+"""
+
+from collections.abc import Iterable, Sequence
+from datetime import datetime
+from math import ceil, inf
+
+import numpy as np
+
+from wattlease.ledger.arithmetic import Floats
+from wattlease.ledger.records import Point
+from wattlease.model.seconds import SAMPLE_S, UNWATCHED_S, SecondsRun
+
+_LOW, _LIKELY, _HIGH = range(3)
+
+
+def summed_points(
+    sites: Iterable[Sequence[SecondsRun]], origin: datetime, since_s: int, until_s: int
+) -> list[Point]:
+    """One sample for the judge for each Unix second from `since_s` to just before `until_s`.
+
+    Each site's runs are in order. They should reach `UNWATCHED_S` past both ends, where the site
+    has any, since a short gap is bridged from the seconds on either side. Any other second that a
+    site lacks has no upper bound, so wait for a silent site before asking for those seconds.
+    """
+    total_w = np.zeros((3, max(until_s - since_s, 0)))
+    guessed_w = np.zeros(total_w.shape[1])
+    for runs in sites if since_s < until_s else ():
+        site_w = _by_second_w(runs, since_s, until_s)
+        total_w += site_w
+        guessed_w += np.where(site_w[_HIGH] == inf, site_w[_LIKELY], 0.0)
+    offsets_s = np.arange(since_s, until_s) + SAMPLE_S / 2 - origin.timestamp()
+    rows = np.vstack([offsets_s, guessed_w, total_w]).T.tolist()
+    return [
+        Point(offset_s, likely_w, estimated_w, 1.0, low_w, high_w)
+        for offset_s, estimated_w, low_w, likely_w, high_w in rows
+    ]
+
+
+def _by_second_w(runs: Sequence[SecondsRun], since_s: int, until_s: int) -> Floats:
+    """One site's low, likely and high as rows, with a column for each second."""
+    margin = ceil(UNWATCHED_S)
+    seconds = np.arange(since_s - margin, until_s + margin)
+    site_w = np.zeros((3, len(seconds)))
+    site_w[_HIGH] = inf
+    if runs:  # The likeliest power in a gap is that of the runs on either side.
+        site_w[_LIKELY] = np.interp(seconds, [x.first_s for x in runs], [x.likely_w for x in runs])
+    for run in runs:
+        first, end = np.searchsorted(seconds, (run.first_s, run.first_s + run.count))
+        high_w = inf if run.high_w is None else run.high_w
+        site_w[:, first:end] = [[run.low_w], [run.likely_w], [high_w]]
+    _bridge_short_gaps(site_w[_HIGH])
+    return site_w[:, margin:-margin]
+
+
+def _bridge_short_gaps(high_w: Floats) -> None:
+    """A site raises nothing during a failover, so such a gap is as good as the worse of its ends.
+
+    The judge has the same rule, but cannot apply it to a sum, in which sites' gaps run together.
+    """
+    bounded = np.flatnonzero(high_w < inf)
+    steps = np.diff(bounded)
+    for gap in np.flatnonzero((steps > 1) & (steps <= UNWATCHED_S)):
+        before, after = bounded[gap], bounded[gap + 1]
+        high_w[before + 1 : after] = max(high_w[before], high_w[after])
