@@ -6,8 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from wattlease.ledger import entries as e
+from wattlease.ledger.event_book import KEPT_TRACES
 from wattlease.ledger.records import FORMAT, EventRecord, Point, State
-from wattlease.ledger.state import KEPT_TRACES, Ledger, decode, encode
+from wattlease.ledger.state import Ledger, decode, encode
 from wattlease.model.api import EventRequest
 from wattlease.model.failures import Blame
 from wattlease.model.jobs import JobSpec, Manifest, Shard

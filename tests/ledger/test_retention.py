@@ -4,11 +4,10 @@ from msgspec import to_builtins
 
 from tests.ledger.test_ledger import NOON, accepted, apply
 from wattlease.ledger import entries as e
+from wattlease.ledger.event_book import KEPT_REFUSALS
+from wattlease.ledger.job_book import KEPT_FINISHED_JOBS, KEPT_FINISHED_SPEC_BYTES
 from wattlease.ledger.records import FORMAT, EventRecord, State
 from wattlease.ledger.state import (
-    KEPT_FINISHED_JOBS,
-    KEPT_FINISHED_SPEC_BYTES,
-    KEPT_REFUSALS,
     Ledger,
     decode,
     encode,
@@ -44,8 +43,8 @@ def test_a_flood_of_refusals_is_bounded_and_pushes_out_no_other_answer():
 def test_the_newest_answers_are_the_same_after_a_snapshot():
     ledger = apply(Ledger(State()), *map(accepted, "abcd"), refused("no"), *map(closed, "dab"))
     for each in (ledger, restored(ledger)):
-        assert [event.request.id for event in each.newest_closed(3)] == ["no", "d", "b"]
-        assert each.accepted_ids(2) == ["c", "d", "b"]
+        assert [event.request.id for event in each.events.newest_closed(3)] == ["no", "d", "b"]
+        assert each.events.accepted_ids(2) == ["c", "d", "b"]
 
 
 def outlive_short_jobs(entry_format):

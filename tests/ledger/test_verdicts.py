@@ -9,10 +9,11 @@ from msgspec.structs import replace
 
 from tests.ledger.test_ledger import NOON, apply
 from wattlease.ledger import entries
+from wattlease.ledger.event_book import KEPT_TRACES
 from wattlease.ledger.figures import figures_of
 from wattlease.ledger.overlaps import Claimant, shared
 from wattlease.ledger.records import EventRecord, Point, StartLoad, State, Step
-from wattlease.ledger.state import KEPT_TRACES, Ledger, decode, encode
+from wattlease.ledger.state import Ledger, decode, encode
 from wattlease.model.api import EventRequest
 from wattlease.model.views import Period
 

@@ -1,6 +1,9 @@
 """The audit record, and which of its lines are forgotten."""
 
 from collections import Counter
+from collections.abc import Callable
+from datetime import datetime
+from typing import Protocol
 
 from wattlease.model.views import AuditLine
 
@@ -9,6 +12,25 @@ KEPT_LINES = 20_000
 SPARE_LINES = 1_000
 """Old lines go this many at a time, since they are found by reading the whole record."""
 ENROLLED = "node enrolled"
+THE_CLUSTER = "wattlease"
+"""The actor of what no client asked for."""
+
+
+class Stamp(Protocol):
+    """What every log entry says beside its change."""
+
+    @property
+    def format(self) -> int: ...
+
+    @property
+    def at(self) -> datetime: ...
+
+    @property
+    def actor(self) -> str: ...
+
+
+Audit = Callable[[Stamp, str, str], None]
+"""Adds an entry's action and its subject to the record."""
 
 
 class AuditRecord:

@@ -10,7 +10,7 @@ from wattlease.client.paging import collect
 from wattlease.control.events.amending import amended
 from wattlease.control.events.views import TERMS_A_PAGE
 from wattlease.control.requests.status import LISTED_EVENTS, RECENT_EVENTS
-from wattlease.ledger import state
+from wattlease.ledger import job_book
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api
 
@@ -45,7 +45,7 @@ def test_an_event_that_has_just_ended_is_listed_though_many_were_asked_since():
 
 
 def test_a_report_keeps_the_costs_of_jobs_that_the_ledger_has_forgotten(monkeypatch):
-    monkeypatch.setattr(state, "KEPT_FINISHED_JOBS", 1)
+    monkeypatch.setattr(job_book, "KEPT_FINISHED_JOBS", 1)
     live = LiveSite()
     held_event(live)
     costs = live.ask(api.GetTrace("held")).costs
