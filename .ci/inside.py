@@ -1,4 +1,4 @@
-"""The first process of a task's namespaces: `inside.py REPORT COMMAND...`.
+"""The first process of a task's namespaces: `inside.py normal|idle REPORT COMMAND...`.
 
 It runs the command, reaps orphans, and reports how well the machine served the task's cores.
 When it ends, the kernel ends whatever the command left running.
@@ -12,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+AUTOGROUP = Path("/proc/self/autogroup")
 TICK_S = 0.02
 STALL_S = 0.05
 """A third of the shortest gap that any test takes for a freeze."""
@@ -36,12 +37,22 @@ def idle_s(cores):
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
-def main(report, *command):
+def give_way():
+    """Linux may share a core out by session first, so the session's priority must fall too."""
+    os.setsid()
+    if AUTOGROUP.exists():
+        AUTOGROUP.write_text("19")
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+
+
+def main(priority, report, *command):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     cores, stalls = os.sched_getaffinity(0), []
     began, idle_before_s = time.monotonic(), idle_s(cores)
+    if priority == "idle":
+        give_way()
     child = subprocess.Popen(command)
-    for core in cores:
+    for core in cores if priority == "normal" else ():
         threading.Thread(target=watch, args=(core, stalls), daemon=True).start()
     ended = None
     while ended != child.pid:

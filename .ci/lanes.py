@@ -16,8 +16,10 @@ import pool
 import results
 from pool import OUT, Task
 
-CORES = {"virtual": 1, "realtime": 2, "cluster": 2}
-"""For each batch of a lane. journal/ci.md has what they were measured to use."""
+CORES = {"virtual": 0, "realtime": 2, "cluster": 2}
+"""That each batch of a lane owns."""
+LOAD = {"virtual": 1, "realtime": 0.75, "cluster": 0.75}
+"""How many it keeps busy, on average. journal/ci.md has the measurements."""
 OTHER_LANES = ("lint", "make-test", "lowest")
 MAKE_TEST_WORKERS = 3
 """It has one core more, since it runs simulations beside tests in real time."""
@@ -127,7 +129,7 @@ class Plan:
 
     def make_test(self, tests):
         task = self.task_for("make-test", tests, MAKE_TEST_WORKERS + 1)
-        task.expected_s /= MAKE_TEST_WORKERS
+        task.expected_s, task.load = task.expected_s / MAKE_TEST_WORKERS, MAKE_TEST_WORKERS
         arguments = " ".join(self.pytest_options(task))
         task.command = ["make", "test", f"WORKERS={MAKE_TEST_WORKERS}", f"ARGS={arguments}"]
         if self.options.installed:
@@ -136,9 +138,9 @@ class Plan:
 
     def batch_tasks(self, name, lane, environment, tests):
         for batch in list(batches(tests)) * self.options.times:
-            cores = max(CORES[lane], *(test["cores"] for test in batch))
-            task = self.task_for(name, batch, cores)
-            task.needs = environment.installs
+            asked = max(test["cores"] for test in batch)
+            task = self.task_for(name, batch, max(CORES[lane], asked))
+            task.needs, task.load = environment.installs, asked or LOAD[lane]
             ids = task.file("ids.json")
             ids.parent.mkdir(parents=True, exist_ok=True)
             ids.write_text(json.dumps(task.tests))

@@ -1,4 +1,8 @@
-"""Runs commands side by side, the longest first, each on cores that no other is given."""
+"""Runs commands side by side, the longest first.
+
+A task in real time has first call on cores that no other is given. A simulation owns no core:
+it runs at idle priority, in the time that the others leave. journal/ci.md has the measurements.
+"""
 
 import os
 import subprocess
@@ -19,6 +23,9 @@ class Task:
     command: list[str]
     expected_s: float
     cores: int = 1
+    """How many it owns. With none, it runs at idle priority on any."""
+    load: float = 1
+    """How many cores it is expected to keep busy."""
     isolated: bool = True
     """Whether it has a network and processes of its own. Installs need the machine's network."""
     needs: tuple["Task", ...] = ()
@@ -34,8 +41,10 @@ class Task:
 
 
 def start(task, cores):
-    inside = (*UNSHARE, sys.executable, ".ci/inside.py", task.file("machine.json"))
-    command = ["taskset", "-c", ",".join(map(str, cores)), *(inside if task.isolated else ())]
+    command = ["taskset", "-c", ",".join(map(str, cores))]
+    if task.isolated:
+        priority = "normal" if task.cores else "idle"
+        command += [*UNSHARE, sys.executable, ".ci/inside.py", priority, task.file("machine.json")]
     task.file("log").parent.mkdir(parents=True, exist_ok=True)
     with task.file("log").open("w") as log:
         return subprocess.Popen(
@@ -43,27 +52,37 @@ def start(task, cores):
         )
 
 
+def next_task(waiting, free_cores, spare_load):
+    """Those that own cores go first, since simulations can fill any gap that they leave."""
+    ready = [task for task in waiting if all(each.code is not None for each in task.needs)]
+    ready.sort(key=lambda task: -task.expected_s)
+    # Nothing passes the first of them, or tasks on one core would keep the wider ones to the end.
+    owner = next((task for task in ready if task.cores), None)
+    if owner and owner.cores <= free_cores:
+        return owner
+    return next((task for task in ready if not task.cores and task.load <= spare_load), None)
+
+
 def run(tasks):
     """Yields each task as it ends. A task runs though one that it needs has failed."""
     waiting, running = list(tasks), {}
-    free = sorted(os.sched_getaffinity(0))
-    most = len(free)
+    every_core = sorted(os.sched_getaffinity(0))
+    free, spare_load = every_core.copy(), len(every_core)
     try:
         while waiting or running:
-            ready = [task for task in waiting if all(x.code is not None for x in task.needs)]
-            for task in sorted(ready, key=lambda task: -task.expected_s):
-                task.cores = min(task.cores, most)
-                # Nothing passes it, or tasks on one core would keep the wider ones to the end.
-                if task.cores > len(free):
-                    break
+            for task in waiting:
+                task.cores = min(task.cores, len(every_core))
+            while task := next_task(waiting, len(free), spare_load):
                 cores, free = free[: task.cores], free[task.cores :]
+                spare_load -= task.load
                 waiting.remove(task)
-                process = start(task, cores)
+                process = start(task, cores or every_core)
                 running[process.pid] = task, process, cores, time.monotonic()
             pid = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT).si_pid
             task, process, cores, began = running.pop(pid)
             task.code, task.took_s = process.wait(), time.monotonic() - began
             free += cores
+            spare_load += task.load
             waiting += task.then()
             yield task
     finally:

@@ -32,6 +32,8 @@ def failures_of(task):
 
 
 def machine_during(task, result):
+    if not task.cores:
+        return f"It took {result['seconds']:.0f} s, in virtual time."
     if not task.file("machine.json").exists():
         return "The stall detector left no report."
     seen = json.loads(task.file("machine.json").read_text())
@@ -67,7 +69,7 @@ def summarise(tasks, began):
             f"{lane:18}{sum(len(task.tests) for task in own):10}"
             f"{sum(len(results_of(task)) for task in own):7}"
             f"{sum(len(failures_of(task)) for task in own):10}"
-            f"{sum(task.cores * task.took_s for task in own) / 60:14.1f}"
+            f"{sum(max(task.cores, 1) * task.took_s for task in own) / 60:14.1f}"
         )
     failures = [failure for task in tasks for failure in failures_of(task)]
     outcomes = Counter(x["outcome"] for task in tasks for x in results_of(task).values())
