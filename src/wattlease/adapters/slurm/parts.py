@@ -1,14 +1,15 @@
 """Slurm's running jobs, as the cluster is told of them: one job for each server."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.rules import JobRules, within_bounds
-from wattlease.model.jobs import MAX_GANG, JobSpec
+from wattlease.model.jobs import JobSpec
+from wattlease.model.parts import cut_into_parts
 from wattlease.model.site import Site
 from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
 from wattlease.runner.slurm import PREFIX
@@ -60,18 +61,6 @@ def _ties(job: QueueEntry) -> tuple[str, ...]:
     return *job.nodes, f"job {job.whole}"
 
 
-def _groups(nodes: Iterable[str], site: Site) -> Iterator[tuple[str, tuple[str, ...]]]:
-    """The type and the servers of each part."""
-    groups = defaultdict(list)
-    for node in nodes:
-        if node in site.index_of:
-            server = site.servers[site.index_of[node]]
-            groups[server.hall, server.type].append(node)
-    for (_, server_type), names in groups.items():
-        for first in range(0, len(names), MAX_GANG):
-            yield server_type, tuple(sorted(names[first : first + MAX_GANG]))
-
-
 def _one_by_one(
     unit: list[QueueEntry], spared: Collection[str], site: Site, rules: JobRules
 ) -> Iterator[JobPart]:
@@ -81,7 +70,7 @@ def _one_by_one(
     """
     taken: set[str] = set()
     for job in unit:
-        for server_type, servers in _groups((x for x in job.nodes if x not in taken), site):
+        for server_type, servers in cut_into_parts((x for x in job.nodes if x not in taken), site):
             if spec := rules.spec(job, server_type, len(servers)):
                 spec = replace(spec, pause="never", least_run=None, longest_stall_s=None)
                 yield JobPart(servers, replace(spec, full_speed=job.id in spared))
@@ -91,7 +80,8 @@ def _one_by_one(
 def _sliced_together(unit: list[QueueEntry], site: Site, rules: JobRules) -> Iterator[JobPart]:
     """Every part has the same `external`, and so the same phase, and the gentlest job's pattern."""
     external = PREFIX + ",".join(job.id for job in unit)
-    for server_type, servers in _groups(dict.fromkeys(x for job in unit for x in job.nodes), site):
+    nodes = dict.fromkeys(node for job in unit for node in job.nodes)
+    for server_type, servers in cut_into_parts(nodes, site):
         specs = list(filter(None, (rules.spec(job, server_type, len(servers)) for job in unit)))
         if not specs:
             continue

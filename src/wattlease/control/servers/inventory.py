@@ -1,26 +1,15 @@
 """The site's servers as arrays. A change to the inventory makes a new one, and a new term."""
 
-from collections.abc import Hashable, Iterable, Mapping
 from copy import copy
-from functools import cached_property
-from operator import attrgetter
-from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.control.arrays import Floats, Ints, Mask, sum_by
-from wattlease.model.api import ProblemError
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.scopes import WHOLE_SITE as WHOLE_SITE
+from wattlease.control.scopes import Scopes, numbered
 from wattlease.model.rollout import ControlZone
 from wattlease.model.site import SILENT_SHARE, Site
-
-WHOLE_SITE = -1
-"""A scope is a hall's index, or this."""
-Name = TypeVar("Name", bound=Hashable)
-
-
-def _numbered(names: Iterable[Name], index_of: Mapping[Name, int]) -> Ints:
-    return np.fromiter(map(index_of.__getitem__, names), np.intp)
 
 
 class Inventory:
@@ -34,13 +23,11 @@ class Inventory:
         """The site's, but that caps count as slow as they have been seen to be."""
         self.untimed = np.zeros(self.count, bool)
         """The log does not say how long its type's caps take."""
-        self.hall_index = {name: index for index, name in enumerate(site.halls)}
+        self.scopes = Scopes(site)
+        self.hall_index, self.hall = self.scopes.hall_index, self.scopes.hall
         self.type_index = {kind.name: index for index, kind in enumerate(site.server_types)}
         self.workload_index = {each.name: index for index, each in enumerate(site.workloads)}
-        self.hall = _numbered(site.column("hall"), self.hall_index)
-        self._runs = np.flatnonzero(np.diff(self.hall, prepend=-1))
-        """Where each stretch of servers in one hall begins."""
-        self.type = _numbered(site.column("type"), self.type_index)
+        self.type = numbered(site.column("type"), self.type_index)
         self.idle_w = self._by_type("idle_w")
         self.min_cap_w = self._by_type("min_cap_w")
         self.safe_cap_w = self._by_type("leaseless_cap_w")
@@ -51,7 +38,7 @@ class Inventory:
         relay_index = {name: index for index, name in enumerate(site.relay_named)}
         pair_index = {pair: index for index, pair in enumerate(dict.fromkeys(site.pairs))}
         relays = np.array([[relay_index[name] for name in pair] for pair in pair_index])
-        pair = _numbered(site.pairs, pair_index)
+        pair = numbered(site.pairs, pair_index)
         self.first_relay, self.second_relay = relays[pair, 0], relays[pair, 1]
         self.served = [np.array(site.served_by(relay), int) for relay in range(len(site.relays))]
         self.digest = site.digest
@@ -62,7 +49,7 @@ class Inventory:
         self.scheduler_poll_s: float | None = None if slurm is None else slurm.get("poll_s", 1.0)
         """How often another scheduler's adapter reports, if the site has one."""
         self.site_metered = "site_meter" in site.sections.get("devices", {})
-        self._everywhere = np.ones(self.count, bool)
+        self._everywhere = self.within(WHOLE_SITE)
         self.sizes = self.by_scope(self._everywhere)
         self.shadow = self._in_shadow()
         """No promise counts on it. To the leader it is a server that has no cap under its peak."""
@@ -77,7 +64,7 @@ class Inventory:
         return ~self.among(counted if self.scheduler_poll_s is None else ControlZone(counted.halls))
 
     def among(self, zone: ControlZone) -> Mask:
-        inside: Mask = np.array([zone.has(*rack) for rack in self.racks])[self.rack]
+        inside: Mask = np.array([zone.has(*rack) for rack in self.scopes.racks])[self.scopes.rack]
         return inside
 
     def under_control(self) -> "Inventory":
@@ -85,16 +72,6 @@ class Inventory:
         whole.site, whole.shadow = replace(self.site, control=None), ~self._everywhere
         whole.min_cap_w, whole.safe_cap_w = map(self._by_type, ("min_cap_w", "leaseless_cap_w"))
         return whole
-
-    @cached_property
-    def racks(self) -> dict[tuple[str, str], int]:
-        """The number of each hall's rack."""
-        racks = dict.fromkeys(map(attrgetter("hall", "rack"), self.site.servers))
-        return {rack: index for index, rack in enumerate(racks)}
-
-    @cached_property
-    def rack(self) -> Ints:
-        return _numbered(map(attrgetter("hall", "rack"), self.site.servers), self.racks)
 
     @property
     def most_in_a_hall(self) -> dict[str, int]:
@@ -115,23 +92,16 @@ class Inventory:
         return values[self.type]
 
     def scope(self, hall: str | None) -> int:
-        if hall is None:
-            return WHOLE_SITE
-        if hall not in self.hall_index:
-            known = ", ".join(self.site.halls)
-            raise ProblemError("invalid", f"there is no hall {hall!r}; the halls are {known}")
-        return self.hall_index[hall]
+        return self.scopes.named(hall)
 
     def within(self, scope: int) -> Mask:
-        return self._everywhere if scope == WHOLE_SITE else np.equal(self.hall, scope)
+        return self.scopes.within(scope)
 
     def total(self, values: Floats | Mask, scope: int) -> float:
-        chosen = values if scope == WHOLE_SITE else values[self.hall == scope]
-        return float(chosen.sum(dtype=np.float64))
+        return self.scopes.total(values, scope)
 
     def by_hall(self, values: Floats | Mask) -> Floats:
-        runs = np.add.reduceat(values, self._runs, dtype=np.float64)
-        return sum_by(self.hall[self._runs], runs, self.halls)
+        return self.scopes.by_hall(values)
 
     def by_scope(self, values: Floats | Mask) -> Floats:
         """By hall, and then for the site."""

@@ -46,7 +46,7 @@ class Takeover:
         if control is None or control.told == control.counted or self in self.decisions:
             return
         if not self._unanswered(snapshot).any() and self.calm(snapshot.now):
-            racks: set[Rack] = set(inventory.racks)
+            racks: set[Rack] = set(inventory.scopes.racks)
             told, _ = racks_in(control, racks)
             site = replace(site, control=rollout_of(told, told, racks))
             self.decisions.decide(self, change_of(site, ledger, "servers are under control"), TAKER)

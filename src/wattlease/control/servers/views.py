@@ -53,12 +53,12 @@ class ServerViews:
     def racks(self, hall: str | None) -> list[views.RackView]:
         inventory = self._inventory
         inventory.scope(hall)
-        counts = self.counts(inventory.rack, len(inventory.racks))
-        power_w: Floats = np.bincount(inventory.rack, self.snapshot.estimate_w).astype(float)
+        counts = self.counts(inventory.scopes.rack, len(inventory.scopes.racks))
+        power_w: Floats = np.bincount(inventory.scopes.rack, self.snapshot.estimate_w).astype(float)
         return [
             views.RackView(rack, its_hall, rack_w / 1e3, servers)
             for (its_hall, rack), rack_w, servers in zip(
-                inventory.racks, power_w.tolist(), counts, strict=True
+                inventory.scopes.racks, power_w.tolist(), counts, strict=True
             )
             if hall in (None, its_hall)
         ]
