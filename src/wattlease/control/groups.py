@@ -17,7 +17,7 @@ class Groups:
     def __init__(self, head: Ints) -> None:
         """`head` has the head of each server's group, or -1 for a server that is in none."""
         self.head: Ints = frozen(head.copy())
-        self.heads: Ints = frozen(np.flatnonzero(head == np.arange(len(head))))
+        self.heads = frozen(np.flatnonzero(head == np.arange(len(head))))
         self.count = len(self.heads)
         rows = np.empty(len(head) + 1, np.intp)
         rows[self.heads], rows[-1] = np.arange(self.count), self.count

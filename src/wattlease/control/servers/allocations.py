@@ -268,5 +268,5 @@ class Allocations:
     def _describe(self, at: int | Ints, traits: Traits) -> None:
         for name, value in zip(Traits._fields, traits, strict=True):
             getattr(self, name)[at] = value
-        self.__dict__.pop("gangs", None)
+        self.__dict__.pop("units", None)
         self._forget_stops()
