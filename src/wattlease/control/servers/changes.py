@@ -3,10 +3,11 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
-from wattlease.control.servers.descent import Draws, cap_course, pause_course
+from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.standing import Standing
 from wattlease.model import leases
+from wattlease.model.draws import cap_left, stop_left
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
@@ -130,7 +131,7 @@ class Changes:
         moving = np.flatnonzero(self._capped_at > now - self._ratings.cap_settle_s)
         cap_w[moving] = self.falling_cap_w(moving, now)
         if len(quiet := np.flatnonzero(standing.silent)):
-            left, _ = cap_course(self._ratings, now - standing.likely_lapse_at(quiet, self._timing))
+            left = cap_left(self._ratings, now - standing.likely_lapse_at(quiet, self._timing))
             to_w = np.minimum(cap_w[quiet], self._inventory.safe_cap_w[quiet])
             cap_w[quiet] = to_w + (self._start_w(quiet, cap_w[quiet], to_w, draws) - to_w) * left
         return cap_w
@@ -193,7 +194,7 @@ class Changes:
         # One that runs, and was first seen above its level, is falling by a cap and not by a stop.
         capped = standing.running[at] & (self.was_w[at] > likely_w[at])
         left = np.where(
-            capped, cap_course(self._ratings, elapsed_s)[0], pause_course(self._ratings, elapsed_s)
+            capped, cap_left(self._ratings, elapsed_s), stop_left(self._ratings, elapsed_s)
         )
         # The level that it left is a bound, which a job that wants less than declared is under.
         was_w = np.where(draws.empty[at], self.was_w[at], np.minimum(self.was_w, draws.high_w)[at])
@@ -292,13 +293,13 @@ class Changes:
         was_w = np.maximum(was_w, np.minimum(self._reading_w[at], self._cap_w[at]) * outgrown)
         # A job that has gone is no longer in `draws`.
         was_w = np.where(draws.empty[at], self._last_w[at], was_w)
-        left = pause_course(self._ratings, heard - self.at[at] - draws.stop.lag_s[at])
+        left = stop_left(self._ratings, heard - self.at[at] - draws.stop.lag_s[at])
         stopping_w: Floats = np.maximum(self.was_w[at] - was_w, 0) * left * ~ran[at]
         return was_w + stopping_w
 
     def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
         """How far each one's last reported cap has got by then."""
-        left, _ = cap_course(self._ratings, at - self._capped_at[servers])
+        left = cap_left(self._ratings, at - self._capped_at[servers])
         return self._cap_w[servers] + (self.from_w[servers] - self._cap_w[servers]) * left
 
     def _start_w(self, servers: Ints, from_w: Floats, to_w: Floats, draws: Draws) -> Floats:

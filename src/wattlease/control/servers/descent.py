@@ -7,11 +7,12 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask
-from wattlease.control.servers.allowances import Risks
+from wattlease.control.bounds.allowances import Risks
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.ripple import Pulses, clipped_slice
 from wattlease.control.servers.stops import StopCurve
 from wattlease.control.units import Units
+from wattlease.model.draws import cap_left, failed_cap_chance, level_under_cap_w, stop_left
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
 
@@ -20,23 +21,9 @@ UNTIMED_CAP_S = 8.5
 10 s has even after a failover."""
 
 
-def cap_course(ratings: Ratings, elapsed_s: Floats | float) -> tuple[Floats, Floats]:
-    """The share of a cap's drop that is still to come, and the chance that it has not taken."""
-    left = 1 - np.clip(elapsed_s / max(ratings.cap_settle_s, 1e-3), 0, 1)
-    retried = np.clip((elapsed_s - ratings.cap_check_s) / max(ratings.cap_settle_s, 1e-3), 0, 1)
-    ignored = ratings.cap_fail_rate * (1 - retried * (1 - ratings.cap_fail_rate))
-    failed = np.minimum(ratings.cap_stuck_share + ignored, 1.0)
-    return left, failed
-
-
 def _expected_left(ratings: Ratings, elapsed_s: float) -> float:
-    left, failed = cap_course(ratings, elapsed_s)
+    left, failed = cap_left(ratings, elapsed_s), failed_cap_chance(ratings, elapsed_s)
     return float(left + (1 - left) * failed)
-
-
-def pause_course(ratings: Ratings, elapsed_s: Floats) -> Floats:
-    """The share of a pause's drop that is still to come."""
-    return 1 - np.clip((elapsed_s + 1e-4) / (ratings.pause_settle_s + 1e-6), 0, 1)
 
 
 class _Residue(NamedTuple):
@@ -71,7 +58,7 @@ class Draws:
 
     def running_w(self, cap_w: Floats) -> Floats:
         cap_w = np.where(self.capless, self.high_w, cap_w)
-        return (np.minimum(self.low_w, cap_w) + np.minimum(self.high_w, cap_w)) / 2
+        return level_under_cap_w(self.low_w, self.high_w, cap_w)
 
     def stopped_w(self, cap_w: Floats) -> Floats:
         """While a lease says pause: what a stop leaves, and the mean of its slices."""
@@ -186,9 +173,7 @@ class Descent:
         from_w = draws.stopped_w(from_cap_w)
         stopped_w = self.capped_w(from_w, np.maximum(from_w - draws.stopped_w(to_cap_w), 0))
         elapsed_s = self.left_s - self.reach_s - pause_s - draws.stop.lag_s
-        return stopped_w + (draws.high_w - stopped_w) * pause_course(
-            self.inventory.ratings, elapsed_s
-        )
+        return stopped_w + (draws.high_w - stopped_w) * stop_left(self.inventory.ratings, elapsed_s)
 
     def cut_w(self, from_w: Floats, leaseless_w: Floats) -> Floats:
         """If nothing arrives, so that it only lapses."""
@@ -204,7 +189,8 @@ class Descent:
         return self._risks(drop_w, self._unleased_s)
 
     def _risks(self, drop_w: Floats, elapsed_s: float) -> Risks:
-        left, failed = cap_course(self.inventory.ratings, elapsed_s)
+        ratings = self.inventory.ratings
+        left, failed = cap_left(ratings, elapsed_s), failed_cap_chance(ratings, elapsed_s)
         return Risks.of(self._counted(drop_w) * np.float32(1 - left), float(failed))
 
     def _counted(self, drop_w: Floats) -> Floats:

@@ -11,14 +11,15 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.servers.allowances import Risks
+from wattlease.control.bounds.allowances import Risks
 from wattlease.control.servers.changes import Changes
-from wattlease.control.servers.descent import Draws, cap_course, pause_course
+from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.occupancy import WARM_SHARE
 from wattlease.control.servers.standing import Standing
 from wattlease.control.servers.state import ServerTable
 from wattlease.control.units import Units
+from wattlease.model.draws import cap_left, failed_cap_chance, stop_left
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
@@ -98,7 +99,7 @@ class Envelope:
         above_w *= np.where(self.top_run[unsure], 1, draws.running_share[unsure])
         lapsed = self.standing.silent[unsure] & (self.lapse_at[unsure] < at)
         since = np.where(lapsed, self.lapse_at[unsure], self.changes.at[unsure])
-        left, _ = cap_course(ratings, at - since)
+        left = cap_left(ratings, at - since)
         lapsing_w = self.top_w[unsure] - self.leaseless_w[unsure] if lapsed.any() else 0
         fall_w = np.where(lapsed, lapsing_w, self._falls_w[1])
         late_w[unsure] = np.minimum(above_w * left, fall_w * (1 - left))
@@ -129,7 +130,7 @@ class Envelope:
             lapsed = lapsed[standing.silent[lapsed]]
             cap_w[lapsed] = np.minimum(cap_w[lapsed], self.inventory.safe_cap_w[lapsed])
             elapsed_s = standing.now - self.changes.at[at] - draws.stop.lag_s[at]
-            run[at] |= self._falls_w[0] * pause_course(ratings, elapsed_s) > 0
+            run[at] |= self._falls_w[0] * stop_left(ratings, elapsed_s) > 0
         return draws.swing_w(cap_w, run)
 
     def offset_w(self, scope: int) -> float:
@@ -193,11 +194,11 @@ class Envelope:
             return Outlook(level_w, Risks.none())
         ratings, changes = self.inventory.ratings, self.changes
         elapsed_s = at - changes.at[unsure]
-        left, chance = cap_course(ratings, elapsed_s)
-        stop_left = pause_course(ratings, elapsed_s - self.draws.stop.lag_s[unsure])
+        left, chance = cap_left(ratings, elapsed_s), failed_cap_chance(ratings, elapsed_s)
+        unstopped = stop_left(ratings, elapsed_s - self.draws.stop.lag_s[unsure])
         by_stop_w, by_cap_w, failed_w = self._falls_w
         # What the job wants falls in a straight line, and a cap hides the first part of that.
-        wanted_w = (self.draws.high_w[unsure] - level_w[unsure]) * stop_left
+        wanted_w = (self.draws.high_w[unsure] - level_w[unsure]) * unstopped
         unhidden_w = level_w[unsure] + wanted_w * (by_stop_w > 0)
         took_w = level_w[unsure] + np.clip(wanted_w, 0, by_stop_w)
         took_w = np.where(self.draws.capless[unsure], np.maximum(took_w, unhidden_w), took_w)
@@ -206,7 +207,8 @@ class Envelope:
         took_w += by_cap_w * left
         if (silent := self.standing.silent[unsure]).any():
             quiet = unsure[silent]
-            left, lapse_chance = cap_course(ratings, at - self.lapse_at[quiet])
+            lapsed_s = at - self.lapse_at[quiet]
+            left, lapse_chance = cap_left(ratings, lapsed_s), failed_cap_chance(ratings, lapsed_s)
             lapsing_w = np.maximum(took_w[silent] - self.leaseless_w[quiet], 0) * (1 - left)
             took_w[silent] -= lapsing_w
             chance[silent] = np.maximum(chance[silent], lapse_chance * (lapsing_w > 0))
@@ -266,6 +268,6 @@ class Envelope:
         """Of servers that were running on to a safe point."""
         stopped_w, draws = self._just_stopped_w[servers], self.draws
         elapsed_s = at - self._paused_by[servers] - draws.stop.lag_s[servers]
-        left = pause_course(self.inventory.ratings, elapsed_s)
+        left = stop_left(self.inventory.ratings, elapsed_s)
         paused_w: Floats = stopped_w + (draws.high_w[servers] - stopped_w) * left
         return paused_w

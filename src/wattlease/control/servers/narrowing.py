@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask
-from wattlease.control.servers.allowances import METER_SIGMAS, meter_deviation, swing_margins_w
+from wattlease.control.bounds.allowances import METER_SIGMAS, meter_deviation, swing_margins_w
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 

@@ -6,8 +6,8 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.bounds.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.envelope import Envelope
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory

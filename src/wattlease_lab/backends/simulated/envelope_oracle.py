@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.servers.allowances import meter_margin_w, swing_margin_w
+from wattlease.control.bounds.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.narrowing import Bounds, Narrowed
 from wattlease.control.servers.snapshot import SiteSnapshot

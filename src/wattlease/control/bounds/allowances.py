@@ -57,7 +57,7 @@ class Risks(NamedTuple):
 
     def margin_w(self, inside: Mask) -> float:
         """Cover for more of them failing than their rated share, which matters on a small site."""
-        return float(_failures_w(*(each.sum() for each in self.among(inside)._moments())))
+        return float(chance_cover_w(*(each.sum() for each in self.among(inside)._moments())))
 
     def promised_margin_w(self, inside: Mask) -> float:
         """The same in whole servers, since past a floor nothing is left to make up for one more."""
@@ -78,14 +78,15 @@ class Risks(NamedTuple):
         """The same for each hall, and then for the site."""
         hall = inventory.hall[self.servers]
         sums = (sum_by(hall, each, inventory.halls) for each in self._moments())
-        return _failures_w(*(np.append(each, each.sum()) for each in sums))
+        return chance_cover_w(*(np.append(each, each.sum()) for each in sums))
 
     def _moments(self) -> tuple[Floats, Floats]:
         beyond_w = self.extra_w * (1 - self.chance.astype(np.float64))
         return beyond_w * (self.chance > 0), beyond_w * self.expected_w
 
 
-def _failures_w(plain_w: Floats, variance: Floats) -> Floats:
+def chance_cover_w(plain_w: Floats, variance: Floats) -> Floats:
+    """Cover for independent random rises: by their variance, but no more than all at once."""
     return np.minimum(plain_w, SIGMAS * np.sqrt(variance))
 
 
@@ -109,7 +110,7 @@ def swing_margins_w(swings_w: Floats, hall: Ints, halls: int) -> Floats:
     """The same for each hall, and then for the site."""
     sums = (sum_by(hall, each, halls) for each in (swings_w, swings_w * swings_w))
     plain_w, variance = (np.append(each, each.sum()) for each in sums)
-    return np.minimum(plain_w, SIGMAS * np.sqrt(variance))
+    return chance_cover_w(plain_w, variance)
 
 
 def meter_deviation(ratings: Ratings, readings: int = AVERAGED_READINGS) -> float:

@@ -1,0 +1,45 @@
+"""How a server's draw follows a cap or a stop, by the hardware's ratings.
+
+The leader's bounds and the relays' tallies both build on these terms, so they cannot disagree.
+Each function takes arrays, with one element for each server or job.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wattlease.model.timing import Ratings
+
+_Floats = NDArray[np.floating[Any]]
+
+
+def level_under_cap_w(low_w: _Floats, high_w: _Floats, cap_w: _Floats) -> _Floats:
+    """The mean draw of a job that wants `low_w` for half of its swing and `high_w` for the rest."""
+    return (np.minimum(low_w, cap_w) + np.minimum(high_w, cap_w)) / 2
+
+
+def cap_left(ratings: Ratings, elapsed_s: _Floats | float) -> _Floats:
+    """The share of a cap's drop that is still to come, this long after the cap was set."""
+    return 1 - np.clip(elapsed_s / max(ratings.cap_settle_s, 1e-3), 0, 1)
+
+
+def stop_left(ratings: Ratings, elapsed_s: _Floats) -> _Floats:
+    """The share of a stop's drop that is still to come, this long after the stop took hold."""
+    return 1 - np.clip((elapsed_s + 1e-4) / (ratings.pause_settle_s + 1e-6), 0, 1)
+
+
+def failed_cap_chance(ratings: Ratings, elapsed_s: _Floats | float) -> _Floats:
+    """The chance that a cap has had no effect, this long after it was set.
+
+    Some caps are stuck for good. Other commands are ignored by chance: the agent sees that on its
+    meter and tries once more, so in the end only those that were ignored twice are left.
+    """
+    retried = 1 - cap_left(ratings, elapsed_s - ratings.cap_check_s)
+    ignored = ratings.cap_fail_rate * (1 - retried * (1 - ratings.cap_fail_rate))
+    return np.minimum(ratings.cap_stuck_share + ignored, 1.0)
+
+
+def lasting_failed_cap_chance(ratings: Ratings) -> float:
+    """The chance that a cap still has no effect once its retry has settled."""
+    return float(failed_cap_chance(ratings, np.inf))
